@@ -1,0 +1,26 @@
+package splitkvv1
+
+// FirstKey returns the key whose owner serves the request, which must be valid.
+func (r *Request) FirstKey() []byte {
+	switch {
+	case r.Txn != nil:
+		return r.Txn.Mutations[0].Key
+	case r.Get != nil:
+		return r.Get.Keys[0]
+	case r.Load != nil:
+		return r.Load.Records[0].Key
+	default:
+		return r.Scan.Start
+	}
+}
+
+// IsWrite reports whether the request can change records.
+func (r *Request) IsWrite() bool { return r.Txn != nil || r.Load != nil }
+
+// WriteID returns the request's retry identity, or nil.
+func (r *Request) WriteID() *WriteID {
+	if r.Txn != nil {
+		return r.Txn.WriteId
+	}
+	return r.Load.GetWriteId()
+}

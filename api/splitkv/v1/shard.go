@@ -1,0 +1,42 @@
+// Package splitkvv1 holds the gRPC API of splitkv.
+package splitkvv1
+
+import (
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+// ShardID returns the shard's typed ID.
+func (s *Shard) ShardID() ids.ShardID { return ids.ShardID(s.GetId()) }
+
+// Range returns the keys that the shard owns.
+func (s *Shard) Range() keys.Range { return keys.Range{Start: s.GetStart(), End: s.GetEnd()} }
+
+// FindReplica returns the member with the given ID, or nil.
+func (s *Shard) FindReplica(id ids.ReplicaID) *Replica {
+	for _, replica := range s.GetReplicas() {
+		if replica.ReplicaID() == id {
+			return replica
+		}
+	}
+	return nil
+}
+
+// FindReplicaOnNode returns the member on the given node, or nil.
+func (s *Shard) FindReplicaOnNode(id ids.NodeID) *Replica {
+	for _, replica := range s.GetReplicas() {
+		if replica.NodeID() == id {
+			return replica
+		}
+	}
+	return nil
+}
+
+// ReplicaID returns the replica's typed ID.
+func (r *Replica) ReplicaID() ids.ReplicaID { return ids.ReplicaID(r.GetReplicaId()) }
+
+// NodeID returns the typed ID of the replica's node.
+func (r *Replica) NodeID() ids.NodeID { return ids.NodeID(r.GetNodeId()) }
+
+// IsVoter reports whether the replica votes in either half of the configuration.
+func (r *Replica) IsVoter() bool { return r != nil && r.Role != Replica_ROLE_LEARNER }
