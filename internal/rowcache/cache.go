@@ -1,0 +1,249 @@
+// Package rowcache caches the rows, and the absence of rows, that a node's
+// stores have read from disk.
+//
+// A store's files change with each flush, while readers may still hold the
+// older files. Each state of the files therefore has a Generation, and each
+// entry records the first generation for which it is valid. Two rules keep an
+// entry valid from that generation on:
+//
+//   - A flush refreshes the entry of every key that it wrote before any reader
+//     gets the new generation.
+//   - A reader adds an entry only while its generation is the Gate's. A flush
+//     closes the Gate before it starts to refresh.
+//
+// Entries are appended to immutable chunks that hold no pointers, so the
+// garbage collector does not scan them, and a hit copies nothing. The oldest
+// chunk is evicted whole; a hit in an old chunk appends the entry again.
+package rowcache
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+)
+
+type (
+	// Namespace separates the keys of unrelated stores.
+	Namespace uint64
+	// Generation identifies one state of a store's files. Later states have
+	// greater generations. Generation zero never hits and never fills.
+	Generation uint64
+)
+
+// Gate holds the only generation whose readers may add entries.
+type Gate struct{ generation atomic.Uint64 }
+
+// Open admits the readers of generation only.
+func (g *Gate) Open(generation Generation) { g.generation.Store(uint64(generation)) }
+
+// Close admits no reader.
+func (g *Gate) Close() { g.generation.Store(0) }
+
+const (
+	chunkBytes    = 32 << 10
+	maxEntryBytes = chunkBytes / 4
+	maxShardCount = 256
+	minShardBytes = 32 * chunkBytes
+	bucketBytes   = 1024 // capacity per bucket of four slots
+
+	// An entry is a namespace, a generation, the key length and the value
+	// length, then the key and the value.
+	entryHeaderBytes = 8 + 8 + 2 + 2
+)
+
+// Cache is safe for concurrent use. It allocates memory as it fills.
+type Cache struct {
+	shards []shard
+	lastID atomic.Uint64
+}
+
+type shard struct {
+	mu         sync.Mutex
+	chunkCount uint64
+	chunks     [][]byte // a ring; the byte at position p is in chunks[p/chunkBytes%chunkCount]
+	end        uint64   // the position of the next entry
+	buckets    []bucket // nil until the first entry
+	hitCount   uint64
+	missCount  uint64
+	_          [40]byte // pads the shard to two cache lines
+}
+
+type bucket [4]slot
+
+// slot is free if its position has been evicted.
+type slot struct{ hash, position uint64 }
+
+// New returns a cache of about capacityBytes.
+func New(capacityBytes int64) *Cache {
+	shardCount := min(max(capacityBytes/minShardBytes, 1), maxShardCount)
+	c := &Cache{shards: make([]shard, shardCount)}
+	for index := range c.shards {
+		s := &c.shards[index]
+		s.chunkCount = uint64(max(capacityBytes/shardCount/chunkBytes, 2))
+		s.end = s.chunkCount * chunkBytes // position 0 counts as evicted
+	}
+	return c
+}
+
+// NewNamespace returns an unused namespace.
+func (c *Cache) NewNamespace() Namespace { return Namespace(c.lastID.Add(1)) }
+
+// NewGeneration returns a generation greater than all earlier ones.
+func (c *Cache) NewGeneration() Generation { return Generation(c.lastID.Add(1)) }
+
+// Get returns the value of key at generation, which is nil for an absent row.
+// The value is immutable.
+func (c *Cache) Get(namespace Namespace, generation Generation, key []byte) (value []byte, found bool) {
+	s, hash := c.lockShard(namespace, key)
+	defer s.mu.Unlock()
+	slot, e := s.findEntry(hash, namespace, key)
+	if e == nil || e.generation() > generation {
+		s.missCount++
+		return nil, false
+	}
+	s.hitCount++
+	if s.end-slot.position > s.chunkCount*chunkBytes*3/4 {
+		s.appendEntry(slot, namespace, e.generation(), key, e.value())
+	}
+	return e.value(), true
+}
+
+// Fill adds the value that key has at generation, if gate admits generation.
+func (c *Cache) Fill(gate *Gate, namespace Namespace, generation Generation, key, value []byte) {
+	s, hash := c.lockShard(namespace, key)
+	defer s.mu.Unlock()
+	// The check is under the shard's lock, so a Refresh of key either finds
+	// this entry or has closed the gate already.
+	if generation == 0 || gate.generation.Load() != uint64(generation) {
+		return
+	}
+	slot, e := s.findEntry(hash, namespace, key)
+	if e == nil {
+		slot = s.claimSlot(hash)
+	}
+	s.appendEntry(slot, namespace, generation, key, value)
+}
+
+// Refresh replaces the entry of key, if there is one, with the value that key
+// has from generation on.
+func (c *Cache) Refresh(namespace Namespace, generation Generation, key, value []byte) {
+	s, hash := c.lockShard(namespace, key)
+	defer s.mu.Unlock()
+	if slot, e := s.findEntry(hash, namespace, key); e != nil {
+		s.appendEntry(slot, namespace, generation, key, value)
+	}
+}
+
+// Stats holds a cache's size and cumulative counters.
+type Stats struct {
+	Bytes               int64
+	HitCount, MissCount uint64
+}
+
+// Stats sums the statistics of all shards.
+func (c *Cache) Stats() (stats Stats) {
+	for index := range c.shards {
+		s := &c.shards[index]
+		s.mu.Lock()
+		capacity := s.chunkCount * chunkBytes
+		stats.Bytes += int64(min(s.end-capacity, capacity))
+		stats.HitCount += s.hitCount
+		stats.MissCount += s.missCount
+		s.mu.Unlock()
+	}
+	return stats
+}
+
+// lockShard uses an unseeded hash, so that evictions repeat in a simulation.
+// Colliding keys only evict each other.
+func (c *Cache) lockShard(namespace Namespace, key []byte) (*shard, uint64) {
+	hash := xxhash.Sum64(key) ^ uint64(namespace)*0x9e3779b97f4a7c15
+	s := &c.shards[(hash>>32)*uint64(len(c.shards))>>32]
+	s.mu.Lock()
+	return s, hash
+}
+
+func (s *shard) findBucket(hash uint64) *bucket {
+	return &s.buckets[uint64(uint32(hash))*uint64(len(s.buckets))>>32]
+}
+
+func (s *shard) findEntry(hash uint64, namespace Namespace, key []byte) (*slot, entry) {
+	if s.buckets == nil {
+		return nil, nil
+	}
+	b := s.findBucket(hash)
+	for index := range b {
+		slot := &b[index]
+		if slot.hash != hash || slot.position/chunkBytes+s.chunkCount <= s.end/chunkBytes {
+			continue
+		}
+		if e := s.loadEntry(slot.position); e.namespace() == namespace && bytes.Equal(e.key(), key) {
+			return slot, e
+		}
+	}
+	return nil, nil
+}
+
+// claimSlot takes the oldest slot in the bucket of hash.
+func (s *shard) claimSlot(hash uint64) *slot {
+	if s.buckets == nil {
+		s.buckets = make([]bucket, s.chunkCount*chunkBytes/bucketBytes)
+		s.chunks = make([][]byte, s.chunkCount)
+	}
+	b := s.findBucket(hash)
+	oldest := &b[0]
+	for index := range b {
+		if b[index].position < oldest.position {
+			oldest = &b[index]
+		}
+	}
+	oldest.hash = hash
+	return oldest
+}
+
+// appendEntry points slot at a new entry, or frees slot if the row is too large.
+func (s *shard) appendEntry(slot *slot, namespace Namespace, generation Generation, key, value []byte) {
+	size := uint64(entryHeaderBytes + len(key) + len(value))
+	if size > maxEntryBytes {
+		slot.position = 0
+		return
+	}
+	if remaining := chunkBytes - s.end%chunkBytes; size > remaining {
+		s.end += remaining
+	}
+	if s.end%chunkBytes == 0 {
+		s.chunks[s.end/chunkBytes%s.chunkCount] = make([]byte, chunkBytes)
+	}
+	e := s.loadEntry(s.end)
+	binary.LittleEndian.PutUint64(e, uint64(namespace))
+	binary.LittleEndian.PutUint64(e[8:], uint64(generation))
+	binary.LittleEndian.PutUint16(e[16:], uint16(len(key)))
+	binary.LittleEndian.PutUint16(e[18:], uint16(len(value)))
+	copy(e[entryHeaderBytes:], key)
+	copy(e[entryHeaderBytes+len(key):], value)
+	slot.position = s.end
+	s.end += size
+}
+
+// entry is the part of a chunk that starts at an entry's header.
+type entry []byte
+
+func (s *shard) loadEntry(position uint64) entry {
+	return s.chunks[position/chunkBytes%s.chunkCount][position%chunkBytes:]
+}
+
+func (e entry) namespace() Namespace   { return Namespace(binary.LittleEndian.Uint64(e)) }
+func (e entry) generation() Generation { return Generation(binary.LittleEndian.Uint64(e[8:])) }
+func (e entry) keyEnd() int            { return entryHeaderBytes + int(binary.LittleEndian.Uint16(e[16:])) }
+func (e entry) key() []byte            { return e[entryHeaderBytes:e.keyEnd()] }
+
+func (e entry) value() []byte {
+	end := e.keyEnd() + int(binary.LittleEndian.Uint16(e[18:]))
+	if end == e.keyEnd() {
+		return nil
+	}
+	return e[e.keyEnd():end:end]
+}

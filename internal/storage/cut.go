@@ -1,0 +1,106 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+// PostIO runs task on the store's I/O queue, where the durable state does not
+// change during a task. A split's child runs no task before its first flush
+// is durable. Tasks still run after Close.
+func (s *Store) PostIO(task func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.inheriting != nil {
+		s.inheriting.deferredTasks = append(s.inheriting.deferredTasks, task)
+	} else {
+		s.queue.Post(task)
+	}
+}
+
+// Checkpoint hard-links the durable state into directory, which must not
+// exist, and calls done from the I/O queue.
+func (s *Store) Checkpoint(directory string, done func(mark Mark, state []byte, err error)) {
+	s.PostIO(func() {
+		err := s.WriteCheckpoint(directory, nil)
+		mark, state := s.DurableState()
+		done(mark, state, err)
+	})
+}
+
+// WriteCheckpoint is the blocking form of Checkpoint, for a task on the I/O
+// queue. If spans is set, it omits the files that have no row in spans.
+func (s *Store) WriteCheckpoint(directory string, spans []keys.Span) error {
+	var included []pebble.CheckpointSpan
+	for _, span := range spans {
+		included = append(included, pebble.CheckpointSpan(span))
+	}
+	if spans != nil {
+		included = append(included, pebble.CheckpointSpan{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())})
+	}
+	return s.withDB(func() error {
+		s.engine.options.Runtime.Reach("checkpoint.before")
+		defer s.engine.options.Runtime.Reach("checkpoint.after")
+		return s.db.Checkpoint(directory, pebble.WithRestrictToSpans(included))
+	})
+}
+
+// CutByLink creates a store in directory with the durable rows in spans, which
+// must be in order, and the durable state. It shares its files with s, and its
+// compactions are paused. CutByLink must run on the I/O queue.
+func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
+	if err := s.WriteCheckpoint(directory, spans); err != nil {
+		return nil, err
+	}
+	return s.engine.openStore(directory, openMode{pauseCompactions: true}, func(child *Store) error {
+		s.engine.options.Runtime.Reach("excise.before")
+		defer s.engine.options.Runtime.Reach("excise.after")
+		// A file that crosses a bound of spans still has rows outside them.
+		for _, gap := range ComplementSpans(spans) {
+			if err := child.db.Excise(context.Background(), pebble.KeyRange(gap)); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// ComplementSpans returns the row keys outside spans, which must be in order.
+func ComplementSpans(spans []keys.Span) (gaps []keys.Span) {
+	start := []byte{0}
+	for _, span := range spans {
+		if bytes.Compare(start, span.Start) < 0 {
+			gaps = append(gaps, keys.Span{Start: start, End: span.Start})
+		}
+		start = span.End
+	}
+	return append(gaps, keys.Span{Start: start, End: rowSpan.End})
+}
+
+// IngestFlush moves files of the parent's next Flush, including its state
+// table, into a store that was cut from the parent. The store must have no
+// writer. After Inherit, the call has no visible effect, because the inherited
+// tables hold the same rows.
+func (s *Store) IngestFlush(paths []string) error {
+	return s.withDB(func() error {
+		if err := s.db.Ingest(context.Background(), paths); err != nil {
+			return err
+		}
+		s.updateDiskStats()
+		record, err := readStateRecord(s.db)
+		if err != nil {
+			return err
+		}
+		s.mu.Lock()
+		if !s.inherited && s.onClosed == nil {
+			s.durable, s.mark, s.namespace = record, record.mark, s.engine.rowCache.NewNamespace()
+			defer s.publishFilesLocked(s.engine.rowCache.NewGeneration()).releaseBlocking()
+		}
+		s.mu.Unlock()
+		return nil
+	})
+}

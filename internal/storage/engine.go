@@ -1,0 +1,221 @@
+package storage
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+	"strings"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/memtable"
+	"github.com/finchline/splitkv/internal/rowcache"
+)
+
+// Options configures an Engine. A zero size selects a default for a node with
+// 8 cores and 32 GiB. Memory is allocated only as it is used.
+type Options struct {
+	FS      vfs.FS
+	Runtime env.Runtime
+	Logger  *slog.Logger
+
+	BlockCacheBytes int64
+	RowCacheBytes   int64
+	// TableBytes is the size at which a memory table needs a Seal.
+	TableBytes int64
+	// MemoryBytes is the size of all the node's memory tables above which
+	// they need a Seal earlier.
+	MemoryBytes int64
+	// Deterministic turns off Pebble's background work, for a simulation.
+	Deterministic bool
+	// OnFailure is called once, after an error that leaves the state of the
+	// disk unknown. The node must stop.
+	OnFailure func(error)
+}
+
+const (
+	defaultBlockCacheBytes = 512 << 20
+	defaultRowCacheBytes   = 512 << 20
+	defaultTableBytes      = 64 << 20
+	defaultMemoryBytes     = 1 << 30
+	maxOpenFileCount       = 8192
+	maxCompactionCount     = 4
+)
+
+// Engine holds the caches and budgets that a node's stores share.
+type Engine struct {
+	options       Options
+	fs            *haltingFS
+	blockCache    *pebble.Cache
+	fileCache     *pebble.FileCache
+	rowCache      *rowcache.Cache
+	compactions   *compactionBudget
+	writerOptions sstable.WriterOptions
+
+	memoryBytes    atomic.Int64
+	flushCount     atomic.Uint64
+	flushedBytes   atomic.Uint64
+	compactedBytes atomic.Uint64
+}
+
+// NewEngine returns an engine with no open store.
+func NewEngine(options Options) *Engine {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	options.TableBytes = cmp.Or(options.TableBytes, defaultTableBytes)
+	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	coreCount := runtime.GOMAXPROCS(0)
+	if options.Deterministic {
+		coreCount = 1
+	}
+	return &Engine{
+		options:       options,
+		fs:            &haltingFS{FS: options.FS},
+		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
+		fileCache:     pebble.NewFileCache(coreCount, maxOpenFileCount),
+		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
+		compactions:   &compactionBudget{limit: min(max(coreCount/2, 1), maxCompactionCount)},
+		writerOptions: newWriterOptions(),
+	}
+}
+
+// Close releases the caches. All stores must be closed first.
+func (e *Engine) Close() {
+	e.fileCache.Unref()
+	e.blockCache.Unref()
+}
+
+// EngineStats holds gauges and cumulative counters for all of a node's stores.
+type EngineStats struct {
+	MemoryTableBytes       int64
+	RowCacheBytes          int64
+	RowCacheHitCount       uint64
+	RowCacheMissCount      uint64
+	BlockCacheBytes        int64
+	BlockCacheHitCount     uint64
+	BlockCacheMissCount    uint64
+	FlushCount             uint64
+	FlushedBytes           uint64
+	CompactedBytes         uint64
+	RunningCompactionCount int
+}
+
+// Stats returns the current statistics.
+func (e *Engine) Stats() EngineStats {
+	rows, blocks := e.rowCache.Stats(), e.blockCache.Metrics()
+	return EngineStats{
+		MemoryTableBytes:       e.memoryBytes.Load(),
+		RowCacheBytes:          rows.Bytes,
+		RowCacheHitCount:       rows.HitCount,
+		RowCacheMissCount:      rows.MissCount,
+		BlockCacheBytes:        blocks.Size,
+		BlockCacheHitCount:     uint64(blocks.Hits),
+		BlockCacheMissCount:    uint64(blocks.Misses),
+		FlushCount:             e.flushCount.Load(),
+		FlushedBytes:           e.flushedBytes.Load(),
+		CompactedBytes:         e.compactedBytes.Load(),
+		RunningCompactionCount: e.compactions.getRunningCount(),
+	}
+}
+
+// Create makes a durable store in directory, which must not hold one. The
+// store starts with the rows of seedTables, which SeedWriters have written
+// with disjoint key ranges. The files are hard-linked and remain in place.
+func (e *Engine) Create(directory string, mark Mark, state []byte, seedTables []string) (*Store, error) {
+	return e.openStore(directory, openMode{create: true}, func(s *Store) error {
+		statePath, err := s.writeStateTable(stateRecord{mark, state})
+		if err != nil {
+			return err
+		}
+		paths := []string{statePath}
+		for index, seedPath := range seedTables {
+			path := s.makeTemporaryPath(fmt.Sprint("seed-", index))
+			if err := e.fs.Link(seedPath, path); err != nil {
+				return err
+			}
+			paths = append(paths, path)
+		}
+		return s.db.Ingest(context.Background(), paths)
+	})
+}
+
+// Open opens the store or checkpoint in directory. If its files are missing
+// or damaged, the error satisfies IsCorruption.
+func (e *Engine) Open(directory string) (*Store, error) {
+	return e.openStore(directory, openMode{}, (*Store).removeTemporaryFiles)
+}
+
+// OpenStaged is like Open, but starts with compactions paused.
+func (e *Engine) OpenStaged(directory string) (*Store, error) {
+	return e.openStore(directory, openMode{pauseCompactions: true}, (*Store).removeTemporaryFiles)
+}
+
+type openMode struct{ create, pauseCompactions bool }
+
+// openStore opens the database, calls prepare, and then loads the state.
+func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store) error) (_ *Store, err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("open store %s: %w", directory, err)
+		}
+	}()
+	if !mode.create {
+		// Pebble would create the directory before it reports it as empty.
+		if _, err := e.fs.Stat(directory); err != nil {
+			return nil, err
+		}
+	}
+	s := &Store{
+		engine:    e,
+		directory: directory,
+		queue:     env.NewQueue(e.options.Runtime),
+		active:    memtable.New(0),
+		namespace: e.rowCache.NewNamespace(),
+	}
+	s.compactions = &compactionClient{budget: e.compactions, onDone: s.updateDiskStats, paused: mode.pauseCompactions}
+	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
+		return nil, err
+	}
+	if err = prepare(s); err == nil {
+		s.durable, err = readStateRecord(s.db)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.db.Close())
+	}
+	s.referenceCount.Store(1)
+	s.mark, s.activeView = s.durable.mark, memtable.View{Table: s.active}
+	s.publishFilesLocked(e.rowCache.NewGeneration())
+	s.opened.Store(true)
+	s.updateDiskStats()
+	return s, nil
+}
+
+// temporaryPrefix starts the names of table files that await ingestion.
+const temporaryPrefix = "ingest-"
+
+func (s *Store) makeTemporaryPath(name string) string {
+	return s.engine.fs.PathJoin(s.directory, temporaryPrefix+name)
+}
+
+func (s *Store) removeTemporaryFiles() error {
+	names, err := s.engine.fs.List(s.directory)
+	for _, name := range names {
+		if strings.HasPrefix(name, temporaryPrefix) {
+			err = errors.Join(err, s.engine.fs.Remove(s.engine.fs.PathJoin(s.directory, name)))
+		}
+	}
+	return err
+}
+
+// fail stops all further changes to the disk and reports err to the node.
+func (e *Engine) fail(err error) {
+	if !e.fs.halted.Swap(true) {
+		e.options.OnFailure(err)
+	}
+}

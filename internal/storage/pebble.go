@@ -1,0 +1,108 @@
+package storage
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	pebbleFormat = pebble.FormatValueSeparation
+	// bytesPerSync spreads a file's write-back, so that the Raft log's fsync
+	// never queues behind a whole file.
+	bytesPerSync = 1 << 20
+	// compactionRetryDelay keeps a full disk from causing a busy loop.
+	compactionRetryDelay = time.Second
+)
+
+// newTuningOptions returns the options that shape the files.
+func newTuningOptions() *pebble.Options {
+	options := &pebble.Options{
+		FormatMajorVersion:         pebbleFormat,
+		DisableWAL:                 true,
+		MemTableSize:               32 << 10, // never written
+		BytesPerSync:               bytesPerSync,
+		MaxManifestFileSize:        1 << 20, // a checkpoint copies the manifest
+		L0CompactionThreshold:      8,       // Pebble compacts at half as many sublevels
+		L0StopWritesThreshold:      1 << 20, // Pressure limits writes instead
+		LBaseMaxBytes:              512 << 20,
+		CompactionConcurrencyRange: func() (int, int) { return maxCompactionCount, maxCompactionCount },
+	}
+	options.Experimental.ReadSamplingMultiplier = -1
+	for level := range options.Levels {
+		options.TargetFileSizes[level] = 32 << 20
+		options.Levels[level] = pebble.LevelOptions{
+			BlockSize:      4 << 10,
+			IndexBlockSize: 256 << 10,
+			FilterPolicy:   bloom.FilterPolicy(10),
+			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
+		}
+	}
+	return options
+}
+
+func newWriterOptions() sstable.WriterOptions {
+	options := newTuningOptions()
+	options.EnsureDefaults()
+	return options.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+}
+
+func (s *Store) newPebbleOptions(create bool) *pebble.Options {
+	e := s.engine
+	options := newTuningOptions()
+	options.FS, options.Cache, options.FileCache = e.fs, e.blockCache, e.fileCache
+	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
+	options.Logger = pebbleLogger{s}
+	options.Experimental.CompactionScheduler = s.compactions
+	options.EventListener = &pebble.EventListener{
+		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			// Pebble may hold its locks here.
+			err := fmt.Errorf("%w: %s: %w", errCorruption, info.Path, info.Details)
+			e.options.Runtime.Go(func() { s.reportCorruption(err) })
+		},
+		CompactionEnd: func(info pebble.CompactionInfo) {
+			if info.Err != nil {
+				s.compactions.setPaused(true)
+				e.options.Runtime.After(compactionRetryDelay, s.ResumeCompactions)
+			} else if info.Reason != "move" {
+				for _, table := range info.Output.Tables {
+					e.compactedBytes.Add(table.Size)
+				}
+			}
+		},
+	}
+	if e.options.Deterministic {
+		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
+		options.Cleaner = newRetainingCleaner(pebble.DeleteCleaner{}.Clean)
+	}
+	return options
+}
+
+type pebbleLogger struct{ store *Store }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.store.engine.options.Logger.Debug("pebble", "directory", l.store.directory, "message", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.store.engine.options.Logger.Warn("pebble", "directory", l.store.directory, "error", fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	l.store.engine.fail(fmt.Errorf("store %s: %s", l.store.directory, fmt.Sprintf(format, arguments...)))
+}
+
+// retainingCleaner keeps obsolete files, because Pebble would delete them on
+// a goroutine that a simulation does not control. It is generic only because
+// Pebble does not export the file type.
+type retainingCleaner[FileType any] struct{}
+
+func newRetainingCleaner[FileType any](func(vfs.FS, FileType, string) error) retainingCleaner[FileType] {
+	return retainingCleaner[FileType]{}
+}
+
+func (retainingCleaner[FileType]) Clean(vfs.FS, FileType, string) error { return nil }

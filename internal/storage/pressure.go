@@ -1,0 +1,61 @@
+package storage
+
+// Limits on the flush backlog, in multiples of Options.TableBytes. Admission
+// stops before applying does, so that admitted writes do not wait.
+const (
+	pressureStartTables = 1.75
+	pressureFullTables  = 2.75
+	backloggedTables    = 3
+	// maxSealedCount bounds the tables that a read probes, however small they are.
+	maxSealedCount = 8
+)
+
+// Limits on read amplification, in level-0 sublevels.
+const (
+	// HealthyReadAmplification is the most that causes no Pressure.
+	HealthyReadAmplification = 12
+	maxReadAmplification     = 32
+)
+
+// IsBacklogged reports whether the caller must stop applying until OnDurable.
+func (s *Store) IsBacklogged() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.frozen && len(s.sealed) > 0 &&
+		(len(s.sealed) >= maxSealedCount || s.memoryBytes.Load() >= backloggedTables*s.engine.options.TableBytes)
+}
+
+// Pressure is 0 while flushes and compactions keep up, and rises with their
+// backlog. At 1 or more, the leader should admit no writes.
+func (s *Store) Pressure() float64 {
+	tables := float64(s.memoryBytes.Load()) / float64(s.engine.options.TableBytes)
+	return max(0,
+		(tables-pressureStartTables)/(pressureFullTables-pressureStartTables),
+		float64(s.ReadAmplification()-HealthyReadAmplification)/(maxReadAmplification-HealthyReadAmplification))
+}
+
+// ReadAmplification returns the number of level-0 sublevels. It is 0 in a
+// deterministic engine, where no compaction would reduce it.
+func (s *Store) ReadAmplification() int { return int(s.readAmplification.Load()) }
+
+// MemoryBytes returns the size of the memory tables that await a flush.
+func (s *Store) MemoryBytes() int64 { return s.memoryBytes.Load() }
+
+// FileBytes returns the size of the live table files.
+func (s *Store) FileBytes() int64 { return s.diskBytes.Load() }
+
+// DiskBytes estimates the size of the store once its memory tables are flushed.
+func (s *Store) DiskBytes() int64 { return s.FileBytes() + s.MemoryBytes() }
+
+func (s *Store) updateDiskStats() {
+	if !s.opened.Load() {
+		return // a compaction ended before openStore did
+	}
+	s.statsMu.Lock()
+	defer s.statsMu.Unlock()
+	metrics := s.db.Metrics()
+	s.diskBytes.Store(metrics.Total().TablesSize)
+	if !s.engine.options.Deterministic {
+		s.readAmplification.Store(int64(metrics.Levels[0].Sublevels))
+	}
+}

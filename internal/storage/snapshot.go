@@ -1,0 +1,191 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/memtable"
+	"github.com/finchline/splitkv/internal/rowcache"
+)
+
+// fileSet is the content of Pebble between two ingestions.
+type fileSet struct {
+	store          *Store
+	reader         *pebble.Snapshot
+	generation     rowcache.Generation
+	referenceCount atomic.Int64
+}
+
+// publishFilesLocked shows Pebble's current content to new snapshots. The
+// store must not be closed, and the caller must release previous.
+func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fileSet) {
+	previous = s.files
+	s.referenceCount.Add(1)
+	s.files = &fileSet{store: s, reader: s.db.NewSnapshot(), generation: generation}
+	s.files.referenceCount.Store(1)
+	if !s.frozen {
+		s.cacheGate.Open(generation)
+	}
+	return previous
+}
+
+// release does not block. Closing a Pebble snapshot may wait for a manifest sync.
+func (f *fileSet) release() {
+	if f.referenceCount.Add(-1) == 0 {
+		f.store.engine.options.Runtime.Go(f.close)
+	}
+}
+
+func (f *fileSet) releaseBlocking() {
+	if f.referenceCount.Add(-1) == 0 {
+		f.close()
+	}
+}
+
+func (f *fileSet) close() {
+	_ = f.reader.Close() // always nil
+	f.store.release()
+}
+
+// Snapshot is the state of a store at one mark. One task at a time may use it.
+type Snapshot struct {
+	mark      Mark
+	views     []memtable.View // newest first
+	files     *fileSet
+	namespace rowcache.Namespace
+	spans     []keys.Span
+	iterator  *pebble.Iterator // for Get; opened on the first cache miss
+	viewArray [4]memtable.View
+}
+
+// Snapshot returns the state at the last applied mark. The caller must close it.
+func (s *Store) Snapshot() (*Snapshot, error) {
+	snapshot := &Snapshot{}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.onClosed != nil {
+		return nil, ErrClosed
+	}
+	snapshot.mark, snapshot.files, snapshot.namespace, snapshot.spans = s.mark, s.files, s.namespace, s.spans
+	snapshot.views = append(append(snapshot.viewArray[:0], s.activeView), s.sealedView...)
+	s.files.referenceCount.Add(1)
+	return snapshot, nil
+}
+
+// Mark returns the log position that the snapshot reflects.
+func (s *Snapshot) Mark() Mark { return s.mark }
+
+// Get returns the value of storeKey, or nil if there is none. The value is
+// immutable and remains valid after Close.
+func (s *Snapshot) Get(storeKey []byte) ([]byte, error) {
+	if !containsKey(s.spans, storeKey) {
+		return nil, nil
+	}
+	if value, found := memtable.Get(s.views, storeKey); found {
+		return nilIfEmpty(value), nil
+	}
+	store := s.files.store
+	cache := store.engine.rowCache
+	if value, found := cache.Get(s.namespace, s.files.generation, storeKey); found {
+		return value, nil
+	}
+	value, err := s.readFromFiles(storeKey)
+	if err == nil {
+		cache.Fill(&store.cacheGate, s.namespace, s.files.generation, storeKey, value)
+	}
+	return value, err
+}
+
+// readFromFiles uses an iterator because Pebble's Get skips the Bloom filters
+// of the last level, and so reads a block for every new key.
+func (s *Snapshot) readFromFiles(storeKey []byte) (value []byte, err error) {
+	if s.iterator == nil {
+		if s.iterator, err = s.files.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
+			return nil, err
+		}
+	}
+	if !s.iterator.SeekPrefixGE(storeKey) {
+		return nil, s.iterator.Error()
+	}
+	value, err = s.iterator.ValueAndErr()
+	return bytes.Clone(value), err
+}
+
+// Scan calls visit for each row of span in order, until visit returns false.
+// The slices are valid only during the call.
+func (s *Snapshot) Scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
+	for _, part := range clipSpans(s.spans, span) {
+		if more, err := s.scanPart(part, visit); !more {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) (more bool, err error) {
+	iterator, err := s.files.reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return false, err
+	}
+	defer iterator.Close() //nolint:errcheck // Close repeats the iterator's error
+	cursor := memtable.NewCursor(s.views, span.Start, span.End)
+	memoryKey, memoryValue := cursor.Next()
+	for hasFileRow := iterator.First(); ; {
+		order := -1 // of the memory row against the file row
+		switch {
+		case !hasFileRow && (memoryKey == nil || iterator.Error() != nil):
+			return iterator.Error() == nil, iterator.Error()
+		case memoryKey == nil:
+			order = 1
+		case hasFileRow:
+			order = bytes.Compare(memoryKey, iterator.Key())
+		}
+		if order <= 0 {
+			if len(memoryValue) > 0 && !visit(memoryKey, memoryValue) {
+				return false, nil
+			}
+			memoryKey, memoryValue = cursor.Next()
+		} else if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			return false, err
+		}
+		if order >= 0 {
+			hasFileRow = iterator.Next()
+		}
+	}
+}
+
+// Close releases the snapshot. It must be called once.
+func (s *Snapshot) Close() {
+	if s.iterator != nil {
+		_ = s.iterator.Close() // Get has returned its errors
+	}
+	s.files.release()
+}
+
+// containsKey reports whether key is in one of spans. Nil spans hold every row.
+func containsKey(spans []keys.Span, key []byte) bool {
+	return spans == nil || slices.ContainsFunc(spans, func(span keys.Span) bool { return span.Contains(key) })
+}
+
+// clipSpans returns the parts of spans inside limit. Nil spans hold every row.
+func clipSpans(spans []keys.Span, limit keys.Span) (parts []keys.Span) {
+	if spans == nil {
+		spans = []keys.Span{rowSpan}
+	}
+	for _, span := range spans {
+		if bytes.Compare(limit.Start, span.Start) > 0 {
+			span.Start = limit.Start
+		}
+		if bytes.Compare(limit.End, span.End) < 0 {
+			span.End = limit.End
+		}
+		if bytes.Compare(span.Start, span.End) < 0 {
+			parts = append(parts, span)
+		}
+	}
+	return parts
+}

@@ -1,0 +1,242 @@
+package storage
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/memtable"
+	"github.com/finchline/splitkv/internal/rowcache"
+)
+
+// Hooks receive a store's events. They run on any task and must not block.
+type Hooks struct {
+	// OnDurable reports that a Seal is durable and its table has left memory.
+	OnDurable func(Mark)
+	// OnCorruption reports damage that a read or a compaction found.
+	OnCorruption func(error)
+}
+
+// Store holds one replica's rows. Apply, NeedsSeal, Seal and Freeze form the
+// writer, which has one caller at a time and never blocks. Other methods may
+// be called from any task, unless they say otherwise.
+type Store struct {
+	engine      *Engine
+	directory   string
+	db          *pebble.DB
+	compactions *compactionClient
+	cacheGate   rowcache.Gate
+	// referenceCount counts the owner, each fileSet and running I/O. The
+	// database closes when it reaches zero.
+	referenceCount atomic.Int64
+
+	opened            atomic.Bool // db is set
+	statsMu           sync.Mutex  // keeps an older reading from replacing a newer one
+	memoryBytes       atomic.Int64
+	diskBytes         atomic.Int64
+	readAmplification atomic.Int64
+
+	// Only the writer uses these fields.
+	active         *memtable.Table
+	sortedKeyCount int
+
+	// Only the I/O queue's tasks use these fields.
+	queue           *env.Queue
+	observer        FlushObserver
+	observedSpans   []keys.Span
+	flushRetryCount int
+
+	mu         sync.Mutex
+	mark       Mark
+	activeView memtable.View
+	sealed     []*sealedTables // oldest first
+	sealedView []memtable.View // the views in sealed, newest first; immutable
+	files      *fileSet
+	durable    stateRecord
+	namespace  rowcache.Namespace
+	spans      []keys.Span // if set, rows outside them are inherited and belong to a sibling
+	hooks      Hooks
+	corruption error
+	onClosed   func() // set by Close
+	frozen     bool
+	inheriting *inheritance // set from Inherit until the first flush is durable
+	inherited  bool
+}
+
+// sealedTables is the input of one flush.
+type sealedTables struct {
+	views       []memtable.View // newest first
+	record      stateRecord
+	byteCount   int64
+	isInherited bool
+}
+
+// SetHooks must be called once. It reports at once the events that the store
+// had before the call: corruption, and the first flush of a split's child.
+func (s *Store) SetHooks(hooks Hooks) {
+	s.mu.Lock()
+	s.hooks = hooks
+	hasFlushed, mark, corruption := s.inherited && s.inheriting == nil, s.durable.mark, s.corruption
+	s.mu.Unlock()
+	if hasFlushed && hooks.OnDurable != nil {
+		hooks.OnDurable(mark)
+	}
+	if corruption != nil && hooks.OnCorruption != nil {
+		hooks.OnCorruption(corruption)
+	}
+}
+
+func (s *Store) reportCorruption(err error) {
+	s.mu.Lock()
+	isFirst, onCorruption := s.corruption == nil, s.hooks.OnCorruption
+	s.corruption = err
+	s.mu.Unlock()
+	if isFirst && onCorruption != nil {
+		onCorruption(err)
+	}
+}
+
+// DurableState returns the mark and state of the last durable Seal. Until its
+// first flush, a split's child returns those of its parent.
+func (s *Store) DurableState() (Mark, []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durable.mark, s.durable.state
+}
+
+// Apply copies effects into the store and advances it to mark. Snapshots see
+// all of the effects or none. Malformed effects change nothing.
+func (s *Store) Apply(effects []byte, mark Mark) error {
+	var reservedKey []byte
+	err := RangeEffects(effects, func(key, _ []byte) {
+		if key[0] >= rowSpan.End[0] {
+			reservedKey = key
+		}
+	})
+	if err != nil {
+		return err
+	}
+	if reservedKey != nil {
+		return fmt.Errorf("effect has key %q, which is not below the state key", reservedKey)
+	}
+
+	previousBytes := s.active.ByteCount()
+	_ = RangeEffects(effects, s.active.Put) // validated above
+	view := memtable.View{Table: s.active, Last: s.active.LastPosition()}
+	s.mu.Lock()
+	s.mark, s.activeView = mark, view
+	s.addMemoryLocked(s.active.ByteCount() - previousBytes)
+	s.mu.Unlock()
+
+	if keyCount := s.active.KeyCount(); keyCount-s.sortedKeyCount >= memtable.RunKeyCount {
+		s.sortedKeyCount = keyCount
+		s.engine.options.Runtime.Go(view.Sort)
+	}
+	return nil
+}
+
+// addMemoryLocked accounts for tables that this store is going to flush.
+func (s *Store) addMemoryLocked(byteCount int64) {
+	if !s.frozen {
+		s.memoryBytes.Add(byteCount)
+		s.engine.memoryBytes.Add(byteCount)
+	}
+}
+
+// NeedsSeal reports whether the active table is large enough to flush.
+func (s *Store) NeedsSeal() bool {
+	options := &s.engine.options
+	byteCount := min(s.active.ByteCount(), s.memoryBytes.Load()) // zero once frozen
+	return byteCount >= options.TableBytes ||
+		byteCount > options.TableBytes/16 && s.engine.memoryBytes.Load() > options.MemoryBytes
+}
+
+// Seal starts to make the last applied mark durable, together with a copy of
+// state. It does nothing after Freeze or Close.
+func (s *Store) Seal(state []byte) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.frozen {
+		return
+	}
+	s.setSealedLocked(append(s.sealed, &sealedTables{
+		views:     []memtable.View{s.activeView},
+		record:    stateRecord{s.mark, bytes.Clone(state)},
+		byteCount: s.active.ByteCount(),
+	}))
+	s.active, s.sortedKeyCount = memtable.New(s.active.KeyCount()), 0
+	s.activeView = memtable.View{Table: s.active}
+	// A longer list has a flush pending, which starts the next one.
+	if len(s.sealed) == 1 {
+		s.queue.Post(s.flushOldest)
+	}
+}
+
+func (s *Store) setSealedLocked(sealed []*sealedTables) {
+	s.sealed, s.sealedView = sealed, nil
+	for _, tables := range slices.Backward(sealed) {
+		s.sealedView = append(s.sealedView, tables.views...)
+	}
+}
+
+// freezeLocked stops flushes and cache fills, permanently.
+func (s *Store) freezeLocked() {
+	s.addMemoryLocked(-s.memoryBytes.Load())
+	s.frozen = true
+	s.cacheGate.Close()
+}
+
+// Close discards what is not durable. done runs once running I/O has ended
+// and all snapshots are closed. Close must be called once.
+func (s *Store) Close(done func()) {
+	s.beginClose(done).release()
+	s.release()
+}
+
+// CloseUnused is a blocking Close for a store that has had no writer, and has
+// no open snapshot and no running I/O.
+func (s *Store) CloseUnused() {
+	s.beginClose(func() {}).releaseBlocking()
+	s.closeDB()
+}
+
+func (s *Store) beginClose(done func()) *fileSet {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.freezeLocked()
+	s.onClosed = done
+	s.endInheritanceLocked()
+	return s.files
+}
+
+func (s *Store) closeDB() {
+	if err := s.db.Close(); err != nil {
+		s.engine.options.Logger.Warn("closing a store failed", "directory", s.directory, "error", err)
+	}
+	s.onClosed()
+}
+
+// withDB runs task and keeps the database open meanwhile.
+func (s *Store) withDB(task func() error) error {
+	s.mu.Lock()
+	if s.onClosed != nil {
+		s.mu.Unlock()
+		return ErrClosed
+	}
+	s.referenceCount.Add(1)
+	s.mu.Unlock()
+	defer s.release()
+	return task()
+}
+
+func (s *Store) release() {
+	if s.referenceCount.Add(-1) == 0 {
+		s.engine.options.Runtime.Go(s.closeDB)
+	}
+}

@@ -1,0 +1,96 @@
+package storage
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"sync"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+// SeedWriter writes one table file, such as a seed table for Engine.Create.
+type SeedWriter struct {
+	table *sstable.Writer
+	file  *tableFile
+}
+
+// NewSeedWriter creates or replaces the table file at path.
+func (e *Engine) NewSeedWriter(path string) (*SeedWriter, error) {
+	created, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	file := &tableFile{
+		engine: e,
+		path:   path,
+		file:   vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}),
+		buffer: bufferPool.Get().(*bufio.Writer),
+	}
+	file.buffer.Reset(file.file)
+	return &SeedWriter{table: sstable.NewWriter(file, e.writerOptions), file: file}, nil
+}
+
+// Add appends a row, or a deletion if value is empty. Keys must increase.
+func (w *SeedWriter) Add(storeKey, value []byte) error {
+	if len(value) == 0 {
+		return w.table.Delete(storeKey)
+	}
+	return w.table.Set(storeKey, value)
+}
+
+// ByteCount returns the bytes written so far, without the unfinished block.
+func (w *SeedWriter) ByteCount() int64 { return w.file.byteCount }
+
+// Close completes and syncs the file, but not its directory. It must be
+// called once, even after an error.
+func (w *SeedWriter) Close() error { return w.table.Close() }
+
+func (s *Store) writeStateTable(record stateRecord) (path string, err error) {
+	path = s.makeTemporaryPath("state")
+	writer, err := s.engine.NewSeedWriter(path)
+	if err != nil {
+		return "", err
+	}
+	return path, errors.Join(writer.Add(keys.StateKey(), record.encode()), writer.Close())
+}
+
+var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
+
+// tableFile implements objstorage.Writable.
+type tableFile struct {
+	engine    *Engine
+	path      string
+	file      vfs.File
+	buffer    *bufio.Writer
+	byteCount int64
+}
+
+func (f *tableFile) Write(data []byte) error {
+	f.byteCount += int64(len(data))
+	_, err := f.buffer.Write(data)
+	return err
+}
+
+func (f *tableFile) Finish() error {
+	err := f.buffer.Flush()
+	if err == nil {
+		// A full disk is not fatal, because a retry rewrites the whole file.
+		if err = f.file.Sync(); err != nil && !errors.Is(err, syscall.ENOSPC) {
+			f.engine.fail(fmt.Errorf("sync %s: %w", f.path, err))
+		}
+	}
+	return errors.Join(err, f.close())
+}
+
+func (f *tableFile) Abort() { _ = f.close() } // the caller has an error already
+
+func (f *tableFile) close() error {
+	f.buffer.Reset(nil)
+	bufferPool.Put(f.buffer)
+	return f.file.Close()
+}
