@@ -324,7 +324,9 @@ type Raft struct {
 	// On a heartbeat: the leader stops its timers, and a current follower may too.
 	Quiesce bool `protobuf:"varint,10,opt,name=quiesce,proto3" json:"quiesce,omitempty"`
 	// The sender's log may be shorter than it has acknowledged.
-	Recovering    bool `protobuf:"varint,11,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	Recovering bool `protobuf:"varint,11,opt,name=recovering,proto3" json:"recovering,omitempty"`
+	// The sender's applied index.
+	Applied       uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -434,6 +436,13 @@ func (x *Raft) GetRecovering() bool {
 		return x.Recovering
 	}
 	return false
+}
+
+func (x *Raft) GetApplied() uint64 {
+	if x != nil {
+		return x.Applied
+	}
+	return 0
 }
 
 type Entry struct {
@@ -737,11 +746,13 @@ type Ping struct {
 	// Differs after each start of the sender.
 	BootId uint64 `protobuf:"varint,1,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The requester's monotonic clock, echoed in the reply.
-	SentNanos     int64 `protobuf:"varint,2,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
-	IsReply       bool  `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
-	WallMicros    int64 `protobuf:"varint,4,opt,name=wall_micros,json=wallMicros,proto3" json:"wall_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SentNanos  int64 `protobuf:"varint,2,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	IsReply    bool  `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	WallMicros int64 `protobuf:"varint,4,opt,name=wall_micros,json=wallMicros,proto3" json:"wall_micros,omitempty"`
+	// In a reply: the boot to which sent_nanos belongs.
+	RequesterBootId uint64 `protobuf:"varint,5,opt,name=requester_boot_id,json=requesterBootId,proto3" json:"requester_boot_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -802,6 +813,13 @@ func (x *Ping) GetWallMicros() int64 {
 	return 0
 }
 
+func (x *Ping) GetRequesterBootId() uint64 {
+	if x != nil {
+		return x.RequesterBootId
+	}
+	return 0
+}
+
 // Forward hands requests to the node that is believed to lead their shard.
 type Forward struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -812,7 +830,6 @@ type Forward struct {
 	Requests []*v1.Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Set in place of requests.
 	Command       *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	HopCount      uint32   `protobuf:"varint,5,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -873,13 +890,6 @@ func (x *Forward) GetCommand() *Command {
 		return x.Command
 	}
 	return nil
-}
-
-func (x *Forward) GetHopCount() uint32 {
-	if x != nil {
-		return x.HopCount
-	}
-	return 0
 }
 
 type ForwardReply struct {
@@ -1599,7 +1609,7 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\fsplit_report\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SplitReportR\vsplitReport\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1e.splitkv.peer.v1.RecoveryQueryR\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
-	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xb6\x02\n" +
+	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xd0\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1615,7 +1625,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\bR\aquiesce\x12\x1e\n" +
 	"\n" +
 	"recovering\x18\v \x01(\bR\n" +
-	"recovering\"Y\n" +
+	"recovering\x12\x18\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
@@ -1639,20 +1650,20 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
-	"\x0eREASON_RETIRED\x10\x02\"z\n" +
+	"\x0eREASON_RETIRED\x10\x02\"\xa6\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
 	"sent_nanos\x18\x02 \x01(\x03R\tsentNanos\x12\x19\n" +
 	"\bis_reply\x18\x03 \x01(\bR\aisReply\x12\x1f\n" +
 	"\vwall_micros\x18\x04 \x01(\x03R\n" +
-	"wallMicros\"\xb3\x01\n" +
+	"wallMicros\x12*\n" +
+	"\x11requester_boot_id\x18\x05 \x01(\x04R\x0frequesterBootId\"\x96\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
 	"\brequests\x18\x03 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x122\n" +
-	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12\x1b\n" +
-	"\thop_count\x18\x05 \x01(\rR\bhopCount\"\x8a\x01\n" +
+	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\"\x8a\x01\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +

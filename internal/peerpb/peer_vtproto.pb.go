@@ -109,6 +109,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.RejectHint = m.RejectHint
 	r.Quiesce = m.Quiesce
 	r.Recovering = m.Recovering
+	r.Applied = m.Applied
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -251,6 +252,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.SentNanos = m.SentNanos
 	r.IsReply = m.IsReply
 	r.WallMicros = m.WallMicros
+	r.RequesterBootId = m.RequesterBootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -270,7 +272,6 @@ func (m *Forward) CloneVT() *Forward {
 	r.Id = m.Id
 	r.System = m.System
 	r.Command = m.Command.CloneVT()
-	r.HopCount = m.HopCount
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v1.Request, len(rhs))
 		for k, v := range rhs {
@@ -741,6 +742,9 @@ func (this *Raft) EqualVT(that *Raft) bool {
 	if this.Recovering != that.Recovering {
 		return false
 	}
+	if this.Applied != that.Applied {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -899,6 +903,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 	if this.WallMicros != that.WallMicros {
 		return false
 	}
+	if this.RequesterBootId != that.RequesterBootId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -943,9 +950,6 @@ func (this *Forward) EqualVT(that *Forward) bool {
 		}
 	}
 	if !this.Command.EqualVT(that.Command) {
-		return false
-	}
-	if this.HopCount != that.HopCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1650,6 +1654,11 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Applied != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.Recovering {
 		i--
 		if m.Recovering {
@@ -2038,6 +2047,11 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequesterBootId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequesterBootId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.WallMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMicros))
 		i--
@@ -2095,11 +2109,6 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.HopCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopCount))
-		i--
-		dAtA[i] = 0x28
 	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
@@ -2980,6 +2989,9 @@ func (m *Raft) SizeVT() (n int) {
 	if m.Recovering {
 		n += 2
 	}
+	if m.Applied != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3109,6 +3121,9 @@ func (m *Ping) SizeVT() (n int) {
 	if m.WallMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMicros))
 	}
+	if m.RequesterBootId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequesterBootId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3140,9 +3155,6 @@ func (m *Forward) SizeVT() (n int) {
 	if m.Command != nil {
 		l = m.Command.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.HopCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.HopCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4352,6 +4364,25 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Recovering = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5067,6 +5098,25 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequesterBootId", wireType)
+			}
+			m.RequesterBootId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequesterBootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5235,25 +5285,6 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
-			}
-			m.HopCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HopCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7645,6 +7676,25 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Recovering = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Applied", wireType)
+			}
+			m.Applied = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8357,6 +8407,25 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequesterBootId", wireType)
+			}
+			m.RequesterBootId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RequesterBootId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8525,25 +8594,6 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
-			}
-			m.HopCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.HopCount |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

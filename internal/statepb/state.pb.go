@@ -39,7 +39,7 @@ const (
 	Catalog_STATE_RETIRED Catalog_State = 4
 	// Tombstone: the replica left the shard. Only a higher replica ID may follow.
 	Catalog_STATE_REMOVED Catalog_State = 5
-	// The store was corrupt and has been deleted. The log and the vote remain.
+	// The store is corrupt. Its files stay until a snapshot replaces them.
 	Catalog_STATE_DAMAGED Catalog_State = 6
 )
 
@@ -105,10 +105,10 @@ type Applied struct {
 	Split *v1.Split `protobuf:"bytes,5,opt,name=split,proto3" json:"split,omitempty"`
 	// The encoded retry table.
 	RetryTable []byte `protobuf:"bytes,6,opt,name=retry_table,json=retryTable,proto3" json:"retry_table,omitempty"`
-	// No row expires before this time; zero if no row has a TTL.
-	EarliestExpiryMicros int64 `protobuf:"varint,7,opt,name=earliest_expiry_micros,json=earliestExpiryMicros,proto3" json:"earliest_expiry_micros,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// No row expires after this time; zero if no row has had a TTL.
+	LatestExpiryMicros int64 `protobuf:"varint,7,opt,name=latest_expiry_micros,json=latestExpiryMicros,proto3" json:"latest_expiry_micros,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Applied) Reset() {
@@ -183,9 +183,9 @@ func (x *Applied) GetRetryTable() []byte {
 	return nil
 }
 
-func (x *Applied) GetEarliestExpiryMicros() int64 {
+func (x *Applied) GetLatestExpiryMicros() int64 {
 	if x != nil {
-		return x.EarliestExpiryMicros
+		return x.LatestExpiryMicros
 	}
 	return 0
 }
@@ -435,8 +435,10 @@ type Catalog struct {
 	// A cutover at or before this index may have happened in the forgotten past,
 	// so its children start as recovering.
 	RecoveredThroughIndex uint64 `protobuf:"varint,8,opt,name=recovered_through_index,json=recoveredThroughIndex,proto3" json:"recovered_through_index,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The descriptor at the replica's creation. The store holds the current one.
+	Shard         *v1.Shard `protobuf:"bytes,9,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -525,6 +527,13 @@ func (x *Catalog) GetRecoveredThroughIndex() uint64 {
 	return 0
 }
 
+func (x *Catalog) GetShard() *v1.Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
 // Identity is a node's durable record of itself.
 type Identity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -608,7 +617,7 @@ var File_internal_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_statepb_state_proto_rawDesc = "" +
 	"\n" +
-	"\x1cinternal/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\x90\x02\n" +
+	"\x1cinternal/statepb/state.proto\x12\x10splitkv.state.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\x8c\x02\n" +
 	"\aApplied\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12'\n" +
 	"\x05shard\x18\x02 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x12\n" +
@@ -616,8 +625,8 @@ const file_internal_statepb_state_proto_rawDesc = "" +
 	"\flast_version\x18\x04 \x01(\x04R\vlastVersion\x12'\n" +
 	"\x05split\x18\x05 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12\x1f\n" +
 	"\vretry_table\x18\x06 \x01(\fR\n" +
-	"retryTable\x124\n" +
-	"\x16earliest_expiry_micros\x18\a \x01(\x03R\x14earliestExpiryMicros\"\xf2\x01\n" +
+	"retryTable\x120\n" +
+	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\"\xf2\x01\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -634,7 +643,7 @@ const file_internal_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xd2\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xfb\x03\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -646,7 +655,8 @@ const file_internal_statepb_state_proto_rawDesc = "" +
 	"recovering\x18\x06 \x01(\bR\n" +
 	"recovering\x12&\n" +
 	"\x0fvote_floor_term\x18\a \x01(\x04R\rvoteFloorTerm\x126\n" +
-	"\x17recovered_through_index\x18\b \x01(\x04R\x15recoveredThroughIndex\"\x8e\x01\n" +
+	"\x17recovered_through_index\x18\b \x01(\x04R\x15recoveredThroughIndex\x12'\n" +
+	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\x8e\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
@@ -696,11 +706,12 @@ var file_internal_statepb_state_proto_depIdxs = []int32{
 	3, // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
 	4, // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
 	0, // 5: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	7, // 6: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_statepb_state_proto_init() }

@@ -29,7 +29,7 @@ func (m *Applied) CloneVT() *Applied {
 	r.FormatVersion = m.FormatVersion
 	r.Term = m.Term
 	r.LastVersion = m.LastVersion
-	r.EarliestExpiryMicros = m.EarliestExpiryMicros
+	r.LatestExpiryMicros = m.LatestExpiryMicros
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -171,6 +171,13 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.Recovering = m.Recovering
 	r.VoteFloorTerm = m.VoteFloorTerm
 	r.RecoveredThroughIndex = m.RecoveredThroughIndex
+	if rhs := m.Shard; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
+			r.Shard = vtpb.CloneVT()
+		} else {
+			r.Shard = proto.Clone(rhs).(*v1.Shard)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -239,7 +246,7 @@ func (this *Applied) EqualVT(that *Applied) bool {
 	if string(this.RetryTable) != string(that.RetryTable) {
 		return false
 	}
-	if this.EarliestExpiryMicros != that.EarliestExpiryMicros {
+	if this.LatestExpiryMicros != that.LatestExpiryMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -451,6 +458,13 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 	if this.RecoveredThroughIndex != that.RecoveredThroughIndex {
 		return false
 	}
+	if equal, ok := interface{}(this.Shard).(interface{ EqualVT(*v1.Shard) bool }); ok {
+		if !equal.EqualVT(that.Shard) {
+			return false
+		}
+	} else if !proto.Equal(this.Shard, that.Shard) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -522,8 +536,8 @@ func (m *Applied) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.EarliestExpiryMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestExpiryMicros))
+	if m.LatestExpiryMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestExpiryMicros))
 		i--
 		dAtA[i] = 0x38
 	}
@@ -842,6 +856,28 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Shard != nil {
+		if vtmsg, ok := interface{}(m.Shard).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Shard)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.RecoveredThroughIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RecoveredThroughIndex))
 		i--
@@ -993,8 +1029,8 @@ func (m *Applied) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.EarliestExpiryMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestExpiryMicros))
+	if m.LatestExpiryMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestExpiryMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1130,6 +1166,16 @@ func (m *Catalog) SizeVT() (n int) {
 	}
 	if m.RecoveredThroughIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveredThroughIndex))
+	}
+	if m.Shard != nil {
+		if size, ok := interface{}(m.Shard).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Shard)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1372,9 +1418,9 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarliestExpiryMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestExpiryMicros", wireType)
 			}
-			m.EarliestExpiryMicros = 0
+			m.LatestExpiryMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -1384,7 +1430,7 @@ func (m *Applied) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarliestExpiryMicros |= int64(b&0x7F) << shift
+				m.LatestExpiryMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2026,6 +2072,50 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shard == nil {
+				m.Shard = &v1.Shard{}
+			}
+			if unmarshal, ok := interface{}(m.Shard).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Shard); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2429,9 +2519,9 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 7:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EarliestExpiryMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestExpiryMicros", wireType)
 			}
-			m.EarliestExpiryMicros = 0
+			m.LatestExpiryMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -2441,7 +2531,7 @@ func (m *Applied) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EarliestExpiryMicros |= int64(b&0x7F) << shift
+				m.LatestExpiryMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3091,6 +3181,50 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Shard", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Shard == nil {
+				m.Shard = &v1.Shard{}
+			}
+			if unmarshal, ok := interface{}(m.Shard).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Shard); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

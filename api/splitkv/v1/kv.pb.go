@@ -1750,12 +1750,14 @@ func (x *ResponseBatch) GetClusterTimeMicros() int64 {
 }
 
 type Replica struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	NodeId        uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	Role          Replica_Role           `protobuf:"varint,3,opt,name=role,proto3,enum=splitkv.v1.Replica_Role" json:"role,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	NodeId    uint64                 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Role      Replica_Role           `protobuf:"varint,3,opt,name=role,proto3,enum=splitkv.v1.Replica_Role" json:"role,omitempty"`
+	// For a learner: the voter that leaves once the learner has caught up.
+	ReplacesReplicaId uint64 `protobuf:"varint,4,opt,name=replaces_replica_id,json=replacesReplicaId,proto3" json:"replaces_replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -1807,6 +1809,13 @@ func (x *Replica) GetRole() Replica_Role {
 		return x.Role
 	}
 	return Replica_ROLE_UNSPECIFIED
+}
+
+func (x *Replica) GetReplacesReplicaId() uint64 {
+	if x != nil {
+		return x.ReplacesReplicaId
+	}
+	return 0
 }
 
 // Shard describes one Raft group, which owns the keys in [start, end).
@@ -2221,12 +2230,13 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\"s\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xd5\x01\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\x85\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12,\n" +
-	"\x04role\x18\x03 \x01(\x0e2\x18.splitkv.v1.Replica.RoleR\x04role\"d\n" +
+	"\x04role\x18\x03 \x01(\x0e2\x18.splitkv.v1.Replica.RoleR\x04role\x12.\n" +
+	"\x13replaces_replica_id\x18\x04 \x01(\x04R\x11replacesReplicaId\"d\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -603,6 +603,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.ReplicaId = m.ReplicaId
 	r.NodeId = m.NodeId
 	r.Role = m.Role
+	r.ReplacesReplicaId = m.ReplacesReplicaId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1458,6 +1459,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.Role != that.Role {
+		return false
+	}
+	if this.ReplacesReplicaId != that.ReplacesReplicaId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2962,6 +2966,11 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReplacesReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacesReplicaId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Role != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Role))
 		i--
@@ -3756,6 +3765,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.Role != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Role))
+	}
+	if m.ReplacesReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacesReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7368,6 +7380,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Role |= Replica_Role(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesReplicaId", wireType)
+			}
+			m.ReplacesReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacesReplicaId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11457,6 +11488,25 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Role |= Replica_Role(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReplacesReplicaId", wireType)
+			}
+			m.ReplacesReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReplacesReplicaId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -40,3 +40,13 @@ func (r *Replica) NodeID() ids.NodeID { return ids.NodeID(r.GetNodeId()) }
 
 // IsVoter reports whether the replica votes in either half of the configuration.
 func (r *Replica) IsVoter() bool { return r != nil && r.Role != Replica_ROLE_LEARNER }
+
+// IsMoving reports whether the shard has a learner or is in joint consensus.
+func (s *Shard) IsMoving() bool {
+	for _, replica := range s.GetReplicas() {
+		if replica.Role != Replica_ROLE_VOTER {
+			return true
+		}
+	}
+	return false
+}

@@ -373,8 +373,10 @@ type SplitProgress struct {
 	BufferMemoryBytes     uint64                 `protobuf:"varint,9,opt,name=buffer_memory_bytes,json=bufferMemoryBytes,proto3" json:"buffer_memory_bytes,omitempty"`
 	BufferDiskBytes       uint64                 `protobuf:"varint,10,opt,name=buffer_disk_bytes,json=bufferDiskBytes,proto3" json:"buffer_disk_bytes,omitempty"`
 	// Unset while no estimate is possible.
-	SecondsLeft   *float64 `protobuf:"fixed64,11,opt,name=seconds_left,json=secondsLeft,proto3,oneof" json:"seconds_left,omitempty"`
-	Error         string   `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	SecondsLeft *float64 `protobuf:"fixed64,11,opt,name=seconds_left,json=secondsLeft,proto3,oneof" json:"seconds_left,omitempty"`
+	Error       string   `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
+	// From 0 to 1: how much the replica asks the leader to slow admission.
+	Pressure      float64 `protobuf:"fixed64,13,opt,name=pressure,proto3" json:"pressure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -491,6 +493,13 @@ func (x *SplitProgress) GetError() string {
 		return x.Error
 	}
 	return ""
+}
+
+func (x *SplitProgress) GetPressure() float64 {
+	if x != nil {
+		return x.Pressure
+	}
+	return 0
 }
 
 type HotPartition struct {
@@ -1076,7 +1085,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMPLETED\x10\x02\x12\x11\n" +
-	"\rSTATE_ABORTED\x10\x03\"\x80\x04\n" +
+	"\rSTATE_ABORTED\x10\x03\"\x9c\x04\n" +
 	"\rSplitProgress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x16.splitkv.v1.SplitPhaseR\x05phase\x12#\n" +
@@ -1090,7 +1099,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x11buffer_disk_bytes\x18\n" +
 	" \x01(\x04R\x0fbufferDiskBytes\x12&\n" +
 	"\fseconds_left\x18\v \x01(\x01H\x00R\vsecondsLeft\x88\x01\x01\x12\x14\n" +
-	"\x05error\x18\f \x01(\tR\x05errorB\x0f\n" +
+	"\x05error\x18\f \x01(\tR\x05error\x12\x1a\n" +
+	"\bpressure\x18\r \x01(\x01R\bpressureB\x0f\n" +
 	"\r_seconds_left\"B\n" +
 	"\fHotPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x14\n" +

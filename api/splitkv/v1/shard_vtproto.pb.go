@@ -79,6 +79,7 @@ func (m *SplitProgress) CloneVT() *SplitProgress {
 	r.BufferMemoryBytes = m.BufferMemoryBytes
 	r.BufferDiskBytes = m.BufferDiskBytes
 	r.Error = m.Error
+	r.Pressure = m.Pressure
 	if rhs := m.SecondsLeft; rhs != nil {
 		tmpVal := *rhs
 		r.SecondsLeft = &tmpVal
@@ -388,6 +389,9 @@ func (this *SplitProgress) EqualVT(that *SplitProgress) bool {
 		return false
 	}
 	if this.Error != that.Error {
+		return false
+	}
+	if this.Pressure != that.Pressure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -842,6 +846,12 @@ func (m *SplitProgress) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Pressure != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.Pressure))))
+		i--
+		dAtA[i] = 0x69
 	}
 	if len(m.Error) > 0 {
 		i -= len(m.Error)
@@ -1513,6 +1523,9 @@ func (m *SplitProgress) SizeVT() (n int) {
 	l = len(m.Error)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Pressure != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2439,6 +2452,17 @@ func (m *SplitProgress) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Error = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressure", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Pressure = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4386,6 +4410,17 @@ func (m *SplitProgress) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Error = stringValue
 			iNdEx = postIndex
+		case 13:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Pressure", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.Pressure = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

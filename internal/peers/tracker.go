@@ -1,0 +1,161 @@
+// Package peers tracks the liveness and the clocks of the nodes that share a
+// shard with this one.
+//
+// Liveness is per node pair, so an idle shard needs no heartbeats of its own.
+// It affects only how soon things happen, never what is safe.
+package peers
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+)
+
+const (
+	pingInterval = time.Second
+	// retryInterval applies to a peer whose clock is unknown, until it is suspected.
+	retryInterval = 100 * time.Millisecond
+	// silenceTimeout is counted in calls to Tick, so that a pause of this node
+	// does not make it suspect every other.
+	silenceTimeout = 2500 * time.Millisecond
+)
+
+// Options configures a Tracker.
+type Options struct {
+	Runtime env.Runtime
+	Self    ids.NodeID
+	Send    func(ids.NodeID, *peerpb.Ping)
+	// OnChange reports that a peer fell silent, returned or restarted.
+	OnChange func(ids.NodeID)
+}
+
+// Tracker is safe for concurrent use.
+type Tracker struct {
+	Options
+	bootID uint64
+
+	mu    sync.RWMutex
+	peers map[ids.NodeID]*peer
+	// clusterOffset is cluster time minus the monotonic clock, if known.
+	clusterOffset ids.Timestamp
+}
+
+type peer struct {
+	referenceCount int
+	bootID         uint64
+	silence        time.Duration
+	sincePing      time.Duration
+	clock          clockSample
+}
+
+func (p *peer) isLive() bool { return p.silence < silenceTimeout }
+
+// NewTracker returns a Tracker with no peers.
+func NewTracker(options Options) *Tracker {
+	return &Tracker{Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer)}
+}
+
+// Replace tracks the nodes of next in place of those of previous. Either may be nil.
+func (t *Tracker) Replace(previous, next *pb.Shard) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, replica := range next.GetReplicas() {
+		if replica.NodeID() == t.Self {
+			continue
+		}
+		if t.peers[replica.NodeID()] == nil {
+			t.peers[replica.NodeID()] = &peer{sincePing: pingInterval}
+		}
+		t.peers[replica.NodeID()].referenceCount++
+	}
+	for _, replica := range previous.GetReplicas() {
+		if p := t.peers[replica.NodeID()]; p != nil {
+			if p.referenceCount--; p.referenceCount == 0 {
+				delete(t.peers, replica.NodeID())
+			}
+		}
+	}
+}
+
+// IsLive reports whether node is this one or has answered recently.
+func (t *Tracker) IsLive(node ids.NodeID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return node == t.Self || p != nil && p.isLive()
+}
+
+// Tick sends the pings that are due. The caller runs it once each interval.
+func (t *Tracker) Tick(interval time.Duration) {
+	var due, suspected []ids.NodeID
+	elapsed := t.Runtime.Elapsed()
+	t.mu.Lock()
+	for id, p := range t.peers {
+		wasLive := p.isLive()
+		p.silence += interval
+		p.sincePing += interval
+		if wasLive && !p.isLive() {
+			suspected = append(suspected, id)
+		}
+		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && p.isLive() && !p.clock.isValid(elapsed) {
+			p.sincePing = 0
+			due = append(due, id)
+		}
+	}
+	if len(due) > 0 {
+		t.updateClusterOffset(slices.Collect(maps.Values(t.peers)), elapsed)
+	}
+	t.mu.Unlock()
+
+	slices.Sort(due)
+	slices.Sort(suspected)
+	for _, id := range due {
+		t.Send(id, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(elapsed)})
+	}
+	for _, id := range suspected {
+		t.OnChange(id)
+	}
+}
+
+// MarkDown suspects node at once, because a connection to it broke.
+func (t *Tracker) MarkDown(node ids.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[node]; p != nil {
+		p.silence, p.sincePing = silenceTimeout, pingInterval
+	}
+}
+
+// Receive handles a ping or its reply.
+func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
+	if !ping.IsReply {
+		t.Send(from, &peerpb.Ping{
+			BootId: t.bootID, SentNanos: ping.SentNanos, RequesterBootId: ping.BootId,
+			IsReply: true, WallMicros: int64(t.Runtime.Now()),
+		})
+	}
+	changed := false
+	t.mu.Lock()
+	switch p := t.peers[from]; {
+	case p == nil:
+	case !ping.IsReply:
+		// Only a reply shows that both directions work, so ask for one now.
+		if !p.isLive() || p.bootID != ping.BootId {
+			p.sincePing = pingInterval
+		}
+	case ping.RequesterBootId == t.bootID:
+		changed = !p.isLive() || p.bootID != ping.BootId
+		p.silence, p.bootID = 0, ping.BootId
+		p.clock.observe(ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed())
+	}
+	t.mu.Unlock()
+	if changed {
+		t.OnChange(from)
+	}
+}
