@@ -1,0 +1,46 @@
+package rpc
+
+import (
+	"google.golang.org/grpc/encoding"
+	"google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Message is a protobuf message with the methods that vtprotobuf generates.
+type Message interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	// UnmarshalVTUnsafe leaves byte and string fields aliasing data.
+	UnmarshalVTUnsafe(data []byte) error
+}
+
+// codec is gRPC's "proto" codec without reflection. Messages that lack the
+// generated methods, such as the reflection service's, use the standard codec.
+type codec struct{}
+
+func (codec) Name() string { return proto.Name }
+
+func (codec) Marshal(value any) (mem.BufferSlice, error) {
+	message, ok := value.(Message)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Marshal(value)
+	}
+	size := message.SizeVT()
+	var buffer mem.Buffer
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		buffer = make(mem.SliceBuffer, size)
+	} else {
+		buffer = mem.NewBuffer(mem.DefaultBufferPool().Get(size), mem.DefaultBufferPool())
+	}
+	_, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData())
+	return mem.BufferSlice{buffer}, err
+}
+
+func (codec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, ok := value.(Message)
+	if !ok {
+		return encoding.GetCodecV2(proto.Name).Unmarshal(data, value)
+	}
+	// Materialize copies, so message does not alias gRPC's pooled buffers.
+	return message.UnmarshalVTUnsafe(data.Materialize())
+}

@@ -1,0 +1,81 @@
+package rpc
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"sync"
+)
+
+// frameHeaderBytes covers the payload's length and its CRC-32C, both
+// little-endian. TCP's own checksum is too weak for bytes that become durable.
+const frameHeaderBytes = 8
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// writeBuffers is shared, so that an idle connection holds no write buffer.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn carries one protobuf message in each frame. One goroutine may send
+// while another receives; Close and the deadline methods are always safe. After
+// an error the connection must be closed.
+type Conn struct {
+	net.Conn
+	reader *bufio.Reader
+}
+
+func newConn(connection net.Conn, readBufferBytes int) *Conn {
+	return &Conn{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferBytes)}
+}
+
+// Send writes message as one frame. It does not retain message.
+func (c *Conn) Send(message Message) error {
+	size := message.SizeVT()
+	if size > MaxMessageBytes {
+		return newFrameSizeError(size)
+	}
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	if cap(*buffer) < frameHeaderBytes+size {
+		*buffer = make([]byte, frameHeaderBytes+size+size/4)
+	}
+	frame := (*buffer)[:frameHeaderBytes+size]
+	payload := frame[frameHeaderBytes:]
+	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint32(frame, uint32(size))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, castagnoli))
+	_, err := c.Write(frame)
+	return err
+}
+
+// Receive merges the next frame into message, whose byte fields then alias one
+// new buffer. It returns io.EOF if the other end closed between frames.
+func (c *Conn) Receive(message Message) error {
+	header, err := c.reader.Peek(frameHeaderBytes)
+	if err != nil {
+		return err
+	}
+	size, checksum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	if size > MaxMessageBytes {
+		return newFrameSizeError(int(size))
+	}
+	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
+	payload := make([]byte, size)
+	if _, err := io.ReadFull(c.reader, payload); err != nil {
+		return fmt.Errorf("read frame of %d bytes: %w", size, err)
+	}
+	if crc32.Checksum(payload, castagnoli) != checksum {
+		return errors.New("frame checksum mismatch")
+	}
+	return message.UnmarshalVTUnsafe(payload)
+}
+
+func newFrameSizeError(size int) error {
+	return fmt.Errorf("frame is %d bytes; the limit is %d", size, MaxMessageBytes)
+}

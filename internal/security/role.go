@@ -1,0 +1,72 @@
+// Package security issues and loads the certificates of mutual TLS, and says
+// what the holder of each may do.
+//
+// One certificate authority signs the certificates of nodes and of clients, so
+// a valid chain alone proves little: the role in the certificate's
+// organizational unit decides whether its holder may read, write, administer, or
+// act as a node. Only node certificates are valid for server authentication, so
+// a client certificate cannot impersonate a node in either direction.
+package security
+
+import (
+	"crypto/x509"
+	"fmt"
+	"slices"
+)
+
+// Role is a level of access. Each role includes all lower ones.
+type Role int
+
+// The roles, in ascending order.
+const (
+	// RoleNone may do nothing.
+	RoleNone Role = iota
+	// RoleReadOnly may read records and routes.
+	RoleReadOnly
+	// RoleReadWrite may also write records.
+	RoleReadWrite
+	// RoleAdmin may also operate the cluster and read profiles.
+	RoleAdmin
+	// RoleNode may also join the cluster and send peer messages.
+	RoleNode
+)
+
+var roleNames = []string{"none", "read-only", "read-write", "admin", "node"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole is the inverse of String, for every role but RoleNone.
+func ParseRole(name string) (Role, error) {
+	if index := slices.Index(roleNames, name); index > 0 {
+		return Role(index), nil
+	}
+	return RoleNone, fmt.Errorf("unknown role %q; the roles are read-only, read-write, admin and node", name)
+}
+
+// Identity is the authenticated caller of a connection.
+type Identity struct {
+	Name string
+	Role Role
+}
+
+// InsecureIdentity is every caller of a node that runs without TLS.
+var InsecureIdentity = Identity{Name: "anonymous", Role: RoleNode}
+
+// GetIdentity reads the identity from a verified certificate. Unless the
+// certificate names exactly one known role, the identity has RoleNone.
+func GetIdentity(certificate *x509.Certificate) Identity {
+	identity := Identity{Name: certificate.Subject.CommonName}
+	if units := certificate.Subject.OrganizationalUnit; len(units) == 1 {
+		identity.Role, _ = ParseRole(units[0])
+	}
+	return identity
+}
+
+// Authorize returns an error that names action unless the identity has at
+// least the required role.
+func (i Identity) Authorize(action string, required Role) error {
+	if i.Role < required {
+		return fmt.Errorf("%s requires role %s, but certificate %q has role %s", action, required, i.Name, i.Role)
+	}
+	return nil
+}
