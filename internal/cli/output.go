@@ -1,0 +1,73 @@
+package cli
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
+)
+
+// printResult writes a command's result to standard output: value as one line
+// of JSON under --output json, else what printText writes, with tab-separated
+// cells aligned in columns. A protobuf message uses the protobuf JSON mapping.
+func (o *globalOptions) printResult(command *cobra.Command, value any, printText func(io.Writer)) error {
+	if o.output == outputText {
+		table := tabwriter.NewWriter(command.OutOrStdout(), 0, 0, 2, ' ', 0)
+		printText(table)
+		return table.Flush()
+	}
+	if message, ok := value.(proto.Message); ok {
+		encoded, err := protojson.MarshalOptions{UseProtoNames: true, EmitDefaultValues: true}.Marshal(message)
+		if err != nil {
+			return err
+		}
+		// The encoder below removes the random spaces that protojson inserts.
+		value = json.RawMessage(encoded)
+	}
+	return json.NewEncoder(command.OutOrStdout()).Encode(value)
+}
+
+// printRow writes one row of a table.
+func printRow(output io.Writer, cells ...any) {
+	texts := make([]string, len(cells))
+	for index, cell := range cells {
+		texts[index] = fmt.Sprint(cell)
+	}
+	fmt.Fprintln(output, strings.Join(texts, "\t"))
+}
+
+// byteSize is a flag value such as 512MiB or 2GB.
+type byteSize int64
+
+func (s *byteSize) Type() string { return "bytes" }
+
+func (s *byteSize) String() string {
+	if *s == 0 {
+		return "0"
+	}
+	if text := humanize.IBytes(uint64(*s)); s.equals(text) {
+		return text
+	}
+	return strconv.FormatInt(int64(*s), 10)
+}
+
+func (s *byteSize) equals(text string) bool {
+	var parsed byteSize
+	return parsed.Set(text) == nil && parsed == *s
+}
+
+func (s *byteSize) Set(text string) error {
+	size, err := humanize.ParseBytes(text)
+	if err != nil || int64(size) < 0 {
+		return fmt.Errorf("expected a size such as 512MiB, got %q", text)
+	}
+	*s = byteSize(size)
+	return nil
+}
