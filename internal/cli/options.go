@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/finchline/splitkv/internal/adminclient"
 	"github.com/finchline/splitkv/internal/security"
 )
 
@@ -83,4 +84,25 @@ func (o *globalOptions) loadTLS() (*tls.Config, error) {
 // withTimeout bounds one request by --command-timeout.
 func (o *globalOptions) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, o.commandTimeout)
+}
+
+// dialAdmin returns a client of endpoints. The caller closes it.
+func (o *globalOptions) dialAdmin(endpoints ...string) (*adminclient.Client, error) {
+	tlsConfig, err := o.loadTLS()
+	if err != nil {
+		return nil, err
+	}
+	return adminclient.New(adminclient.Options{Endpoints: endpoints, TLS: tlsConfig, DialTimeout: o.dialTimeout, CallTimeout: o.commandTimeout})
+}
+
+// withAdmin adapts a command that needs a client of --endpoints to cobra's RunE.
+func (o *globalOptions) withAdmin(run func(*cobra.Command, *adminclient.Client, []string) error) func(*cobra.Command, []string) error {
+	return func(command *cobra.Command, arguments []string) error {
+		admin, err := o.dialAdmin(o.endpoints...)
+		if err != nil {
+			return err
+		}
+		defer admin.Close()
+		return run(command, admin, arguments)
+	}
 }

@@ -81,6 +81,7 @@ func newRootCommand() *cobra.Command {
 	}
 	options.addFlags(root)
 	// One line for each group of commands.
+	root.AddCommand(newSplitCommand(options))
 	return root
 }
 

@@ -587,8 +587,13 @@ type GetNodeResponse struct {
 	// Local replicas that cannot vote or serve, each with its reason.
 	UnavailableReplicas []*ShardStatus `protobuf:"bytes,11,rep,name=unavailable_replicas,json=unavailableReplicas,proto3" json:"unavailable_replicas,omitempty"`
 	Verification        *Verification  `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	ProcessId           int64          `protobuf:"varint,13,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The dashboard, metrics and health endpoints; empty if they are off.
+	HttpAddress string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The newest route that the node knows of the system shard.
+	SystemRoute   *Route `protobuf:"bytes,15,opt,name=system_route,json=systemRoute,proto3" json:"system_route,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -701,6 +706,27 @@ func (x *GetNodeResponse) GetUnavailableReplicas() []*ShardStatus {
 func (x *GetNodeResponse) GetVerification() *Verification {
 	if x != nil {
 		return x.Verification
+	}
+	return nil
+}
+
+func (x *GetNodeResponse) GetProcessId() int64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetHttpAddress() string {
+	if x != nil {
+		return x.HttpAddress
+	}
+	return ""
+}
+
+func (x *GetNodeResponse) GetSystemRoute() *Route {
+	if x != nil {
+		return x.SystemRoute
 	}
 	return nil
 }
@@ -943,8 +969,10 @@ func (x *ListShardsRequest) GetEnd() []byte {
 }
 
 type ListShardsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Shards        []*ShardStatus         `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order. A shard whose leader did not answer has only its last known
+	// route and an unavailable_reason.
+	Shards        []*ShardStatus `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1765,7 +1793,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"shardCount\x121\n" +
 	"\x15system_leader_node_id\x18\x05 \x01(\x04R\x12systemLeaderNodeId\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
-	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xa4\x04\n" +
+	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\x9c\x05\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -1781,7 +1809,11 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x12route_lookup_count\x18\n" +
 	" \x01(\x04R\x10routeLookupCount\x12J\n" +
 	"\x14unavailable_replicas\x18\v \x03(\v2\x17.splitkv.v1.ShardStatusR\x13unavailableReplicas\x12<\n" +
-	"\fverification\x18\f \x01(\v2\x18.splitkv.v1.VerificationR\fverification\"\\\n" +
+	"\fverification\x18\f \x01(\v2\x18.splitkv.v1.VerificationR\fverification\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\r \x01(\x03R\tprocessId\x12!\n" +
+	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x124\n" +
+	"\fsystem_route\x18\x0f \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"F\n" +
@@ -1907,12 +1939,13 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*ReadShardResponse)(nil),     // 30: splitkv.v1.ReadShardResponse
 	(*ShardStatus)(nil),           // 31: splitkv.v1.ShardStatus
 	(*Verification)(nil),          // 32: splitkv.v1.Verification
-	(*Split)(nil),                 // 33: splitkv.v1.Split
-	(*SplitProgress)(nil),         // 34: splitkv.v1.SplitProgress
-	(*Shard)(nil),                 // 35: splitkv.v1.Shard
-	(*Record)(nil),                // 36: splitkv.v1.Record
-	(*SplitShardRequest)(nil),     // 37: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil),    // 38: splitkv.v1.SplitShardResponse
+	(*Route)(nil),                 // 33: splitkv.v1.Route
+	(*Split)(nil),                 // 34: splitkv.v1.Split
+	(*SplitProgress)(nil),         // 35: splitkv.v1.SplitProgress
+	(*Shard)(nil),                 // 36: splitkv.v1.Shard
+	(*Record)(nil),                // 37: splitkv.v1.Record
+	(*SplitShardRequest)(nil),     // 38: splitkv.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),    // 39: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -1924,53 +1957,54 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	2,  // 6: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
 	31, // 7: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
 	32, // 8: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	0,  // 9: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
-	3,  // 10: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	31, // 11: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	33, // 12: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	34, // 13: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	32, // 14: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	33, // 15: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	32, // 16: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	35, // 17: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	36, // 18: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	4,  // 19: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 20: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 21: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	10, // 22: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	12, // 23: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	14, // 24: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	37, // 25: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	16, // 26: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	18, // 27: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	20, // 28: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	21, // 29: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	22, // 30: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	23, // 31: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	25, // 32: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	27, // 33: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	29, // 34: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	5,  // 35: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 36: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 37: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 38: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 39: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 40: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	38, // 41: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 42: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 43: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	17, // 44: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	31, // 45: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	31, // 46: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	24, // 47: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	26, // 48: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	28, // 49: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	30, // 50: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	35, // [35:51] is the sub-list for method output_type
-	19, // [19:35] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	33, // 9: splitkv.v1.GetNodeResponse.system_route:type_name -> splitkv.v1.Route
+	0,  // 10: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
+	3,  // 11: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
+	31, // 12: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	34, // 13: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	35, // 14: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	32, // 15: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	34, // 16: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	32, // 17: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	36, // 18: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	37, // 19: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	4,  // 20: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 21: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 22: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	10, // 23: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	12, // 24: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	14, // 25: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	38, // 26: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	16, // 27: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	18, // 28: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	20, // 29: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	21, // 30: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	22, // 31: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	23, // 32: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	25, // 33: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	27, // 34: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	29, // 35: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	5,  // 36: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 37: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 38: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	11, // 39: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	13, // 40: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	15, // 41: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	39, // 42: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	17, // 43: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 44: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	17, // 45: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	31, // 46: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	31, // 47: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	24, // 48: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	26, // 49: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	28, // 50: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	30, // 51: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	36, // [36:52] is the sub-list for method output_type
+	20, // [20:36] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }

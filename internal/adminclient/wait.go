@@ -1,0 +1,109 @@
+package adminclient
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+const (
+	minPollInterval = 10 * time.Millisecond
+	maxPollInterval = 250 * time.Millisecond
+	// outageTimeout is how long Poll tolerates nothing but transient errors.
+	outageTimeout = time.Minute
+)
+
+// Poll calls check, at growing intervals, until it reports that it is done or
+// fails. A transient error ends the wait only after a minute of them, so that
+// a long operation can be followed through an election or a restart.
+func Poll(ctx context.Context, check func() (done bool, err error)) error {
+	lastAnswer := time.Now()
+	for interval := minPollInterval; ; interval = min(interval*3/2, maxPollInterval) {
+		done, err := check()
+		switch {
+		case err == nil && done:
+			return nil
+		case err == nil:
+			lastAnswer = time.Now()
+		case !IsTransient(err) || time.Since(lastAnswer) > outageTimeout:
+			return err
+		}
+		select {
+		case <-time.After(interval):
+		case <-ctx.Done():
+			if err != nil {
+				return fmt.Errorf("%w; last error: %w", ctx.Err(), err)
+			}
+			return ctx.Err()
+		}
+	}
+}
+
+// WaitUntilServing waits until the system shard and every user shard has a
+// leader that answers. It passes the current obstacle to report after each poll.
+func (c *Client) WaitUntilServing(ctx context.Context, report func(obstacle string)) error {
+	obstacle := "no node has answered"
+	err := Poll(ctx, func() (bool, error) {
+		current, err := c.findObstacle(ctx)
+		if current != "" {
+			obstacle = current
+			report(obstacle)
+		}
+		return current == "", err
+	})
+	if err != nil {
+		return fmt.Errorf("wait for the cluster to serve: %s: %w", obstacle, err)
+	}
+	return nil
+}
+
+func (c *Client) findObstacle(ctx context.Context) (string, error) {
+	cluster, err := c.GetCluster(ctx, &pb.GetClusterRequest{})
+	if err != nil {
+		return "", err
+	}
+	if cluster.SystemLeaderNodeId == 0 {
+		return "the system shard has no leader", nil
+	}
+	listing, err := c.ListShards(ctx, &pb.ListShardsRequest{})
+	if err != nil {
+		return "", err
+	}
+	if unavailable := FilterUnavailable(listing.Shards); len(unavailable) > 0 {
+		return fmt.Sprintf("%d of %d shards do not serve (shard %d: %s)", len(unavailable), len(listing.Shards),
+			unavailable[0].GetRoute().GetShard().GetId(), unavailable[0].UnavailableReason), nil
+	}
+	return "", nil
+}
+
+// FilterUnavailable returns the shards that cannot serve.
+func FilterUnavailable(shards []*pb.ShardStatus) []*pb.ShardStatus {
+	var unavailable []*pb.ShardStatus
+	for _, shard := range shards {
+		if shard.UnavailableReason != "" {
+			unavailable = append(unavailable, shard)
+		}
+	}
+	return unavailable
+}
+
+// WaitForSplit waits until the split has aborted, or until its children serve
+// and any verification has ended. It passes each status to report.
+func (c *Client) WaitForSplit(ctx context.Context, splitID uint64, report func(*pb.GetSplitResponse)) (*pb.GetSplitResponse, error) {
+	var response *pb.GetSplitResponse
+	err := Poll(ctx, func() (done bool, err error) {
+		if response, err = c.GetSplit(ctx, &pb.GetSplitRequest{SplitId: splitID}); err != nil {
+			return false, err
+		}
+		report(response)
+		for _, verification := range response.Verifications {
+			if !verification.Finished {
+				return false, nil
+			}
+		}
+		return response.ChildrenServing || response.Split.GetState() == pb.Split_STATE_ABORTED, nil
+	})
+	return response, err
+}

@@ -1,0 +1,95 @@
+// Package harness gives tests the splitkv binary and local clusters that run it.
+//
+// A test package that uses it declares:
+//
+//	func TestMain(m *testing.M) { harness.Main(m) }
+package harness
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/localcluster"
+)
+
+const (
+	// Timeout bounds any one wait. It is generous: it detects a hang, not slowness.
+	Timeout = 2 * time.Minute
+	// failureLogLines is how much of each node's log a failed test prints.
+	failureLogLines = 40
+)
+
+var binaryDirectory string
+
+// Main runs the package's tests and deletes the binary afterwards.
+func Main(m *testing.M) {
+	var err error
+	if binaryDirectory, err = os.MkdirTemp("", "splitkv-binary-"); err != nil {
+		panic(err)
+	}
+	defer os.RemoveAll(binaryDirectory)
+	m.Run()
+}
+
+var buildBinary = sync.OnceValues(func() (string, error) {
+	path := filepath.Join(binaryDirectory, "splitkv")
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/finchline/splitkv/cmd/splitkv").CombinedOutput()
+	if err != nil {
+		return "", fmt.Errorf("build splitkv: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// GetBinary returns the path of the splitkv binary, which it builds on first use.
+func GetBinary(t testing.TB) string {
+	t.Helper()
+	require.NotEmpty(t, binaryDirectory, "TestMain must call harness.Main")
+	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// NewContext returns a context that ends after Timeout or with the test.
+func NewContext(t testing.TB) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), Timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+// StartCluster starts a cluster that is destroyed when the test ends. Unless
+// options.OnExit is set, a node that exits by itself fails the test. A failed
+// test prints the end of each node's log.
+func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Cluster {
+	t.Helper()
+	options.Binary = GetBinary(t)
+	if options.OnExit == nil {
+		options.OnExit = func(index int, err error) { t.Errorf("node %d exited: %v", index, err) }
+	}
+	cluster, err := localcluster.Start(NewContext(t), options)
+	require.NoError(t, err)
+	t.Cleanup(func() {
+		if t.Failed() {
+			printLogs(t, cluster)
+		}
+		require.NoError(t, cluster.Destroy())
+	})
+	return cluster
+}
+
+func printLogs(t testing.TB, cluster *localcluster.Cluster) {
+	for index := range cluster.Endpoints() {
+		if log, err := os.ReadFile(cluster.LogPath(index)); err == nil {
+			lines := strings.Split(string(log), "\n")
+			t.Logf("log of node%d:\n%s", index, strings.Join(lines[max(0, len(lines)-failureLogLines):], "\n"))
+		}
+	}
+}
