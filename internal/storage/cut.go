@@ -60,7 +60,7 @@ func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 		s.engine.options.Runtime.Reach("excise.before")
 		defer s.engine.options.Runtime.Reach("excise.after")
 		// A file that crosses a bound of spans still has rows outside them.
-		for _, gap := range ComplementSpans(spans) {
+		for _, gap := range complementSpans(spans) {
 			if err := child.db.Excise(context.Background(), pebble.KeyRange(gap)); err != nil {
 				return err
 			}
@@ -69,8 +69,8 @@ func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 	})
 }
 
-// ComplementSpans returns the row keys outside spans, which must be in order.
-func ComplementSpans(spans []keys.Span) (gaps []keys.Span) {
+// complementSpans returns the row keys outside spans, which must be in order.
+func complementSpans(spans []keys.Span) (gaps []keys.Span) {
 	start := []byte{0}
 	for _, span := range spans {
 		if bytes.Compare(start, span.Start) < 0 {
@@ -79,6 +79,25 @@ func ComplementSpans(spans []keys.Span) (gaps []keys.Span) {
 		start = span.End
 	}
 	return append(gaps, keys.Span{Start: start, End: rowSpan.End})
+}
+
+// FindKeyOutside returns the key of a row outside spans, or nil if there is
+// none. Unlike Scan, it also sees what a child's files hold outside its range.
+func (s *Snapshot) FindKeyOutside(spans []keys.Span) (foundKey []byte, err error) {
+	unclipped := Snapshot{files: s.files, views: s.views}
+	if s.spans != nil {
+		unclipped.views = nil // inherited tables hold the sibling's rows too
+	}
+	for _, gap := range complementSpans(spans) {
+		err := unclipped.Scan(gap, func(key, _ []byte) bool {
+			foundKey = bytes.Clone(key)
+			return false
+		})
+		if foundKey != nil || err != nil {
+			return foundKey, err
+		}
+	}
+	return nil, nil
 }
 
 // IngestFlush moves files of the parent's next Flush, including its state
@@ -104,3 +123,6 @@ func (s *Store) IngestFlush(paths []string) error {
 		return nil
 	})
 }
+
+// Directory returns the directory that holds the store's files.
+func (s *Store) Directory() string { return s.directory }

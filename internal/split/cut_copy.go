@@ -1,0 +1,126 @@
+package split
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+const (
+	defaultCopyBytesPerSecond = 128 << 20
+	// A file is one step of the copy: it bounds how long a flush waits for the
+	// I/O queue, and how much work a crash loses.
+	copyFilesPerSecond = 4
+	maxCopyFileBytes   = 16 << 20
+)
+
+func (s *Staging) makeSourcePath() string { return s.makePath(copyName, "source") }
+
+func (s *Staging) makeCopyPath(childIndex, fileIndex int) string {
+	return s.makePath(copyName, formatTableName(childIndex, fileIndex))
+}
+
+// findCopySpan returns the rest of the span that is being copied, if any.
+func (s *Staging) findCopySpan() (childIndex int, span keys.Span, found bool) {
+	spanIndex := s.manifest.SpanIndex
+	for childIndex, child := range s.options.Children {
+		spans := child.Range.Spans()
+		if spanIndex < len(spans) {
+			if span = spans[spanIndex]; s.manifest.NextKey != nil {
+				span.Start = s.manifest.NextKey
+			}
+			return childIndex, span, true
+		}
+		spanIndex -= len(spans)
+	}
+	return 0, span, false
+}
+
+// copyNextFile writes one file, records it, and schedules the next.
+func (s *Staging) copyNextFile() error {
+	s.updateProgress(func(p *Progress) {
+		p.CutBytes, p.CutTotalBytes = s.manifest.CopiedBytes, max(s.manifest.CopiedBytes, s.source.FileBytes())
+	})
+	childIndex, span, found := s.findCopySpan()
+	if !found {
+		return s.completeCopy()
+	}
+	start := s.options.Runtime.Elapsed()
+	s.options.Runtime.Reach("copy.file.before")
+	byteCount, nextKey, err := s.writeCopyFile(s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex]), span)
+	if err != nil {
+		return fmt.Errorf("copy from key %q: %w", span.Start, err)
+	}
+	s.options.Runtime.Reach("copy.file.after")
+
+	if s.manifest.NextKey = nextKey; nextKey == nil {
+		s.manifest.SpanIndex++
+	}
+	if byteCount > 0 {
+		s.manifest.FileCounts[childIndex]++
+		s.manifest.CopiedBytes += byteCount
+		if err := s.writeManifest(); err != nil {
+			return err
+		}
+	}
+	interval := time.Duration(byteCount) * time.Second / time.Duration(s.options.CopyBytesPerSecond)
+	s.postStepAfter(max(0, interval-(s.options.Runtime.Elapsed()-start)), s.copyNextFile)
+	return nil
+}
+
+// writeCopyFile copies the first rows of span to a durable file at path.
+// nextKey is the first row that it did not copy, or nil if there is none.
+func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, nextKey []byte, err error) {
+	snapshot, err := s.source.Snapshot()
+	if err != nil {
+		return 0, nil, err
+	}
+	defer snapshot.Close()
+	writer, err := s.options.Engine.NewSeedWriter(path)
+	if err != nil {
+		return 0, nil, err
+	}
+	maxBytes := min(max(s.options.CopyBytesPerSecond/copyFilesPerSecond, 1), maxCopyFileBytes)
+	var writeErr error
+	err = snapshot.Scan(span, func(key, value []byte) bool {
+		if byteCount >= maxBytes {
+			nextKey = bytes.Clone(key)
+			return false
+		}
+		byteCount += int64(len(key) + len(value))
+		writeErr = writer.Add(key, value)
+		return writeErr == nil
+	})
+	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close(), s.syncDirectory(s.makePath(copyName)))
+}
+
+// completeCopy creates the children from the copied files.
+func (s *Staging) completeCopy() error {
+	mark, state := s.source.DurableState()
+	s.closeStores()
+	if err := s.removeChildren(); err != nil {
+		return err
+	}
+	var paths []string
+	for childIndex, child := range s.options.Children {
+		paths = paths[:0]
+		for fileIndex := range s.manifest.FileCounts[childIndex] {
+			paths = append(paths, s.makeCopyPath(childIndex, fileIndex))
+		}
+		s.options.Runtime.Reach("copy.create.before")
+		store, err := s.options.Engine.Create(child.Directory, mark, state, paths)
+		if err != nil {
+			return err
+		}
+		s.children = append(s.children, store)
+		s.options.Runtime.Reach("copy.create.after")
+	}
+	s.manifest.IsCut = true
+	if err := s.writeManifest(); err != nil {
+		return err
+	}
+	return s.startReplay()
+}

@@ -1,0 +1,88 @@
+package split
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+const activationRetryDelay = 250 * time.Millisecond
+
+// Activate freezes the parent at its last applied mark and passes the
+// children's stores to done. It must be called once, by the parent's writer.
+// states[i] is the state of child i. A nil state deletes that child's staging
+// store, and yields a nil store.
+//
+// In StageReady it does no I/O and calls done before it returns. Otherwise it
+// cuts the parent's files anew by link, and retries until that succeeds, the
+// parent is found corrupt, or the staging is closed.
+func (s *Staging) Activate(states [][]byte, done func(children []*storage.Store, err error)) {
+	// Under the lock, no failed replay can let a table leave the parent's
+	// memory between the check and Freeze.
+	s.mu.Lock()
+	s.activating = true
+	isReady := s.progress.Stage == StageReady && !s.ended
+	handover := s.options.Parent.Freeze()
+	if !isReady {
+		s.options.Parent.PostIO(func() { s.activateByLink(handover, states, done) })
+		s.mu.Unlock()
+		return
+	}
+	children := s.handOver(handover, states)
+	s.options.Parent.PostIO(func() { s.releaseChildren(states) })
+	s.mu.Unlock()
+	done(children, nil)
+}
+
+func (s *Staging) handOver(handover *storage.Handover, states [][]byte) []*storage.Store {
+	children := make([]*storage.Store, len(states))
+	for index, state := range states {
+		if state != nil {
+			children[index] = s.children[index]
+			children[index].Inherit(handover, s.options.Children[index].Range.Spans(), state)
+		}
+	}
+	return children
+}
+
+// releaseChildren deletes everything but the activated children.
+func (s *Staging) releaseChildren(states [][]byte) {
+	s.released = make([]bool, len(states))
+	for index, state := range states {
+		if state != nil {
+			s.released[index], s.children[index] = true, nil
+		}
+	}
+	s.stopAndRemove()
+}
+
+func (s *Staging) activateByLink(handover *storage.Handover, states [][]byte, done func([]*storage.Store, error)) {
+	s.mu.Lock()
+	ended := s.ended
+	s.mu.Unlock()
+	if ended {
+		done(nil, storage.ErrClosed)
+		return
+	}
+	s.stop()
+	err := s.removeFiles()
+	if err == nil {
+		err = s.linkChildren(func(index int) bool { return states[index] != nil })
+	}
+	if err == nil {
+		children := s.handOver(handover, states)
+		s.releaseChildren(states)
+		done(children, nil)
+		return
+	}
+	s.stopAndRemove()
+	if storage.IsCorruption(err) {
+		done(nil, fmt.Errorf("cut the frozen parent: %w", err))
+		return
+	}
+	s.options.Logger.Warn("cutting the frozen parent failed", "retry_delay", activationRetryDelay, "error", err)
+	s.options.Runtime.After(activationRetryDelay, func() {
+		s.options.Parent.PostIO(func() { s.activateByLink(handover, states, done) })
+	})
+}
