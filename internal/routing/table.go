@@ -89,7 +89,7 @@ func (t *Table) IsSuperseded(shard *pb.Shard) bool {
 		return false
 	}
 	superseded := true
-	t.current.Load().visitSegments(getRange(shard), func(s segment) bool {
+	t.current.Load().visitSegments(shard.Range(), func(s segment) bool {
 		owner := s.route.GetShard()
 		superseded = owner.GetId() != shard.Id && owner.GetGeneration() > shard.Generation
 		return superseded
@@ -153,8 +153,6 @@ func inheritLeader(route, known *pb.Route) *pb.Route {
 	return &pb.Route{Shard: route.Shard, Addresses: route.Addresses, LeaderNodeId: known.LeaderNodeId, Term: known.Term}
 }
 
-func getRange(shard *pb.Shard) keys.Range { return keys.Range{Start: shard.Start, End: shard.End} }
-
 func (x *index) getRoute(id ids.ShardID) *pb.Route {
 	entry, _ := x.shards.Get(shardEntry{id: id})
 	return entry.route
@@ -195,7 +193,7 @@ func (x *index) visitSegments(span keys.Range, visit func(segment) bool) {
 
 // claimKeys gives route every key of its range that has no newer route.
 func (x *index) claimKeys(route *pb.Route) bool {
-	span := getRange(route.Shard)
+	span := route.Shard.Range()
 	var displaced []segment
 	x.visitSegments(span, func(s segment) bool {
 		// Update has already compared two routes of the same shard.

@@ -30,7 +30,7 @@ func drawHistory(t *rapid.T) []*pb.Route {
 	history, nextID := slices.Clone(live), uint64(3)
 	for range rapid.IntRange(0, 30).Draw(t, "steps") {
 		key := []byte{byte(rapid.IntRange(1, keyCount-1).Draw(t, "key"))}
-		index := slices.IndexFunc(live, func(r *pb.Route) bool { return getRange(r.Shard).Contains(key) })
+		index := slices.IndexFunc(live, func(r *pb.Route) bool { return r.Shard.Range().Contains(key) })
 		route, shard := live[index], live[index].Shard
 		switch step := rapid.IntRange(0, 3).Draw(t, "step"); {
 		case step == 0:
@@ -56,7 +56,7 @@ func TestTableMatchesPerKeyModelInAnyOrder(t *testing.T) {
 		for _, route := range rapid.SliceOfN(rapid.SampledFrom(history), 1, 40).Draw(t, "updates") {
 			changed := false
 			for key, known := range model {
-				if getRange(route.Shard).Contains([]byte{byte(key)}) && (known == nil || route.Shard.Generation > known.Shard.Generation ||
+				if route.Shard.Range().Contains([]byte{byte(key)}) && (known == nil || route.Shard.Generation > known.Shard.Generation ||
 					route.Shard.Generation == known.Shard.Generation && route.Term > known.Term) {
 					model[key], changed = route, true
 				}
@@ -72,7 +72,7 @@ func TestTableMatchesPerKeyModelInAnyOrder(t *testing.T) {
 			var expectedList []*pb.Route
 			superseded := true
 			for key, known := range model {
-				if !getRange(route.Shard).Contains([]byte{byte(key)}) {
+				if !route.Shard.Range().Contains([]byte{byte(key)}) {
 					continue
 				}
 				if known != nil && !slices.Contains(expectedList, known) {
@@ -84,7 +84,7 @@ func TestTableMatchesPerKeyModelInAnyOrder(t *testing.T) {
 				superseded = superseded && expectedRoute == nil && known.GetShard().GetGeneration() > route.Shard.Generation
 			}
 			require.Same(t, expectedRoute, table.Get(ids.ShardID(route.Shard.Id)))
-			require.Equal(t, expectedList, table.List(getRange(route.Shard)))
+			require.Equal(t, expectedList, table.List(route.Shard.Range()))
 			require.Equal(t, superseded, table.IsSuperseded(route.Shard))
 		}
 	})

@@ -1,0 +1,249 @@
+package client
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/retry"
+)
+
+const (
+	// deadlineSlack extends a write's deadline in cluster time past the caller's
+	// own, so that clock differences between nodes do not refuse it early.
+	deadlineSlack = 5 * time.Second
+	// maxWriteTimeout keeps that deadline within the cluster's limit.
+	maxWriteTimeout = pb.MaxWriteDeadline - 4*deadlineSlack
+	// maxReadTimeout keeps a deadline from overflowing.
+	maxReadTimeout = 24 * time.Hour
+	// connectionPollInterval is how often a call without a usable connection
+	// looks again, which starts the dials that have become due.
+	connectionPollInterval = 50 * time.Millisecond
+	// unknownGeneration matches no shard, so the response carries the route.
+	unknownGeneration = math.MaxUint64
+)
+
+// call is one request, from Submit to its result. It is in flight on a
+// connection, waiting for a connection, or waiting out a retry delay.
+type call struct {
+	request   *pb.Request
+	done      func(*pb.Response)
+	byteCount int
+	deadline  time.Duration
+	retry     retry.State
+
+	// The WriteID's fixed part, chosen at the first attempt.
+	sequence       uint64
+	deadlineMicros int64
+
+	// The current attempt; connection is nil if there is none.
+	connection *connection
+	attemptID  uint64
+	route      *pb.Route
+	sentAt     time.Duration
+
+	needsConnection bool
+	wakeAt          time.Duration
+	scheduleIndex   int
+
+	result *pb.Response // set once finished
+	next   *call        // in Client.finished
+}
+
+type callList struct{ first, last *call }
+
+func (l *callList) append(c *call) {
+	if l.first == nil {
+		l.first = c
+	} else {
+		l.last.next = c
+	}
+	l.last = c
+}
+
+// Submit is the asynchronous form of every other method, for callers that keep
+// many requests in flight. It never blocks, and calls done exactly once, within
+// timeout, with the outcome of the whole request rather than of one attempt.
+//
+// The client owns request until then, and overwrites its ID, generation and
+// WriteID. done must not block; it may run before Submit returns. A read or load
+// that spans shards is answered for a prefix only, as [pb.Request] describes.
+func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	c.startCall(request, timeout, done)
+}
+
+// startCall returns nil if it refused the request.
+func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func(*pb.Response)) *call {
+	setWriteID(request, nil)
+	if err := request.Validate(); err != nil {
+		done(newRejection(ReasonInvalid, err.Error()))
+		return nil
+	}
+	now := readClock()
+	call := &call{
+		request: request, done: done, byteCount: request.SizeVT(),
+		deadline: now + min(timeout, maxReadTimeout), scheduleIndex: unscheduled,
+	}
+	if call.retry.IsWrite = request.IsWrite(); call.retry.IsWrite {
+		call.deadline = now + min(timeout, maxWriteTimeout)
+	}
+
+	c.mutex.Lock()
+	if refusal := c.checkAdmission(call); refusal != nil {
+		c.unlock()
+		done(refusal)
+		return nil
+	}
+	c.pendingBytes += call.byteCount
+	c.stats.RequestCount++
+	if call.retry.IsWrite {
+		c.stats.WriteCount++
+	}
+	c.budget.Deposit(now)
+	c.advanceCall(call, now)
+	c.unlock()
+	return call
+}
+
+func (c *Client) checkAdmission(call *call) *pb.Response {
+	switch pendingCount := len(c.schedule.calls); {
+	case c.closed:
+		return newRejection(ReasonUnavailable, closedMessage)
+	case call.byteCount > maxEncodedRequestBytes:
+		return newRejection(ReasonInvalid, fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.byteCount, maxEncodedRequestBytes))
+	case pendingCount >= c.config.MaxPendingRequests || pendingCount > 0 && c.pendingBytes+call.byteCount > c.config.MaxPendingBytes:
+		return newRejection(ReasonOverloaded, "the client has reached MaxPendingRequests or MaxPendingBytes")
+	}
+	return nil
+}
+
+func newRejection(reason Reason, message string) *pb.Response {
+	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: reason, Message: message}}
+}
+
+func setWriteID(request *pb.Request, id *pb.WriteID) {
+	if request.Txn != nil {
+		request.Txn.WriteId = id
+	} else if request.Load != nil {
+		request.Load.WriteId = id
+	}
+}
+
+func (c *Client) wakeDueCalls() {
+	c.mutex.Lock()
+	defer c.unlock()
+	now := readClock()
+	c.schedule.runDueCalls(now, func(call *call) { c.advanceCall(call, now) })
+}
+
+// advanceCall takes the call's next step, and finishes or reschedules it.
+func (c *Client) advanceCall(call *call, now time.Duration) {
+	switch {
+	case now >= call.deadline:
+		c.abortCall(call, "timed out")
+	case call.connection == nil:
+		c.sendAttempt(call, now)
+	default:
+		c.checkAttempt(call, now)
+	}
+}
+
+func (c *Client) sendAttempt(call *call, now time.Duration) {
+	request := call.request
+	call.route = c.routes.Lookup(request.FirstKey())
+	node := c.pool.chooseNode(call.route, now)
+	if call.needsConnection = node == nil || node.connection.isFull(); call.needsConnection {
+		c.schedule.wakeCallAt(call, now+connectionPollInterval)
+		return
+	}
+
+	c.stats.AttemptCount++
+	call.connection, call.attemptID, call.sentAt = node.connection, c.stats.AttemptCount, now
+	request.Id, request.Generation = call.attemptID, unknownGeneration
+	if call.route != nil {
+		request.Generation = call.route.Shard.Generation
+	}
+	inDoubt := call.retry.BeginAttempt()
+	if call.retry.IsWrite {
+		c.stats.WriteAttemptCount++
+		if call.sequence == 0 {
+			call.sequence = c.window.BeginWrite()
+			call.deadlineMicros = int64(c.clusterEpoch.Add(call.deadline + deadlineSlack))
+		}
+		id := &c.writeID
+		id.Sequence, id.Watermark, id.DeadlineMicros, id.InDoubt = call.sequence, c.window.GetWatermark(), call.deadlineMicros, inDoubt
+		setWriteID(request, id)
+	}
+	call.connection.enqueueRequest(request)
+	setWriteID(request, nil)
+	c.inFlight[call.attemptID] = call
+	c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)
+}
+
+// checkAttempt runs twice per AttemptTimeout while an attempt is unanswered. It
+// tells a stopped node from a busy one. Moving every request off a node that
+// does not even answer a ping adds no load, but repeating requests that a busy
+// node still holds does, so that needs budget.
+func (c *Client) checkAttempt(call *call, now time.Duration) {
+	interval := c.config.AttemptTimeout / 2
+	switch {
+	case !call.connection.checkLiveness(now, interval):
+		c.dropConnection(call.connection, fmt.Errorf("no response for %v", c.config.AttemptTimeout), now)
+	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && c.budget.CanWithdraw():
+		c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
+	default:
+		c.schedule.wakeCallAt(call, now+interval)
+	}
+}
+
+func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch) {
+	c.mutex.Lock()
+	defer c.unlock()
+	now := readClock()
+	c.recordContact(connection, batch, now)
+	for _, response := range batch.Responses {
+		for _, route := range response.Routes {
+			c.pool.learnAddresses(route)
+			if c.routes.Update(route) {
+				c.stats.RouteUpdateCount++
+			}
+		}
+		if call := c.inFlight[response.Id]; call != nil {
+			c.endAttempt(call, response, now)
+		}
+	}
+}
+
+func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration) {
+	decision := call.retry.Decide(response, &c.budget, rand.Float64)
+	if decision.Result != nil {
+		c.finishCall(call, decision.Result)
+		return
+	}
+	if decision.AvoidNode {
+		call.connection.node.avoidForShard(call.route, now)
+	}
+	delete(c.inFlight, call.attemptID)
+	call.connection = nil
+	c.schedule.wakeCallAt(call, now+decision.Delay)
+}
+
+func (c *Client) abortCall(call *call, cause string) {
+	if call.needsConnection && c.lastDialError != nil {
+		cause = fmt.Sprintf("%s without a connection (%v)", cause, c.lastDialError)
+	}
+	c.finishCall(call, call.retry.Abort(cause))
+}
+
+func (c *Client) finishCall(call *call, result *pb.Response) {
+	delete(c.inFlight, call.attemptID)
+	c.schedule.removeCall(call)
+	if call.sequence != 0 {
+		c.window.FinishWrite(call.sequence)
+	}
+	c.pendingBytes -= call.byteCount
+	call.result = result
+	c.finished.append(call)
+}

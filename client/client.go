@@ -1,0 +1,206 @@
+// Package client is the Go client of splitkv.
+//
+// A [Client] is safe for concurrent use, and requests from all goroutines share
+// its connections and batches, so a process normally needs one. It finds shard
+// leaders, follows splits and retries by itself, and a retried write applies at
+// most once.
+//
+// A write ends in one of four ways:
+//
+//   - a nil error: it was applied, and is durable on a majority;
+//   - [*ConflictError]: a condition failed, and nothing was written;
+//   - [*RejectedError]: it was not applied and never will be;
+//   - [*UnknownError]: time ran out, and it may or may not have applied.
+//
+// Keys are strings of arbitrary bytes, in bytewise order.
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"net"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/retry"
+	"github.com/finchline/splitkv/internal/routing"
+)
+
+// Config configures a Client. Only Endpoints is required.
+type Config struct {
+	// Endpoints are host:port addresses of any nodes. The client learns the others.
+	Endpoints []string
+	// TLS is nil for plaintext.
+	TLS *tls.Config
+	// Timeout bounds a call whose context has no deadline. The default is 10 s.
+	Timeout time.Duration
+	// AttemptTimeout is how long a node may leave a request unanswered before
+	// the client tries another node. The default is 1 s.
+	AttemptTimeout time.Duration
+	// MaxPendingRequests and MaxPendingBytes bound the unfinished requests. A
+	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.
+	MaxPendingRequests int
+	MaxPendingBytes    int
+}
+
+// Stats counts a Client's work since New.
+type Stats struct {
+	// RequestCount counts accepted requests, and AttemptCount the times they were sent.
+	RequestCount, AttemptCount uint64
+	// WriteCount and WriteAttemptCount are the part of those that are writes.
+	WriteCount, WriteAttemptCount uint64
+	// RouteUpdateCount counts the routes adopted. They arrive with responses;
+	// the client makes no separate route look-up.
+	RouteUpdateCount uint64
+	// DialCount counts connection attempts.
+	DialCount uint64
+}
+
+// Client is one identity with its own route cache and connections.
+type Client struct {
+	config     Config
+	routes     *routing.Table
+	connected  chan struct{} // closed once the first connection is ready
+	goroutines sync.WaitGroup
+	lifetime   context.Context // canceled by Close, under mutex
+	cancel     context.CancelFunc
+
+	// mutex guards the rest, and every call, node and connection. It is released
+	// with unlock, which runs the callbacks of the calls that finished.
+	mutex           sync.Mutex
+	closed          bool
+	pool            pool
+	schedule        schedule         // every unfinished call
+	inFlight        map[uint64]*call // by the ID of the current attempt
+	finished        callList
+	pendingBytes    int
+	writeID         pb.WriteID // the identity; the rest is overwritten for each attempt
+	window          retry.Window
+	budget          retry.Budget
+	clusterEpoch    ids.Timestamp // the cluster's time when readClock returned zero
+	lastDialError   error
+	stats           Stats
+	signalConnected func()
+}
+
+// New returns a Client once it has reached one of config.Endpoints. ctx bounds
+// only that wait.
+func New(ctx context.Context, config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, err
+	}
+	config.Timeout = cmp.Or(config.Timeout, 10*time.Second)
+	config.AttemptTimeout = cmp.Or(config.AttemptTimeout, time.Second)
+	config.MaxPendingRequests = cmp.Or(config.MaxPendingRequests, 1<<17)
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, 256<<20)
+
+	var id [16]byte
+	rand.Read(id[:])
+	c := &Client{
+		config:    config,
+		writeID:   pb.WriteID{ClientHigh: binary.BigEndian.Uint64(id[:8]), ClientLow: binary.BigEndian.Uint64(id[8:])},
+		routes:    routing.NewTable(),
+		connected: make(chan struct{}),
+		inFlight:  map[uint64]*call{},
+	}
+	c.signalConnected = sync.OnceFunc(func() { close(c.connected) })
+	c.lifetime, c.cancel = context.WithCancel(context.Background())
+	c.pool = newPool(config.Endpoints, c.startDial)
+	c.schedule.onTimer = c.wakeDueCalls
+	if err := c.waitForConnection(ctx); err != nil {
+		c.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (config Config) validate() error {
+	if len(config.Endpoints) == 0 {
+		return errors.New("Config.Endpoints is empty")
+	}
+	for _, endpoint := range config.Endpoints {
+		if _, _, err := net.SplitHostPort(endpoint); err != nil {
+			return fmt.Errorf("endpoint %q is not host:port: %w", endpoint, err)
+		}
+	}
+	if config.Timeout < 0 || config.AttemptTimeout < 0 || config.MaxPendingRequests < 0 || config.MaxPendingBytes < 0 {
+		return errors.New("Config has a negative timeout or limit")
+	}
+	return nil
+}
+
+func (c *Client) waitForConnection(ctx context.Context) error {
+	timeout := time.NewTimer(c.getTimeout(ctx))
+	defer timeout.Stop()
+	for {
+		c.mutex.Lock()
+		c.pool.chooseNode(nil, readClock())
+		c.unlock()
+		select {
+		case <-c.connected:
+			return nil
+		case <-time.After(connectionPollInterval):
+			continue
+		case <-ctx.Done():
+		case <-timeout.C:
+		}
+		c.mutex.Lock()
+		cause := cmp.Or(c.lastDialError, ctx.Err(), context.DeadlineExceeded)
+		c.unlock()
+		return &RejectedError{Reason: ReasonUnavailable, Message: fmt.Sprintf("cannot connect to any of %v: %v", c.config.Endpoints, cause), cause: cause}
+	}
+}
+
+func (c *Client) getTimeout(ctx context.Context) time.Duration {
+	if deadline, ok := ctx.Deadline(); ok {
+		return time.Until(deadline)
+	}
+	return c.config.Timeout
+}
+
+// Stats returns the client's counters.
+func (c *Client) Stats() Stats {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.stats
+}
+
+// Close ends every unfinished request as rejected or unknown, and closes the
+// connections. It must not be called from a Submit callback.
+func (c *Client) Close() {
+	c.mutex.Lock()
+	c.closed = true
+	c.cancel()
+	for _, call := range c.schedule.listCalls() {
+		c.finishCall(call, call.retry.Abort(closedMessage))
+	}
+	c.schedule.stopTimer()
+	c.unlock()
+	c.goroutines.Wait()
+}
+
+const closedMessage = "the client is closed"
+
+// unlock releases the mutex, then reports the results that were decided under
+// it, so that a callback may submit again.
+func (c *Client) unlock() {
+	call := c.finished.first
+	c.finished = callList{}
+	c.mutex.Unlock()
+	for ; call != nil; call = call.next {
+		call.done(call.result)
+	}
+}
+
+var clockEpoch = time.Now()
+
+// readClock reads the monotonic clock. Every instant in this package is one of
+// its readings; the wall clock is never used.
+func readClock() time.Duration { return time.Since(clockEpoch) }

@@ -1,0 +1,93 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// ErrNotFound is returned by Get for an absent key.
+var ErrNotFound = errors.New("key not found")
+
+// Reason says why a request was rejected.
+type Reason = pb.Failure_Reason
+
+// The reasons for a rejection.
+const (
+	// ReasonInvalid means that the request breaks a rule or a limit.
+	ReasonInvalid = pb.Failure_REASON_INVALID
+	// ReasonOverloaded means that the shard or the client is shedding load.
+	ReasonOverloaded = pb.Failure_REASON_OVERLOADED
+	// ReasonUnavailable means that no leader was reached in time.
+	ReasonUnavailable = pb.Failure_REASON_UNAVAILABLE
+	// ReasonDiskFull means that the shard refuses writes until it has space.
+	ReasonDiskFull = pb.Failure_REASON_DISK_FULL
+	// ReasonDeadlinePassed means that the write reached its shard too late.
+	ReasonDeadlinePassed = pb.Failure_REASON_DEADLINE_PASSED
+	// ReasonPermissionDenied means that the certificate's role forbids the request.
+	ReasonPermissionDenied = pb.Failure_REASON_PERMISSION_DENIED
+)
+
+// ConflictError reports that a condition or bound failed. Nothing was written.
+type ConflictError struct {
+	// Current is the record that failed. Its Version is 0 if the key is absent.
+	Current Record
+}
+
+func (e *ConflictError) Error() string {
+	if e.Current.Version == 0 {
+		return fmt.Sprintf("conflict: key %.100q is absent", e.Current.Key)
+	}
+	return fmt.Sprintf("conflict: key %.100q has version %d and value %.100q", e.Current.Key, e.Current.Version, e.Current.Value)
+}
+
+// RejectedError reports that a request was not applied and never will be, or
+// that a read failed. It wraps the context's error if that ended the request.
+type RejectedError struct {
+	Reason  Reason
+	Message string
+	// RetryDelay is the cluster's advice on when to try again; zero if it gave none.
+	RetryDelay time.Duration
+	cause      error
+}
+
+func (e *RejectedError) Error() string { return "rejected: " + e.Message }
+func (e *RejectedError) Unwrap() error { return e.cause }
+
+// UnknownError reports that a write may or may not have applied, or may apply
+// in the next few seconds. To find out, repeat it with the same idempotency
+// key. It wraps the context's error if that ended the request.
+type UnknownError struct {
+	Message string
+	cause   error
+}
+
+func (e *UnknownError) Error() string { return "outcome unknown: " + e.Message }
+func (e *UnknownError) Unwrap() error { return e.cause }
+
+// convertOutcome returns the error for a final response, or nil if it applied.
+func convertOutcome(ctx context.Context, response *pb.Response) error {
+	switch response.Outcome {
+	case pb.Outcome_OUTCOME_APPLIED:
+		return nil
+	case pb.Outcome_OUTCOME_CONFLICT:
+		return &ConflictError{Current: convertRecord(response.Current)}
+	}
+	failure, cause := response.Failure, ctx.Err()
+	// The call's timer can fire just before the context's own.
+	if deadline, ok := ctx.Deadline(); ok && cause == nil && time.Until(deadline) <= 0 {
+		cause = context.DeadlineExceeded
+	}
+	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+		delay := time.Duration(failure.GetRetryDelayMs()) * time.Millisecond
+		return &RejectedError{Reason: failure.GetReason(), Message: failure.GetMessage(), RetryDelay: delay, cause: cause}
+	}
+	return &UnknownError{Message: failure.GetMessage(), cause: cause}
+}
+
+func newInvalidError(err error) error {
+	return &RejectedError{Reason: ReasonInvalid, Message: err.Error()}
+}

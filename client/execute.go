@@ -1,0 +1,93 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sort"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+const (
+	// maxParallelParts bounds the requests in flight for one BatchGet or Load.
+	maxParallelParts = 64
+	// maxUnroutedKeyCount cuts keys with no known route into parts, which then
+	// discover their shards in parallel.
+	maxUnroutedKeyCount = 256
+)
+
+// execute is the blocking form of Submit. The response is never nil.
+func (c *Client) execute(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	if err := ctx.Err(); err != nil {
+		rejection := newRejection(ReasonUnavailable, err.Error())
+		return rejection, convertOutcome(ctx, rejection)
+	}
+	result := make(chan *pb.Response, 1)
+	call := c.startCall(request, c.getTimeout(ctx), func(response *pb.Response) { result <- response })
+	var response *pb.Response
+	select {
+	case response = <-result:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		if call != nil && call.result == nil {
+			c.abortCall(call, ctx.Err().Error())
+		}
+		c.unlock()
+		response = <-result
+	}
+	return response, convertOutcome(ctx, response)
+}
+
+// executeByShard covers ascending keys with requests, in parallel across
+// shards. executePart sends keys[start:end] and returns the length of the prefix
+// that the shard handled, which is short if the cached route was stale.
+func (c *Client) executeByShard(keys [][]byte, executePart func(start, end int) (int, error)) error {
+	executeAll := func(start, end int) error {
+		for start < end {
+			handledCount, err := executePart(start, start+c.countShardKeys(keys[start:end]))
+			if err != nil {
+				return err
+			}
+			if handledCount == 0 {
+				return fmt.Errorf("node handled no key of the request that starts at %.100q", keys[start])
+			}
+			start += handledCount
+		}
+		return nil
+	}
+	if c.countShardKeys(keys) == len(keys) {
+		return executeAll(0, len(keys))
+	}
+	group, failed := errgroup.WithContext(context.Background())
+	group.SetLimit(maxParallelParts)
+	for next := 0; next < len(keys) && failed.Err() == nil; {
+		start, end := next, next+c.countShardKeys(keys[next:])
+		group.Go(func() error { return executeAll(start, end) })
+		next = end
+	}
+	return group.Wait()
+}
+
+// countShardKeys returns how many of the ascending keys to send with the first.
+func (c *Client) countShardKeys(keys [][]byte) int {
+	route := c.routes.Lookup(keys[0])
+	if route == nil {
+		return min(len(keys), maxUnroutedKeyCount)
+	}
+	return sort.Search(len(keys), func(index int) bool { return !route.Shard.Range().Contains(keys[index]) })
+}
+
+// sortByKey returns the indexes below count, ordered by key and then by index.
+func sortByKey(count int, getKey func(index int) string) []int {
+	order := make([]int, count)
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Or(strings.Compare(getKey(a), getKey(b)), a-b) })
+	return order
+}

@@ -1,0 +1,121 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+// Record is a key with its value.
+type Record struct {
+	Key   string
+	Value []byte
+	// Version never repeats for the key. Zero means that the key is absent.
+	Version uint64
+	// ExpiresAt is the zero Time if the record has no TTL.
+	ExpiresAt time.Time
+}
+
+// convertRecord copies the value, which aliases a whole batch of responses.
+func convertRecord(record *pb.Record) Record {
+	converted := Record{Key: string(record.GetKey()), Value: bytes.Clone(record.GetValue()), Version: record.GetVersion()}
+	if micros := record.GetExpiresAtMicros(); micros != 0 {
+		converted.ExpiresAt = time.UnixMicro(micros)
+	}
+	return converted
+}
+
+// Get returns the key's current record, or ErrNotFound. It is linearizable.
+func (c *Client) Get(ctx context.Context, key string) (Record, error) {
+	records, err := c.BatchGet(ctx, key)
+	if err != nil {
+		return Record{}, err
+	}
+	if records[0].Version == 0 {
+		return Record{}, ErrNotFound
+	}
+	return records[0], nil
+}
+
+// BatchGet returns one record for each key, in order, with Version 0 for an
+// absent key. Each read is linearizable, but together they are not a snapshot.
+func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error) {
+	if len(keys) == 0 {
+		return nil, nil
+	}
+	sorted := make([][]byte, len(keys))
+	order := sortByKey(len(keys), func(index int) string { return keys[index] })
+	for position, index := range order {
+		sorted[position] = []byte(keys[index])
+	}
+	if err := (&pb.Request{Get: &pb.BatchGetRequest{Keys: sorted}}).Validate(); err != nil {
+		return nil, newInvalidError(err)
+	}
+	records := make([]Record, len(keys))
+	err := c.executeByShard(sorted, func(start, end int) (int, error) {
+		response, err := c.execute(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: sorted[start:end]}})
+		for offset, record := range response.Records[:min(len(response.Records), end-start)] {
+			index := order[start+offset]
+			records[index] = convertRecord(record)
+			records[index].Key = keys[index]
+		}
+		return len(response.Records), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return records, nil
+}
+
+// Page is one part of a scan.
+type Page struct {
+	Records []Record
+	// NextStart continues the scan, and is empty after the last page. A page
+	// ends at a shard's boundary, so it can be short or empty before then.
+	NextStart string
+}
+
+// ScanPage returns the first records of [start, end), at most limit of them.
+// An empty end means no upper bound, and a zero limit means 1,000.
+func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Page, error) {
+	if limit < 0 || limit > pb.MaxScanLimit {
+		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
+	}
+	response, err := c.execute(ctx, &pb.Request{Scan: &pb.ScanRequest{Start: []byte(start), End: []byte(end), Limit: uint32(limit)}})
+	page := Page{Records: slices.Grow([]Record(nil), len(response.Records)), NextStart: string(response.NextStart)}
+	for _, record := range response.Records {
+		page.Records = append(page.Records, convertRecord(record))
+	}
+	return page, err
+}
+
+// Scan yields the records of [start, end) in key order, and stops after an
+// error. Each page is read linearizably, but the scan is not one snapshot.
+func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for next := start; ; {
+			page, err := c.ScanPage(ctx, next, end, 0)
+			if err != nil {
+				yield(Record{}, err)
+				return
+			}
+			for _, record := range page.Records {
+				if !yield(record, nil) {
+					return
+				}
+			}
+			if next = page.NextStart; next == "" {
+				return
+			}
+		}
+	}
+}
+
+// PrefixEnd returns the end of the scan that covers the keys starting with prefix.
+func PrefixEnd(prefix string) string { return string(keys.PrefixEnd([]byte(prefix))) }

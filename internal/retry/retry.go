@@ -1,0 +1,125 @@
+// Package retry decides when a client sends a request again, and what the
+// caller hears when it stops. It has no clock, randomness or I/O of its own, so
+// the Go client and the simulation run the same rules.
+//
+// A node's answer describes one attempt, but the caller asks about the request.
+// An attempt that got no definite answer may still apply, however the later
+// ones end. From then on the write is in doubt: its attempts say so, which makes
+// the leader log even a conflict, and the caller hears a logged result or
+// "unknown", never "rejected".
+package retry
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+const (
+	minBackoff = 10 * time.Millisecond
+	// maxBackoff is short, because it adds to the pause after a leader fails.
+	maxBackoff = 200 * time.Millisecond
+	// overBudgetBackoff paces the retries that an empty budget must not end.
+	overBudgetBackoff = 500 * time.Millisecond
+	// maxTimeoutDoublings caps an attempt's timeout at eight times the first.
+	maxTimeoutDoublings = 3
+)
+
+// State is the retry state of one request. At most one attempt is current. The
+// owner must discard any late response to an earlier one: its conflict or
+// rejection says nothing about the attempts that followed.
+type State struct {
+	// IsWrite is set before the first attempt.
+	IsWrite bool
+
+	inFlight     bool
+	inDoubt      bool
+	attemptCount int
+	lastFailure  *pb.Failure
+}
+
+// Decision is either a final Result or a retry after Delay.
+type Decision struct {
+	Result *pb.Response
+	Delay  time.Duration
+	// AvoidNode says that the retry should go through another node.
+	AvoidNode bool
+}
+
+// BeginAttempt records that an attempt is sent, and returns its WriteID.in_doubt.
+func (s *State) BeginAttempt() (inDoubt bool) {
+	s.inFlight = true
+	s.attemptCount++
+	return s.inDoubt
+}
+
+// GetAttemptTimeout returns how long the current attempt may stay unanswered.
+// It doubles with each attempt, so that a slow shard eventually gets to answer.
+func (s *State) GetAttemptTimeout(first time.Duration) time.Duration {
+	return first << min(s.attemptCount-1, maxTimeoutDoublings)
+}
+
+// NewLostResponse stands for the response to an attempt that timed out or whose
+// connection broke.
+func NewLostResponse(message string) *pb.Response {
+	return &pb.Response{
+		Outcome: pb.Outcome_OUTCOME_UNKNOWN,
+		Failure: &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: message},
+	}
+}
+
+// Decide ends the current attempt with its response. random returns a number in [0, 1).
+func (s *State) Decide(response *pb.Response, budget *Budget, random func() float64) Decision {
+	s.inFlight = false
+	switch response.Outcome {
+	case pb.Outcome_OUTCOME_APPLIED, pb.Outcome_OUTCOME_CONFLICT:
+		return Decision{Result: response}
+	case pb.Outcome_OUTCOME_REJECTED:
+	default:
+		s.inDoubt = s.IsWrite
+	}
+	s.lastFailure = response.Failure
+
+	backoff := min(minBackoff<<min(s.attemptCount-1, 16), maxBackoff)
+	reason := response.Failure.GetReason()
+	switch reason {
+	case pb.Failure_REASON_INVALID, pb.Failure_REASON_DEADLINE_PASSED, pb.Failure_REASON_PERMISSION_DENIED:
+		return Decision{Result: s.newResult(response.Failure)}
+	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
+		if reason == pb.Failure_REASON_DISK_FULL || !budget.Withdraw() {
+			// A prompt refusal sheds the load, but only a write that is not in doubt can be refused.
+			if !s.inDoubt {
+				return Decision{Result: s.newResult(response.Failure)}
+			}
+			backoff = overBudgetBackoff
+		}
+	default:
+		// A failover must fail no request, so here the budget only sets the pace.
+		if !budget.Withdraw() && s.attemptCount > 1 {
+			backoff = overBudgetBackoff
+		}
+	}
+	minDelay := time.Duration(response.Failure.GetRetryDelayMs()) * time.Millisecond
+	return Decision{
+		Delay:     minDelay + time.Duration(random()*float64(max(backoff, minDelay))),
+		AvoidNode: reason == pb.Failure_REASON_UNAVAILABLE,
+	}
+}
+
+// Abort returns the result of a request that stops early, as at its deadline.
+// The result names cause and the last attempt's failure.
+func (s *State) Abort(cause string) *pb.Response {
+	s.inDoubt = s.inDoubt || s.inFlight && s.IsWrite
+	failure := &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: cause}
+	if last := s.lastFailure; last != nil {
+		failure = &pb.Failure{Reason: last.Reason, Message: cause + "; last failure: " + last.Message, RetryDelayMs: last.RetryDelayMs}
+	}
+	return s.newResult(failure)
+}
+
+func (s *State) newResult(failure *pb.Failure) *pb.Response {
+	if s.inDoubt {
+		return &pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: failure}
+	}
+	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}
+}
