@@ -1,0 +1,134 @@
+package checker
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+	"time"
+)
+
+const (
+	// maxSegmentEvents bounds the search. A full segment admits no request
+	// until those in flight have ended, so that even the hottest key settles.
+	maxSegmentEvents = 32
+	// deadlineSlack covers the error in a client's estimate of cluster time.
+	deadlineSlack = time.Second
+	endOfTime     = time.Duration(math.MaxInt64)
+)
+
+// segment is the history of one key since no request on it was in flight,
+// with the unknown writes of earlier segments that may still take effect.
+type segment struct {
+	events       []event
+	pendingCount int
+	// hasWrite is set if a write began in this segment.
+	hasWrite bool
+}
+
+// settle checks the segment from state and returns the state after it. Only
+// unknown writes that may still take effect stay in the segment.
+func (s *segment) settle(state State, timeout time.Duration) (State, *Violation) {
+	s.resolveUnknownPuts()
+	search := search{events: s.events, fewestLeft: math.MaxInt}
+	var required, optional uint64
+	lastWriteStart := time.Duration(0)
+	for index := range s.events {
+		switch e := &s.events[index]; {
+		case e.outcome == outcomeUnknown && e.write.Stamp == 0:
+			optional |= 1 << index
+		case e.outcome != outcomeUnknown && e.outcome != outcomeNoEffect:
+			required |= 1 << index
+			if e.outcome == outcomeApplied {
+				lastWriteStart = max(lastWriteStart, e.start)
+			}
+		}
+	}
+	var violation *Violation
+	next, isLinearizable := search.linearize(state, required, optional)
+	if !isLinearizable {
+		violation = newViolation(search.kind, "no order of %v is possible from state %+v", s.events, state)
+		next = s.guessState(state)
+	}
+	s.events = slices.DeleteFunc(s.events, func(e event) bool {
+		if e.outcome != outcomeUnknown {
+			return true
+		}
+		if e.write.IfVersion != 0 {
+			return e.write.IfVersion != next.Version || !next.IsPresent()
+		}
+		// A key can be absent again, but no write applies after one that
+		// began past its deadline.
+		return lastWriteStart > e.start+timeout+deadlineSlack
+	})
+	s.hasWrite = false
+	return next, violation
+}
+
+// resolveUnknownPuts treats an unknown put that some answer shows as applied
+// before that answer. Any other unknown put changed no answer so far.
+func (s *segment) resolveUnknownPuts() {
+	for index := range s.events {
+		put := &s.events[index]
+		if put.outcome != outcomeUnknown || put.write.Stamp == 0 {
+			continue
+		}
+		for _, witness := range s.events {
+			if witness.result.Stamp == put.write.Stamp && witness.end < put.end {
+				put.outcome, put.result, put.end = outcomeApplied, witness.result, witness.end
+			}
+		}
+	}
+}
+
+// guessState returns the last record that the store showed, so that one
+// violation is not reported again for each later request.
+func (s *segment) guessState(state State) State {
+	end := time.Duration(-1)
+	for _, e := range s.events {
+		if e.outcome != outcomeUnknown && e.outcome != outcomeNoEffect && e.end > end {
+			state.Record, end = e.result, e.end
+		}
+	}
+	return state
+}
+
+// search looks for an order of events that respects real time and applyEvent.
+// Sets of events are bit masks.
+type search struct {
+	events []event
+	// kind is the failure of the attempt that ordered the most events.
+	kind       Kind
+	fewestLeft int
+}
+
+func (s *search) linearize(state State, required, optional uint64) (State, bool) {
+	if required == 0 {
+		return state, true
+	}
+	firstEnd := endOfTime
+	for rest := required; rest != 0; rest &= rest - 1 {
+		firstEnd = min(firstEnd, s.events[bits.TrailingZeros64(rest)].end)
+	}
+	for _, candidates := range [...]uint64{required, optional} {
+		for ; candidates != 0; candidates &= candidates - 1 {
+			index := bits.TrailingZeros64(candidates)
+			if s.events[index].start > firstEnd {
+				continue
+			}
+			next, kind := applyEvent(state, &s.events[index])
+			if kind != "" {
+				if leftCount := bits.OnesCount64(required); leftCount < s.fewestLeft {
+					s.kind, s.fewestLeft = kind, leftCount
+				}
+				continue
+			}
+			last, isLinearizable := s.linearize(next, required&^(1<<index), optional&^(1<<index))
+			// An event that changes nothing can go first in any valid order,
+			// so no other candidate can do better.
+			if isLinearizable || next == state {
+				return last, isLinearizable
+			}
+		}
+	}
+	return state, false
+}
