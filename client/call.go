@@ -222,6 +222,9 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 		c.finishCall(call, decision.Result)
 		return
 	}
+	if c.config.NaiveRetries {
+		decision.Delay, c.budget = 0, retry.Budget{}
+	}
 	if decision.AvoidNode {
 		call.connection.node.avoidForShard(call.route, now)
 	}

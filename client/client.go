@@ -48,6 +48,10 @@ type Config struct {
 	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.
 	MaxPendingRequests int
 	MaxPendingBytes    int
+	// NaiveRetries retries at once, without delay, jitter or budget. It gains
+	// nothing and multiplies an overload; set it only to test a cluster against
+	// a retry storm (journal/client-retries.md).
+	NaiveRetries bool
 }
 
 // Stats counts a Client's work since New.
