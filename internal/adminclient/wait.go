@@ -46,12 +46,14 @@ func Poll(ctx context.Context, check func() (done bool, err error)) error {
 func (c *Client) WaitUntilServing(ctx context.Context, report func(obstacle string)) error {
 	obstacle := "no node has answered"
 	err := Poll(ctx, func() (bool, error) {
-		current, err := c.findObstacle(ctx)
-		if current != "" {
-			obstacle = current
+		cluster, err := c.GetCluster(ctx, &pb.GetClusterRequest{CheckShards: true})
+		if err != nil {
+			return false, err
+		}
+		if obstacle = FindObstacle(cluster); obstacle != "" {
 			report(obstacle)
 		}
-		return current == "", err
+		return obstacle == "", nil
 	})
 	if err != nil {
 		return fmt.Errorf("wait for the cluster to serve: %s: %w", obstacle, err)
@@ -59,34 +61,16 @@ func (c *Client) WaitUntilServing(ctx context.Context, report func(obstacle stri
 	return nil
 }
 
-func (c *Client) findObstacle(ctx context.Context) (string, error) {
-	cluster, err := c.GetCluster(ctx, &pb.GetClusterRequest{})
-	if err != nil {
-		return "", err
-	}
+// FindObstacle says why not every shard of the cluster serves, or returns "".
+func FindObstacle(cluster *pb.GetClusterResponse) string {
 	if cluster.SystemLeaderNodeId == 0 {
-		return "the system shard has no leader", nil
+		return "the system shard has no leader"
 	}
-	listing, err := c.ListShards(ctx, &pb.ListShardsRequest{})
-	if err != nil {
-		return "", err
+	if unavailable := cluster.UnavailableShards; len(unavailable) > 0 {
+		return fmt.Sprintf("%d of %d shards do not serve (shard %d: %s)", len(unavailable), cluster.ShardCount,
+			unavailable[0].GetRoute().GetShard().GetId(), unavailable[0].UnavailableReason)
 	}
-	if unavailable := FilterUnavailable(listing.Shards); len(unavailable) > 0 {
-		return fmt.Sprintf("%d of %d shards do not serve (shard %d: %s)", len(unavailable), len(listing.Shards),
-			unavailable[0].GetRoute().GetShard().GetId(), unavailable[0].UnavailableReason), nil
-	}
-	return "", nil
-}
-
-// FilterUnavailable returns the shards that cannot serve.
-func FilterUnavailable(shards []*pb.ShardStatus) []*pb.ShardStatus {
-	var unavailable []*pb.ShardStatus
-	for _, shard := range shards {
-		if shard.UnavailableReason != "" {
-			unavailable = append(unavailable, shard)
-		}
-	}
-	return unavailable
+	return ""
 }
 
 // WaitForSplit waits until the split has aborted, or until its children serve

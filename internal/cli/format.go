@@ -75,3 +75,5 @@ func checkVerifications(verifications []*pb.Verification) (err error) {
 	}
 	return err
 }
+
+func formatPercent(fraction float64) string { return fmt.Sprintf("%.0f%%", fraction*100) }

@@ -106,3 +106,9 @@ func (o *globalOptions) withAdmin(run func(*cobra.Command, *adminclient.Client, 
 		return run(command, admin, arguments)
 	}
 }
+
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		cobra.CheckErr(command.MarkFlagRequired(name))
+	}
+}

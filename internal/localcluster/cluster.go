@@ -15,7 +15,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -140,9 +139,6 @@ func (c *Cluster) prepare() (err error) {
 	for exists(c.NodeDirectory(nodeCount)) {
 		nodeCount++
 	}
-	if nodeCount*options.CoresPerNode > runtime.NumCPU() {
-		return fmt.Errorf("%d nodes of %d cores need more than the %d available cores", nodeCount, options.CoresPerNode, runtime.NumCPU())
-	}
 	for range nodeCount {
 		if _, err := c.addMember(); err != nil {
 			return err
@@ -169,6 +165,9 @@ func (c *Cluster) addMember() (index int, err error) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	index = len(c.members)
+	if coreCount := c.options.CoresPerNode; (index+1)*coreCount > len(allowedCores) {
+		return 0, fmt.Errorf("%d nodes of %d cores need more than the %d cores that can be pinned", index+1, coreCount, len(allowedCores))
+	}
 	address, err := reserveAddress(c.options.BasePort, index)
 	if err != nil {
 		return 0, fmt.Errorf("node %d: %w", index, err)
@@ -269,6 +268,11 @@ func (c *Cluster) FindIndex(id ids.NodeID) int {
 
 // HTTPAddress returns the address of the node's HTTP endpoints as of its last start.
 func (c *Cluster) HTTPAddress(index int) string { return c.getMember(index).info.GetHttpAddress() }
+
+// ListSpareCores returns the allowed cores to which no node is pinned.
+func (c *Cluster) ListSpareCores() []int {
+	return slices.Clone(allowedCores[len(c.Endpoints())*c.options.CoresPerNode:])
+}
 
 // NodeDirectory returns the node's data directory.
 func (c *Cluster) NodeDirectory(index int) string {

@@ -36,10 +36,9 @@ func (c *Cluster) launch(index int) error {
 		"--certs-dir", options.CertsDirectory,
 	}
 	process := &process{
-		command:   exec.Command(options.Binary, append(arguments, options.NodeArguments...)...),
-		logPath:   c.LogPath(index),
-		firstCore: index * options.CoresPerNode,
-		coreCount: options.CoresPerNode,
+		command: exec.Command(options.Binary, append(arguments, options.NodeArguments...)...),
+		logPath: c.LogPath(index),
+		cores:   allowedCores[index*options.CoresPerNode:][:options.CoresPerNode],
 	}
 	if options.Output != nil {
 		process.onLogLine = func(line string) {

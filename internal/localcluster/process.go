@@ -18,11 +18,11 @@ const exitLogLines = 5
 
 // process is one run of a node. A nil *process has exited.
 type process struct {
-	command              *exec.Cmd
-	logPath              string
-	firstCore, coreCount int
-	onLogLine            func(string)
-	onUnexpectedExit     func(error)
+	command          *exec.Cmd
+	logPath          string
+	cores            []int
+	onLogLine        func(string)
+	onUnexpectedExit func(error)
 
 	faultInput     io.Writer
 	isExitExpected atomic.Bool
@@ -58,8 +58,8 @@ func (p *process) start() error {
 }
 
 func (p *process) spawn() (log io.Reader, err error) {
-	if p.coreCount > 0 {
-		if err := pinThread(p.firstCore, p.coreCount); err != nil {
+	if len(p.cores) > 0 {
+		if err := pinThread(p.cores); err != nil {
 			return nil, err
 		}
 	}

@@ -1,7 +1,6 @@
 package localcluster
 
 import (
-	"fmt"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -13,22 +12,25 @@ func newProcessAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Setpgid: true, Pdeathsig: syscall.SIGKILL}
 }
 
-// pinThread restricts the calling thread to coreCount of its allowed cores, from the firstCore-th on.
-func pinThread(firstCore, coreCount int) error {
-	var allowed, selected unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
-		return err
+// allowedCores is read at start-up, before the caller can narrow its own affinity.
+var allowedCores = func() (cores []int) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return nil
 	}
-	if firstCore+coreCount > allowed.Count() {
-		return fmt.Errorf("cores %d to %d are beyond the %d available", firstCore, firstCore+coreCount-1, allowed.Count())
-	}
-	for core, rank := 0, 0; rank < firstCore+coreCount; core++ {
+	for core := 0; len(cores) < allowed.Count(); core++ {
 		if allowed.IsSet(core) {
-			if rank >= firstCore {
-				selected.Set(core)
-			}
-			rank++
+			cores = append(cores, core)
 		}
+	}
+	return cores
+}()
+
+// pinThread restricts the calling thread to cores.
+func pinThread(cores []int) error {
+	var selected unix.CPUSet
+	for _, core := range cores {
+		selected.Set(core)
 	}
 	return unix.SchedSetaffinity(0, &selected)
 }

@@ -9,4 +9,6 @@ import (
 
 func newProcessAttributes() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setpgid: true} }
 
-func pinThread(int, int) error { return errors.New("pinning a node to cores needs Linux") }
+var allowedCores []int
+
+func pinThread([]int) error { return errors.New("pinning a node to cores needs Linux") }

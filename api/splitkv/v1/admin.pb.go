@@ -300,7 +300,7 @@ func (x *NodeStatus) GetLoad() *NodeLoad {
 
 type InitClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The addresses of the founding nodes; empty means the receiver and its --join list.
+	// The founding nodes, besides the receiver and its --join list.
 	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// Ascending partition boundaries; n keys give n+1 shards.
 	SplitKeys     [][]byte `protobuf:"bytes,2,rep,name=split_keys,json=splitKeys,proto3" json:"split_keys,omitempty"`
@@ -413,7 +413,9 @@ func (x *InitClusterResponse) GetShardCount() uint32 {
 }
 
 type GetClusterRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Also ask every user shard's leader, and fill unavailable_shards.
+	CheckShards   bool `protobuf:"varint,1,opt,name=check_shards,json=checkShards,proto3" json:"check_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +450,13 @@ func (*GetClusterRequest) Descriptor() ([]byte, []int) {
 	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
+func (x *GetClusterRequest) GetCheckShards() bool {
+	if x != nil {
+		return x.CheckShards
+	}
+	return false
+}
+
 type GetClusterResponse struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId        string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
@@ -455,7 +464,8 @@ type GetClusterResponse struct {
 	AutomationFrozen bool                   `protobuf:"varint,3,opt,name=automation_frozen,json=automationFrozen,proto3" json:"automation_frozen,omitempty"`
 	ShardCount       uint32                 `protobuf:"varint,4,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	// Zero if the system shard did not answer and the rest is from a cache.
-	SystemLeaderNodeId uint64 `protobuf:"varint,5,opt,name=system_leader_node_id,json=systemLeaderNodeId,proto3" json:"system_leader_node_id,omitempty"`
+	SystemLeaderNodeId uint64         `protobuf:"varint,5,opt,name=system_leader_node_id,json=systemLeaderNodeId,proto3" json:"system_leader_node_id,omitempty"`
+	UnavailableShards  []*ShardStatus `protobuf:"bytes,10,rep,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -525,6 +535,13 @@ func (x *GetClusterResponse) GetSystemLeaderNodeId() uint64 {
 	return 0
 }
 
+func (x *GetClusterResponse) GetUnavailableShards() []*ShardStatus {
+	if x != nil {
+		return x.UnavailableShards
+	}
+	return nil
+}
+
 type GetNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return this split's or checksum's result on the node.
@@ -589,9 +606,7 @@ type GetNodeResponse struct {
 	Verification        *Verification  `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
 	ProcessId           int64          `protobuf:"varint,13,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The dashboard, metrics and health endpoints; empty if they are off.
-	HttpAddress string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
-	// The newest route that the node knows of the system shard.
-	SystemRoute   *Route `protobuf:"bytes,15,opt,name=system_route,json=systemRoute,proto3" json:"system_route,omitempty"`
+	HttpAddress   string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -722,13 +737,6 @@ func (x *GetNodeResponse) GetHttpAddress() string {
 		return x.HttpAddress
 	}
 	return ""
-}
-
-func (x *GetNodeResponse) GetSystemRoute() *Route {
-	if x != nil {
-		return x.SystemRoute
-	}
-	return nil
 }
 
 type SetNodeStateRequest struct {
@@ -1782,8 +1790,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12&\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x10.splitkv.v1.NodeR\x05nodes\x12\x1f\n" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
-	"shardCount\"\x13\n" +
-	"\x11GetClusterRequest\"\xe2\x01\n" +
+	"shardCount\"6\n" +
+	"\x11GetClusterRequest\x12!\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xaa\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1791,9 +1800,11 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11automation_frozen\x18\x03 \x01(\bR\x10automationFrozen\x12\x1f\n" +
 	"\vshard_count\x18\x04 \x01(\rR\n" +
 	"shardCount\x121\n" +
-	"\x15system_leader_node_id\x18\x05 \x01(\x04R\x12systemLeaderNodeId\"9\n" +
+	"\x15system_leader_node_id\x18\x05 \x01(\x04R\x12systemLeaderNodeId\x12F\n" +
+	"\x12unavailable_shards\x18\n" +
+	" \x03(\v2\x17.splitkv.v1.ShardStatusR\x11unavailableShards\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
-	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\x9c\x05\n" +
+	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xe6\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -1812,8 +1823,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\fverification\x18\f \x01(\v2\x18.splitkv.v1.VerificationR\fverification\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\r \x01(\x03R\tprocessId\x12!\n" +
-	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x124\n" +
-	"\fsystem_route\x18\x0f \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\"\\\n" +
+	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"F\n" +
@@ -1939,13 +1949,12 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*ReadShardResponse)(nil),     // 30: splitkv.v1.ReadShardResponse
 	(*ShardStatus)(nil),           // 31: splitkv.v1.ShardStatus
 	(*Verification)(nil),          // 32: splitkv.v1.Verification
-	(*Route)(nil),                 // 33: splitkv.v1.Route
-	(*Split)(nil),                 // 34: splitkv.v1.Split
-	(*SplitProgress)(nil),         // 35: splitkv.v1.SplitProgress
-	(*Shard)(nil),                 // 36: splitkv.v1.Shard
-	(*Record)(nil),                // 37: splitkv.v1.Record
-	(*SplitShardRequest)(nil),     // 38: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil),    // 39: splitkv.v1.SplitShardResponse
+	(*Split)(nil),                 // 33: splitkv.v1.Split
+	(*SplitProgress)(nil),         // 34: splitkv.v1.SplitProgress
+	(*Shard)(nil),                 // 35: splitkv.v1.Shard
+	(*Record)(nil),                // 36: splitkv.v1.Record
+	(*SplitShardRequest)(nil),     // 37: splitkv.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),    // 38: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -1953,28 +1962,28 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	2,  // 2: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
 	1,  // 3: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 4: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	1,  // 5: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
-	2,  // 6: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	31, // 7: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	32, // 8: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	33, // 9: splitkv.v1.GetNodeResponse.system_route:type_name -> splitkv.v1.Route
+	31, // 5: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	1,  // 6: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
+	2,  // 7: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
+	31, // 8: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	32, // 9: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
 	0,  // 10: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
 	3,  // 11: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
 	31, // 12: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	34, // 13: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	35, // 14: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	33, // 13: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	34, // 14: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
 	32, // 15: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	34, // 16: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	33, // 16: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
 	32, // 17: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	36, // 18: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	37, // 19: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	35, // 18: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	36, // 19: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
 	4,  // 20: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
 	6,  // 21: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
 	8,  // 22: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
 	10, // 23: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
 	12, // 24: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
 	14, // 25: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	38, // 26: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	37, // 26: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
 	16, // 27: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
 	18, // 28: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
 	20, // 29: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
@@ -1990,7 +1999,7 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	11, // 39: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
 	13, // 40: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
 	15, // 41: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	39, // 42: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	38, // 42: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
 	17, // 43: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
 	19, // 44: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
 	17, // 45: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse

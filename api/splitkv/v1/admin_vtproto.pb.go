@@ -144,6 +144,7 @@ func (m *GetClusterRequest) CloneVT() *GetClusterRequest {
 		return (*GetClusterRequest)(nil)
 	}
 	r := new(GetClusterRequest)
+	r.CheckShards = m.CheckShards
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -170,6 +171,13 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Nodes = tmpContainer
+	}
+	if rhs := m.UnavailableShards; rhs != nil {
+		tmpContainer := make([]*ShardStatus, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnavailableShards = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -217,7 +225,6 @@ func (m *GetNodeResponse) CloneVT() *GetNodeResponse {
 	r.Verification = m.Verification.CloneVT()
 	r.ProcessId = m.ProcessId
 	r.HttpAddress = m.HttpAddress
-	r.SystemRoute = m.SystemRoute.CloneVT()
 	if rhs := m.UnavailableReplicas; rhs != nil {
 		tmpContainer := make([]*ShardStatus, len(rhs))
 		for k, v := range rhs {
@@ -828,6 +835,9 @@ func (this *GetClusterRequest) EqualVT(that *GetClusterRequest) bool {
 	} else if this == nil || that == nil {
 		return false
 	}
+	if this.CheckShards != that.CheckShards {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -872,6 +882,23 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 	}
 	if this.SystemLeaderNodeId != that.SystemLeaderNodeId {
 		return false
+	}
+	if len(this.UnavailableShards) != len(that.UnavailableShards) {
+		return false
+	}
+	for i, vx := range this.UnavailableShards {
+		vy := that.UnavailableShards[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &ShardStatus{}
+			}
+			if q == nil {
+				q = &ShardStatus{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -962,9 +989,6 @@ func (this *GetNodeResponse) EqualVT(that *GetNodeResponse) bool {
 		return false
 	}
 	if this.HttpAddress != that.HttpAddress {
-		return false
-	}
-	if !this.SystemRoute.EqualVT(that.SystemRoute) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1820,6 +1844,16 @@ func (m *GetClusterRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CheckShards {
+		i--
+		if m.CheckShards {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x8
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1852,6 +1886,18 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnavailableShards) > 0 {
+		for iNdEx := len(m.UnavailableShards) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnavailableShards[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x52
+		}
 	}
 	if m.SystemLeaderNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SystemLeaderNodeId))
@@ -1962,16 +2008,6 @@ func (m *GetNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.SystemRoute != nil {
-		size, err := m.SystemRoute.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x7a
 	}
 	if len(m.HttpAddress) > 0 {
 		i -= len(m.HttpAddress)
@@ -3128,6 +3164,9 @@ func (m *GetClusterRequest) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.CheckShards {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3156,6 +3195,12 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 	}
 	if m.SystemLeaderNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SystemLeaderNodeId))
+	}
+	if len(m.UnavailableShards) > 0 {
+		for _, e := range m.UnavailableShards {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3229,10 +3274,6 @@ func (m *GetNodeResponse) SizeVT() (n int) {
 	}
 	l = len(m.HttpAddress)
 	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.SystemRoute != nil {
-		l = m.SystemRoute.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -4325,6 +4366,26 @@ func (m *GetClusterRequest) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: GetClusterRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4500,6 +4561,40 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnavailableShards = append(m.UnavailableShards, &ShardStatus{})
+			if err := m.UnavailableShards[len(m.UnavailableShards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4983,42 +5078,6 @@ func (m *GetNodeResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.HttpAddress = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SystemRoute", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SystemRoute == nil {
-				m.SystemRoute = &Route{}
-			}
-			if err := m.SystemRoute.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -7696,6 +7755,26 @@ func (m *GetClusterRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			return fmt.Errorf("proto: GetClusterRequest: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckShards", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CheckShards = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7875,6 +7954,40 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnavailableShards", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnavailableShards = append(m.UnavailableShards, &ShardStatus{})
+			if err := m.UnavailableShards[len(m.UnavailableShards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8370,42 +8483,6 @@ func (m *GetNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.HttpAddress = stringValue
-			iNdEx = postIndex
-		case 15:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SystemRoute", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.SystemRoute == nil {
-				m.SystemRoute = &Route{}
-			}
-			if err := m.SystemRoute.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -1,0 +1,95 @@
+package cli
+
+import (
+	"bytes"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+const (
+	maxInitialShards = 100_000
+	// keyRadix makes generated keys of the digits and lower-case letters, with which most keys start.
+	keyRadix = 36
+)
+
+// shardLayout holds the flags that pre-split a new cluster.
+type shardLayout struct {
+	shardCount int
+	splitKeys  []string
+}
+
+func (l *shardLayout) addFlags(command *cobra.Command) {
+	command.Flags().IntVar(&l.shardCount, "shards", 1, "number of initial shards, spread evenly over keys of digits and lower-case letters")
+	command.Flags().StringSliceVar(&l.splitKeys, "split-keys", nil, "first key of each initial shard but the first")
+	command.MarkFlagsMutuallyExclusive("shards", "split-keys")
+}
+
+func (l *shardLayout) getSplitKeys() ([][]byte, error) {
+	if len(l.splitKeys) > 0 {
+		return parseSplitKeys(l.splitKeys)
+	}
+	if l.shardCount < 1 || l.shardCount > maxInitialShards {
+		return nil, newUsageError("--shards is %d; expected 1 to %d", l.shardCount, maxInitialShards)
+	}
+	return generateEvenKeys(nil, l.shardCount), nil
+}
+
+// parseSplitKeys returns texts as ascending, distinct partition boundaries.
+func parseSplitKeys(texts []string) ([][]byte, error) {
+	splitKeys := make([][]byte, len(texts))
+	for index, text := range texts {
+		key := []byte(text)
+		if err := pb.ValidateRecord(key, nil); err != nil {
+			return nil, newUsageError("split %w", err)
+		}
+		if !keys.IsPartitionBoundary(key) {
+			return nil, newUsageError("split key %q is inside partition %q, which cannot be divided", key, keys.Partition(key))
+		}
+		splitKeys[index] = key
+	}
+	slices.SortFunc(splitKeys, bytes.Compare)
+	return slices.CompactFunc(splitKeys, bytes.Equal), nil
+}
+
+// generateEvenKeys returns the keys that divide the base-36 strings after prefix into partCount equal parts.
+func generateEvenKeys(prefix []byte, partCount int) [][]byte {
+	// One digit more than needed keeps the parts within 3% of each other.
+	digitCount, keyCount := 1, keyRadix
+	for ; keyCount < partCount*keyRadix; keyCount *= keyRadix {
+		digitCount++
+	}
+	var splitKeys [][]byte
+	for part := 1; part < partCount; part++ {
+		digits := strconv.FormatInt(int64(part)*int64(keyCount)/int64(partCount), keyRadix)
+		digits = strings.TrimRight(strings.Repeat("0", digitCount-len(digits))+digits, "0")
+		splitKeys = append(splitKeys, slices.Concat(prefix, []byte(digits)))
+	}
+	return splitKeys
+}
+
+// rangeSelector holds the flags that select a range of keys.
+type rangeSelector struct{ prefix, start, end string }
+
+func (s *rangeSelector) addFlags(command *cobra.Command) {
+	command.Flags().StringVar(&s.prefix, "prefix", "", "select the keys with this prefix")
+	command.Flags().StringVar(&s.start, "start", "", "first key of the range")
+	command.Flags().StringVar(&s.end, "end", "", "first key after the range (default: no bound)")
+	command.MarkFlagsMutuallyExclusive("prefix", "start")
+	command.MarkFlagsMutuallyExclusive("prefix", "end")
+}
+
+func (s *rangeSelector) getRange() (keys.Range, error) {
+	switch {
+	case s.prefix != "":
+		return keys.Range{Start: []byte(s.prefix), End: keys.PrefixEnd([]byte(s.prefix))}, nil
+	case s.end != "" && s.start >= s.end:
+		return keys.Range{}, newUsageError("--start %q is not before --end %q", s.start, s.end)
+	}
+	return keys.Range{Start: []byte(s.start), End: []byte(s.end)}, nil
+}
