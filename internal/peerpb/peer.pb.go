@@ -1278,12 +1278,14 @@ func (x *CommandResult) GetSplit() *v1.SplitShardResponse {
 // SnapshotMessage belongs to one transfer of a store's files. The receiver
 // pulls chunks, so a lost message is requested again. One body field is set.
 type SnapshotMessage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	Offer         *SnapshotOffer         `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
-	Pull          *SnapshotChunk         `protobuf:"bytes,3,opt,name=pull,proto3" json:"pull,omitempty"`
-	Chunk         *SnapshotChunk         `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
-	End           *SnapshotEnd           `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"varint,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	Offer      *SnapshotOffer         `protobuf:"bytes,2,opt,name=offer,proto3" json:"offer,omitempty"`
+	Pull       *SnapshotChunk         `protobuf:"bytes,3,opt,name=pull,proto3" json:"pull,omitempty"`
+	Chunk      *SnapshotChunk         `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
+	End        *SnapshotEnd           `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
+	// The answer to an offer without files: the sender may now make a checkpoint.
+	Accept        bool `protobuf:"varint,6,opt,name=accept,proto3" json:"accept,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1351,6 +1353,13 @@ func (x *SnapshotMessage) GetEnd() *SnapshotEnd {
 		return x.End
 	}
 	return nil
+}
+
+func (x *SnapshotMessage) GetAccept() bool {
+	if x != nil {
+		return x.Accept
+	}
+	return false
 }
 
 type SnapshotOffer struct {
@@ -1690,14 +1699,15 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
-	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\"\x82\x02\n" +
+	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\"\x9a\x02\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
 	"\x05offer\x18\x02 \x01(\v2\x1e.splitkv.peer.v1.SnapshotOfferR\x05offer\x122\n" +
 	"\x04pull\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x04pull\x124\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x05chunk\x12.\n" +
-	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\"\xda\x01\n" +
+	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\x12\x16\n" +
+	"\x06accept\x18\x06 \x01(\bR\x06accept\"\xda\x01\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +

@@ -199,6 +199,7 @@ type Control struct {
 	//	*Control_SplitCommit
 	//	*Control_SplitAbort
 	//	*Control_ChecksumId
+	//	*Control_Membership
 	Command       isControl_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -277,6 +278,15 @@ func (x *Control) GetChecksumId() uint64 {
 	return 0
 }
 
+func (x *Control) GetMembership() *v1.Shard {
+	if x != nil {
+		if x, ok := x.Command.(*Control_Membership); ok {
+			return x.Membership
+		}
+	}
+	return nil
+}
+
 type isControl_Command interface {
 	isControl_Command()
 }
@@ -298,6 +308,11 @@ type Control_ChecksumId struct {
 	ChecksumId uint64 `protobuf:"varint,4,opt,name=checksum_id,json=checksumId,proto3,oneof"`
 }
 
+type Control_Membership struct {
+	// In the context of a Raft configuration change: the next descriptor.
+	Membership *v1.Shard `protobuf:"bytes,5,opt,name=membership,proto3,oneof"`
+}
+
 func (*Control_SplitBegin) isControl_Command() {}
 
 func (*Control_SplitCommit) isControl_Command() {}
@@ -305,6 +320,8 @@ func (*Control_SplitCommit) isControl_Command() {}
 func (*Control_SplitAbort) isControl_Command() {}
 
 func (*Control_ChecksumId) isControl_Command() {}
+
+func (*Control_Membership) isControl_Command() {}
 
 type SplitCommit struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
@@ -626,7 +643,7 @@ const file_internal_statepb_state_proto_rawDesc = "" +
 	"\x05split\x18\x05 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12\x1f\n" +
 	"\vretry_table\x18\x06 \x01(\fR\n" +
 	"retryTable\x120\n" +
-	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\"\xf2\x01\n" +
+	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\"\xa7\x02\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -634,7 +651,10 @@ const file_internal_statepb_state_proto_rawDesc = "" +
 	"\vsplit_abort\x18\x03 \x01(\v2\x1c.splitkv.state.v1.SplitAbortH\x00R\n" +
 	"splitAbort\x12!\n" +
 	"\vchecksum_id\x18\x04 \x01(\x04H\x00R\n" +
-	"checksumIdB\t\n" +
+	"checksumId\x123\n" +
+	"\n" +
+	"membership\x18\x05 \x01(\v2\x11.splitkv.v1.ShardH\x00R\n" +
+	"membershipB\t\n" +
 	"\acommand\"\x94\x01\n" +
 	"\vSplitCommit\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
@@ -705,13 +725,14 @@ var file_internal_statepb_state_proto_depIdxs = []int32{
 	8, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
 	3, // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
 	4, // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	0, // 5: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	7, // 6: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	7, // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	0, // 6: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	7, // 7: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_statepb_state_proto_init() }
@@ -724,6 +745,7 @@ func file_internal_statepb_state_proto_init() {
 		(*Control_SplitCommit)(nil),
 		(*Control_SplitAbort)(nil),
 		(*Control_ChecksumId)(nil),
+		(*Control_Membership)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

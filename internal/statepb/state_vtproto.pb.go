@@ -121,6 +121,21 @@ func (m *Control_ChecksumId) CloneVT() isControl_Command {
 	return r
 }
 
+func (m *Control_Membership) CloneVT() isControl_Command {
+	if m == nil {
+		return (*Control_Membership)(nil)
+	}
+	r := new(Control_Membership)
+	if rhs := m.Membership; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
+			r.Membership = vtpb.CloneVT()
+		} else {
+			r.Membership = proto.Clone(rhs).(*v1.Shard)
+		}
+	}
+	return r
+}
+
 func (m *SplitCommit) CloneVT() *SplitCommit {
 	if m == nil {
 		return (*SplitCommit)(nil)
@@ -377,6 +392,35 @@ func (this *Control_ChecksumId) EqualVT(thatIface isControl_Command) bool {
 	}
 	if this.ChecksumId != that.ChecksumId {
 		return false
+	}
+	return true
+}
+
+func (this *Control_Membership) EqualVT(thatIface isControl_Command) bool {
+	that, ok := thatIface.(*Control_Membership)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Membership, that.Membership; p != q {
+		if p == nil {
+			p = &v1.Shard{}
+		}
+		if q == nil {
+			q = &v1.Shard{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*v1.Shard) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -731,6 +775,37 @@ func (m *Control_ChecksumId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChecksumId))
 	i--
 	dAtA[i] = 0x20
+	return len(dAtA) - i, nil
+}
+func (m *Control_Membership) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Membership != nil {
+		if vtmsg, ok := interface{}(m.Membership).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Membership)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x2a
+	}
 	return len(dAtA) - i, nil
 }
 func (m *SplitCommit) MarshalVT() (dAtA []byte, err error) {
@@ -1098,6 +1173,24 @@ func (m *Control_ChecksumId) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumId))
+	return n
+}
+func (m *Control_Membership) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Membership != nil {
+		if size, ok := interface{}(m.Membership).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Membership)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *SplitCommit) SizeVT() (n int) {
@@ -1645,6 +1738,63 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Command = &Control_ChecksumId{ChecksumId: v}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_Membership); ok {
+				if unmarshal, ok := interface{}(oneof.Membership).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Membership); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.Shard{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Control_Membership{Membership: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2746,6 +2896,63 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Command = &Control_ChecksumId{ChecksumId: v}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Membership", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_Membership); ok {
+				if unmarshal, ok := interface{}(oneof.Membership).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Membership); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.Shard{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Control_Membership{Membership: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
