@@ -30,9 +30,7 @@ type Hello struct {
 	// The sender's advertised address.
 	FromAddress string `protobuf:"bytes,4,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	// The node that the sender expects at the address that it dialed.
-	ToNodeId uint64 `protobuf:"varint,5,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	// A new connection replaces the sender's previous one on the same lane.
-	Lane          uint32 `protobuf:"varint,6,opt,name=lane,proto3" json:"lane,omitempty"`
+	ToNodeId      uint64 `protobuf:"varint,5,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,13 +100,6 @@ func (x *Hello) GetToNodeId() uint64 {
 	return 0
 }
 
-func (x *Hello) GetLane() uint32 {
-	if x != nil {
-		return x.Lane
-	}
-	return 0
-}
-
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code; zero if the connection is accepted.
@@ -166,7 +157,7 @@ var File_internal_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xc0\x01\n" +
+	"\x1finternal/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xac\x01\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x1d\n" +
 	"\n" +
@@ -175,8 +166,7 @@ const file_internal_peerpb_handshake_proto_rawDesc = "" +
 	"fromNodeId\x12!\n" +
 	"\ffrom_address\x18\x04 \x01(\tR\vfromAddress\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12\x12\n" +
-	"\x04lane\x18\x06 \x01(\rR\x04lane\":\n" +
+	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\":\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +

@@ -30,7 +30,6 @@ func (m *Hello) CloneVT() *Hello {
 	r.FromNodeId = m.FromNodeId
 	r.FromAddress = m.FromAddress
 	r.ToNodeId = m.ToNodeId
-	r.Lane = m.Lane
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -79,9 +78,6 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.ToNodeId != that.ToNodeId {
-		return false
-	}
-	if this.Lane != that.Lane {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -145,11 +141,6 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Lane != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lane))
-		i--
-		dAtA[i] = 0x30
 	}
 	if m.ToNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToNodeId))
@@ -250,9 +241,6 @@ func (m *Hello) SizeVT() (n int) {
 	}
 	if m.ToNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToNodeId))
-	}
-	if m.Lane != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lane))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -421,25 +409,6 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lane", wireType)
-			}
-			m.Lane = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Lane |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -722,25 +691,6 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ToNodeId |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Lane", wireType)
-			}
-			m.Lane = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Lane |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

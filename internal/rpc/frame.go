@@ -79,3 +79,7 @@ func (c *Conn) Receive(message Message) error {
 func newFrameSizeError(size int) error {
 	return fmt.Errorf("frame is %d bytes; the limit is %d", size, MaxMessageBytes)
 }
+
+// CloseWrite makes the other end's Receive return io.EOF after the last frame.
+// The connection must be TCP or TLS.
+func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }

@@ -1,0 +1,27 @@
+package server
+
+import "sync/atomic"
+
+type counters struct {
+	streams                         atomic.Int64
+	refusedConnections, deniedCalls atomic.Uint64
+}
+
+// Stats holds the server's counters.
+type Stats struct {
+	// StreamCount counts open KV streams, over gRPC or frames.
+	StreamCount int64
+	// RefusedConnectionCount counts failed TLS and frame handshakes.
+	RefusedConnectionCount uint64
+	// DeniedCallCount counts calls and requests that the caller's role forbids.
+	DeniedCallCount uint64
+}
+
+// Stats returns the current counters.
+func (s *Server) Stats() Stats {
+	return Stats{
+		StreamCount:            s.counters.streams.Load(),
+		RefusedConnectionCount: s.counters.refusedConnections.Load(),
+		DeniedCallCount:        s.counters.deniedCalls.Load(),
+	}
+}

@@ -1,0 +1,176 @@
+package server
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// The limits of one stream.
+const (
+	// maxWindowRequests counts requests that are executing or whose responses are queued.
+	maxWindowRequests = 16 << 10
+	// maxWindowBytes counts executing requests and queued responses.
+	maxWindowBytes = 32 << 20
+	// maxQueuedBytes is the hard limit of queued responses. Small requests that
+	// were admitted together can each return a megabyte.
+	maxQueuedBytes = 2 * maxWindowBytes
+	// maxSmallResponseBytes is the size of a response that maxQueuedBytes spares.
+	maxSmallResponseBytes = 1 << 10
+	// maxBatchBytes bounds a batch of several responses, well below the 4 MiB
+	// that gRPC clients accept by default.
+	maxBatchBytes = 1 << 20
+)
+
+// window holds a stream's requests from admission until their responses are
+// taken for sending. One goroutine admits, one takes, and any may respond.
+type window struct {
+	mutex sync.Mutex
+	// hasRoom wakes the reader, and hasWork the writer.
+	hasRoom, hasWork sync.Cond
+
+	executingCount, executingBytes int
+	queue                          []queuedResponse
+	queuedBytes                    int
+	// clockRequested calls for a batch even if it is empty.
+	clockRequested bool
+	// cause, once set, ends the stream as soon as the window is empty.
+	cause error
+	// closed says that nothing more will be admitted or sent.
+	closed bool
+}
+
+type queuedResponse struct {
+	response *pb.Response
+	size     int
+}
+
+func newWindow() *window {
+	w := &window{}
+	w.hasRoom.L, w.hasWork.L = &w.mutex, &w.mutex
+	return w
+}
+
+// admission is the Responder of requests that were admitted together. Their
+// bytes alias one buffer, so they are released together.
+type admission struct {
+	window               *window
+	pendingCount, weight int
+}
+
+// admit waits until the window is below its limits. It returns nil if the
+// window has closed, and then requests must not be executed.
+func (w *window) admit(requests []*pb.Request) *admission {
+	admitted := &admission{window: w, pendingCount: len(requests)}
+	for _, request := range requests {
+		admitted.weight += request.SizeVT()
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for !w.closed && (w.executingCount+len(w.queue) >= maxWindowRequests || w.executingBytes+w.queuedBytes >= maxWindowBytes) {
+		w.hasRoom.Wait()
+	}
+	if w.closed {
+		return nil
+	}
+	w.executingCount += len(requests)
+	w.executingBytes += admitted.weight
+	return admitted
+}
+
+func (a *admission) Respond(response *pb.Response) {
+	w, size := a.window, response.SizeVT()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.executingCount--
+	if a.pendingCount--; a.pendingCount == 0 {
+		w.executingBytes -= a.weight
+	}
+	if w.closed {
+		return
+	}
+	if size > maxSmallResponseBytes && w.queuedBytes >= maxQueuedBytes {
+		response = newOverflowResponse(response)
+		size = response.SizeVT()
+	}
+	w.queue = append(w.queue, queuedResponse{response, size})
+	w.queuedBytes += size
+	if len(w.queue) == 1 {
+		w.hasWork.Signal()
+	}
+}
+
+// newOverflowResponse replaces a response for which the queue has no room.
+func newOverflowResponse(response *pb.Response) *pb.Response {
+	replacement := newRejection(response.Id, pb.Failure_REASON_OVERLOADED, "too many bytes of responses are waiting for the client to read them")
+	if len(response.Records) == 0 {
+		// Only a read is certain to have had no effect.
+		replacement.Outcome = pb.Outcome_OUTCOME_UNKNOWN
+	}
+	return replacement
+}
+
+// requestClock makes the writer send a batch, unless the window has closed.
+func (w *window) requestClock() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.clockRequested = true
+	w.hasWork.Signal()
+	return !w.closed
+}
+
+// waitForResponses returns once there is a batch to send, and says whether
+// further requests are executing; or it returns why the stream has ended.
+func (w *window) waitForResponses() (expectsMore bool, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for !w.closed {
+		switch {
+		case len(w.queue) > 0 || w.clockRequested:
+			return w.executingCount > 0, nil
+		case w.cause != nil && w.executingCount == 0:
+			w.closed = true
+		default:
+			w.hasWork.Wait()
+		}
+	}
+	return false, w.cause
+}
+
+// takeResponses appends the oldest responses, up to one batch, to responses.
+func (w *window) takeResponses(responses []*pb.Response) []*pb.Response {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	count, size := 0, 0
+	for _, queued := range w.queue {
+		if count > 0 && size+queued.size > maxBatchBytes {
+			break
+		}
+		responses = append(responses, queued.response)
+		count, size = count+1, size+queued.size
+	}
+	w.queue = slices.Delete(w.queue, 0, count)
+	w.queuedBytes -= size
+	w.clockRequested = false
+	w.hasRoom.Signal()
+	return responses
+}
+
+// finish ends the stream with cause once every admitted request is answered.
+func (w *window) finish(cause error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.cause = cmp.Or(w.cause, cause)
+	w.hasWork.Signal()
+}
+
+// abort ends the stream with cause now. Later responses are discarded.
+func (w *window) abort(cause error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.cause, w.closed = cause, true
+	w.hasWork.Signal()
+	w.hasRoom.Signal()
+}
