@@ -25,8 +25,8 @@ const (
 	MaxWriteDeadline = 2 * time.Minute
 	// IdempotencyWindow is how long an idempotency key keeps its result.
 	IdempotencyWindow = 10 * time.Minute
-	// maxLoadedVersion leaves room for a shard's version counter to grow.
-	maxLoadedVersion = 1 << 62
+	// MaxLoadedVersion leaves room for a shard's version counter to grow.
+	MaxLoadedVersion = 1 << 62
 )
 
 // Validate returns the first rule or limit that the request breaks. The answer
@@ -141,7 +141,7 @@ func (r *LoadRequest) validate() error {
 		if index > 0 && bytes.Compare(r.Records[index-1].Key, record.Key) >= 0 {
 			return fmt.Errorf("load keys must ascend, but %.100q follows %.100q", record.Key, r.Records[index-1].Key)
 		}
-		if record.Version > maxLoadedVersion || record.ExpiresAtMicros < 0 {
+		if record.Version > MaxLoadedVersion || record.ExpiresAtMicros < 0 {
 			return fmt.Errorf("key %.100q has version %d or expiry %d out of range", record.Key, record.Version, record.ExpiresAtMicros)
 		}
 		size += len(record.Key) + len(record.Value)

@@ -1,0 +1,200 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/adminclient"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
+)
+
+const (
+	// parallelPieceCount pieces are written, verified or restored at once.
+	parallelPieceCount = 4
+	// maxPieceRestarts bounds how often a piece starts over after its stream broke.
+	maxPieceRestarts = 10
+)
+
+// Source is the cluster that a backup reads.
+type Source interface {
+	// ListRoutes returns the routes that overlap span. They may be stale.
+	ListRoutes(ctx context.Context, span keys.Range) ([]*pb.Route, error)
+	// ReadShard passes each message of Admin.ReadShard at address to visit.
+	ReadShard(ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error
+}
+
+// Create writes a backup of source into directory, which must be new or empty.
+// It holds every write acknowledged before the call.
+func Create(ctx context.Context, source Source, directory string, progress *Progress) (*Manifest, error) {
+	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC()}
+	spans, err := listSpans(ctx, source)
+	if err != nil {
+		return nil, err
+	}
+	if err := createEmptyDirectory(directory); err != nil {
+		return nil, err
+	}
+	pieces := make([][]Piece, len(spans))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelPieceCount)
+	for index, span := range spans {
+		group.Go(func() (err error) {
+			writer := spanWriter{source: source, directory: directory, spanIndex: index, progress: progress}
+			pieces[index], err = writer.writePieces(ctx, span)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	manifest.Pieces = slices.Concat(pieces...)
+	return manifest, writeManifest(directory, manifest)
+}
+
+func createEmptyDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 0 {
+		return fmt.Errorf("backup directory %s is not empty: %w", directory, os.ErrExist)
+	}
+	return err
+}
+
+// listSpans cuts the key space at the known shard boundaries, only to work in
+// parallel. Shards never merge, so even a stale boundary is still one.
+func listSpans(ctx context.Context, source Source) ([]keys.Range, error) {
+	routes, err := source.ListRoutes(ctx, keys.Range{})
+	if err != nil {
+		return nil, err
+	}
+	spans := []keys.Range{{}}
+	for _, route := range routes {
+		if last, start := &spans[len(spans)-1], route.GetShard().GetStart(); bytes.Compare(start, last.Start) > 0 {
+			last.End = start
+			spans = append(spans, keys.Range{Start: start})
+		}
+	}
+	return spans, nil
+}
+
+// spanWriter writes the pieces of one span, one for each shard that it finds there.
+type spanWriter struct {
+	source    Source
+	directory string
+	spanIndex int
+	progress  *Progress
+}
+
+func (w spanWriter) writePieces(ctx context.Context, span keys.Range) ([]Piece, error) {
+	var pieces []Piece
+	for start := span.Start; ; {
+		piece, err := w.writePiece(ctx, fmt.Sprintf("%06d-%d.piece", w.spanIndex, len(pieces)), start)
+		if err != nil {
+			return nil, fmt.Errorf("back up the shard that owns key %.100q: %w", start, err)
+		}
+		pieces = append(pieces, piece)
+		if start = piece.End; len(start) == 0 || !span.Contains(start) {
+			return pieces, nil
+		}
+	}
+}
+
+// writePiece finds the leader for start, and retries while there is none. A
+// piece whose stream breaks starts over, because the rest would come from
+// another snapshot and could tear a transaction.
+func (w spanWriter) writePiece(ctx context.Context, name string, start []byte) (piece Piece, err error) {
+	restartCount := 0
+	err = adminclient.Poll(ctx, func() (bool, error) {
+		routes, err := w.source.ListRoutes(ctx, keys.Range{Start: start, End: keys.Successor(start)})
+		if err != nil {
+			return false, err
+		}
+		err = status.Error(codes.Unavailable, "no route is known")
+		for _, address := range listAddresses(routes) {
+			piece = Piece{File: name, Start: start}
+			err = replaceFile(filepath.Join(w.directory, name), func(output io.Writer) error {
+				return w.copyShard(ctx, address, &piece, output)
+			})
+			if err == nil {
+				return true, nil
+			}
+			w.progress.add(-piece.RecordCount, -piece.ByteCount)
+			if _, isRemote := status.FromError(err); isRemote && piece.ShardID != 0 && restartCount < maxPieceRestarts {
+				restartCount++
+				return false, nil
+			}
+			if !adminclient.IsTransient(err) {
+				break
+			}
+		}
+		return false, err
+	})
+	return piece, err
+}
+
+// listAddresses returns the replicas' addresses, the reported leader's first.
+func listAddresses(routes []*pb.Route) []string {
+	var leaders, followers []string
+	for _, route := range routes {
+		for index, address := range route.Addresses {
+			if route.Shard.Replicas[index].NodeId == route.LeaderNodeId {
+				leaders = append(leaders, address)
+			} else {
+				followers = append(followers, address)
+			}
+		}
+	}
+	return slices.DeleteFunc(append(leaders, followers...), func(address string) bool { return address == "" })
+}
+
+// copyShard writes one snapshot to output, and describes it in piece as it goes.
+func (w spanWriter) copyShard(ctx context.Context, address string, piece *Piece, output io.Writer) error {
+	var tally *pieceTally
+	err := w.source.ReadShard(ctx, address, piece.Start, func(message *pb.ReadShardResponse) error {
+		if tally == nil {
+			if message.Shard == nil || !message.Shard.Range().Contains(piece.Start) {
+				return fmt.Errorf("%s answered with a shard that does not own the key", address)
+			}
+			piece.End, piece.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
+			piece.Index, piece.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
+			tally = newPieceTally(piece)
+		}
+		if len(message.Records) == 0 {
+			return nil
+		}
+		block, err := encodeBlock(message.Records)
+		if err != nil {
+			return err
+		}
+		if err := tally.addBlock(block, message.Records); err != nil {
+			return err
+		}
+		piece.RecordCount, piece.ByteCount = tally.recordCount, tally.byteCount
+		w.progress.add(len(message.Records), len(block))
+		_, err = output.Write(block)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if tally == nil {
+		return errors.New(address + " ended the stream without describing a shard")
+	}
+	piece.SHA256 = tally.getDigest()
+	return nil
+}

@@ -1,0 +1,146 @@
+// Package recordjson is the JSON form of records and transactions, shared by
+// the command line, import and export.
+//
+// JSON strings hold text, but keys and values are bytes. Each therefore has two
+// fields, of which one is used: "key" if it is valid UTF-8, else "key_base64".
+// Decoding is strict, because a misspelled field or a replaced byte would
+// silently store the wrong data.
+package recordjson
+
+import (
+	"bytes"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"reflect"
+	"time"
+	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+)
+
+// Record is one line of an export. An absent key has no value and version 0.
+type Record struct {
+	Pair
+	Version   uint64     `json:"version"`
+	ExpiresAt *time.Time `json:"expires_at,omitzero"`
+}
+
+// Pair holds a key and a value, each in one of its two forms.
+type Pair struct {
+	Key         *string `json:"key,omitzero"`
+	KeyBase64   *string `json:"key_base64,omitzero"`
+	Value       *string `json:"value,omitzero"`
+	ValueBase64 *string `json:"value_base64,omitzero"`
+}
+
+// NewRecord returns the JSON form of record.
+func NewRecord(record client.Record) Record {
+	encoded := Record{Version: record.Version}
+	encoded.Key, encoded.KeyBase64 = encodeBytes(record.Key)
+	if record.Version != 0 {
+		encoded.Value, encoded.ValueBase64 = encodeBytes(string(record.Value))
+	}
+	if !record.ExpiresAt.IsZero() {
+		encoded.ExpiresAt = new(record.ExpiresAt.UTC())
+	}
+	return encoded
+}
+
+// WriteLine writes record as one line, and returns the line's length.
+func WriteLine(output io.Writer, record client.Record) (int, error) {
+	line, err := json.Marshal(NewRecord(record))
+	if err != nil {
+		return 0, fmt.Errorf("encode key %.100q: %w", record.Key, err)
+	}
+	return output.Write(append(line, '\n'))
+}
+
+// ParseRecord decodes one record, and checks it against the cluster's limits.
+func ParseRecord(line []byte) (client.Record, error) {
+	var encoded Record
+	if err := unmarshalStrictly(line, &encoded); err != nil {
+		return client.Record{}, err
+	}
+	key, err := decodeBytes("key", encoded.Key, encoded.KeyBase64)
+	if err != nil {
+		return client.Record{}, err
+	}
+	value, err := decodeBytes("value", encoded.Value, encoded.ValueBase64)
+	if err != nil {
+		return client.Record{}, err
+	}
+	record := client.Record{Key: string(key), Value: value, Version: encoded.Version}
+	if encoded.ExpiresAt != nil {
+		record.ExpiresAt = *encoded.ExpiresAt
+	}
+	if record.Version > pb.MaxLoadedVersion {
+		return client.Record{}, fmt.Errorf("version is %d; the limit is %d", record.Version, uint64(pb.MaxLoadedVersion))
+	}
+	return record, pb.ValidateRecord(key, value)
+}
+
+func encodeBytes(data string) (text, base64Text *string) {
+	if utf8.ValidString(data) {
+		return &data, nil
+	}
+	return nil, new(base64.StdEncoding.EncodeToString([]byte(data)))
+}
+
+func decodeBytes(name string, text, base64Text *string) ([]byte, error) {
+	switch {
+	case (text == nil) == (base64Text == nil):
+		return nil, fmt.Errorf(`expected exactly one of "%s" and "%[1]s_base64"`, name)
+	case text != nil:
+		return []byte(*text), nil
+	}
+	data, err := base64.StdEncoding.DecodeString(*base64Text)
+	if err != nil {
+		return nil, fmt.Errorf(`field "%s_base64": %w`, name, err)
+	}
+	return data, nil
+}
+
+var (
+	byteOrderMark = []byte("\ufeff")
+	strictOptions = json.RejectUnknownMembers(true)
+)
+
+// unmarshalStrictly words its errors in JSON's terms rather than Go's.
+func unmarshalStrictly(data []byte, target any) error {
+	err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), target, strictOptions)
+	semantic, ok := errors.AsType[*json.SemanticError](err)
+	switch {
+	case err == nil:
+		return nil
+	case !ok:
+		return fmt.Errorf("invalid JSON: %w", err)
+	case errors.Is(err, json.ErrUnknownName):
+		return fmt.Errorf("unknown field %.100q", semantic.JSONPointer.LastToken())
+	case semantic.JSONPointer == "":
+		return fmt.Errorf("expected %s", describeType(semantic.GoType))
+	}
+	return fmt.Errorf("field %.100q must be %s", semantic.JSONPointer.LastToken(), describeType(semantic.GoType))
+}
+
+func describeType(expected reflect.Type) string {
+	switch kind := expected.Kind(); {
+	case expected == reflect.TypeFor[time.Time]():
+		return `an RFC 3339 time such as "2030-01-02T15:04:05Z"`
+	case kind == reflect.Struct:
+		return "a JSON object"
+	case kind == reflect.Slice:
+		return "a JSON array"
+	case kind == reflect.String:
+		return "a string"
+	case kind == reflect.Bool:
+		return "true or false"
+	case kind == reflect.Uint64:
+		return "a non-negative 64-bit integer"
+	}
+	return "a 64-bit integer"
+}
