@@ -83,6 +83,7 @@ func newRootCommand() *cobra.Command {
 	// One line for each group of commands.
 	root.AddCommand(newDataCommands(options)...)
 	root.AddCommand(newClusterCommand(options), newNodeCommand(options), newShardCommand(options), newSplitCommand(options))
+	root.AddCommand(newCertCommand(options))
 	return root
 }
 

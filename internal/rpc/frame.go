@@ -58,8 +58,10 @@ func (c *Conn) Send(message Message) error {
 // new buffer. It returns io.EOF if the other end closed between frames.
 func (c *Conn) Receive(message Message) error {
 	header, err := c.reader.Peek(frameHeaderBytes)
-	if err != nil {
+	if err != nil && len(header) == 0 {
 		return err
+	} else if err != nil {
+		return newTruncationError(err)
 	}
 	size, checksum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
 	if size > MaxMessageBytes {
@@ -68,12 +70,20 @@ func (c *Conn) Receive(message Message) error {
 	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
 	payload := make([]byte, size)
 	if _, err := io.ReadFull(c.reader, payload); err != nil {
-		return fmt.Errorf("read frame of %d bytes: %w", size, err)
+		return newTruncationError(err)
 	}
 	if crc32.Checksum(payload, castagnoli) != checksum {
 		return errors.New("frame checksum mismatch")
 	}
 	return message.UnmarshalVTUnsafe(payload)
+}
+
+// newTruncationError keeps an end inside a frame from looking like a clean close.
+func newTruncationError(cause error) error {
+	if errors.Is(cause, io.EOF) {
+		cause = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("incomplete frame: %w", cause)
 }
 
 func newFrameSizeError(size int) error {

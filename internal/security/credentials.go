@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -34,15 +33,11 @@ func LoadClientTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 }
 
 func loadAuthorities(caFile string) (*x509.CertPool, error) {
-	data, err := os.ReadFile(caFile)
+	certificates, err := readCertificates(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("load CA certificate: %w", err)
 	}
-	authorities := x509.NewCertPool()
-	if !authorities.AppendCertsFromPEM(data) {
-		return nil, fmt.Errorf("%s holds no PEM certificate", caFile)
-	}
-	return authorities, nil
+	return newCertPool(certificates), nil
 }
 
 func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
@@ -96,15 +91,11 @@ func loadNodeMaterial(directory string) (*nodeMaterial, error) {
 	if err := GetIdentity(certificate.Leaf).Authorize("use as "+certFile, RoleNode); err != nil {
 		return nil, err
 	}
-	intermediates := x509.NewCertPool()
-	for _, der := range certificate.Certificate[1:] {
-		intermediate, err := x509.ParseCertificate(der)
-		if err != nil {
-			return nil, fmt.Errorf("parse the chain in %s: %w", certFile, err)
-		}
-		intermediates.AddCert(intermediate)
+	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
+	if err != nil {
+		return nil, fmt.Errorf("parse the chain in %s: %w", certFile, err)
 	}
-	if _, err := certificate.Leaf.Verify(x509.VerifyOptions{Roots: authorities, Intermediates: intermediates}); err != nil {
+	if err := verifyChain(chain, authorities); err != nil {
 		return nil, fmt.Errorf("verify %s against %s: %w", certFile, CACertFile, err)
 	}
 	return &nodeMaterial{authorities: authorities, certificate: certificate}, nil

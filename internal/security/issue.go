@@ -57,7 +57,8 @@ type IssueOptions struct {
 
 // Files names a certificate and its key.
 type Files struct {
-	CertFile, KeyFile string
+	CertFile string `json:"cert_file"`
+	KeyFile  string `json:"key_file"`
 }
 
 // GetClientFiles returns the paths that CreateClientCert uses for name.

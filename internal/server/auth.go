@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/formationpb"
 	"github.com/finchline/splitkv/internal/security"
 )
 
@@ -61,6 +62,12 @@ var accessTable = map[string]access{
 	pb.Admin_Scatter_FullMethodName:        operateAccess,
 	pb.Admin_ConfirmDisk_FullMethodName:    operateAccess,
 	pb.Admin_ReadShard_FullMethodName:      operateAccess,
+
+	// Nodes poll Describe and Join while they wait for a cluster.
+	formationpb.Formation_Describe_FullMethodName: {role: security.RoleNode},
+	formationpb.Formation_Join_FullMethodName:     {role: security.RoleNode},
+	formationpb.Formation_Found_FullMethodName:    {role: security.RoleNode, audited: true},
+	formationpb.Formation_Complete_FullMethodName: {role: security.RoleNode, audited: true},
 }
 
 func authorize(identity security.Identity, action string, required security.Role) error {

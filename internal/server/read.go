@@ -20,8 +20,9 @@ import (
 const (
 	maxBatchGetBytes = 16 << 20
 	maxParallelReads = 16
-	// A scan page is complete once it has this many bytes, or has taken this many reads.
-	scanPageBytes    = 1 << 20
+	// A scan page is complete once it has this many bytes, or has taken this
+	// many reads. The last read still fits the 4 MiB that gRPC clients accept.
+	scanPageBytes    = 512 << 10
 	maxScanPageReads = 64
 )
 

@@ -1,0 +1,107 @@
+package security
+
+import (
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+)
+
+// CertificateInfo describes one certificate of a certs directory.
+type CertificateInfo struct {
+	File string `json:"file"`
+	Name string `json:"name"`
+	// Role is a Role's name, or "ca" for an authority.
+	Role      string    `json:"role"`
+	Hosts     []string  `json:"hosts,omitempty"`
+	ExpiresAt time.Time `json:"expires_at"`
+	// Problem says why a node would refuse the certificate, if it would.
+	Problem string `json:"problem,omitempty"`
+}
+
+// ListCertificates describes every certificate in the .crt files of directory,
+// and verifies each against the directory's authorities.
+func ListCertificates(directory string) ([]CertificateInfo, error) {
+	authorities, err := loadAuthorities(filepath.Join(directory, CACertFile))
+	if err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(directory)
+	if err != nil {
+		return nil, err
+	}
+	var infos []CertificateInfo
+	for _, entry := range entries {
+		if filepath.Ext(entry.Name()) != ".crt" {
+			continue
+		}
+		chain, err := readCertificates(filepath.Join(directory, entry.Name()))
+		if err != nil {
+			return nil, err
+		}
+		for index, certificate := range chain {
+			info := describeCertificate(entry.Name(), certificate)
+			if err := verifyChain(chain[index:], authorities); err != nil {
+				info.Problem = err.Error()
+			}
+			infos = append(infos, info)
+		}
+	}
+	return infos, nil
+}
+
+func describeCertificate(file string, certificate *x509.Certificate) CertificateInfo {
+	identity := GetIdentity(certificate)
+	info := CertificateInfo{File: file, Name: identity.Name, Role: identity.Role.String(), Hosts: slices.Clone(certificate.DNSNames), ExpiresAt: certificate.NotAfter}
+	if certificate.IsCA {
+		info.Role = "ca"
+	}
+	for _, address := range certificate.IPAddresses {
+		info.Hosts = append(info.Hosts, address.String())
+	}
+	return info
+}
+
+// readCertificates returns the certificates of a PEM file, at least one.
+func readCertificates(path string) ([]*x509.Certificate, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var chain []*x509.Certificate
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type != "CERTIFICATE" {
+			continue
+		}
+		certificate, err := x509.ParseCertificate(block.Bytes)
+		if err != nil {
+			return nil, fmt.Errorf("parse %s: %w", path, err)
+		}
+		chain = append(chain, certificate)
+	}
+	if len(chain) == 0 {
+		return nil, fmt.Errorf("%s holds no PEM certificate", path)
+	}
+	return chain, nil
+}
+
+// verifyChain verifies chain[0] as a caller's certificate; the rest are intermediates.
+func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool) error {
+	_, err := chain[0].Verify(x509.VerifyOptions{
+		Roots:         authorities,
+		Intermediates: newCertPool(chain[1:]),
+		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	})
+	return err
+}
+
+func newCertPool(certificates []*x509.Certificate) *x509.CertPool {
+	pool := x509.NewCertPool()
+	for _, certificate := range certificates {
+		pool.AddCert(certificate)
+	}
+	return pool
+}
