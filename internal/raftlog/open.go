@@ -74,6 +74,7 @@ func (r *recovery) recoverLog() error {
 	if w.file, err = s.openForWriting(r.end.Segment); err != nil {
 		return err
 	}
+	bypassPageCache(w.file)
 	w.segment, w.header = s.live[liveCount-1], r.last
 	w.header.Address = r.end
 	l.position, l.mayFreeSegment = r.last.Position, true

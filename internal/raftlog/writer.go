@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -84,7 +85,17 @@ func (w *writer) encodeBatch() {
 	buffer = append(buffer, zeroBlock[:roundUpToBlock(int64(len(buffer)))-int64(len(buffer))]...)
 	w.header.IsSealed = w.log.segments.shouldSeal(w.header.Address.Offset + int64(len(buffer)))
 	w.header.encodeInto(buffer)
-	w.buffer, w.extents = buffer, extents
+	w.buffer, w.extents = alignToBlock(buffer), extents
+}
+
+// alignToBlock returns buffer, or a copy of it, at a block boundary in memory.
+func alignToBlock(buffer []byte) []byte {
+	getPadding := func(data []byte) uintptr { return -uintptr(unsafe.Pointer(&data[0])) % blockBytes }
+	if getPadding(buffer) == 0 {
+		return buffer
+	}
+	storage := make([]byte, cap(buffer)+blockBytes)
+	return append(storage[getPadding(storage):][:0], buffer...)
 }
 
 func (w *writer) writeBatch() error {
@@ -150,6 +161,7 @@ func (w *writer) switchSegment() error {
 	if err != nil {
 		return err
 	}
+	bypassPageCache(file)
 	previousFile := w.file
 	w.segment, w.file = next, file
 	w.header.Address.Segment, w.header.Address.Offset = next.number, 0
