@@ -4,7 +4,6 @@
 package diskio
 
 import (
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -31,9 +30,10 @@ const (
 func Throttle(fs vfs.FS, bytesPerSecond int64) vfs.FS {
 	pieceBytes := int(max(bytesPerSecond/piecesPerSecond, minPieceBytes))
 	return &throttledFS{
-		FS:         fs,
-		pieceBytes: pieceBytes,
-		limiter:    rate.NewLimiter(rate.Limit(bytesPerSecond), burstPieces*pieceBytes),
+		FS:                  fs,
+		pieceBytes:          pieceBytes,
+		limiter:             rate.NewLimiter(rate.Limit(bytesPerSecond), burstPieces*pieceBytes),
+		backgroundSemaphore: make(chan struct{}, 1),
 	}
 }
 
@@ -41,8 +41,8 @@ type throttledFS struct {
 	vfs.FS
 	pieceBytes int
 	limiter    *rate.Limiter
-	// backgroundMu is held by the one background write that has a reservation.
-	backgroundMu sync.Mutex
+	// backgroundSemaphore admits one background reservation at a time, in arrival order.
+	backgroundSemaphore chan struct{}
 }
 
 func (fs *throttledFS) Unwrap() vfs.FS { return fs.FS }
@@ -83,9 +83,9 @@ func (fs *throttledFS) admitAtOnce(byteCount int) {
 
 func (fs *throttledFS) admitInPieces(byteCount int) {
 	for ; byteCount > 0; byteCount -= fs.pieceBytes {
-		fs.backgroundMu.Lock()
+		fs.backgroundSemaphore <- struct{}{}
 		fs.admitAtOnce(min(byteCount, fs.pieceBytes))
-		fs.backgroundMu.Unlock()
+		<-fs.backgroundSemaphore
 	}
 }
 

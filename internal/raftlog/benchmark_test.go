@@ -77,10 +77,7 @@ func runAppendBenchmark(b *testing.B, shouldTruncate bool, megabytesPerSecond, e
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-us")
 	b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(time.Since(start)), "cores")
 	b.ReportMetric(float64(log.Stats().SyncCount-startSyncCount)/time.Since(start).Seconds(), "syncs/s")
-
-	closed := make(chan error)
-	log.Close(func(err error) { closed <- err })
-	require.NoError(b, <-closed)
+	require.NoError(b, closeAndWait(log))
 }
 
 func getCPUTime(b *testing.B) time.Duration {
