@@ -84,6 +84,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newDataCommands(options)...)
 	root.AddCommand(newClusterCommand(options), newNodeCommand(options), newShardCommand(options), newSplitCommand(options))
 	root.AddCommand(newCertCommand(options))
+	root.AddCommand(newBenchCommand(options), newDemoCommand(options))
 	return root
 }
 

@@ -168,15 +168,12 @@ func newShardSplitCommand(options *globalOptions) *cobra.Command {
 Without --at, the key is the median of recent load, or of size on an idle shard.
 Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 		Args: cobra.ExactArgs(1),
-		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) error {
+		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) (err error) {
 			request.ShardId, request.Key, request.CopyBytesPerSecond = shardID, []byte(key), uint64(copyRate)
-			request.Cut = map[string]pb.Cut{"link": pb.Cut_CUT_LINK, "copy": pb.Cut_CUT_COPY}[cut]
-			switch {
-			case request.Cut == pb.Cut_CUT_UNSPECIFIED:
-				return newUsageError("--cut is %q; expected link or copy", cut)
-			case copyRate > 0 && request.Cut != pb.Cut_CUT_COPY:
-				return newUsageError("--copy-rate needs --cut copy")
-			case key == "" && command.Flags().Changed("at"):
+			if request.Cut, err = parseCut(cut, copyRate); err != nil {
+				return err
+			}
+			if key == "" && command.Flags().Changed("at") {
 				return newUsageError("--at is empty")
 			}
 			response, err := admin.SplitShard(command.Context(), &request)

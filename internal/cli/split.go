@@ -204,6 +204,19 @@ func formatSplitDuration(split *pb.Split) string {
 	return ids.Timestamp(split.EndTimeMicros).Sub(ids.Timestamp(split.BeginTimeMicros)).Round(time.Millisecond).String()
 }
 
+// parseCut reads --cut, and checks --copy-rate against it.
+func parseCut(name string, copyRate byteSize) (pb.Cut, error) {
+	switch {
+	case name == "copy":
+		return pb.Cut_CUT_COPY, nil
+	case name != "link":
+		return 0, newUsageError("--cut is %q; expected link or copy", name)
+	case copyRate > 0:
+		return 0, newUsageError("--copy-rate needs --cut copy")
+	}
+	return pb.Cut_CUT_LINK, nil
+}
+
 func formatCut(cut pb.Cut) string {
 	if cut == pb.Cut_CUT_COPY {
 		return "copy"

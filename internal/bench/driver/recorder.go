@@ -58,14 +58,6 @@ type slot struct {
 	maxWritePause time.Duration
 }
 
-// region tracks the write pause of one key range: the time for which some
-// write has been waiting and none has applied.
-type region struct {
-	lastApplied time.Duration
-	// firstFailed is the start of the first write that failed since lastApplied, or zero.
-	firstFailed time.Duration
-}
-
 // Failure counts the requests that failed for one reason.
 type Failure struct {
 	Count   int64  `json:"count"`
@@ -135,21 +127,6 @@ func (r *Recorder) addSamples(samples []sample) {
 			r.addFailure(s)
 		}
 	}
-}
-
-// addWrite returns the length of the pause at the write's end.
-func (r *region) addWrite(write *sample) time.Duration {
-	waitStart := write.start
-	if r.firstFailed != 0 {
-		waitStart = min(waitStart, r.firstFailed)
-	}
-	pause := write.end - max(waitStart, r.lastApplied)
-	if write.class == classApplied {
-		r.lastApplied, r.firstFailed = max(r.lastApplied, write.end), 0
-	} else {
-		r.firstFailed = waitStart
-	}
-	return pause
 }
 
 func (r *Recorder) addFailure(s *sample) {

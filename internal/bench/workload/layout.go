@@ -58,7 +58,9 @@ func (l *layout) getSectionSize(t table) int {
 	return [tableCount]int{l.cartsPerSection, countersPerSection, 0, seatsPerSection}[t]
 }
 
-func (l *layout) getMaxKeyBytes() int { return len(l.prefix) + len(hotPartition) + 4 + len("/counter/") + 8 }
+func (l *layout) getMaxKeyBytes() int {
+	return len(l.prefix) + len(hotPartition) + 4 + len("/counter/") + 8
+}
 
 // locate returns the section and the offset of a key.
 func (l *layout) locate(a address) (section int, offset uint32) {

@@ -65,8 +65,20 @@ func (s *Sale) GetRange() keys.Range {
 	return keys.Range{Start: []byte(s.options.Prefix), End: keys.PrefixEnd([]byte(s.options.Prefix))}
 }
 
-// GetMiddleKey returns a partition boundary that halves the preloaded rows.
-func (s *Sale) GetMiddleKey() []byte { return s.layout.getSectionStart(sectionCount / 2) }
+// FindMiddleKey returns a partition boundary that halves the sale's preloaded
+// rows in keyRange, or nil if there is none.
+func (s *Sale) FindMiddleKey(keyRange keys.Range) []byte {
+	var candidates [][]byte
+	for section := range sectionCount {
+		if key := s.layout.getSectionStart(section); keyRange.Contains(key) {
+			candidates = append(candidates, key)
+		}
+	}
+	if len(candidates) < 2 {
+		return nil
+	}
+	return candidates[len(candidates)/2]
+}
 
 // SetMassExpiryTime sets when the holds of the mass-expiry mix start to
 // expire. It is called before the Generators run.
@@ -108,12 +120,9 @@ type RowWriter interface {
 
 // ExportPreload replaces Preload for a store that starts from files. It
 // passes the carts, which must get version, to a writer for each key range.
-func (s *Sale) ExportPreload(ctx context.Context, version ids.Version, create func(chunk int) (RowWriter, error)) error {
-	return runChunks(ctx, func(ctx context.Context, chunk int) error {
-		writer, err := create(chunk)
-		if err != nil {
-			return err
-		}
+func (s *Sale) ExportPreload(ctx context.Context, version ids.Version, create func(chunk int) RowWriter) error {
+	return runChunks(ctx, func(ctx context.Context, chunk int) (err error) {
+		writer := create(chunk)
 		first, end := s.getChunkCarts(chunk)
 		var key, value []byte
 		for cart := first; cart < end && err == nil; cart++ {

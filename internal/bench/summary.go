@@ -1,0 +1,137 @@
+package bench
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	endOfRun = time.Duration(math.MaxInt64)
+	// Latency counts as back once it has stayed within the limit this long.
+	reliefStableDuration, faultStableDuration = 3 * time.Second, time.Second
+)
+
+func toSeconds(duration time.Duration) float64 { return float64(duration.Milliseconds()) / 1000 }
+
+func toMilliseconds(duration time.Duration) float64 { return float64(duration.Microseconds()) / 1000 }
+
+// divideRounded returns a quotient with three decimals, or 0 if divisor is 0.
+func divideRounded[A, B int64 | uint64 | float64](dividend A, divisor B) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return math.Round(float64(dividend)/float64(divisor)*1000) / 1000
+}
+
+func (r *run) describeSecond(second int) Second {
+	from := time.Duration(second) * time.Second
+	summary := r.traffic[0].recorder.Summarize(from, from+time.Second)
+	before, after := &r.samples[second], &r.samples[second+1]
+	return Second{
+		Second: second, AppliedCount: summary.AppliedCount, ConflictCount: summary.ConflictCount, ReadCount: summary.ReadCount,
+		FailedCount: summary.FailedCount, UnknownCount: summary.UnknownCount,
+		P50Ms: toMilliseconds(summary.P50), P99Ms: toMilliseconds(summary.P99), MaxMs: toMilliseconds(summary.Max),
+		WritePauseMs:     toMilliseconds(summary.MaxWritePause),
+		AttemptsPerWrite: computeAttemptsPerWrite(before, after),
+		ServerCores:      divideRounded(after.serverCPUSeconds-before.serverCPUSeconds, 1.0),
+		DriverCores:      divideRounded(after.driverCPUSeconds-before.driverCPUSeconds, 1.0),
+		RSSBytes:         after.rssBytes, BacklogBytes: after.backlogBytes,
+	}
+}
+
+func computeAttemptsPerWrite(before, after *resourceSample) float64 {
+	return divideRounded(after.clients.WriteAttemptCount-before.clients.WriteAttemptCount, after.clients.WriteCount-before.clients.WriteCount)
+}
+
+func (r *run) fillResult(result *Result) {
+	options := &r.options
+	result.Mix, result.Seed, result.OfferedPerSecond = options.Mix, options.Seed, options.Rate*float64(options.SaleCount)
+	result.ConnectionCount, result.ShardBytes, result.SharedPreload = options.ConnectionCount, options.ShardBytes, options.Local.SharePreload
+	result.SurgeAtSeconds, result.DurationSeconds = toSeconds(options.SurgeAt), toSeconds(r.stopTime)
+	result.ViolationCounts, result.Violations = r.report.Summarize()
+	for _, count := range result.ViolationCounts {
+		result.ViolationCount += count
+	}
+	r.fillTraffic(result)
+	r.fillResources(result)
+	r.fillEvents(result)
+}
+
+func (r *run) fillTraffic(result *Result) {
+	surgeAt, recorder := r.options.SurgeAt, r.traffic[0].recorder
+	surgeSeconds := (r.stopTime - surgeAt).Seconds()
+	surge, whole := recorder.Summarize(surgeAt, r.stopTime), recorder.Summarize(0, endOfRun)
+	result.AppliedPerSecond = divideRounded(surge.AppliedCount, surgeSeconds)
+	result.ConflictsPerSecond = divideRounded(surge.ConflictCount, surgeSeconds)
+	result.ReadsPerSecond = divideRounded(surge.ReadCount, surgeSeconds)
+	result.AppliedCount, result.FailedCount, result.UnknownCount = whole.AppliedCount, whole.FailedCount, whole.UnknownCount
+	result.Failures = recorder.ListFailures()
+	result.P50Ms, result.P99Ms = toMilliseconds(surge.P50), toMilliseconds(surge.P99)
+	result.P999Ms, result.MaxMs = toMilliseconds(surge.P999), toMilliseconds(surge.Max)
+	result.WorstSecondP99Ms, result.MaxWritePauseMs = toMilliseconds(surge.WorstSecondP99), toMilliseconds(whole.MaxWritePause)
+	result.RefusalP99Ms, result.SendDelayP99Ms = toMilliseconds(recorder.GetRefusalP99()), toMilliseconds(recorder.GetSendDelayP99())
+	result.TimeToReliefSeconds = r.findRecoverySeconds(surgeAt, reliefStableDuration)
+	if len(r.traffic) > 1 {
+		surge, whole := r.traffic[1].recorder.Summarize(surgeAt, r.stopTime), r.traffic[1].recorder.Summarize(0, endOfRun)
+		result.Neighbor = &NeighborResult{
+			AppliedPerSecond: divideRounded(surge.AppliedCount, surgeSeconds),
+			P99Ms:            toMilliseconds(surge.P99), WorstSecondP99Ms: toMilliseconds(surge.WorstSecondP99),
+			FailedCount: whole.FailedCount + whole.UnknownCount,
+		}
+	}
+}
+
+func (r *run) findRecoverySeconds(from, stableDuration time.Duration) *float64 {
+	if duration, hasRecovered := r.traffic[0].recorder.FindRecoveryTime(from, r.stopTime, stableDuration); hasRecovered {
+		return new(toSeconds(duration))
+	}
+	return nil
+}
+
+func (r *run) fillResources(result *Result) {
+	lastSecond := len(r.samples) - 1
+	surgeSecond := min(int(math.Ceil(r.options.SurgeAt.Seconds())), lastSecond)
+	for second := range lastSecond {
+		result.Timeline = append(result.Timeline, r.describeSecond(second))
+		result.WorstSecondAttemptsPerWrite = max(result.WorstSecondAttemptsPerWrite, result.Timeline[second].AttemptsPerWrite)
+	}
+	first, last := &r.samples[surgeSecond], &r.samples[lastSecond]
+	counts := r.traffic[0].recorder.Summarize(time.Duration(surgeSecond)*time.Second, time.Duration(lastSecond)*time.Second)
+	result.AttemptsPerWrite = computeAttemptsPerWrite(first, last)
+	result.RouteLookupCount = last.routeLookupCount - first.routeLookupCount
+	result.RouteUpdateCount = last.clients.RouteUpdateCount - first.clients.RouteUpdateCount
+	result.DialCount = last.clients.DialCount - first.clients.DialCount
+	result.PeakBufferMemoryBytes, result.PeakBufferDiskBytes = last.peakBufferMemoryBytes, last.peakBufferDiskBytes
+	result.PeakBufferBytes, result.PeakRSSBytes = last.peakBufferMemoryBytes+last.peakBufferDiskBytes, last.peakRSSBytes
+	result.ServerCPUUsPerWrite = divideRounded((last.serverCPUSeconds-first.serverCPUSeconds)*1e6, counts.AppliedCount)
+	requestCount := counts.AppliedCount + counts.ConflictCount + counts.ReadCount + counts.FailedCount + counts.UnknownCount
+	result.DriverCPUUsPerRequest = divideRounded((last.driverCPUSeconds-first.driverCPUSeconds)*1e6, requestCount)
+}
+
+func (r *run) fillEvents(result *Result) {
+	// A pause is recorded when it ends, which may be after its cause has.
+	getPauseMs := func(start, end time.Duration) float64 {
+		return toMilliseconds(r.traffic[0].recorder.Summarize(start, end+settleDuration).MaxWritePause)
+	}
+	slices.SortFunc(r.splits, func(a, b *SplitResult) int { return cmp.Compare(a.start, b.start) })
+	result.Splits, result.SplitState = r.splits, SplitNone
+	for _, split := range r.splits {
+		split.end = max(split.end, split.start)
+		split.AtSeconds, split.Seconds = toSeconds(split.start), toSeconds(split.end-split.start)
+		split.WritePauseMs = getPauseMs(split.start, split.end)
+		result.SplitSeconds = max(result.SplitSeconds, split.Seconds)
+		if result.SplitState == SplitNone || result.SplitState == SplitCompleted {
+			result.SplitState = split.State
+		}
+	}
+	for _, fault := range r.injections {
+		result.Faults = append(result.Faults, FaultResult{
+			Name: fault.name, NodeIndex: fault.nodeIndex, WasInsideSplit: fault.wasInsideSplit,
+			AtSeconds: toSeconds(fault.start), HealedAtSeconds: toSeconds(fault.end),
+			WritesResumedMs: getPauseMs(fault.start, fault.end),
+			P99BackSeconds:  r.findRecoverySeconds(fault.start, faultStableDuration),
+		})
+	}
+}

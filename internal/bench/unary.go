@@ -1,0 +1,57 @@
+package bench
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+)
+
+// unaryConnection is what a user of another language has: generated stubs on
+// one gRPC channel to one node, with no routes and no retries.
+type unaryConnection struct {
+	channel    *grpc.ClientConn
+	writeCount atomic.Uint64
+}
+
+func (c *unaryConnection) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	go func() {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		response, err := c.callMethod(ctx, request)
+		if err != nil {
+			response = &pb.Response{
+				Outcome: pb.Outcome_OUTCOME_UNKNOWN,
+				Failure: &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: err.Error()},
+			}
+		}
+		done(response)
+	}()
+}
+
+func (c *unaryConnection) callMethod(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	stub := pb.NewKVClient(c.channel)
+	switch {
+	case request.Txn != nil:
+		c.writeCount.Add(1)
+		r, err := stub.Txn(ctx, request.Txn)
+		return &pb.Response{Outcome: r.GetOutcome(), Version: r.GetVersion(), Counters: r.GetCounters(), Current: r.GetCurrent(), Failure: r.GetFailure()}, err
+	case request.Get != nil:
+		r, err := stub.BatchGet(ctx, request.Get)
+		return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: r.GetRecords()}, err
+	default:
+		r, err := stub.Scan(ctx, request.Scan)
+		return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: r.GetRecords(), NextStart: r.GetNextStart()}, err
+	}
+}
+
+func (c *unaryConnection) Stats() client.Stats {
+	count := c.writeCount.Load()
+	return client.Stats{WriteCount: count, WriteAttemptCount: count, DialCount: 1}
+}
+
+func (c *unaryConnection) Close() { _ = c.channel.Close() } // fails only if closed already
