@@ -1,0 +1,110 @@
+package directory
+
+import (
+	"bytes"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/directory/directorypb"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/placement"
+	"github.com/finchline/splitkv/internal/routing"
+)
+
+// shardIndex is the leader's table of shards. Unlike the node's own route
+// cache, it holds only descriptors that a shard's leader has reported. A node
+// deletes a replica on the directory's word, so a child must not appear here
+// before a majority has created it.
+type shardIndex struct {
+	store   *store
+	routes  *routing.Table
+	records sortedMap[ids.ShardID, shardRecord]
+	// onSuperseded is called when a shard's descendants cover its whole range.
+	onSuperseded func(ids.ShardID)
+}
+
+type shardRecord struct {
+	// status holds only the stored route until the shard's leader reports.
+	status *pb.ShardStatus
+	// reporterID is the node that claims to lead the shard, or zero.
+	reporterID ids.NodeID
+	// bootID and sequence identify the report that made the claim.
+	bootID   uint32
+	sequence uint64
+}
+
+// load adds a stored route.
+func (x *shardIndex) load(route *pb.Route) {
+	if x.addRoute(route) {
+		x.records.getOrCreate(route.Shard.ShardID()).status = &pb.ShardStatus{Route: route}
+	}
+}
+
+// addRoute reports whether route is newer for some key, and drops the shards that it leaves with none.
+func (x *shardIndex) addRoute(route *pb.Route) bool {
+	var ancestors []*pb.Route
+	if id := route.Shard.ShardID(); id != ids.SystemShard && x.records.get(id) == nil {
+		ancestors = x.routes.List(route.Shard.Range())
+	}
+	if !x.routes.Update(route) {
+		return false
+	}
+	for _, ancestor := range ancestors {
+		if id := ancestor.Shard.ShardID(); x.routes.Get(id) == nil {
+			x.records.delete(id)
+			// Posted, so that the route that replaces this one is stored first.
+			x.store.service.post(func() { x.store.delete(recordID{routeRecord, uint64(id)}) })
+			x.onSuperseded(id)
+		}
+	}
+	return true
+}
+
+// recordStatus applies one status of a report, unless a newer one is known.
+func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardStatus) {
+	shard := status.Route.GetShard()
+	if shard == nil {
+		return
+	}
+	route := &pb.Route{Shard: shard, LeaderNodeId: report.NodeId, Term: status.Route.Term}
+	record := x.records.get(shard.ShardID())
+	if record == nil {
+		if !x.addRoute(route) {
+			return
+		}
+		record = x.records.getOrCreate(shard.ShardID())
+		x.store.publish(&directorypb.Entry{Route: route})
+	} else {
+		known := record.status.Route
+		if shard.Generation < known.Shard.Generation || shard.Generation == known.Shard.Generation && route.Term < known.Term {
+			return
+		}
+		// Only the end of a move is published, and no change of leader: the old
+		// route still names a member, and forwarding corrects the rest.
+		if shard.Generation > known.Shard.Generation && placement.HasOnlyVoters(shard) {
+			x.store.publish(&directorypb.Entry{Route: route})
+		}
+	}
+	*record = shardRecord{status: status, reporterID: ids.NodeID(report.NodeId), bootID: report.BootId, sequence: report.Sequence}
+}
+
+func (x *shardIndex) recordResignation(reporterID ids.NodeID, id ids.ShardID) {
+	if record := x.records.get(id); record != nil && record.reporterID == reporterID {
+		record.reporterID = 0
+	}
+}
+
+// list returns the records of the user shards that overlap span, in key order,
+// up to about maxPageBytes, and the start of the next page.
+func (x *shardIndex) list(span keys.Range) (records []*shardRecord, nextStart []byte) {
+	size := 0
+	for _, route := range x.routes.List(span) {
+		if size >= maxPageBytes && bytes.Compare(route.Shard.Start, records[len(records)-1].status.Route.Shard.Start) > 0 {
+			return records, route.Shard.Start
+		}
+		record := x.records.get(route.Shard.ShardID())
+		records = append(records, record)
+		size += record.status.SizeVT()
+	}
+	return records, nil
+}

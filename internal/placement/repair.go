@@ -1,0 +1,142 @@
+package placement
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// repair starts the mandatory actions. Shards that are short of a voter get
+// the free slots first, and the system shard is the first of those.
+func (p *planner) repair() {
+	for _, s := range p.shards {
+		p.cancelStuckMove(s)
+	}
+	availableCount, machines, zones := 0, labelSet{}, labelSet{}
+	for _, n := range p.nodes {
+		if n.isAvailable() {
+			availableCount++
+			machines.add(n.Machine)
+			zones.add(n.Zone)
+		}
+	}
+	for _, s := range p.shards {
+		if !s.busy {
+			p.restoreVoters(s, min(ReplicationFactor, availableCount))
+		}
+	}
+	for _, s := range p.shards {
+		if !s.busy {
+			p.drain(s)
+		}
+	}
+	for _, s := range p.shards {
+		if !p.frozen && !s.pinned && s.isIdle() {
+			p.separateVoters(s, len(machines), len(zones))
+		}
+	}
+}
+
+// labelSet counts distinct labels, up to the most that a shard can use.
+type labelSet []string
+
+func (l *labelSet) add(label string) {
+	if len(*l) < ReplicationFactor && (label == "" || !slices.Contains(*l, label)) {
+		*l = append(*l, label)
+	}
+}
+
+func (p *planner) cancelStuckMove(s *shard) {
+	if s.leader == nil || s.backingOff || s.inFlight != nil && s.inFlight.Kind == CancelMove {
+		return
+	}
+	for _, replica := range s.Replicas {
+		n := p.findNode(replica.NodeID())
+		if n != nil && !replica.IsVoter() && (s.overdue || !n.isAvailable() || n.isLowOnDisk()) {
+			p.start(s, CancelMove, nil, nil, ReasonStuckMove)
+			return
+		}
+	}
+}
+
+// restoreVoters replaces a dead voter, or adds one if s has fewer than voterCount.
+func (p *planner) restoreVoters(s *shard, voterCount int) {
+	liveCount := 0
+	var dead *node
+	for _, n := range s.voters {
+		if n.Health == Live {
+			liveCount++
+		} else if n.State != pb.Node_STATE_ACTIVE || n.Health == Dead && !p.frozen {
+			dead = n
+		}
+	}
+	switch {
+	case 2*liveCount <= len(s.voters):
+		// Without a quorum, no membership change can commit.
+	case dead != nil:
+		p.replaceVoter(s, dead, ReasonDeadNode)
+	case len(s.voters) < voterCount && !p.frozen:
+		p.replaceVoter(s, nil, ReasonVoterCount)
+	}
+}
+
+// drain takes leadership, and in a later round the replica, off a draining node.
+func (p *planner) drain(s *shard) {
+	if s.leader.State != pb.Node_STATE_ACTIVE {
+		if to := s.findLeaderTarget(compareLeaderCounts); to != nil {
+			p.start(s, TransferLeader, s.leader, to, ReasonDrain)
+			return
+		}
+	}
+	var from *node
+	for _, n := range s.voters {
+		if n.Health != Live {
+			return // Joint consensus would need every remaining voter.
+		}
+		if n.State != pb.Node_STATE_ACTIVE && (from == nil || from == s.leader) {
+			from = n
+		}
+	}
+	if from != nil {
+		p.replaceVoter(s, from, ReasonDrain)
+	}
+}
+
+// replaceVoter moves the replica on from, or adds one if from is nil.
+func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
+	if len(s.voters) > ReplicationFactor {
+		p.start(s, MoveReplica, from, nil, reason)
+	} else if to, _ := p.getRepairTargets().find(s, from, 0); to != nil {
+		p.start(s, MoveReplica, from, to, reason)
+	}
+}
+
+// separateVoters drops a surplus voter, or moves one that shares a machine or
+// zone with another. machineCount and zoneCount are those of the available nodes.
+func (p *planner) separateVoters(s *shard, machineCount, zoneCount int) {
+	var from *node
+	worst := -1
+	machines, zones := make(labelSet, 0, ReplicationFactor), make(labelSet, 0, ReplicationFactor)
+	for _, n := range s.voters {
+		machines.add(n.Machine)
+		zones.add(n.Zone)
+		if conflicts := s.countConflicts(n, n); n != s.leader && (conflicts > worst || conflicts == worst && n.replicaCount > from.replicaCount) {
+			from, worst = n, conflicts
+		}
+	}
+	if len(s.voters) > ReplicationFactor {
+		p.start(s, MoveReplica, from, nil, ReasonVoterCount)
+	} else if worst > 0 && (len(machines) < machineCount || len(zones) < zoneCount) {
+		if to, conflicts := p.getRepairTargets().find(s, from, 0); to != nil && conflicts < worst && to.isStable() {
+			p.start(s, MoveReplica, from, to, ReasonDiversity)
+		}
+	}
+}
+
+// getRepairTargets builds the index on first use, as most rounds repair nothing.
+func (p *planner) getRepairTargets() *targetIndex {
+	if p.targets == nil {
+		p.indexTargets(compareReplicaCounts, acceptAnyNode)
+	}
+	return p.targets
+}

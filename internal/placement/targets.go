@@ -1,0 +1,171 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// machineConflict outweighs any number of zone conflicts, which count 1 each.
+	machineConflict = 16
+	// A node keeps a twentieth of its disk free, or maxDiskReserve if that is less.
+	diskReserveDivisor = 20
+	maxDiskReserve     = 16 << 30
+)
+
+// targetIndex finds the best node for a new replica in time proportional to
+// the number of zones. Without it, a round that repairs a lost zone compares
+// every shard with every node.
+type targetIndex struct {
+	// zones holds each zone's candidates: those with a free slot first, then by rank.
+	zones     [][]*node
+	zoneIndex map[string]int
+	rank      func(a, b *node) int
+	accept    func(*node) bool
+	unpaced   bool
+}
+
+// indexTargets makes the available nodes that pass accept the candidates for new replicas.
+func (p *planner) indexTargets(rank func(a, b *node) int, accept func(*node) bool) {
+	t := &targetIndex{zoneIndex: map[string]int{}, rank: rank, unpaced: p.unpaced}
+	t.accept = func(n *node) bool { return n != nil && n.isAvailable() && n.hasDiskSpace(0) && accept(n) }
+	for _, n := range p.nodes {
+		if t.accept(n) {
+			zone := t.getZone(n)
+			*zone = append(*zone, n)
+		}
+	}
+	for _, zone := range t.zones {
+		slices.SortFunc(zone, t.compare)
+	}
+	p.targets = t
+}
+
+func acceptAnyNode(*node) bool { return true }
+
+func (t *targetIndex) getZone(n *node) *[]*node {
+	index, ok := t.zoneIndex[n.Zone]
+	if !ok {
+		index = len(t.zones)
+		t.zoneIndex[n.Zone] = index
+		t.zones = append(t.zones, nil)
+	}
+	return &t.zones[index]
+}
+
+func (t *targetIndex) compare(a, b *node) int {
+	if isFull := a.receiveSlots >= moveSlots; !t.unpaced && isFull != (b.receiveSlots >= moveSlots) {
+		if isFull {
+			return 1
+		}
+		return -1
+	}
+	if order := t.rank(a, b); order != 0 {
+		return order
+	}
+	return cmp.Compare(a.Id, b.Id)
+}
+
+// remove must precede, and insert must follow, any change to the nodes.
+func (t *targetIndex) remove(nodes ...*node) {
+	for _, n := range nodes {
+		if t != nil && t.accept(n) {
+			zone := t.getZone(n)
+			index, _ := slices.BinarySearchFunc(*zone, n, t.compare)
+			*zone = slices.Delete(*zone, index, index+1)
+		}
+	}
+}
+
+func (t *targetIndex) insert(nodes ...*node) {
+	for _, n := range nodes {
+		if t != nil && t.accept(n) {
+			zone := t.getZone(n)
+			index, _ := slices.BinarySearchFunc(*zone, n, t.compare)
+			*zone = slices.Insert(*zone, index, n)
+		}
+	}
+}
+
+// find returns the best node to replace from (which may be nil) in s, and its
+// conflicts. Conflicts up to tolerated do not count against a node. The result
+// may have no free slot: waiting for it is cheaper than a second move later.
+func (t *targetIndex) find(s *shard, from *node, tolerated int) (best *node, bestConflicts int) {
+	for _, zone := range t.zones {
+		for _, n := range zone {
+			if slices.Contains(s.voters, n) || !n.hasDiskSpace(s.Load.GetDiskBytes()) {
+				continue
+			}
+			conflicts := s.countConflicts(n, from)
+			order := cmp.Compare(max(conflicts, tolerated), max(bestConflicts, tolerated))
+			if best == nil || order < 0 || order == 0 && t.compare(n, best) < 0 {
+				best, bestConflicts = n, conflicts
+			}
+			if conflicts < machineConflict || conflicts <= tolerated {
+				break // The rest of the zone has no fewer conflicts, and ranks lower.
+			}
+		}
+	}
+	return best, bestConflicts
+}
+
+// findEquivalent returns the best node that can replace from without adding a conflict, or nil.
+func (t *targetIndex) findEquivalent(s *shard, from *node) *node {
+	tolerated := s.countConflicts(from, from)
+	if to, conflicts := t.find(s, from, tolerated); conflicts <= tolerated {
+		return to
+	}
+	return nil
+}
+
+// countConflicts scores the failure domains that n shares with the voters of s other than excluded.
+func (s *shard) countConflicts(n, excluded *node) int {
+	conflicts := 0
+	for _, voter := range s.voters {
+		if voter == excluded {
+			continue
+		}
+		if n.Machine != "" && n.Machine == voter.Machine {
+			conflicts += machineConflict
+		}
+		if n.Zone != "" && n.Zone == voter.Zone {
+			conflicts++
+		}
+	}
+	return conflicts
+}
+
+// compareReplicaCounts ranks nodes with fewer replicas first. Ties fall in a
+// different order at each count, so that shards do not all share the same few
+// node triples and a dead node's repair has many sources.
+func compareReplicaCounts(a, b *node) int {
+	if a.scopedReplicaCount != b.scopedReplicaCount {
+		return a.scopedReplicaCount - b.scopedReplicaCount
+	}
+	if a.replicaCount != b.replicaCount {
+		return a.replicaCount - b.replicaCount
+	}
+	return cmp.Compare(shuffleID(a), shuffleID(b))
+}
+
+func shuffleID(n *node) uint64 {
+	const goldenRatio = 0x9e3779b97f4a7c15
+	product := n.Id * uint64(n.replicaCount) * goldenRatio
+	return (product ^ product>>32) * goldenRatio
+}
+
+func compareLeaderCounts(a, b *node) int {
+	return cmp.Or(a.scopedLeaderCount-b.scopedLeaderCount, a.leaderCount-b.leaderCount)
+}
+
+func (n *node) getDiskReserve() uint64 {
+	return min(n.Load.GetDiskTotalBytes()/diskReserveDivisor, maxDiskReserve)
+}
+
+// hasDiskSpace reports whether n keeps its reserve after receiving size more bytes.
+func (n *node) hasDiskSpace(size uint64) bool {
+	return n.Load.GetDiskTotalBytes() == 0 || n.Load.DiskFreeBytes >= n.getDiskReserve()+n.incomingBytes+size
+}
+
+// isLowOnDisk reports whether n has used half of its reserve.
+func (n *node) isLowOnDisk() bool { return n.Load.GetDiskFreeBytes() < n.getDiskReserve()/2 }
