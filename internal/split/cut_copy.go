@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/keys"
 )
 
@@ -94,7 +95,7 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 		writeErr = writer.Add(key, value)
 		return writeErr == nil
 	})
-	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close(), s.syncDirectory(s.makePath(copyName)))
+	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close(), diskio.SyncDirectory(s.options.FS, s.makePath(copyName)))
 }
 
 // completeCopy creates the children from the copied files.

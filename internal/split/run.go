@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/storage"
@@ -82,7 +83,7 @@ func (s *Staging) linkRun(flush storage.Flush) error {
 			}
 		}
 	}
-	if err := s.syncDirectory(s.makePath(temporaryRunName)); err != nil {
+	if err := diskio.SyncDirectory(s.options.FS, s.makePath(temporaryRunName)); err != nil {
 		return err
 	}
 	s.pendingRun = &r

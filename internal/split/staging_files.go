@@ -6,12 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"io/fs"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/ids"
 )
 
@@ -68,15 +68,11 @@ func (s *Staging) makePath(names ...string) string {
 }
 
 func (s *Staging) readManifest() (manifest, error) {
-	file, err := s.options.FS.Open(s.makePath(manifestName))
+	encoded, err := diskio.ReadFile(s.options.FS, s.makePath(manifestName))
 	if errors.Is(err, fs.ErrNotExist) {
 		err = errNoManifest
 	}
 	if err != nil {
-		return manifest{}, err
-	}
-	encoded, err := io.ReadAll(file)
-	if err = errors.Join(err, file.Close()); err != nil {
 		return manifest{}, err
 	}
 	return decodeManifest(encoded)
@@ -101,15 +97,7 @@ func (s *Staging) renameDurably(oldPath, newPath string) error {
 	if err := s.options.FS.Rename(oldPath, newPath); err != nil {
 		return err
 	}
-	return s.syncDirectory(s.options.FS.PathDir(newPath))
-}
-
-func (s *Staging) syncDirectory(path string) error {
-	directory, err := s.options.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return diskio.SyncDirectory(s.options.FS, s.options.FS.PathDir(newPath))
 }
 
 func (s *Staging) createDurably(directory string) error {
@@ -123,7 +111,7 @@ func (s *Staging) createDurably(directory string) error {
 	if err := s.options.FS.MkdirAll(directory, 0o755); err != nil {
 		return err
 	}
-	return s.syncDirectory(parent)
+	return diskio.SyncDirectory(s.options.FS, parent)
 }
 
 func (s *Staging) removeDurably(path string) error {
@@ -135,7 +123,7 @@ func (s *Staging) removeDurably(path string) error {
 	if err := s.options.FS.RemoveAll(path); err != nil {
 		return err
 	}
-	return s.syncDirectory(s.options.FS.PathDir(path))
+	return diskio.SyncDirectory(s.options.FS, s.options.FS.PathDir(path))
 }
 
 // removeFiles deletes the scratch directory and the children that are not

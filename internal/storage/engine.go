@@ -76,7 +76,7 @@ func NewEngine(options Options) *Engine {
 	}
 	return &Engine{
 		options:       options,
-		fs:            &haltingFS{FS: options.FS},
+		fs:            &haltingFS{FS: options.FS, onFailure: options.OnFailure},
 		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
 		fileCache:     pebble.NewFileCache(coreCount, maxOpenFileCount),
 		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
@@ -180,7 +180,7 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 	}
 	s.compactions = &compactionClient{budget: e.compactions, onDone: s.updateDiskStats, paused: mode.pauseCompactions}
 	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
-		return nil, err
+		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)
 	}
 	if err = prepare(s); err == nil {
 		s.durable, err = readStateRecord(s.db)
@@ -211,11 +211,4 @@ func (s *Store) removeTemporaryFiles() error {
 		}
 	}
 	return err
-}
-
-// fail stops all further changes to the disk and reports err to the node.
-func (e *Engine) fail(err error) {
-	if !e.fs.halted.Swap(true) {
-		e.options.OnFailure(err)
-	}
 }

@@ -2,12 +2,15 @@ package storage
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/diskio"
 )
 
 const (
@@ -82,6 +85,25 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 	return options
 }
 
+// findDamagedOptionsFile explains a failed Open. Pebble's OPTIONS file has no
+// checksum, so Pebble reports damage to it as a mismatch of settings.
+func (e *Engine) findDamagedOptionsFile(directory string) error {
+	options := newTuningOptions()
+	options.EnsureDefaults()
+	names, _ := e.fs.List(directory) // the caller has an error to report already
+	for _, name := range names {
+		if !strings.HasPrefix(name, "OPTIONS-") {
+			continue
+		}
+		if text, err := diskio.ReadFile(e.fs, e.fs.PathJoin(directory, name)); err == nil {
+			if err := options.CheckCompatibility(directory, string(text)); err != nil {
+				return fmt.Errorf("%w: %s: %w", errCorruption, name, err)
+			}
+		}
+	}
+	return nil
+}
+
 type pebbleLogger struct{ store *Store }
 
 func (l pebbleLogger) Infof(format string, arguments ...any) {
@@ -93,7 +115,7 @@ func (l pebbleLogger) Errorf(format string, arguments ...any) {
 }
 
 func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	l.store.engine.fail(fmt.Errorf("store %s: %s", l.store.directory, fmt.Sprintf(format, arguments...)))
+	l.store.engine.fs.halt(fmt.Errorf("store %s: %s", l.store.directory, fmt.Sprintf(format, arguments...)))
 }
 
 // retainingCleaner keeps obsolete files, because Pebble would delete them on

@@ -3,9 +3,7 @@ package storage
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"sync"
-	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -26,8 +24,6 @@ func (e *Engine) NewSeedWriter(path string) (*SeedWriter, error) {
 		return nil, err
 	}
 	file := &tableFile{
-		engine: e,
-		path:   path,
 		file:   vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}),
 		buffer: bufferPool.Get().(*bufio.Writer),
 	}
@@ -63,8 +59,6 @@ var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256
 
 // tableFile implements objstorage.Writable.
 type tableFile struct {
-	engine    *Engine
-	path      string
 	file      vfs.File
 	buffer    *bufio.Writer
 	byteCount int64
@@ -79,10 +73,7 @@ func (f *tableFile) Write(data []byte) error {
 func (f *tableFile) Finish() error {
 	err := f.buffer.Flush()
 	if err == nil {
-		// A full disk is not fatal, because a retry rewrites the whole file.
-		if err = f.file.Sync(); err != nil && !errors.Is(err, syscall.ENOSPC) {
-			f.engine.fail(fmt.Errorf("sync %s: %w", f.path, err))
-		}
+		err = f.file.Sync()
 	}
 	return errors.Join(err, f.close())
 }

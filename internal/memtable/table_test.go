@@ -1,0 +1,116 @@
+package memtable
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+)
+
+func requireRows(t require.TestingT, views []View, rows map[string]string, start, end string) {
+	var expected, actual []string
+	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		value, found := Get(views, []byte(key))
+		require.True(t, found && string(value) == rows[key], "Get(%q)", key)
+		if start <= key && key < end {
+			expected = append(expected, key, rows[key])
+		}
+	}
+	cursor := NewCursor(views, []byte(start), []byte(end))
+	for key, value := cursor.Next(); key != nil; key, value = cursor.Next() {
+		actual = append(actual, string(key), string(value))
+	}
+	require.Equal(t, expected, actual)
+}
+
+func TestViewsMatchMaps(t *testing.T) {
+	// A small alphabet makes keys repeat, share prefixes and end in zero bytes.
+	drawKey := rapid.Custom(func(t *rapid.T) string {
+		return rapid.SampledFrom([]string{"k", "k/shared/prefix/"}).Draw(t, "prefix") +
+			string(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xff}), 0, 10).Draw(t, "suffix"))
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		type state struct {
+			views []View
+			rows  map[string]string
+		}
+		current := state{[]View{{Table: New(0)}}, map[string]string{}}
+		history := []state{{slices.Clone(current.views), nil}}
+		t.Repeat(map[string]func(*rapid.T){
+			"put": func(t *rapid.T) {
+				table := current.views[0].Table
+				for _, key := range rapid.SliceOfN(drawKey, 1, 40).Draw(t, "keys") {
+					value := bytes.Repeat([]byte{byte(len(history))}, rapid.IntRange(0, 700).Draw(t, "valueLength"))
+					table.Put([]byte(key), value)
+					current.rows[key] = string(value)
+				}
+				current.views[0].Last = table.LastPosition()
+				history = append(history, state{slices.Clone(current.views), maps.Clone(current.rows)})
+			},
+			"start table": func(*rapid.T) { current.views = slices.Insert(current.views, 0, View{Table: New(0)}) },
+			"read": func(t *rapid.T) {
+				s := history[rapid.IntRange(0, len(history)-1).Draw(t, "state")]
+				requireRows(t, s.views, s.rows, drawKey.Draw(t, "start"), drawKey.Draw(t, "end"))
+			},
+		})
+		requireRows(t, current.views, current.rows, "", "l")
+	})
+}
+
+func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
+	table, rows := New(0), map[string]string{}
+	random := rand.New(rand.NewPCG(1, 1))
+	for index := range 5 * RunKeyCount {
+		key, value := fmt.Sprint("key", random.IntN(8*RunKeyCount)), fmt.Sprint(index)
+		if index%RunKeyCount < 2 {
+			value += string(make([]byte, maxChunkBytes))
+		}
+		table.Put([]byte(key), []byte(value))
+		rows[key] = value
+	}
+	view := View{table, table.LastPosition()}
+	require.Equal(t, len(rows), table.KeyCount())
+	requireRows(t, []View{view}, rows, "", "l")
+	for key, value := range view.All() {
+		require.Equal(t, rows[string(key)], string(value))
+		delete(rows, string(key))
+	}
+	require.Empty(t, rows)
+}
+
+func TestReadersRaceTheWriter(t *testing.T) {
+	type round struct {
+		view   View
+		number int // keys 0 to number all have the value number
+	}
+	const roundCount = 300
+	table := New(0)
+	var published atomic.Pointer[round]
+	published.Store(&round{View{Table: table}, -1})
+	var readers sync.WaitGroup
+	for range 3 {
+		readers.Go(func() {
+			for r := published.Load(); r.number < roundCount; r = published.Load() {
+				rows := map[string]string{}
+				for index := range r.number + 1 {
+					rows[fmt.Sprint(index)] = fmt.Sprint(r.number)
+				}
+				requireRows(t, []View{r.view}, rows, "", "a")
+			}
+		})
+	}
+	for number := range roundCount + 1 {
+		for index := range number + 1 {
+			table.Put(fmt.Append(nil, index), fmt.Append(nil, number))
+		}
+		published.Store(&round{View{table, table.LastPosition()}, number})
+	}
+	readers.Wait()
+}

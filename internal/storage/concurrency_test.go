@@ -1,0 +1,63 @@
+package storage_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/storagetest"
+)
+
+// Several stores share the caches and the compaction budget, with real threads.
+func TestReadersRaceFlushesAndCompactions(t *testing.T) {
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	engine := storage.NewEngine(storage.Options{
+		FS: vfs.NewMem(), Runtime: runtime, TableBytes: 1 << 10, RowCacheBytes: 64 << 10,
+		OnFailure: func(err error) { t.Error(err) },
+	})
+	defer engine.Close()
+
+	t.Run("stores", func(t *testing.T) {
+		for log := range storagetest.Log(6) {
+			t.Run("", func(t *testing.T) {
+				t.Parallel()
+				store, err := engine.Create(t.Name(), storagetest.MakeMark(0), nil, nil)
+				require.NoError(t, err)
+				defer storagetest.WaitForCallback(store.Close)
+				var stopped atomic.Bool
+				var readers sync.WaitGroup
+				for range 3 {
+					readers.Go(func() {
+						for !stopped.Load() {
+							snapshot, err := store.Snapshot()
+							require.NoError(t, err)
+							log.RequireRows(t, snapshot, keys.Range{})
+							snapshot.Close()
+						}
+					})
+				}
+				for index := ids.Index(1); index <= 300; index++ {
+					storagetest.WaitForAdmission(store)
+					if log.Apply(t, store, index, keys.Range{}); store.NeedsSeal() {
+						store.Seal(nil)
+					}
+				}
+				stopped.Store(true)
+				readers.Wait()
+				require.Eventually(t, func() bool { return store.Pressure() == 0 }, time.Minute, time.Millisecond)
+			})
+		}
+	})
+	stats := engine.Stats()
+	require.Positive(t, stats.CompactedBytes)
+	require.Positive(t, stats.RowCacheHitCount)
+}

@@ -1,0 +1,43 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func FuzzRangeEffects(f *testing.F) {
+	effects, _, _ := AppendEffect(nil, []byte("dkey"), []byte("header"), []byte("body"))
+	effects, _, _ = AppendEffect(effects, []byte("ddeleted"), nil, nil)
+	f.Add(effects)
+	f.Add(effects[:len(effects)-1])
+	f.Add([]byte("\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01k"))
+	f.Fuzz(func(t *testing.T, effects []byte) {
+		var encoded []byte
+		var visited, decoded [][]byte
+		_ = RangeEffects(effects, func(key, value []byte) {
+			var storedKey, storedValue []byte
+			encoded, storedKey, storedValue = AppendEffect(encoded, key, value[:len(value)/2], value[len(value)/2:])
+			require.Equal(t, [][]byte{key, value}, [][]byte{storedKey, storedValue})
+			visited = append(visited, key, value)
+		})
+		require.NoError(t, RangeEffects(encoded, func(key, value []byte) { decoded = append(decoded, key, value) }))
+		require.Equal(t, visited, decoded)
+	})
+}
+
+func FuzzDecodeStateRecord(f *testing.F) {
+	f.Add(stateRecord{Mark{Index: 7, LogTime: -1}, []byte("state")}.encode())
+	f.Add([]byte{formatVersion})
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		if record, err := decodeStateRecord(encoded); err == nil {
+			require.Equal(t, encoded, record.encode())
+		}
+	})
+}
+
+func TestNewerFormatIsRefusedAndIsNotCorruption(t *testing.T) {
+	_, err := decodeStateRecord([]byte{formatVersion + 1})
+	require.ErrorContains(t, err, "version 2 is newer")
+	require.False(t, IsCorruption(err))
+}

@@ -1,0 +1,69 @@
+package storagetest
+
+import (
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// Node is an engine in a simulated process. Other tasks run at each of its
+// crash points.
+type Node struct {
+	Scheduler *sim.Scheduler
+	Process   *sim.Process
+	Disk      *sim.Disk
+	Engine    *storage.Engine
+	// OnReach, if set, runs at each crash point.
+	OnReach func(crashPoint string)
+	// Failure is the error that the engine passed to OnFailure.
+	Failure error
+}
+
+// NewNode starts a node on disk. The caller closes its stores, then its engine.
+func NewNode(seed uint64, disk *sim.Disk) *Node {
+	n := &Node{Scheduler: sim.NewScheduler(seed), Disk: disk}
+	n.Process = n.Scheduler.NewProcess("node")
+	n.Process.OnReach = func(crashPoint string) {
+		if n.OnReach != nil {
+			n.OnReach(crashPoint)
+		}
+		n.Process.Sleep(n.Scheduler.DrawDuration(0, time.Millisecond))
+	}
+	n.Engine = storage.NewEngine(storage.Options{
+		FS:              disk,
+		Runtime:         n.Process,
+		BlockCacheBytes: 1 << 20,
+		RowCacheBytes:   64 << 10,
+		TableBytes:      2 << 10,
+		Deterministic:   true,
+		OnFailure:       func(err error) { n.Failure = err },
+	})
+	return n
+}
+
+// WaitUntil runs tasks until condition holds.
+func (n *Node) WaitUntil(t require.TestingT, condition func() bool) {
+	require.True(t, n.Scheduler.RunUntil(condition, time.Minute), "timeout")
+}
+
+// WaitForCallback calls start and runs tasks until it has called done.
+func (n *Node) WaitForCallback(t require.TestingT, start func(done func())) {
+	isDone := false
+	start(func() { isDone = true })
+	n.WaitUntil(t, func() bool { return isDone })
+}
+
+// WaitForDurable runs tasks until store is durable through index.
+func (n *Node) WaitForDurable(t require.TestingT, store *storage.Store, index ids.Index) {
+	n.WaitUntil(t, func() bool { return GetDurableIndex(store) >= index })
+}
+
+// GetDurableIndex returns the index of store's last durable Seal.
+func GetDurableIndex(store *storage.Store) ids.Index {
+	mark, _ := store.DurableState()
+	return mark.Index
+}
