@@ -1,0 +1,194 @@
+// Package gateway takes each request from the node that received it to the
+// leader of its shard.
+//
+// A request that meets an election or a cutover waits here, in a bounded
+// queue, and then goes to the new leader; its response carries the new routes.
+// The client makes one attempt and no look-up, so a cutover starts no retry storm.
+//
+// A request is forwarded by its first node only. Any other node serves it or
+// sends it back with what it knows, so requests cannot circle.
+package gateway
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/routing"
+)
+
+// Responder receives responses, from any task. Respond must not block.
+type Responder interface {
+	Respond(*pb.Response)
+}
+
+// ResponderFunc adapts a function to a Responder.
+type ResponderFunc func(*pb.Response)
+
+// Respond calls f.
+func (f ResponderFunc) Respond(response *pb.Response) { f(response) }
+
+// Options connects a Gateway to its node.
+type Options struct {
+	Runtime env.Runtime
+	Self    ids.NodeID
+	Routes  *routing.Table
+	// GetReplica returns nil if the shard has no replica running here.
+	GetReplica func(ids.ShardID) *replica.Replica
+	// HasSplit reports whether the shard is known here to have cut over.
+	HasSplit      func(ids.ShardID) bool
+	Send          func(ids.NodeID, *peerpb.Message) bool
+	WithAddresses func(*pb.Route) *pb.Route
+}
+
+// Gateway is safe for concurrent use.
+type Gateway struct {
+	Options
+	waiting   waitQueue
+	forwarder forwarder
+
+	// ForwardedCount and RedirectCount are cumulative numbers of requests.
+	ForwardedCount, RedirectCount atomic.Int64
+}
+
+// New returns a Gateway.
+func New(options Options) *Gateway {
+	g := &Gateway{Options: options}
+	g.waiting.gateway = g
+	g.forwarder = forwarder{
+		gateway: g, lastID: options.Runtime.Uint64() >> 1,
+		pending: make(map[uint64]*forward), suspects: make(map[ids.NodeID]time.Duration),
+	}
+	return g
+}
+
+// origin is what the calls of one batch have in common.
+type origin struct {
+	gateway   *Gateway
+	responder Responder
+	arrival   time.Duration
+	isSystem  bool
+	// isRemote is set if another node forwarded the batch.
+	isRemote bool
+}
+
+// call implements replica.Call.
+type call struct {
+	*origin
+	request *pb.Request
+	// routes go out with the response.
+	routes []*pb.Route
+	// bounceCount is how often another node has sent the call back.
+	bounceCount int
+}
+
+func (c *call) Request() *pb.Request { return c.request }
+
+func (c *call) Respond(response *pb.Response) {
+	response.Id, response.Routes = c.request.Id, c.routes
+	c.responder.Respond(response)
+}
+
+func (c *call) Reroute() { c.gateway.waiting.add([]replica.Call{c}, true) }
+
+// fail ends a call that no leader answered, with the best known routes.
+func (c *call) fail(outcome pb.Outcome, failure *pb.Failure) {
+	if route := c.findRoute(); route != nil && c.request.Generation != 0 {
+		c.routes = c.gateway.listRoutes(route)
+	}
+	c.Respond(&pb.Response{Outcome: outcome, Failure: failure})
+}
+
+func (c *call) findRoute() *pb.Route {
+	if c.isSystem {
+		return c.gateway.Routes.Get(ids.SystemShard)
+	}
+	return c.gateway.Routes.Lookup(c.request.FirstKey())
+}
+
+// Execute answers each of requests exactly once, within a few seconds.
+func (g *Gateway) Execute(requests []*pb.Request, responder Responder) {
+	g.execute(requests, origin{responder: responder})
+}
+
+// ExecuteSystem is Execute on the system shard's keys.
+func (g *Gateway) ExecuteSystem(request *pb.Request, responder Responder) {
+	g.execute([]*pb.Request{request}, origin{responder: responder, isSystem: true})
+}
+
+func (g *Gateway) execute(requests []*pb.Request, source origin) {
+	source.gateway, source.arrival = g, g.Runtime.Elapsed()
+	storage, calls := make([]call, len(requests)), make([]replica.Call, 0, len(requests))
+	for index, request := range requests {
+		c := &storage[index]
+		c.origin, c.request = &source, request
+		if err := request.Validate(); err != nil {
+			c.Respond(&pb.Response{
+				Outcome: pb.Outcome_OUTCOME_REJECTED,
+				Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()},
+			})
+			continue
+		}
+		calls = append(calls, c)
+	}
+	g.dispatch(calls)
+}
+
+// NotifyChange retries the waiting requests, because a route or a leader has changed.
+func (g *Gateway) NotifyChange() { g.waiting.notifyChange() }
+
+// Tick ends the forwards that got no reply. The caller runs it several times a second.
+func (g *Gateway) Tick() { g.forwarder.expire() }
+
+// NotifyPeerDown ends the forwards whose replies may have been lost.
+func (g *Gateway) NotifyPeerDown(node ids.NodeID) {
+	g.forwarder.abandon(func(f *forward) bool { return f.node == node })
+}
+
+// Close refuses the requests that wait, now and later.
+func (g *Gateway) Close() {
+	g.waiting.close()
+	g.forwarder.abandon(func(*forward) bool { return true })
+}
+
+// ReceiveForward serves another node's requests or command.
+func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
+	if message.Command != nil {
+		g.executeLocalCommand(message.Command, func(result *peerpb.CommandResult) {
+			g.Send(from, &peerpb.Message{ForwardReply: &peerpb.ForwardReply{Id: message.Id, Result: result}})
+		})
+		return
+	}
+	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
+	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, isRemote: true})
+}
+
+// ReceiveReply handles the answer to a forward.
+func (g *Gateway) ReceiveReply(reply *peerpb.ForwardReply) { g.forwarder.receive(reply) }
+
+// replyCollector sends a forward's responses in as few messages as their size allows.
+type replyCollector struct {
+	gateway *Gateway
+	to      ids.NodeID
+	id      uint64
+
+	mu        sync.Mutex
+	remaining int
+	responses []*pb.Response
+	size      int
+}
+
+func (c *replyCollector) Respond(response *pb.Response) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
+	if c.remaining--; c.remaining == 0 || c.size >= maxForwardBytes {
+		c.gateway.Send(c.to, &peerpb.Message{ForwardReply: &peerpb.ForwardReply{Id: c.id, Responses: c.responses}})
+		c.responses, c.size = nil, 0
+	}
+}

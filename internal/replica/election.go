@@ -1,0 +1,163 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/split"
+)
+
+// TickInterval is the period of Replica.Tick. Timeouts count ticks, so a
+// paused process does not find them all expired when it resumes.
+const TickInterval = 50 * time.Millisecond
+
+const (
+	heartbeatTicks = 2
+	// quorumCheckTicks is how often a leader checks that a majority answers.
+	quorumCheckTicks = 20
+	// After leaderLeaseTicks of silence, a follower grants votes to others.
+	leaderLeaseTicks = 10
+	// A follower campaigns after electionTicks plus up to electionJitterTicks.
+	electionTicks       = 12
+	electionJitterTicks = 7
+	// A campaign that outlasts its timeout widens the next one's jitter, up to
+	// maxElectionBackoff times, so that slow disks still finish an election.
+	maxElectionBackoff = 8
+	// candidateStagger separates candidates that would all campaign at once.
+	candidateStagger = 30 * time.Millisecond
+	// foundingTicks lets the planned leaders of a new cluster win.
+	foundingTicks = 40
+)
+
+// election decides when a replica that does not lead campaigns.
+//
+// Raft would draw the timeout from a global random source, so its followers
+// are never ticked. That keeps a simulation repeatable, and lets a broken
+// connection or a cutover start an election without a timeout.
+type election struct {
+	replica      *Replica
+	elapsedTicks int
+	timeoutTicks int
+	failedCount  uint64
+}
+
+func (e *election) start(firstLeader ids.ReplicaID) {
+	r := e.replica
+	e.reset()
+	switch {
+	case firstLeader == r.id && !r.recovery.isActive():
+		r.group.campaignAtOnce()
+	case firstLeader == 0:
+		if len(r.applied.Shard.Replicas) == 1 {
+			e.campaign()
+		}
+	case r.applied.Split == nil:
+		e.timeoutTicks += foundingTicks
+	default:
+		// Take over from a child's named leader if its vote request does not come.
+		firstTerm := r.group.term
+		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(firstLeader)), func() bool { return r.group.term == firstTerm })
+	}
+}
+
+func (e *election) reset() {
+	jitter := electionJitterTicks * min(1+e.failedCount, maxElectionBackoff)
+	e.elapsedTicks, e.timeoutTicks = 0, electionTicks+int(e.replica.shared.Runtime.Uint64()%jitter)
+}
+
+// getRank orders the voters other than excluded. The order differs between
+// shards, so that a dead node's leaderships spread.
+func (e *election) getRank(excluded ids.ReplicaID) int {
+	r := e.replica
+	members, rank := r.applied.Shard.Replicas, 0
+	for offset := range members {
+		member := members[(offset+int(r.shardID))%len(members)]
+		if member.ReplicaID() == r.id {
+			break
+		}
+		if member.IsVoter() && member.ReplicaID() != excluded {
+			rank++
+		}
+	}
+	return rank
+}
+
+func (e *election) campaignAfter(delay time.Duration, isNeeded func() bool) {
+	r := e.replica
+	r.shared.Runtime.After(delay, func() {
+		r.post(func() {
+			if r.group.processReady(); r.group.leaderID == 0 && isNeeded() {
+				e.campaign()
+			}
+		})
+	})
+}
+
+func (e *election) campaign() {
+	r := e.replica
+	e.reset()
+	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() {
+		r.shared.Counters.Campaigns.Add(1)
+		_ = r.group.raft.Campaign() // never fails
+	}
+}
+
+func (e *election) tick() {
+	r := e.replica
+	e.elapsedTicks++
+	if e.elapsedTicks >= leaderLeaseTicks && r.group.leaderID != 0 {
+		_ = r.group.raft.ForgetLeader() // never fails
+	}
+	if e.elapsedTicks >= e.timeoutTicks {
+		e.campaign()
+	}
+}
+
+// observe follows Raft's handling of message.
+func (e *election) observe(message *raftpb.Message, quiesce bool) {
+	r := e.replica
+	// r.group.term is as of the last Ready, so a leader's new term counts too.
+	if ids.Term(message.GetTerm()) < r.group.term {
+		r.wake()
+		return
+	}
+	switch message.GetType() {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		e.failedCount = 0
+		e.reset()
+		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex
+		if quiesce && isCurrent && !r.recovery.isActive() && !split.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
+			r.quiescent.Store(true)
+			return
+		}
+	case raftpb.MsgVote, raftpb.MsgPreVoteResp:
+		// A real election is starting: give it a full timeout, and a longer one than the last.
+		if r.leader == nil && ids.Term(r.group.raft.BasicStatus().GetTerm()) > r.group.term {
+			e.reset()
+			e.failedCount++
+		}
+	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
+		if ids.Term(message.GetTerm()) == r.group.term {
+			return
+		}
+	}
+	r.wake()
+}
+
+// suspectLeader acts on news of the leader's node. A pre-vote does no harm if
+// the leader is in fact alive: the other voters ignore it.
+func (e *election) suspectLeader(isLive bool) {
+	r := e.replica
+	r.wake()
+	if isLive {
+		return
+	}
+	term, rank := r.group.term, e.getRank(r.group.leaderID)
+	_ = r.group.raft.ForgetLeader() // never fails
+	// The second round covers a voter that learned of the failure later.
+	for _, delay := range []time.Duration{candidateStagger / 3, 5 * candidateStagger} {
+		e.campaignAfter(delay+candidateStagger*time.Duration(rank), func() bool { return r.group.term == term })
+	}
+}

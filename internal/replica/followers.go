@@ -1,0 +1,210 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/snapshot"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+const (
+	// responsiveTimeout is how long after its last message a follower counts as responsive.
+	responsiveTimeout = 500 * time.Millisecond
+	// retentionTimeout is how long the leader keeps log for a silent follower.
+	retentionTimeout = time.Minute
+	// currentLagBytes is the most log that a current follower has not applied.
+	currentLagBytes = 2 << 20
+	// missingVoterDelay lets a voter create a child by itself before it is sent a snapshot.
+	missingVoterDelay = 500 * time.Millisecond
+	snapshotBackoff   = 500 * time.Millisecond
+)
+
+// followers is what a leader knows of the other members, beyond Raft's progress.
+type followers struct {
+	leader *leader
+	byID   map[ids.ReplicaID]*follower
+	// The commit index at the last tick, and at the one before.
+	tickCommit, previousTickCommit ids.Index
+}
+
+type follower struct {
+	// lastHeard is the leader's start until hasResponded is set.
+	lastHeard    time.Duration
+	hasResponded bool
+	applied      ids.Index
+	isRecovering bool
+	missingSince time.Duration
+
+	transfer         *snapshot.Transfer
+	snapshotIndex    ids.Index // the last transfer's index is at least this
+	nextSnapshotTime time.Duration
+}
+
+func (f *followers) get(id ids.ReplicaID) *follower {
+	if f.byID[id] == nil {
+		f.byID[id] = &follower{lastHeard: f.leader.now}
+	}
+	return f.byID[id]
+}
+
+func (f *followers) getProgress(id ids.ReplicaID) (progress tracker.Progress) {
+	f.leader.group.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
+		if ids.ReplicaID(other) == id {
+			progress = p
+		}
+	})
+	return progress
+}
+
+func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
+	l := f.leader
+	messageType := raftpb.MessageType(envelope.Type)
+	if ids.Term(envelope.Term) != l.term || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgHeartbeatResp {
+		return
+	}
+	state := f.get(sender)
+	state.lastHeard, state.hasResponded, state.missingSince = l.shared.Runtime.Elapsed(), true, 0
+	state.applied, state.isRecovering = ids.Index(envelope.Applied), envelope.Recovering
+
+	// Raft never lowers a match index within a term, so a follower that has
+	// lost acknowledged entries can catch up only in a new one.
+	if envelope.Reject && envelope.Recovering && envelope.Index <= f.getProgress(sender).Match {
+		l.replica.logger.Info("starting a new term for a follower that lost entries", "replica", sender)
+		l.group.raiseTerm(l.term + 1)
+		l.group.campaignAtOnce()
+	}
+}
+
+// observeMissing handles a node's answer that the member does not run there.
+func (f *followers) observeMissing(id ids.ReplicaID) {
+	l := f.leader
+	state := f.get(id)
+	if state.missingSince == 0 {
+		state.missingSince = l.now
+	}
+	state.hasResponded = false
+	if !l.replica.applied.Shard.FindReplica(id).IsVoter() || l.now-state.missingSince >= missingVoterDelay {
+		f.startSnapshot(id)
+	}
+}
+
+// startSnapshot reports whether a transfer to the member is running.
+func (f *followers) startSnapshot(id ids.ReplicaID) bool {
+	l := f.leader
+	r := l.replica
+	state, member := f.get(id), r.applied.Shard.FindReplica(id)
+	if state.transfer != nil || member == nil || l.now < state.nextSnapshotTime {
+		return state.transfer != nil
+	}
+	offer := &peerpb.SnapshotOffer{Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term)}
+	state.snapshotIndex = r.getDurableIndex()
+	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
+		r.post(func() {
+			state.transfer, state.nextSnapshotTime = nil, l.shared.Runtime.Elapsed()+snapshotBackoff
+			status := raft.SnapshotFinish
+			if err != nil {
+				r.logger.Debug("snapshot failed", "node", member.NodeId, "error", err)
+				r.handleStoreError(err)
+				status = raft.SnapshotFailure
+			}
+			if !l.closed {
+				l.group.raft.ReportSnapshot(uint64(id), status)
+			}
+		})
+	})
+	return true
+}
+
+// checkpoint flushes first, so that the snapshot lists its receiver as a member.
+func (a *applier) checkpoint(directory string, done func(error)) {
+	a.queue.Post(func() {
+		a.flush()
+		a.store.Checkpoint(directory, func(_ storage.Mark, _ []byte, err error) { done(err) })
+	})
+}
+
+func (f *followers) tick() {
+	f.previousTickCommit, f.tickCommit = f.tickCommit, f.leader.group.commit
+}
+
+func (f *followers) isResponsive(id ids.ReplicaID) bool {
+	state := f.get(id)
+	return id == f.leader.replica.id || state.hasResponded && !state.isRecovering && f.leader.now-state.lastHeard < responsiveTimeout
+}
+
+// isCurrent reports whether the member could take over within a few milliseconds.
+func (f *followers) isCurrent(id ids.ReplicaID) bool {
+	applied := f.getApplied(id)
+	if first, _ := f.leader.group.log.FirstIndex(); !f.isResponsive(id) || uint64(applied)+1 < first {
+		return false
+	}
+	return f.previousTickCommit != 0 && applied >= f.previousTickCommit || f.leader.group.log.BytesAfter(applied) <= currentLagBytes
+}
+
+func (f *followers) getApplied(id ids.ReplicaID) ids.Index {
+	if r := f.leader.replica; id == r.id {
+		return r.applied.Entry.Index
+	}
+	return f.get(id).applied
+}
+
+// areSettled reports whether every member on a live node has applied the whole log.
+func (f *followers) areSettled() bool {
+	l := f.leader
+	for _, member := range l.replica.applied.Shard.Replicas {
+		id := member.ReplicaID()
+		if l.shared.Peers.IsLive(member.NodeID()) && (!f.isResponsive(id) || f.getApplied(id) != l.group.lastIndex) {
+			return false
+		}
+	}
+	return true
+}
+
+// getRetainedIndex returns the index through which no follower needs the log.
+func (f *followers) getRetainedIndex() ids.Index {
+	l := f.leader
+	retained := ids.Index(math.MaxUint64)
+	first, _ := l.group.log.FirstIndex()
+	for _, member := range l.replica.applied.Shard.Replicas {
+		state := f.get(member.ReplicaID())
+		needed := max(ids.Index(f.getProgress(member.ReplicaID()).Match), state.snapshotIndex)
+		if uint64(needed)+1 >= first && (state.transfer != nil || l.now-state.lastHeard < retentionTimeout) {
+			retained = min(retained, needed)
+		}
+	}
+	return retained
+}
+
+func (f *followers) describe() []*pb.ReplicaStatus {
+	var statuses []*pb.ReplicaStatus
+	r := f.leader.replica
+	for _, member := range r.applied.Shard.Replicas {
+		id := member.ReplicaID()
+		status := &pb.ReplicaStatus{NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: f.isCurrent(id)}
+		if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {
+			// A quiescent group sends no heartbeats, so the node's liveness stands in.
+			status.Current = r.shared.Peers.IsLive(member.NodeID()) && f.getApplied(id) == f.leader.group.lastIndex
+		}
+		if transfer := f.get(id).transfer; transfer != nil {
+			status.SnapshotBytes, status.SnapshotTotalBytes = transfer.GetProgress()
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (f *followers) close() {
+	for _, member := range f.leader.replica.applied.Shard.Replicas {
+		if transfer := f.get(member.ReplicaID()).transfer; transfer != nil {
+			transfer.Cancel()
+		}
+	}
+}

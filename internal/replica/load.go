@@ -1,0 +1,108 @@
+package replica
+
+import (
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/split"
+)
+
+const (
+	loadWindow        = 500 * time.Millisecond
+	hotPartitionCount = 5
+
+	// A shard is saturated in a window if it refuses requests while it serves
+	// at least minRefusingRate, or serves at least minBusyRate on a node whose
+	// CPU is nearly used up. A quiet shard is not the cause of either.
+	minRefusingRate = 1000
+	minBusyRate     = 10_000
+	busyUtilization = 0.9
+	// saturatedWindows in a row start a split.
+	saturatedWindows = 3
+	// After a split or an abort, placement has splitCooldown to bring relief.
+	splitCooldown = time.Minute
+	// declineCooldown follows a split that was declined.
+	declineCooldown = 5 * time.Second
+)
+
+type loadCounts struct {
+	writeCount, writeBytes, readCount, rejectionCount int
+}
+
+// loadMonitor measures a leader's load, and splits the shard when it is
+// saturated or too large.
+type loadMonitor struct {
+	leader  *leader
+	sampler *split.Sampler
+
+	window      loadCounts
+	windowStart time.Duration
+	load        *pb.ShardLoad // of the last window
+
+	saturatedCount int
+	nextSplitTime  time.Duration
+	declinedReason string
+}
+
+func (m *loadMonitor) tick() {
+	l := m.leader
+	if l.now-m.windowStart < loadWindow {
+		return
+	}
+	seconds := min(l.now-m.windowStart, 2*loadWindow).Seconds() // quiescence does not count
+	m.load = &pb.ShardLoad{
+		WritesPerSecond:     float64(m.window.writeCount) / seconds,
+		WriteBytesPerSecond: float64(m.window.writeBytes) / seconds,
+		ReadsPerSecond:      float64(m.window.readCount) / seconds,
+		RejectionsPerSecond: float64(m.window.rejectionCount) / seconds,
+		HotPartitions:       m.sampler.ListHotPartitions(hotPartitionCount),
+	}
+	m.window, m.windowStart = loadCounts{}, l.now
+	rate := m.load.WritesPerSecond + m.load.ReadsPerSecond
+	m.sampler.Adjust(rate+m.load.RejectionsPerSecond, l.now)
+	l.replica.publishStatus()
+
+	isRefusing := m.load.RejectionsPerSecond > 0 && rate >= minRefusingRate
+	if !isRefusing && (rate < minBusyRate || l.shared.Host.GetCPUUtilization() < busyUtilization) {
+		m.saturatedCount = 0
+	} else if m.saturatedCount++; m.saturatedCount >= saturatedWindows {
+		m.startSplit()
+	}
+}
+
+// reset clears the load of a group that is about to quiesce.
+func (m *loadMonitor) reset() {
+	m.load, m.saturatedCount = nil, 0
+	m.leader.replica.publishStatus()
+}
+
+func (m *loadMonitor) considerSize() {
+	r := m.leader.replica
+	m.sampler.Adjust(m.load.GetWritesPerSecond()+m.load.GetReadsPerSecond(), r.shared.Runtime.Elapsed())
+	r.publishStatus()
+	if r.applied.store.DiskBytes() > r.shared.Config.AutoSplitBytes {
+		m.startSplit()
+	}
+}
+
+func (m *loadMonitor) startSplit() {
+	l := m.leader
+	applied := &l.replica.applied
+	now := l.shared.Runtime.Elapsed()
+	sinceLastSplit := l.shared.Peers.ClusterTime().Sub(ids.Timestamp(applied.Split.GetEndTimeMicros()))
+	if now < m.nextSplitTime || sinceLastSplit < splitCooldown || split.CheckBegin(applied.Shard, applied.Split) != nil {
+		return
+	}
+	m.nextSplitTime = now + declineCooldown
+	l.replica.wake()
+	l.coordinator.begin(&pb.SplitShardRequest{}, true, func(_ *pb.SplitShardResponse, err error) {
+		if reason := status.Convert(err).Message(); reason != m.declinedReason {
+			if m.declinedReason = reason; err != nil {
+				l.replica.logger.Info("automatic split declined", "reason", reason)
+			}
+		}
+	})
+}

@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/raftlog"
+)
+
+// MaintenanceInterval is the period of Replica.Maintain.
+const MaintenanceInterval = 10 * time.Second
+
+// idleFlushBytes is the most unflushed log that an idle replica keeps in memory.
+const idleFlushBytes = 1 << 20
+
+// Maintain does the work that even a quiescent replica has.
+func (r *Replica) Maintain() {
+	r.post(func() {
+		if r.quiescent.Load() && r.group.log.BytesAfter(r.getDurableIndex()) > idleFlushBytes {
+			r.applier.queue.Post(r.applier.flush)
+		}
+		if r.leader != nil {
+			r.leader.sweeper.maintain()
+			r.leader.load.considerSize()
+		}
+	})
+}
+
+// getDurableIndex returns the index through which a restart needs no log.
+func (r *Replica) getDurableIndex() ids.Index {
+	mark, _ := r.applied.store.DurableState()
+	return min(mark.Index, r.applied.Entry.Index)
+}
+
+// ReleaseLog truncates the log through index, or as far as is safe, and flushes
+// the store so that a later call can go further. Unless force is set, a leader
+// keeps the entries that its followers still need.
+func (r *Replica) ReleaseLog(index ids.Index, force bool) {
+	r.post(func() {
+		// A restart rebuilds a pending child at its cutover, whatever its store holds.
+		if r.applier.isPending() {
+			return
+		}
+		durable := r.getDurableIndex()
+		if durable < index {
+			r.applier.queue.Post(r.applier.flush)
+		}
+		index = min(index, durable)
+		if r.leader != nil && !force {
+			index = min(index, r.leader.followers.getRetainedIndex())
+		}
+		if first, _ := r.group.log.FirstIndex(); uint64(index) >= first {
+			r.shared.Log.Append(nil, raftlog.Write{Shard: r.shardID, TruncateThrough: index})
+		}
+	})
+}

@@ -1,0 +1,207 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+const recoveryQueryTicks = 4
+
+// recovery guards a replica whose disk may have forgotten votes and
+// acknowledgements: after a reboot, or when a snapshot created it.
+//
+// Whatever the replica once promised, another voter witnessed. So it first
+// takes no part in Raft, and learns the highest term and last entry from every
+// other voter, or from a leader that a quorum of others confirms. It then
+// follows the leader, but votes as if its log ended at that entry, and never in
+// that term. Recovery ends when its log has reached the entry.
+type recovery struct {
+	replica *Replica
+	// reason is empty once recovery has ended.
+	reason string
+
+	nonce   uint64
+	replies map[ids.ReplicaID]*peerpb.RecoveryReply
+	// shard is the newest descriptor seen; the replica's own may be old too.
+	shard *pb.Shard
+	ticks int
+
+	floor         *ids.EntryID // nil until enough voters have replied
+	voteFloorTerm ids.Term
+}
+
+func (c *recovery) isActive() bool { return c.reason != "" }
+
+func (c *recovery) start(record *statepb.Catalog) {
+	c.voteFloorTerm = ids.Term(record.VoteFloorTerm)
+	if record.Recovering {
+		c.nonce, c.shard, c.floor = c.replica.shared.Runtime.Uint64(), c.replica.applied.Shard, nil
+		c.replies = make(map[ids.ReplicaID]*peerpb.RecoveryReply)
+		c.evaluate()
+		c.query()
+	}
+}
+
+func (c *recovery) tick() {
+	if c.ticks++; c.isActive() && c.ticks%recoveryQueryTicks == 0 {
+		c.query()
+	}
+}
+
+// query continues after the floor is known, because a query also makes the
+// leader probe a match index that may be stale.
+func (c *recovery) query() {
+	g := c.replica.group
+	for _, member := range c.shard.Replicas {
+		isUseful := c.floor == nil || member.ReplicaID() == g.leaderID
+		if member.ReplicaID() != c.replica.id && member.IsVoter() && isUseful {
+			g.nodes[member.ReplicaID()] = member.NodeID()
+			g.send(member.ReplicaID(), &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce}})
+		}
+	}
+}
+
+// answer replies to another replica's query.
+func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
+	r := c.replica
+	reply := func(confirmed bool) {
+		last := r.group.log.LastEntry()
+		r.group.send(sender, &peerpb.ReplicaMessage{RecoveryReply: &peerpb.RecoveryReply{
+			Nonce: query.Nonce, Term: uint64(r.group.term), LastTerm: uint64(last.Term), LastIndex: uint64(last.Index),
+			Shard: r.applied.Shard, ConfirmedLeader: confirmed,
+		}})
+	}
+	r.wake()
+	r.group.processReady()
+	// The descriptor must include every membership change known to be committed.
+	r.afterApplied(r.group.commit, func() { reply(false) })
+	if l := r.leader; l != nil {
+		r.group.raft.ReportUnreachable(uint64(sender))
+		l.reads.addBarrier(func(confirmed bool) {
+			if confirmed {
+				reply(true)
+			}
+		})
+	}
+}
+
+func (c *recovery) receive(sender ids.ReplicaID, reply *peerpb.RecoveryReply) {
+	if !c.isActive() || c.floor != nil || reply.Nonce != c.nonce {
+		return
+	}
+	c.replies[sender] = reply
+	if reply.Shard.GetGeneration() > c.shard.Generation {
+		c.shard = reply.Shard
+	}
+	if reply.ConfirmedLeader {
+		c.setFloor()
+	} else {
+		c.evaluate()
+	}
+}
+
+func (c *recovery) evaluate() {
+	var missing []ids.NodeID
+	for _, member := range c.shard.Replicas {
+		if member.IsVoter() && member.ReplicaID() != c.replica.id && c.replies[member.ReplicaID()] == nil {
+			missing = append(missing, member.NodeID())
+		}
+	}
+	if len(missing) == 0 {
+		c.setFloor()
+		return
+	}
+	c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; if they are gone for good, run 'splitkv node confirm-disk'",
+		c.replica.shared.NodeID, missing)
+}
+
+func (c *recovery) setFloor() {
+	var floor ids.EntryID
+	c.voteFloorTerm = max(c.voteFloorTerm, c.replica.group.term)
+	for _, reply := range c.replies {
+		c.voteFloorTerm = max(c.voteFloorTerm, ids.Term(reply.Term))
+		if last := (ids.EntryID{Term: ids.Term(reply.LastTerm), Index: ids.Index(reply.LastIndex)}); floor.Less(last) {
+			floor = last
+		}
+	}
+	c.floor = &floor
+	c.reason = fmt.Sprintf("node %d is catching up to index %d before it votes", c.replica.shared.NodeID, floor.Index)
+	c.replica.group.raiseTerm(c.voteFloorTerm)
+}
+
+// advance ends recovery once the log has reached the floor. The record that
+// says so follows those entries in the node's log, and precedes any vote.
+func (c *recovery) advance() {
+	r := c.replica
+	if !c.isActive() || c.floor == nil || r.group.log.LastEntry().Less(*c.floor) {
+		return
+	}
+	c.reason = ""
+	r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		batch.Edit(r.shardID, func(record *statepb.Catalog) {
+			record.Recovering = false
+			record.VoteFloorTerm = uint64(c.voteFloorTerm)
+			record.RecoveredThroughIndex = max(record.RecoveredThroughIndex, uint64(c.floor.Index))
+		})
+	})
+}
+
+// permit reports whether Raft may see message, which it may change.
+func (c *recovery) permit(message *raftpb.Message) bool {
+	r := c.replica
+	messageType := message.GetType()
+	if messageType == raftpb.MsgVote && ids.Term(message.GetTerm()) <= c.voteFloorTerm {
+		return false
+	}
+	if messageType == raftpb.MsgHeartbeat && !c.isActive() && c.isAheadOfLog(message) {
+		r.logger.Warn("leader has an acknowledgement that the local log lacks; recovering", "commit", message.GetCommit())
+		r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+			batch.Edit(r.shardID, func(record *statepb.Catalog) { record.Recovering = true })
+		})
+		c.start(r.shared.Catalog.Get(r.shardID))
+	}
+	if !c.isActive() {
+		return true
+	}
+	if c.floor == nil {
+		return false
+	}
+	switch messageType {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		return !(ids.EntryID{Term: ids.Term(message.GetLogTerm()), Index: ids.Index(message.GetIndex())}).Less(*c.floor)
+	case raftpb.MsgTimeoutNow:
+		return false
+	case raftpb.MsgHeartbeat:
+		// The commit index rests on acknowledgements that the disk may have lost.
+		message.Commit = nil
+	}
+	return true
+}
+
+func (c *recovery) isAheadOfLog(heartbeat *raftpb.Message) bool {
+	g := c.replica.group
+	return ids.Term(heartbeat.GetTerm()) >= g.term && ids.Index(heartbeat.GetCommit()) > g.lastIndex
+}
+
+// ConfirmDisk ends the replica's wait for voters that have not answered.
+func (r *Replica) ConfirmDisk() {
+	r.post(func() {
+		if c := &r.recovery; c.isActive() {
+			r.logger.Warn("operator confirmed the disk")
+			// A voter that replied and then left must not hold the floor up.
+			for id := range c.replies {
+				if !r.shared.Peers.IsLive(r.group.findNode(id)) {
+					delete(c.replies, id)
+				}
+			}
+			c.setFloor()
+		}
+	})
+}

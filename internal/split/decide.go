@@ -1,0 +1,78 @@
+package split
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+const (
+	// With a majority ready, the leader waits for a live replica that is not,
+	// for minStragglerWait or a tenth of the split's age, whichever is longer.
+	minStragglerWait = 2 * time.Second
+	// maxPressure leaves some writes flowing: a split slows a shard, never stops it.
+	maxPressure = 0.8
+	// A backlog that has not shrunk for stallTolerance raises the pressure to
+	// its maximum over stallRamp.
+	stallTolerance = 5 * time.Second
+	stallRamp      = 20 * time.Second
+)
+
+// Member is what the leader knows of one replica of a running split.
+type Member struct {
+	// Progress is nil if the replica has not reported recently.
+	Progress *pb.SplitProgress
+	// Current is whether the replica has applied nearly all of the log.
+	Current bool
+}
+
+// IsReady reports whether the member could serve a child at once.
+func (m Member) IsReady() bool {
+	return m.Current && m.Progress.GetPhase() == pb.SplitPhase_SPLIT_PHASE_READY
+}
+
+// Decision is the leader's next step. At most one of Commit and AbortReason is set.
+type Decision struct {
+	Commit      bool
+	AbortReason string
+	// HasMajority is whether a majority is ready.
+	HasMajority bool
+	// Pressure, from 0 to 1, is how much the leader slows admission.
+	Pressure float64
+}
+
+// Decide returns the next step of a split that began age ago, and whose
+// majority has been ready for majorityAge.
+func Decide(members []Member, age, majorityAge time.Duration) Decision {
+	majority := len(members)/2 + 1
+	var readyCount, droppedCount, stragglerCount int
+	var dropReason string
+	var pressures []float64
+	for _, member := range members {
+		switch {
+		case member.Progress == nil:
+			continue
+		case member.Progress.Phase == pb.SplitPhase_SPLIT_PHASE_DROPPED:
+			droppedCount++
+			dropReason = member.Progress.Error
+			continue
+		case member.IsReady():
+			readyCount++
+		default:
+			stragglerCount++
+		}
+		pressures = append(pressures, member.Progress.Pressure)
+	}
+	if len(members)-droppedCount < majority {
+		return Decision{AbortReason: dropReason}
+	}
+	decision := Decision{HasMajority: readyCount >= majority}
+	decision.Commit = decision.HasMajority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10))
+	// A lone slow replica slows nobody: it drops its staging stores at the cap.
+	if len(pressures) >= majority {
+		slices.Sort(pressures)
+		decision.Pressure = pressures[majority-1]
+	}
+	return decision
+}
