@@ -104,10 +104,10 @@ type LifeCycle interface {
 
 // Counters are cumulative over a node's replicas.
 type Counters struct {
-	AppliedWrites, Conflicts, Reads, Rejections  atomic.Int64
-	Proposals, Campaigns, TermsLed               atomic.Int64
-	CompletedSplits, AbortedSplits               atomic.Int64
-	PeakBufferMemoryBytes, PeakBufferDiskBytes   atomic.Int64
+	AppliedWrites, Conflicts, Reads, Rejections atomic.Int64
+	Proposals, Campaigns, TermsLed              atomic.Int64
+	CompletedSplits, AbortedSplits              atomic.Int64
+	PeakBufferMemoryBytes, PeakBufferDiskBytes  atomic.Int64
 }
 
 func raiseTo(peak *atomic.Int64, value int64) {

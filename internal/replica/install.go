@@ -74,5 +74,6 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 		batch.Write(write)
 	})
 	r.applied = appliedReport{Applied: state.Applied, store: installation.Store}
+	r.store.Store(installation.Store)
 	r.applier.install(installation.Store, state, removeOldStore)
 }

@@ -31,7 +31,9 @@ func (m *mover) start(move *peerpb.Move, done func(error)) {
 	shard := applied.Shard
 	from, to := shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)), ids.NodeID(move.ToNodeId)
 	learner := findRole(shard, pb.Replica_ROLE_LEARNER)
-	refuse := func(format string, arguments ...any) { done(status.Errorf(codes.FailedPrecondition, format, arguments...)) }
+	refuse := func(format string, arguments ...any) {
+		done(status.Errorf(codes.FailedPrecondition, format, arguments...))
+	}
 	switch {
 	case move.Cancel && learner != nil:
 		m.removeLearner(learner, done)

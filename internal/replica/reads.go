@@ -30,7 +30,7 @@ type readPipeline struct {
 	queue    admissionQueue
 	barriers []func(confirmed bool)
 
-	rounds      []*readRound // in order of their start
+	rounds []*readRound // in order of their start
 	// ready holds confirmed reads that wait for a task.
 	ready     []Call
 	taskCount int

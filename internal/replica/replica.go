@@ -35,6 +35,7 @@ type Replica struct {
 
 	view      atomic.Pointer[View]
 	status    atomic.Pointer[pb.ShardStatus] // nil unless leading
+	store     atomic.Pointer[storage.Store]
 	quiescent atomic.Bool
 
 	// The Raft queue owns the rest.
@@ -76,6 +77,7 @@ func Start(shared *Shared, options Options) *Replica {
 	}
 	r.queue = env.NewBatchQueue(shared.Runtime, r.advance)
 	r.view.Store(&View{Shard: r.applied.Shard, Split: r.applied.Split})
+	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
 	r.election.replica, r.recovery.replica, r.reporter.replica = r, r, r
 	r.group = newGroup(r)
@@ -99,6 +101,9 @@ func (r *Replica) View() *View { return r.view.Load() }
 
 // LeaderStatus returns the shard's recent status, or nil unless the replica leads.
 func (r *Replica) LeaderStatus() *pb.ShardStatus { return r.status.Load() }
+
+// GetStoragePressure returns the Pressure of the replica's store.
+func (r *Replica) GetStoragePressure() float64 { return r.store.Load().Pressure() }
 
 // post runs task on the Raft queue, unless the replica has closed.
 func (r *Replica) post(task func()) {

@@ -130,7 +130,9 @@ func (w *writePipeline) startFetches() {
 }
 
 // isHeadLate reports that the running fetch is slow, so others must not wait for it.
-func (w *writePipeline) isHeadLate() bool { return w.leader.now-w.queue.calls[0].arrival > time.Millisecond/2 }
+func (w *writePipeline) isHeadLate() bool {
+	return w.leader.now-w.queue.calls[0].arrival > time.Millisecond/2
+}
 
 func (w *writePipeline) startFetch(f *fetch, read func(source kv.RowSource, logTime ids.Timestamp) error) {
 	r := w.leader.replica

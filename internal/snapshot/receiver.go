@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
@@ -114,7 +115,7 @@ func (r *receiver) writeChunks() error {
 		return nil
 	}
 	for _, path := range []string{r.getDirectory(), r.Layout.Stores()} {
-		if err := r.syncDirectory(path); err != nil {
+		if err := diskio.SyncDirectory(r.FS, path); err != nil {
 			return err
 		}
 	}
@@ -140,14 +141,6 @@ func (r *receiver) writeChunk(data []byte) error {
 	file := r.file
 	r.file = nil
 	return errors.Join(file.Sync(), file.Close())
-}
-
-func (r *receiver) syncDirectory(path string) error {
-	directory, err := r.FS.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (r *receiver) cleanUp(error) {

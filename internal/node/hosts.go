@@ -1,0 +1,79 @@
+package node
+
+import (
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/gateway"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+// replicaHost implements replica.Host.
+type replicaHost struct{ *Node }
+
+func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool {
+	return h.options.Network.Send(to, &peerpb.Message{Replica: message})
+}
+
+func (h replicaHost) GetDiskFreeBytes() int64    { return h.housekeeper.diskFreeBytes.Load() }
+func (h replicaHost) GetCPUUtilization() float64 { return h.options.GetCPUUtilization() }
+func (h replicaHost) IsDraining() bool           { return h.isDraining.Load() }
+func (h replicaHost) Fail(err error)             { h.options.OnFailure(err) }
+
+func (h replicaHost) AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error)) {
+	h.directory.AllocateSplit(parent, automatic, done)
+}
+
+func (h replicaHost) RecordVerification(id uint64, verification *pb.Verification) {
+	h.verifications.record(id, verification)
+}
+
+func (h replicaHost) NotifyChange(previous, next *replica.View) {
+	h.routes.Update(next.Route())
+	h.gateway.NotifyChange()
+	if previous.IsLeader || next.IsLeader {
+		h.directory.NotifyChange()
+	}
+}
+
+func (n *Node) notifyChange() {
+	n.gateway.NotifyChange()
+	n.directory.NotifyChange()
+}
+
+// directoryHost implements directory.Host.
+type directoryHost struct{ *Node }
+
+func (h directoryHost) Send(to ids.NodeID, payload []byte) {
+	h.options.Network.Send(to, &peerpb.Message{Directory: payload})
+}
+
+func (h directoryHost) ExecuteSystem(request *pb.Request, done func(*pb.Response)) {
+	h.gateway.ExecuteSystem(request, gateway.ResponderFunc(done))
+}
+
+func (h directoryHost) GetSystemLeaderTerm() ids.Term {
+	if r := h.replicas.get(ids.SystemShard); r != nil {
+		if view := r.View(); view.IsLeader {
+			return view.Term
+		}
+	}
+	return 0
+}
+
+func (h directoryHost) ListLeaders() (statuses []*pb.ShardStatus) {
+	for _, r := range h.replicas.list() {
+		if status := r.LeaderStatus(); status != nil {
+			statuses = append(statuses, status)
+		}
+	}
+	return statuses
+}
+
+func (h directoryHost) SaveState(state []byte) {
+	h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		batch.EditIdentity(func(identity *statepb.Identity) { identity.DirectoryState = state })
+	})
+}

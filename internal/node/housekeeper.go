@@ -1,0 +1,153 @@
+package node
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/raftlog"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+const (
+	diskCheckInterval = 250 * time.Millisecond
+	// A leader keeps log for its followers up to laggardRetentionFactor times the usual amount.
+	laggardRetentionFactor = 8
+	staleCheckInterval     = time.Second
+	// removalDelay keeps a removed replica voting while the others learn that
+	// its removal has committed.
+	removalDelay = 5 * time.Second
+)
+
+// housekeeper runs the node's periodic work. Timers and disk work have
+// separate tasks, so that a slow disk cannot delay a heartbeat.
+type housekeeper struct {
+	node      *Node
+	shared    *replica.Shared
+	isStopped atomic.Bool
+
+	diskFreeBytes, diskTotalBytes atomic.Int64
+	// staleSince is when each replica was first seen to have left its shard.
+	staleSince map[ids.ShardID]time.Duration
+}
+
+func newHousekeeper(n *Node) *housekeeper {
+	h := &housekeeper{node: n, shared: n.shared}
+	h.diskFreeBytes.Store(math.MaxInt64)
+	h.measureDisk()
+	return h
+}
+
+func (h *housekeeper) start() {
+	h.repeat(replica.TickInterval, h.tick)
+	h.repeat(diskCheckInterval, func() {
+		h.measureDisk()
+		h.releaseLog()
+		h.node.gateway.Tick()
+		h.node.replicas.expireParked()
+	})
+	h.repeat(staleCheckInterval, h.removeStaleReplicas)
+	h.repeat(replica.MaintenanceInterval, func() {
+		for _, r := range h.node.replicas.list() {
+			r.Maintain()
+		}
+	})
+	h.shared.Peers.Tick(0)
+}
+
+func (h *housekeeper) repeat(interval time.Duration, task func()) {
+	h.shared.Runtime.After(interval, func() {
+		if !h.isStopped.Load() {
+			task()
+			h.repeat(interval, task)
+		}
+	})
+}
+
+// tick ticks all replicas together, so that their heartbeats share network frames.
+func (h *housekeeper) tick() {
+	h.shared.Peers.Tick(replica.TickInterval)
+	for _, r := range h.node.replicas.list() {
+		r.Tick()
+	}
+}
+
+func (h *housekeeper) measureDisk() {
+	if usage, err := h.shared.FS.GetDiskUsage(string(h.shared.Layout)); err == nil {
+		h.diskFreeBytes.Store(int64(usage.AvailBytes))
+		h.diskTotalBytes.Store(int64(usage.TotalBytes))
+	}
+}
+
+// releaseLog asks the groups that pin the log's old segments to let them go.
+func (h *housekeeper) releaseLog() {
+	config, log := h.shared.Config, h.shared.Log
+	isDiskLow := h.diskFreeBytes.Load() < 2*config.DiskReserveBytes
+	keepBytes := config.LogRetainBytes
+	if isDiskLow {
+		keepBytes /= laggardRetentionFactor
+	}
+	force := isDiskLow || log.DiskBytes() > laggardRetentionFactor*config.LogRetainBytes
+	for _, blocker := range log.ListBlockers(keepBytes) {
+		if r := h.node.replicas.get(blocker.Shard); r != nil {
+			r.ReleaseLog(blocker.Through, force)
+			continue
+		}
+		h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+			// The snapshot that replaces a damaged store resets its log anyway.
+			if batch.Get(blocker.Shard).GetState() == statepb.Catalog_STATE_DAMAGED && force {
+				batch.Write(raftlog.Write{Shard: blocker.Shard, TruncateThrough: min(blocker.Through, log.Group(blocker.Shard).LastEntry().Index)})
+			}
+		})
+	}
+}
+
+// removeStaleReplicas destroys the replicas that the routes show to have left
+// their shard, or whose shard split and retired while they were away.
+func (h *housekeeper) removeStaleReplicas() {
+	now, staleSince := h.shared.Runtime.Elapsed(), make(map[ids.ShardID]time.Duration)
+	for _, shard := range h.shared.Catalog.Shards() {
+		record, r := h.shared.Catalog.Get(shard), h.node.replicas.get(shard)
+		if r == nil && record.State != statepb.Catalog_STATE_DAMAGED {
+			continue
+		}
+		state, delay := statepb.Catalog_STATE_REMOVED, removalDelay
+		if route := h.node.routes.Get(shard); route == nil && h.hasEstablishedSuccessors(record.Shard) {
+			state, delay = statepb.Catalog_STATE_RETIRED, h.shared.Config.RetireTimeout+removalDelay
+		} else if route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil || record.ReplicaId >= route.Shard.NextReplicaId {
+			continue
+		}
+		since, wasStale := h.staleSince[shard]
+		if !wasStale {
+			since = now
+		}
+		switch staleSince[shard] = since; {
+		case now-since < delay:
+		case r == nil:
+			h.node.replicas.removeDamaged(shard, state)
+		case state == statepb.Catalog_STATE_RETIRED:
+			h.node.replicas.Retire(r)
+		default:
+			h.node.replicas.destroy(r, state)
+		}
+	}
+	h.staleSince = staleSince
+}
+
+// hasEstablishedSuccessors reports whether shards that have had a leader, and
+// so exist on a majority, own all of shard's keys.
+func (h *housekeeper) hasEstablishedSuccessors(shard *pb.Shard) bool {
+	if shard.ShardID() == ids.SystemShard || !h.node.routes.IsSuperseded(shard) {
+		return false
+	}
+	for _, route := range h.node.routes.List(shard.Range()) {
+		if route.Term == 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,187 @@
+package node
+
+import (
+	"fmt"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/raftlog"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// A replica's catalog record moves through these states:
+//
+//	cutover -> PENDING -> ACTIVE -> FROZEN -> RETIRED
+//	snapshot ----------->  |  ^
+//	                       v  | snapshot
+//	               DAMAGED, REMOVED
+
+func isTombstone(record *statepb.Catalog) bool {
+	return record.State == statepb.Catalog_STATE_RETIRED || record.State == statepb.Catalog_STATE_REMOVED
+}
+
+func setState(batch *catalog.Batch, shard ids.ShardID, state statepb.Catalog_State) {
+	batch.Edit(shard, func(record *statepb.Catalog) { record.State = state })
+	if isTombstone(batch.Get(shard)) {
+		batch.Write(raftlog.Write{Shard: shard, Clear: true})
+	}
+}
+
+// CreateChildren implements replica.LifeCycle.
+func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cutover ids.EntryID, durable func()) []bool {
+	needed := make([]bool, len(children))
+	s.mu.Lock()
+	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(durable) }, func(batch *catalog.Batch) {
+		setState(batch, parent, statepb.Catalog_STATE_FROZEN)
+		parentRecord := batch.Get(parent)
+		for index, child := range children {
+			if batch.Get(child.ShardID()) == nil {
+				batch.Create(&statepb.Catalog{
+					State: statepb.Catalog_STATE_PENDING, Shard: child, ParentId: uint64(parent),
+					ReplicaId: parentRecord.ReplicaId, Directory: catalog.NameStore(child.ShardID(), 0),
+					// An old disk may have created this child before, and voted in it.
+					Recovering: parentRecord.Recovering || uint64(cutover.Index) <= parentRecord.RecoveredThroughIndex,
+				}, cutover)
+			}
+			needed[index] = batch.Get(child.ShardID()).State == statepb.Catalog_STATE_PENDING && s.running[child.ShardID()] == nil
+		}
+	})
+	s.mu.Unlock()
+	for _, child := range children {
+		s.node.routes.Update(&pb.Route{Shard: child})
+	}
+	return needed
+}
+
+// StartChild implements replica.LifeCycle.
+func (s *replicaSet) StartChild(store *storage.Store, state *replica.State, firstLeader ids.ReplicaID) {
+	shard := state.Shard.ShardID()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_PENDING {
+		store.Close(s.beginTaskLocked())
+		return
+	}
+	// A child that is rebuilt after a restart has had its first election.
+	if s.shared.Log.Group(shard).HardState().Term > state.Entry.Term {
+		firstLeader = 0
+	}
+	s.startLocked(replica.Options{Store: store, State: state, FirstLeader: firstLeader})
+}
+
+// Retire implements replica.LifeCycle.
+func (s *replicaSet) Retire(parent *replica.Replica) {
+	records := s.shared.Catalog
+	for _, shard := range records.Shards() {
+		if record := records.Get(shard); record.State == statepb.Catalog_STATE_PENDING && ids.ShardID(record.ParentId) == parent.ShardID() {
+			return
+		}
+	}
+	s.destroy(parent, statepb.Catalog_STATE_RETIRED)
+}
+
+// Damage implements replica.LifeCycle.
+func (s *replicaSet) Damage(r *replica.Replica, err error) {
+	members := r.View().Shard.Replicas
+	if len(members) == 1 {
+		s.node.options.OnFailure(fmt.Errorf("the only replica of shard %d is corrupt: %w", r.ShardID(), err))
+		return
+	}
+	if !s.destroy(r, statepb.Catalog_STATE_DAMAGED) {
+		return
+	}
+	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
+	// A quiescent leader would not notice.
+	for _, member := range members {
+		if member.ReplicaID() != r.ID() {
+			s.shared.Host.Send(member.NodeID(), &peerpb.ReplicaMessage{
+				ShardId: uint64(r.ShardID()), FromReplicaId: uint64(r.ID()), ToReplicaId: member.ReplicaId,
+				Absence: &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING},
+			})
+		}
+	}
+}
+
+// destroy stops r, unless it has stopped already, and records state.
+func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bool {
+	shard := r.ShardID()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.running[shard] != r {
+		return false
+	}
+	delete(s.running, shard)
+	s.sorted, s.changing[shard] = nil, true
+	endTask := s.beginTaskLocked()
+	r.Close(true, func() {
+		s.shared.Runtime.Reach("destroy.record.before")
+		s.recordEnd(shard, state, endTask)
+		s.node.notifyChange()
+	})
+	return true
+}
+
+// recordEnd gives a shard that is marked as changing its last state. A
+// tombstone's files are deleted once the record is durable.
+func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, done func()) {
+	s.shared.Logger.Info("replica stopped", "shard", shard, "state", state)
+	s.shared.Catalog.Update(func() {
+		s.shared.Runtime.Go(func() {
+			s.shared.Runtime.Reach("destroy.record.after")
+			if record := s.shared.Catalog.Get(shard); isTombstone(record) {
+				s.removeDirectory(s.shared.Layout.Store(record.Directory))
+			}
+			s.shared.Runtime.Reach("destroy.delete.after")
+			s.mu.Lock()
+			delete(s.changing, shard)
+			s.mu.Unlock()
+			done()
+		})
+	}, func(batch *catalog.Batch) { setState(batch, shard, state) })
+	s.abandonOrphanedChildren()
+}
+
+// removeDamaged forgets a damaged replica that its shard no longer needs.
+func (s *replicaSet) removeDamaged(shard ids.ShardID, state statepb.Catalog_State) {
+	s.mu.Lock()
+	if s.closed || s.changing[shard] || s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_DAMAGED {
+		s.mu.Unlock()
+		return
+	}
+	s.changing[shard] = true
+	endTask := s.beginTaskLocked()
+	s.mu.Unlock()
+	s.recordEnd(shard, state, endTask)
+}
+
+// abandonOrphanedChildren leaves to a snapshot each child that waits for a
+// parent that is gone.
+func (s *replicaSet) abandonOrphanedChildren() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	shards := s.shared.Catalog.Shards()
+	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		for _, shard := range shards {
+			record := batch.Get(shard)
+			if record.State == statepb.Catalog_STATE_PENDING && s.running[shard] == nil && !s.changing[shard] &&
+				batch.Get(ids.ShardID(record.ParentId)).GetState() != statepb.Catalog_STATE_FROZEN {
+				setState(batch, shard, statepb.Catalog_STATE_DAMAGED)
+			}
+		}
+	})
+}
+
+// RemoveDirectory implements replica.LifeCycle.
+func (s *replicaSet) RemoveDirectory(path string) {
+	s.shared.Runtime.Go(func() { s.removeDirectory(path) })
+}
+
+func (s *replicaSet) removeDirectory(path string) {
+	if err := s.shared.FS.RemoveAll(path); err != nil {
+		s.shared.Logger.Warn("cannot delete store; the next start will", "directory", path, "error", err)
+	}
+}

@@ -1,0 +1,268 @@
+// Package node assembles one storage node: its log, its replicas and their
+// life cycle, the gateway and the directory agent.
+//
+// It reaches the outside only through the file system, Runtime and Network of
+// its Options, so the same code runs in a process and in a simulation.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/directory"
+	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/gateway"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/kv"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/raftlog"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/routing"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// drainTimeout bounds the wait for other nodes to take over leaderships.
+const drainTimeout = 5 * time.Second
+
+// Network carries one-way messages, which may be lost, to other nodes.
+type Network interface {
+	// Send never blocks, and returns false only if message was certainly not
+	// sent. message must not change afterwards.
+	Send(to ids.NodeID, message *peerpb.Message) bool
+}
+
+// Options configures a Node.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Runtime   env.Runtime
+	Logger    *slog.Logger
+	Network   Network
+	Witness   diskio.Witness
+
+	Address, Machine, Zone string
+	// GetCPUUtilization returns the fraction of the process's cores in recent use.
+	GetCPUUtilization func() float64
+	// OnFailure reports an error after which the process must exit.
+	OnFailure func(error)
+
+	// Of Storage and Log, only the size and tuning fields are read.
+	Storage         storage.Options
+	Log             raftlog.Options
+	Config          replica.Config
+	DirectoryConfig directory.Config
+}
+
+// Node is safe for concurrent use. Only Open, Initialize and Start block.
+type Node struct {
+	options Options
+	lock    io.Closer
+	shared  *replica.Shared
+	routes  *routing.Table
+	// diskEpoch is what the witness stores beside the log's position.
+	diskEpoch  atomic.Uint64
+	isDraining atomic.Bool
+	// foundingStores are open from Initialize until Start.
+	foundingStores map[ids.ShardID]*storage.Store
+
+	// Start sets the rest.
+	replicas      *replicaSet
+	gateway       *gateway.Gateway
+	directory     *directory.Service
+	housekeeper   *housekeeper
+	verifications verifications
+}
+
+// Open locks the data directory, creating it if needed, and reads the log.
+func Open(options Options) (_ *Node, err error) {
+	layout := catalog.Layout(options.Directory)
+	n := &Node{options: options, routes: routing.NewTable(), foundingStores: make(map[ids.ShardID]*storage.Store)}
+	if err := createDirectories(options.FS, layout); err != nil {
+		return nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
+	}
+	if n.lock, err = options.FS.Lock(layout.LockFile()); err != nil {
+		return nil, fmt.Errorf("data directory %s is in use by another process: %w", options.Directory, err)
+	}
+	defer func() {
+		if err != nil {
+			err = errors.Join(fmt.Errorf("open data directory %s: %w", options.Directory, err), n.lock.Close())
+		}
+	}()
+	n.shared = &replica.Shared{
+		Config: options.Config.WithDefaults(), Runtime: options.Runtime, Logger: options.Logger,
+		FS: options.FS, Layout: layout, Host: replicaHost{n},
+	}
+
+	logOptions := options.Log
+	logOptions.FS, logOptions.Directory, logOptions.Runtime, logOptions.Logger = options.FS, layout.Log(), options.Runtime, options.Logger
+	logOptions.OnFailure = options.OnFailure
+	logOptions.OnSynced = func(position raftlog.Position) { options.Witness.Store(n.diskEpoch.Load(), uint64(position)) }
+	// The witness is read first, because opening the log may sync it.
+	epoch, position, hasWitness := options.Witness.Load()
+	if n.shared.Log, err = raftlog.Open(logOptions); errors.Is(err, raftlog.ErrCorrupt) {
+		return nil, fmt.Errorf("%w; start the node with an empty directory and --join, and its replicas will be rebuilt from their peers", err)
+	} else if err != nil {
+		return nil, err
+	}
+	if n.shared.Catalog, err = catalog.Load(n.shared.Log); err == nil {
+		err = n.checkUninitialized()
+	}
+	if err != nil {
+		n.shared.Log.Close(func(error) {})
+		return nil, err
+	}
+	n.checkDisk(hasWitness && epoch == n.shared.Catalog.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()))
+
+	storageOptions := options.Storage
+	storageOptions.FS, storageOptions.Runtime, storageOptions.Logger = options.FS, options.Runtime, options.Logger
+	storageOptions.OnFailure = options.OnFailure
+	n.shared.Engine = storage.NewEngine(storageOptions)
+	return n, nil
+}
+
+// Identity returns zero values until the node has been initialized.
+func (n *Node) Identity() (clusterID string, id ids.NodeID) {
+	identity := n.shared.Catalog.Identity()
+	return identity.ClusterId, ids.NodeID(identity.NodeId)
+}
+
+// Execute answers each of requests exactly once, within a few seconds. It takes
+// ownership of the requests, but not of the slice.
+func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
+	n.gateway.Execute(requests, responder)
+}
+
+// ExecuteCommand runs command on its shard's leader.
+func (n *Node) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
+	n.gateway.ExecuteCommand(command, done)
+}
+
+// ReadShard opens a linearizable snapshot of the shard that owns start, which
+// this node must lead.
+func (n *Node) ReadShard(start []byte, done func(*kv.ShardReader, error)) {
+	if local := n.replicas.get(n.routes.Lookup(start).GetShard().ShardID()); local != nil {
+		local.ReadShard(done)
+	} else {
+		done(nil, status.Errorf(codes.Unavailable, "node %d does not hold the shard of key %q", n.shared.NodeID, start))
+	}
+}
+
+// Receive handles messages from another node.
+func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
+	for _, message := range messages {
+		switch {
+		case message.Replica != nil:
+			n.replicas.deliver(from, message.Replica)
+		case message.Forward != nil:
+			n.gateway.ReceiveForward(from, message.Forward)
+		case message.ForwardReply != nil:
+			n.gateway.ReceiveReply(message.ForwardReply)
+		case message.Ping != nil:
+			n.shared.Peers.Receive(from, message.Ping)
+		case message.Snapshot != nil:
+			n.shared.Snapshots.Receive(from, message.Snapshot)
+		case message.Directory != nil:
+			n.directory.Receive(from, message.Directory)
+		}
+	}
+}
+
+// NotifyPeerDown reports that a connection to node broke.
+func (n *Node) NotifyPeerDown(node ids.NodeID) {
+	n.shared.Peers.MarkDown(node)
+	n.replicas.notifyPeerChange(node)
+	n.gateway.NotifyPeerDown(node)
+}
+
+// ConfirmDisk lets the recovering replicas vote without hearing from every
+// other voter, and returns their number.
+func (n *Node) ConfirmDisk() (count int) {
+	for _, r := range n.replicas.list() {
+		if r.View().RecoveryReason != "" {
+			r.ConfirmDisk()
+			count++
+		}
+	}
+	return count
+}
+
+// Routes returns the node's route cache, whose routes have no addresses.
+func (n *Node) Routes() *routing.Table { return n.routes }
+
+// WithAddresses returns a copy of route with its nodes' addresses.
+func (n *Node) WithAddresses(route *pb.Route) *pb.Route {
+	addressed := &pb.Route{Shard: route.Shard, LeaderNodeId: route.LeaderNodeId, Term: route.Term}
+	for _, member := range route.Shard.Replicas {
+		addressed.Addresses = append(addressed.Addresses, n.directory.GetAddress(member.NodeID()))
+	}
+	return addressed
+}
+
+// Directory returns the node's directory service.
+func (n *Node) Directory() *directory.Service { return n.directory }
+
+// ClusterTime estimates the present from the clocks of the node and its peers.
+func (n *Node) ClusterTime() ids.Timestamp { return n.shared.Peers.ClusterTime() }
+
+// Drain hands the node's leaderships to other nodes, and runs done when none
+// that can move is left, or after a timeout.
+func (n *Node) Drain(done func()) {
+	n.isDraining.Store(true)
+	runtime := n.options.Runtime
+	deadline := runtime.Elapsed() + drainTimeout
+	var poll func()
+	poll = func() {
+		isLeading := false
+		for _, r := range n.replicas.list() {
+			if view := r.View(); view.IsLeader && n.hasLivePeer(view.Shard) {
+				isLeading = true
+				r.Wake()
+			}
+		}
+		if isLeading && runtime.Elapsed() < deadline {
+			runtime.After(replica.TickInterval, poll)
+		} else {
+			done()
+		}
+	}
+	runtime.Go(poll)
+}
+
+func (n *Node) hasLivePeer(shard *pb.Shard) bool {
+	for _, member := range shard.Replicas {
+		if member.IsVoter() && member.NodeID() != n.shared.NodeID && n.shared.Peers.IsLive(member.NodeID()) {
+			return true
+		}
+	}
+	return false
+}
+
+// Close stops the node and releases its directory. It flushes no store: the
+// log holds all that a restart needs.
+func (n *Node) Close(done func(error)) {
+	closeStorage := func() {
+		n.shared.Log.Close(func(err error) {
+			n.shared.Engine.Close()
+			done(errors.Join(err, n.lock.Close()))
+		})
+	}
+	if n.housekeeper == nil {
+		closeStorage()
+		return
+	}
+	n.housekeeper.isStopped.Store(true)
+	n.directory.Close()
+	n.gateway.Close()
+	n.shared.Snapshots.Close(func() { n.replicas.close(closeStorage) })
+}

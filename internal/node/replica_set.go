@@ -1,0 +1,204 @@
+package node
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+const (
+	maxParkedMessages = 1024
+	maxParkedBytes    = 16 << 20
+	parkTimeout       = time.Second
+)
+
+// replicaSet holds the running replicas, and delivers their messages. A node
+// has no placeholder replicas: nothing votes until it has a store.
+type replicaSet struct {
+	node   *Node
+	shared *replica.Shared
+
+	// mu is taken before the catalog's lock.
+	mu      sync.RWMutex
+	running map[ids.ShardID]*replica.Replica
+	sorted  []*replica.Replica // nil when stale
+	// changing holds the shards whose replica is being created or destroyed.
+	changing map[ids.ShardID]bool
+	// parked holds early messages for children that are about to start, so that
+	// a child's first election does not wait for a timeout.
+	parked      []parkedMessage
+	parkedBytes int
+	// taskCount counts the work on stores that close must wait for.
+	taskCount int
+	onClosed  func()
+	closed    bool
+}
+
+type parkedMessage struct {
+	from    ids.NodeID
+	message *peerpb.ReplicaMessage
+	time    time.Duration
+}
+
+func newReplicaSet(n *Node) *replicaSet {
+	return &replicaSet{node: n, shared: n.shared, running: make(map[ids.ShardID]*replica.Replica), changing: make(map[ids.ShardID]bool)}
+}
+
+func (s *replicaSet) get(shard ids.ShardID) *replica.Replica {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.running[shard]
+}
+
+// list returns the running replicas in shard order. The caller must not change the slice.
+func (s *replicaSet) list() []*replica.Replica {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.listLocked()
+}
+
+func (s *replicaSet) listLocked() []*replica.Replica {
+	if s.sorted == nil {
+		s.sorted = slices.SortedFunc(maps.Values(s.running), func(a, b *replica.Replica) int { return cmp.Compare(a.ShardID(), b.ShardID()) })
+	}
+	return s.sorted
+}
+
+func (s *replicaSet) hasSplit(shard ids.ShardID) bool {
+	state := s.shared.Catalog.Get(shard).GetState()
+	return state == statepb.Catalog_STATE_FROZEN || state == statepb.Catalog_STATE_RETIRED
+}
+
+func (s *replicaSet) start(options replica.Options) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startLocked(options)
+}
+
+func (s *replicaSet) startLocked(options replica.Options) {
+	if s.closed {
+		options.Store.Close(s.beginTaskLocked())
+		return
+	}
+	r := replica.Start(s.shared, options)
+	s.running[r.ShardID()], s.sorted = r, nil
+	s.node.routes.Update(r.View().Route())
+	s.removeParked(func(parked parkedMessage) bool {
+		isForReplica := ids.ShardID(parked.message.ShardId) == r.ShardID() && ids.ReplicaID(parked.message.ToReplicaId) == r.ID()
+		if isForReplica {
+			r.Receive(parked.from, parked.message)
+		}
+		return isForReplica
+	})
+}
+
+func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
+	shard, to := ids.ShardID(message.ShardId), ids.ReplicaID(message.ToReplicaId)
+	r := s.get(shard)
+	if r == nil {
+		r = s.handleUndeliverable(from, message)
+	}
+	switch {
+	case r == nil || to < r.ID():
+	case to == r.ID():
+		r.Receive(from, message)
+	default: // The shard removed this replica, and has added the node again.
+		s.destroy(r, statepb.Catalog_STATE_REMOVED)
+	}
+}
+
+// handleUndeliverable parks message or says why its replica is absent. It
+// returns the replica instead, if that has just started.
+func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.ReplicaMessage) *replica.Replica {
+	shard := ids.ShardID(message.ShardId)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.running[shard]; r != nil || message.Absence != nil || s.closed {
+		return r
+	}
+	record := s.shared.Catalog.Get(shard)
+	reply := &peerpb.ReplicaMessage{ShardId: message.ShardId, FromReplicaId: message.ToReplicaId, ToReplicaId: message.FromReplicaId}
+	switch {
+	case record.GetState() == statepb.Catalog_STATE_RETIRED:
+		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_RETIRED}
+	case message.RecoveryQuery != nil && record == nil:
+		reply.RecoveryReply = &peerpb.RecoveryReply{Nonce: message.RecoveryQuery.Nonce}
+	case message.Raft == nil:
+		return nil
+	case raftpb.MessageType(message.Raft.Type) == raftpb.MsgHeartbeat && s.canCreateLocked(shard, ids.ReplicaID(message.ToReplicaId)):
+		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}
+	default:
+		if len(s.parked) < maxParkedMessages && s.parkedBytes < maxParkedBytes {
+			s.parked = append(s.parked, parkedMessage{from, message, s.shared.Runtime.Elapsed()})
+			s.parkedBytes += message.SizeVT()
+		}
+		return nil
+	}
+	s.shared.Host.Send(from, reply)
+	return nil
+}
+
+func (s *replicaSet) expireParked() {
+	now := s.shared.Runtime.Elapsed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.removeParked(func(parked parkedMessage) bool { return now-parked.time > parkTimeout })
+}
+
+func (s *replicaSet) removeParked(isRemoved func(parkedMessage) bool) {
+	s.parked = slices.DeleteFunc(s.parked, func(parked parkedMessage) bool {
+		if !isRemoved(parked) {
+			return false
+		}
+		s.parkedBytes -= parked.message.SizeVT()
+		return true
+	})
+}
+
+func (s *replicaSet) notifyPeerChange(node ids.NodeID) {
+	for _, r := range s.list() {
+		if r.View().Shard.FindReplicaOnNode(node) != nil {
+			r.NotifyPeerChange(node)
+		}
+	}
+}
+
+// beginTaskLocked returns the function that ends the task. It takes no lock
+// itself, so a store may call it before its Close returns.
+func (s *replicaSet) beginTaskLocked() (end func()) {
+	s.taskCount++
+	return func() {
+		s.shared.Runtime.Go(func() {
+			s.mu.Lock()
+			var onClosed func()
+			if s.taskCount--; s.taskCount == 0 {
+				onClosed, s.onClosed = s.onClosed, nil
+			}
+			s.mu.Unlock()
+			if onClosed != nil {
+				onClosed()
+			}
+		})
+	}
+}
+
+func (s *replicaSet) close(done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.closed, s.onClosed = true, done
+	for _, r := range s.listLocked() {
+		r.Close(false, s.beginTaskLocked())
+	}
+	clear(s.running)
+	s.sorted = nil
+	s.beginTaskLocked()()
+}

@@ -1,0 +1,125 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+var errCannotCreate = errors.New("the node cannot create the replica now")
+
+// canCreateLocked reports whether a snapshot may create the given replica.
+func (s *replicaSet) canCreateLocked(shard ids.ShardID, id ids.ReplicaID) bool {
+	if s.closed || s.running[shard] != nil || s.changing[shard] {
+		return false
+	}
+	switch record := s.shared.Catalog.Get(shard); record.GetState() {
+	case statepb.Catalog_STATE_UNSPECIFIED:
+		return true
+	case statepb.Catalog_STATE_DAMAGED:
+		return uint64(id) >= record.ReplicaId
+	case statepb.Catalog_STATE_REMOVED:
+		return uint64(id) > record.ReplicaId
+	default:
+		return false
+	}
+}
+
+func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
+	shard, id := offer.Shard.ShardID(), ids.ReplicaID(offer.ToReplicaId)
+	needed := s.shared.Config.DiskReserveBytes
+	for _, file := range offer.Files {
+		needed += int64(file.Size)
+	}
+	if free := s.shared.Host.GetDiskFreeBytes(); free < needed {
+		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", needed, s.shared.NodeID, free)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if r := s.running[shard]; r != nil && r.ID() == id {
+		return nil
+	}
+	if !s.canCreateLocked(shard, id) {
+		return errCannotCreate
+	}
+	// An ancestor that still hears from its leader will create the shard for
+	// free. One that does not is no obstacle, because stores share no keys.
+	for _, r := range s.listLocked() {
+		view := r.View()
+		if shard != ids.SystemShard && r.ShardID() != ids.SystemShard && r.ID() == id && r.ShardID() < shard &&
+			view.Shard.Range().Overlaps(offer.Shard.Range()) && view.Leader != 0 && !view.IsFrozen {
+			r.Wake()
+			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
+		}
+	}
+	return nil
+}
+
+// install hands a received store to its replica, or creates the replica.
+func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
+	store, err := s.shared.Engine.Open(s.shared.Layout.Store(name))
+	if err != nil {
+		done(err)
+		return
+	}
+	finish := func(err error) {
+		if err == nil {
+			done(nil)
+		} else {
+			store.Close(func() { done(err) })
+		}
+	}
+	shard, id := offer.Shard.ShardID(), ids.ReplicaID(offer.ToReplicaId)
+	state, err := replica.LoadState(store)
+	if err == nil && (state.Shard.ShardID() != shard || state.Shard.FindReplica(id).NodeID() != s.shared.NodeID) {
+		err = fmt.Errorf("the snapshot does not list replica %d of shard %d", id, shard)
+	}
+	if err != nil {
+		finish(err)
+		return
+	}
+	installation := &replica.Installation{From: from, Offer: offer, Name: name, Store: store, State: state}
+	s.shared.Runtime.Reach("snapshot.install.before")
+	if r := s.get(shard); r != nil && r.ID() == id {
+		r.Install(installation, finish)
+	} else if !s.create(installation, id, func() { finish(nil) }) {
+		finish(errCannotCreate)
+	}
+}
+
+// create starts a replica from a snapshot. It starts as recovering, because
+// the node may have held and forgotten it.
+func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID, done func()) bool {
+	state := installation.State
+	shard := state.Shard.ShardID()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.canCreateLocked(shard, id) {
+		return false
+	}
+	s.shared.Logger.Info("creating replica from a snapshot", "shard", shard, "index", state.Entry.Index)
+	s.changing[shard] = true
+	previous := s.shared.Catalog.Get(shard)
+	onDurable := func() {
+		s.shared.Runtime.Reach("snapshot.install.after")
+		if previous.GetState() == statepb.Catalog_STATE_DAMAGED {
+			s.RemoveDirectory(s.shared.Layout.Store(previous.Directory))
+		}
+		s.mu.Lock()
+		delete(s.changing, shard)
+		s.startLocked(replica.Options{Store: installation.Store, State: state})
+		s.mu.Unlock()
+		done()
+	}
+	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(onDurable) }, func(batch *catalog.Batch) {
+		batch.Create(&statepb.Catalog{
+			State: statepb.Catalog_STATE_ACTIVE, Shard: state.Shard, ReplicaId: uint64(id), Directory: installation.Name, Recovering: true,
+		}, state.Entry)
+	})
+	return true
+}

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"fmt"
+	"sync"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/raftlog"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/split"
+	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// Stats is a reading of a node's gauges and cumulative counters.
+type Stats struct {
+	// Counters is live; read its fields with Load.
+	Counters *replica.Counters
+	Log      raftlog.Stats
+	LogBytes int64
+	Storage  storage.EngineStats
+
+	ForwardedCount, RedirectCount int64
+	// LeaderlessCount and SplittingCount are numbers of local replicas.
+	LeaderlessCount, SplittingCount int
+	// Leaders holds the status of each shard that the node leads.
+	Leaders []*pb.ShardStatus
+}
+
+// Stats returns the node's current Stats.
+func (n *Node) Stats() Stats {
+	stats := Stats{
+		Counters: &n.shared.Counters, Log: n.shared.Log.Stats(), LogBytes: n.shared.Log.DiskBytes(), Storage: n.shared.Engine.Stats(),
+		ForwardedCount: n.gateway.ForwardedCount.Load(), RedirectCount: n.gateway.RedirectCount.Load(),
+		Leaders: directoryHost{n}.ListLeaders(),
+	}
+	for _, r := range n.replicas.list() {
+		view := r.View()
+		if view.Leader == 0 && !view.IsFrozen {
+			stats.LeaderlessCount++
+		}
+		if split.IsRunning(view.Split) {
+			stats.SplittingCount++
+		}
+	}
+	return stats
+}
+
+// GetLoad returns the node's current load.
+func (n *Node) GetLoad() *pb.NodeLoad {
+	load := &pb.NodeLoad{
+		CpuUtilization: n.options.GetCPUUtilization(),
+		DiskFreeBytes:  uint64(n.housekeeper.diskFreeBytes.Load()),
+		DiskTotalBytes: uint64(n.housekeeper.diskTotalBytes.Load()),
+	}
+	for _, r := range n.replicas.list() {
+		load.ReplicaCount++
+		load.StoragePressure = max(load.StoragePressure, min(r.GetStoragePressure(), 1))
+		if r.View().IsLeader {
+			load.LeaderCount++
+		}
+	}
+	return load
+}
+
+// ListUnavailable returns the local replicas that cannot vote, each with the reason.
+func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
+	for _, shard := range n.shared.Catalog.Shards() {
+		record := n.shared.Catalog.Get(shard)
+		route, reason := &pb.Route{Shard: record.Shard}, ""
+		if r := n.replicas.get(shard); r != nil {
+			route, reason = r.View().Route(), r.View().RecoveryReason
+		} else if record.State == statepb.Catalog_STATE_DAMAGED {
+			reason = fmt.Sprintf("the store on node %d is corrupt, and waits for a snapshot", n.shared.NodeID)
+		}
+		if reason != "" {
+			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: reason})
+		}
+	}
+	return statuses
+}
+
+// GetVerification returns the local result of a split comparison or shard
+// checksum, or nil if the node has not started it.
+func (n *Node) GetVerification(id uint64) *pb.Verification {
+	n.verifications.mu.Lock()
+	defer n.verifications.mu.Unlock()
+	return n.verifications.results[id]
+}
+
+const maxVerifications = 1024
+
+// verifications keeps the most recent results, in memory.
+type verifications struct {
+	mu      sync.Mutex
+	results map[uint64]*pb.Verification
+	order   []uint64
+}
+
+func (v *verifications) record(id uint64, result *pb.Verification) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.results == nil {
+		v.results = make(map[uint64]*pb.Verification)
+	}
+	if v.results[id] == nil {
+		v.order = append(v.order, id)
+	}
+	v.results[id] = result
+	if len(v.order) > maxVerifications {
+		delete(v.results, v.order[0])
+		v.order = v.order[1:]
+	}
+}
