@@ -32,7 +32,7 @@ func BenchmarkTableLifeCycle(b *testing.B) {
 				for _, key := range keys[first : first+entryRowCount] {
 					table.Put(key, value)
 				}
-				view = View{table, table.LastPosition()}
+				view = table.Commit()
 			})
 			if table.KeyCount()-sortedKeyCount >= RunKeyCount {
 				sortedKeyCount = table.KeyCount()

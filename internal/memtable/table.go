@@ -1,13 +1,15 @@
 // Package memtable holds recent writes in memory, indexed by hash.
 //
 // A store applies every write on one task, so the cost of an insert bounds a
-// shard's throughput. An ordered index pays a chain of cache misses for each
-// insert; a hash index pays about one. Order matters only to scans and
-// flushes, so it is built later, in bulk, on other tasks.
+// shard's throughput. That cost is cache misses. An ordered index pays a chain
+// of them for each insert; a hash index pays two, and the misses of a batch
+// overlap. Order matters only to scans and flushes, so it is built later, in
+// bulk, on other tasks.
 //
-// Rows are appended to an arena that holds no pointers, and are never changed.
-// Each row links to the previous row of its key. A Position in the arena
-// therefore names a consistent state of the table, at no cost to the writer.
+// Keys and values are appended to separate arenas, so that sorting touches
+// little memory. A key points to its newest version, and each version to the
+// one before. The position of the last version therefore names a consistent
+// state of the table, at no cost to the writer.
 package memtable
 
 import (
@@ -17,103 +19,131 @@ import (
 	"iter"
 	"math/bits"
 	"sync/atomic"
+	"unsafe"
 )
 
-// Position is the address of a row: a chunk number and an offset in that
-// chunk. Later rows have greater positions, and zero precedes every row.
-type Position uint32
-
 const (
-	offsetBits    = 20
-	minChunkBytes = 1 << 10
-	maxChunkBytes = 1 << offsetBits // a larger row has a chunk of its own
-	maxChunkCount = 1 << (32 - offsetBits)
-	minSlotCount  = 64
-
-	// A row is the previous row's position, the key length and the value
-	// length, as 32-bit integers, then the key and the value.
-	rowHeaderBytes = 12
+	minSlotCount = 64
+	slotBytes    = 8
+	// headerBytes precede a key or a value: a position, then the length.
+	headerBytes = 8
+	// batchRowCount is the number of rows whose cache misses overlap.
+	batchRowCount = 32
 )
 
 // hashSeed affects only the slot that a key occupies, never a result.
 var hashSeed = maphash.MakeSeed()
 
 // Table is a multi-version map with one writer and any number of readers.
-// Readers never block the writer.
+// Its methods are the writer's; readers use a View, and never block the writer.
 type Table struct {
-	chunks atomic.Pointer[[][]byte]
 	// slots is an open-addressing index, at most half full. A slot holds a
-	// key's 32-bit hash above the position of the key's newest row.
-	slots atomic.Pointer[[]atomic.Uint64]
-	order order
+	// key's 32-bit hash above the key's position.
+	slots    atomic.Pointer[[]atomic.Uint64]
+	keys     arena
+	versions arena
+	order    order
 
-	_ [64]byte // keeps the writer's fields off the readers' cache lines
-
-	// Only the writer uses these fields.
-	free             []byte   // the unused end of the last chunk
-	freePosition     Position // the position of free[0]
-	last             Position
 	keyCount         int
-	byteCount        int64
 	expectedKeyCount int
+	batch            []pendingRow
+	prefetched       byte // keeps the compiler from removing prefetching loads
 }
+
+// pendingRow is a version that its key does not point to yet.
+type pendingRow struct {
+	key     []byte
+	hash    uint32
+	version position
+}
+
+// keyEntry starts with the position of the key's newest version.
+type keyEntry []byte
+
+// version starts with the position of the key's previous version, or zero.
+type version []byte
+
+func getPayload(entry []byte) []byte {
+	end := headerBytes + int(binary.LittleEndian.Uint32(entry[4:]))
+	return entry[headerBytes:end:end]
+}
+
+func setPayload(entry, payload []byte) {
+	binary.LittleEndian.PutUint32(entry[4:], uint32(len(payload)))
+	copy(entry[headerBytes:], payload)
+}
+
+// getKeyEntryBytes rounds up, which keeps every entry aligned for atomic access.
+func getKeyEntryBytes(key []byte) int { return (headerBytes + len(key) + 3) &^ 3 }
+
+func (e keyEntry) newest() *atomic.Uint32 { return (*atomic.Uint32)(unsafe.Pointer(&e[0])) }
+func (v version) previous() position      { return position(binary.LittleEndian.Uint32(v)) }
 
 // New returns an empty table. The first Put sizes the index for
 // expectedKeyCount keys; the index grows beyond that as needed.
 func New(expectedKeyCount int) *Table {
 	t := &Table{expectedKeyCount: expectedKeyCount}
-	t.chunks.Store(&[][]byte{nil}) // chunk 0 is empty, so no row has position 0
 	t.slots.Store(new([]atomic.Uint64))
 	return t
 }
 
-// LastPosition returns the position of the newest row. Only the writer may call it.
-func (t *Table) LastPosition() Position { return t.last }
-
-// KeyCount returns the number of distinct keys. Only the writer may call it.
+// KeyCount returns the number of distinct keys, as of the last Commit.
 func (t *Table) KeyCount() int { return t.keyCount }
 
-// ByteCount returns the size of all rows. Only the writer may call it.
-func (t *Table) ByteCount() int64 { return t.byteCount }
-
-// Put copies a row into the table. key must not be empty. A table holds at
-// least 2 GiB of rows, and Put panics when it is full.
-func (t *Table) Put(key, value []byte) {
-	slots := *t.slots.Load()
-	if 2*t.keyCount >= len(slots) {
-		slots = t.growIndex(slots)
-	}
-	hash := hashKey(key)
-	slot, previous := t.findSlot(slots, hash, key)
-	if previous == 0 {
-		t.keyCount++
-	}
-
-	size := rowHeaderBytes + len(key) + len(value)
-	if size > len(t.free) {
-		t.addChunk(size)
-	}
-	binary.LittleEndian.PutUint32(t.free, uint32(previous))
-	binary.LittleEndian.PutUint32(t.free[4:], uint32(len(key)))
-	binary.LittleEndian.PutUint32(t.free[8:], uint32(len(value)))
-	copy(t.free[rowHeaderBytes:], key)
-	copy(t.free[rowHeaderBytes+len(key):], value)
-	t.last = t.freePosition
-	t.free, t.freePosition = t.free[size:], t.freePosition+Position(size)
-	t.byteCount += int64(size)
-
-	slot.Store(uint64(hash)<<32 | uint64(t.last))
+// ByteCount returns the memory that the rows need, as of the last Commit.
+func (t *Table) ByteCount() int64 {
+	return t.keys.byteCount + t.versions.byteCount + int64(2*slotBytes*t.keyCount)
 }
 
-func (t *Table) addChunk(rowBytes int) {
-	chunks := *t.chunks.Load()
-	if len(chunks) == maxChunkCount {
-		panic("memtable: the table is full")
+// Put adds a version of key, which must not be empty and must not change
+// before Commit. A table holds at least 2 GiB, and Put panics when it is full.
+func (t *Table) Put(key, value []byte) {
+	setPayload(t.versions.allocate(headerBytes+len(value)), value)
+	if t.batch = append(t.batch, pendingRow{key, hashKey(key), t.versions.last}); len(t.batch) == batchRowCount {
+		t.indexBatch()
 	}
-	t.free = make([]byte, max(rowBytes, int(min(max(t.byteCount, minChunkBytes), maxChunkBytes))))
-	t.freePosition = Position(len(chunks) << offsetBits)
-	chunks = append(chunks, t.free)
-	t.chunks.Store(&chunks)
+}
+
+// Commit returns the view that includes every Put so far.
+func (t *Table) Commit() View {
+	t.indexBatch()
+	return View{table: t, lastKey: t.keys.last, lastVersion: t.versions.last}
+}
+
+func (t *Table) indexBatch() {
+	if len(t.batch) == 0 {
+		return
+	}
+	slots := *t.slots.Load()
+	if 2*(t.keyCount+len(t.batch)) > len(slots) {
+		slots = t.growIndex(slots)
+	}
+	// An atomic store waits for all earlier misses. These loops have none, so
+	// their loads run in parallel.
+	var entries [batchRowCount]uint64
+	for index, row := range t.batch {
+		entries[index] = slots[row.hash&uint32(len(slots)-1)].Load()
+	}
+	for index, row := range t.batch {
+		if entry := entries[index]; entry != 0 && uint32(entry>>32) == row.hash {
+			t.prefetched += t.keys.load(position(entry))[headerBytes]
+		}
+	}
+	for _, row := range t.batch {
+		slot, entry := t.findKey(slots, row.hash, row.key)
+		if entry != nil {
+			binary.LittleEndian.PutUint32(t.versions.load(row.version), entry.newest().Load())
+			entry.newest().Store(uint32(row.version))
+			continue
+		}
+		entry = t.keys.allocate(getKeyEntryBytes(row.key))
+		binary.NativeEndian.PutUint32(entry, uint32(row.version))
+		setPayload(entry, row.key)
+		slot.Store(uint64(row.hash)<<32 | uint64(t.keys.last))
+		t.keyCount++
+	}
+	clear(t.batch)
+	t.batch = t.batch[:0]
 }
 
 func (t *Table) growIndex(old []atomic.Uint64) []atomic.Uint64 {
@@ -135,85 +165,88 @@ func (t *Table) growIndex(old []atomic.Uint64) []atomic.Uint64 {
 
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
-// findSlot returns key's slot and newest row, or a free slot and zero.
-func (t *Table) findSlot(slots []atomic.Uint64, hash uint32, key []byte) (*atomic.Uint64, Position) {
+// findKey returns key's slot and entry, or a free slot and nil.
+func (t *Table) findKey(slots []atomic.Uint64, hash uint32, key []byte) (*atomic.Uint64, keyEntry) {
 	mask := uint32(len(slots) - 1)
 	for index := hash & mask; ; index = (index + 1) & mask {
-		entry := slots[index].Load()
-		position := Position(entry)
-		if entry == 0 || uint32(entry>>32) == hash && bytes.Equal(t.loadRow(position).key(), key) {
-			return &slots[index], position
+		slot := slots[index].Load()
+		if slot == 0 {
+			return &slots[index], nil
+		}
+		if uint32(slot>>32) == hash {
+			if entry := t.keys.load(position(slot)); bytes.Equal(getPayload(entry), key) {
+				return &slots[index], entry
+			}
 		}
 	}
 }
 
-// row is the part of a chunk that starts at a row's header.
-type row []byte
-
-func (t *Table) loadRow(position Position) row {
-	return (*t.chunks.Load())[position>>offsetBits][position&(maxChunkBytes-1):]
-}
-
-func (r row) previous() Position { return Position(binary.LittleEndian.Uint32(r)) }
-func (r row) keyEnd() int        { return rowHeaderBytes + int(binary.LittleEndian.Uint32(r[4:])) }
-func (r row) size() int          { return r.keyEnd() + int(binary.LittleEndian.Uint32(r[8:])) }
-func (r row) key() []byte        { return r[rowHeaderBytes:r.keyEnd():r.keyEnd()] }
-func (r row) value() []byte      { return r[r.keyEnd():r.size():r.size()] }
-
-// View is the state of a Table after the row at Last was written. The slices
-// that it returns are immutable and remain valid indefinitely.
+// View is the state of a Table at one Commit. The zero View is empty. The
+// slices that a View returns are immutable and remain valid indefinitely.
 type View struct {
-	Table *Table
-	Last  Position
+	table                *Table
+	lastKey, lastVersion position
 }
 
-// Get returns the value of key's newest row.
-func (v View) Get(key []byte) (value []byte, found bool) {
-	if v.Last == 0 {
-		return nil, false
+// Get returns the value of key in the first of views that has it.
+func Get(views []View, key []byte) (value []byte, found bool) {
+	hash := hashKey(key)
+	for _, v := range views {
+		if v.lastKey == 0 {
+			continue
+		}
+		if _, entry := v.table.findKey(*v.table.slots.Load(), hash, key); entry != nil {
+			if version := v.findVersion(entry); version != nil {
+				return getPayload(version), true
+			}
+		}
 	}
-	_, position := v.Table.findSlot(*v.Table.slots.Load(), hashKey(key), key)
-	for position > v.Last {
-		position = v.Table.loadRow(position).previous()
-	}
-	if position == 0 {
-		return nil, false
-	}
-	return v.Table.loadRow(position).value(), true
+	return nil, false
 }
 
-// All yields each key once, with its newest value, in order of first insertion.
+// findVersion returns nil if the key is newer than the view.
+func (v View) findVersion(entry keyEntry) version {
+	p := position(entry.newest().Load())
+	for p > v.lastVersion {
+		p = version(v.table.versions.load(p)).previous()
+	}
+	if p == 0 {
+		return nil
+	}
+	return v.table.versions.load(p)
+}
+
+// All yields each key once, with its value, in order of first insertion.
 func (v View) All() iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		for _, key := range v.walkNewKeys(0) {
-			if value, _ := v.Get(key); !yield(key, value) {
+		for _, entry := range v.walkKeys(0) {
+			if !yield(getPayload(entry), getPayload(v.findVersion(entry))) {
 				return
 			}
 		}
 	}
 }
 
-// walkNewKeys yields the position and key of each row that follows the row at
-// position and is the first row of its key.
-func (v View) walkNewKeys(position Position) iter.Seq2[Position, []byte] {
-	return func(yield func(Position, []byte) bool) {
-		for position < v.Last {
-			position = v.Table.findNextRow(position)
-			if r := v.Table.loadRow(position); r.previous() == 0 && !yield(position, r.key()) {
+// walkKeys yields the keys that were inserted after the key at p.
+func (v View) walkKeys(p position) iter.Seq2[position, keyEntry] {
+	return func(yield func(position, keyEntry) bool) {
+		for p < v.lastKey {
+			if p = v.table.findNextKey(p); !yield(p, v.table.keys.load(p)) {
 				return
 			}
 		}
 	}
 }
 
-// findNextRow returns the position after position, which must not be the last.
-// The unused end of a chunk is zero, so it reads as a row with an empty key.
-func (t *Table) findNextRow(position Position) Position {
-	if position != 0 {
-		r := t.loadRow(position)
-		if rest := r[r.size():]; len(rest) > rowHeaderBytes && rest.keyEnd() > rowHeaderBytes {
-			return position + Position(r.size())
+// findNextKey returns the position after p, which must not be the last. The
+// unused end of a chunk is zero, so it reads as an empty key.
+func (t *Table) findNextKey(p position) position {
+	if p != 0 {
+		entry := t.keys.load(p)
+		size := getKeyEntryBytes(getPayload(entry))
+		if rest := entry[size:]; len(rest) > headerBytes && len(getPayload(rest)) > 0 {
+			return p + position(size)
 		}
 	}
-	return (position>>offsetBits + 1) << offsetBits
+	return (p>>offsetBits + 1) << offsetBits
 }

@@ -41,20 +41,20 @@ func TestViewsMatchMaps(t *testing.T) {
 			views []View
 			rows  map[string]string
 		}
-		current := state{[]View{{Table: New(0)}}, map[string]string{}}
+		table := New(0)
+		current := state{[]View{{}}, map[string]string{}}
 		history := []state{{slices.Clone(current.views), nil}}
 		t.Repeat(map[string]func(*rapid.T){
 			"put": func(t *rapid.T) {
-				table := current.views[0].Table
 				for _, key := range rapid.SliceOfN(drawKey, 1, 40).Draw(t, "keys") {
 					value := bytes.Repeat([]byte{byte(len(history))}, rapid.IntRange(0, 700).Draw(t, "valueLength"))
 					table.Put([]byte(key), value)
 					current.rows[key] = string(value)
 				}
-				current.views[0].Last = table.LastPosition()
+				current.views[0] = table.Commit()
 				history = append(history, state{slices.Clone(current.views), maps.Clone(current.rows)})
 			},
-			"start table": func(*rapid.T) { current.views = slices.Insert(current.views, 0, View{Table: New(0)}) },
+			"start table": func(*rapid.T) { table, current.views = New(0), slices.Insert(current.views, 0, View{}) },
 			"read": func(t *rapid.T) {
 				s := history[rapid.IntRange(0, len(history)-1).Draw(t, "state")]
 				requireRows(t, s.views, s.rows, drawKey.Draw(t, "start"), drawKey.Draw(t, "end"))
@@ -75,7 +75,7 @@ func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
 		table.Put([]byte(key), []byte(value))
 		rows[key] = value
 	}
-	view := View{table, table.LastPosition()}
+	view := table.Commit()
 	require.Equal(t, len(rows), table.KeyCount())
 	requireRows(t, []View{view}, rows, "", "l")
 	for key, value := range view.All() {
@@ -93,7 +93,7 @@ func TestReadersRaceTheWriter(t *testing.T) {
 	const roundCount = 300
 	table := New(0)
 	var published atomic.Pointer[round]
-	published.Store(&round{View{Table: table}, -1})
+	published.Store(&round{View{}, -1})
 	var readers sync.WaitGroup
 	for range 3 {
 		readers.Go(func() {
@@ -110,7 +110,7 @@ func TestReadersRaceTheWriter(t *testing.T) {
 		for index := range number + 1 {
 			table.Put(fmt.Append(nil, index), fmt.Append(nil, number))
 		}
-		published.Store(&round{View{table, table.LastPosition()}, number})
+		published.Store(&round{table.Commit(), number})
 	}
 	readers.Wait()
 }

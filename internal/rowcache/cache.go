@@ -25,13 +25,19 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-type (
-	// Namespace separates the keys of unrelated stores.
-	Namespace uint64
-	// Generation identifies one state of a store's files. Later states have
-	// greater generations. Generation zero never hits and never fills.
-	Generation uint64
-)
+// Namespace separates the keys of unrelated stores.
+type Namespace struct {
+	id     uint64
+	isUsed atomic.Bool
+}
+
+// IsUsed reports whether the namespace may have entries. If it is false after
+// the Gate is closed, as on a follower, a flush has nothing to refresh.
+func (n *Namespace) IsUsed() bool { return n.isUsed.Load() }
+
+// Generation identifies one state of a store's files. Later states have
+// greater generations. Generation zero never hits and never fills.
+type Generation uint64
 
 // Gate holds the only generation whose readers may add entries.
 type Gate struct{ generation atomic.Uint64 }
@@ -89,14 +95,14 @@ func New(capacityBytes int64) *Cache {
 }
 
 // NewNamespace returns an unused namespace.
-func (c *Cache) NewNamespace() Namespace { return Namespace(c.lastID.Add(1)) }
+func (c *Cache) NewNamespace() *Namespace { return &Namespace{id: c.lastID.Add(1)} }
 
 // NewGeneration returns a generation greater than all earlier ones.
 func (c *Cache) NewGeneration() Generation { return Generation(c.lastID.Add(1)) }
 
 // Get returns the value of key at generation, which is nil for an absent row.
 // The value is immutable.
-func (c *Cache) Get(namespace Namespace, generation Generation, key []byte) (value []byte, found bool) {
+func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (value []byte, found bool) {
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
 	slot, e := s.findEntry(hash, namespace, key)
@@ -112,7 +118,10 @@ func (c *Cache) Get(namespace Namespace, generation Generation, key []byte) (val
 }
 
 // Fill adds the value that key has at generation, if gate admits generation.
-func (c *Cache) Fill(gate *Gate, namespace Namespace, generation Generation, key, value []byte) {
+func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, key, value []byte) {
+	if !namespace.IsUsed() {
+		namespace.isUsed.Store(true)
+	}
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
 	// The check is under the shard's lock, so a Refresh of key either finds
@@ -129,7 +138,7 @@ func (c *Cache) Fill(gate *Gate, namespace Namespace, generation Generation, key
 
 // Refresh replaces the entry of key, if there is one, with the value that key
 // has from generation on.
-func (c *Cache) Refresh(namespace Namespace, generation Generation, key, value []byte) {
+func (c *Cache) Refresh(namespace *Namespace, generation Generation, key, value []byte) {
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
 	if slot, e := s.findEntry(hash, namespace, key); e != nil {
@@ -159,8 +168,8 @@ func (c *Cache) Stats() (stats Stats) {
 
 // lockShard uses an unseeded hash, so that evictions repeat in a simulation.
 // Colliding keys only evict each other.
-func (c *Cache) lockShard(namespace Namespace, key []byte) (*shard, uint64) {
-	hash := xxhash.Sum64(key) ^ uint64(namespace)*0x9e3779b97f4a7c15
+func (c *Cache) lockShard(namespace *Namespace, key []byte) (*shard, uint64) {
+	hash := xxhash.Sum64(key) ^ namespace.id*0x9e3779b97f4a7c15
 	s := &c.shards[(hash>>32)*uint64(len(c.shards))>>32]
 	s.mu.Lock()
 	return s, hash
@@ -170,7 +179,7 @@ func (s *shard) findBucket(hash uint64) *bucket {
 	return &s.buckets[uint64(uint32(hash))*uint64(len(s.buckets))>>32]
 }
 
-func (s *shard) findEntry(hash uint64, namespace Namespace, key []byte) (*slot, entry) {
+func (s *shard) findEntry(hash uint64, namespace *Namespace, key []byte) (*slot, entry) {
 	if s.buckets == nil {
 		return nil, nil
 	}
@@ -180,7 +189,7 @@ func (s *shard) findEntry(hash uint64, namespace Namespace, key []byte) (*slot, 
 		if slot.hash != hash || slot.position/chunkBytes+s.chunkCount <= s.end/chunkBytes {
 			continue
 		}
-		if e := s.loadEntry(slot.position); e.namespace() == namespace && bytes.Equal(e.key(), key) {
+		if e := s.loadEntry(slot.position); e.namespaceID() == namespace.id && bytes.Equal(e.key(), key) {
 			return slot, e
 		}
 	}
@@ -205,7 +214,7 @@ func (s *shard) claimSlot(hash uint64) *slot {
 }
 
 // appendEntry points slot at a new entry, or frees slot if the row is too large.
-func (s *shard) appendEntry(slot *slot, namespace Namespace, generation Generation, key, value []byte) {
+func (s *shard) appendEntry(slot *slot, namespace *Namespace, generation Generation, key, value []byte) {
 	size := uint64(entryHeaderBytes + len(key) + len(value))
 	if size > maxEntryBytes {
 		slot.position = 0
@@ -218,7 +227,7 @@ func (s *shard) appendEntry(slot *slot, namespace Namespace, generation Generati
 		s.chunks[s.end/chunkBytes%s.chunkCount] = make([]byte, chunkBytes)
 	}
 	e := s.loadEntry(s.end)
-	binary.LittleEndian.PutUint64(e, uint64(namespace))
+	binary.LittleEndian.PutUint64(e, namespace.id)
 	binary.LittleEndian.PutUint64(e[8:], uint64(generation))
 	binary.LittleEndian.PutUint16(e[16:], uint16(len(key)))
 	binary.LittleEndian.PutUint16(e[18:], uint16(len(value)))
@@ -235,7 +244,7 @@ func (s *shard) loadEntry(position uint64) entry {
 	return s.chunks[position/chunkBytes%s.chunkCount][position%chunkBytes:]
 }
 
-func (e entry) namespace() Namespace   { return Namespace(binary.LittleEndian.Uint64(e)) }
+func (e entry) namespaceID() uint64    { return binary.LittleEndian.Uint64(e) }
 func (e entry) generation() Generation { return Generation(binary.LittleEndian.Uint64(e[8:])) }
 func (e entry) keyEnd() int            { return entryHeaderBytes + int(binary.LittleEndian.Uint16(e[16:])) }
 func (e entry) key() []byte            { return e[entryHeaderBytes:e.keyEnd()] }

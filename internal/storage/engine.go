@@ -189,7 +189,7 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 		return nil, errors.Join(err, s.db.Close())
 	}
 	s.referenceCount.Store(1)
-	s.mark, s.activeView = s.durable.mark, memtable.View{Table: s.active}
+	s.mark = s.durable.mark
 	s.publishFilesLocked(e.rowCache.NewGeneration())
 	s.opened.Store(true)
 	s.updateDiskStats()

@@ -163,6 +163,9 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 	}
 	s.cacheGate.Close()
 	generation := s.engine.rowCache.NewGeneration()
+	if !namespace.IsUsed() {
+		return generation
+	}
 	for _, view := range slices.Backward(tables.views) {
 		for key, value := range view.All() {
 			if containsKey(spans, key) {

@@ -14,7 +14,7 @@ type Handover struct {
 	mark      Mark
 	views     []memtable.View // newest first
 	byteCount int64
-	namespace rowcache.Namespace
+	namespace *rowcache.Namespace
 }
 
 // inheritance is the state of a child whose first flush is not durable yet.

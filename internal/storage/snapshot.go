@@ -56,7 +56,7 @@ type Snapshot struct {
 	mark      Mark
 	views     []memtable.View // newest first
 	files     *fileSet
-	namespace rowcache.Namespace
+	namespace *rowcache.Namespace
 	spans     []keys.Span
 	iterator  *pebble.Iterator // for Get; opened on the first cache miss
 	viewArray [4]memtable.View

@@ -59,7 +59,7 @@ type Store struct {
 	sealedView []memtable.View // the views in sealed, newest first; immutable
 	files      *fileSet
 	durable    stateRecord
-	namespace  rowcache.Namespace
+	namespace  *rowcache.Namespace
 	spans      []keys.Span // if set, rows outside them are inherited and belong to a sibling
 	hooks      Hooks
 	corruption error
@@ -128,7 +128,7 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 
 	previousBytes := s.active.ByteCount()
 	_ = RangeEffects(effects, s.active.Put) // validated above
-	view := memtable.View{Table: s.active, Last: s.active.LastPosition()}
+	view := s.active.Commit()
 	s.mu.Lock()
 	s.mark, s.activeView = mark, view
 	s.addMemoryLocked(s.active.ByteCount() - previousBytes)
@@ -171,7 +171,7 @@ func (s *Store) Seal(state []byte) {
 		byteCount: s.active.ByteCount(),
 	}))
 	s.active, s.sortedKeyCount = memtable.New(s.active.KeyCount()), 0
-	s.activeView = memtable.View{Table: s.active}
+	s.activeView = memtable.View{}
 	// A longer list has a flush pending, which starts the next one.
 	if len(s.sealed) == 1 {
 		s.queue.Post(s.flushOldest)
