@@ -57,7 +57,10 @@ func newApplier(r *Replica) *applier {
 }
 
 func (a *applier) enqueue(message *raftpb.Message) {
-	a.queue.Post(func() { a.pending = append(a.pending, message) })
+	a.queue.Post(func() {
+		a.shared.Runtime.Reach("apply.before")
+		a.pending = append(a.pending, message)
+	})
 }
 
 // install makes store the state machine, and runs released once any earlier

@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/gateway"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/retry"
+)
+
+const (
+	firstAttemptTimeout = 500 * time.Millisecond
+	// requestTimeout outlasts the faults of a run.
+	requestTimeout = time.Minute
+)
+
+// Send makes one attempt through m, with no retry and no entry in the history.
+// done is not called if the process is down or dies first.
+func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
+	c, receiver, isAnswered := m.cluster, m.running, false
+	m.Call(func(n *node.Node) {
+		n.Execute([]*pb.Request{request.CloneVT()}, gateway.ResponderFunc(func(response *pb.Response) {
+			if receiver.isDead {
+				return
+			}
+			if isAnswered {
+				c.Failf("%s answered {%v} twice", m.Name, request)
+			}
+			isAnswered, response = true, response.CloneVT()
+			c.After(c.DrawDuration(minLinkDelay, maxLinkDelay), func() { done(response) })
+		}))
+	})
+}
+
+// Client retries requests by the rules of the Go client. It suffers the
+// Network's rates of loss and reordering, but no Block or Filter.
+type Client struct {
+	// Gateway, if set, receives every attempt. Otherwise each goes to a random machine.
+	Gateway *Machine
+
+	cluster *Cluster
+	id      uint64
+	window  retry.Window
+	budget  retry.Budget
+}
+
+// NewClient returns a client with an identity of its own.
+func (c *Cluster) NewClient() *Client { return &Client{cluster: c, id: c.Rand().Uint64() | 1} }
+
+// NewWriteID returns the identity of the client's next write.
+func (client *Client) NewWriteID(timeout time.Duration) *pb.WriteID {
+	return &pb.WriteID{
+		ClientLow: client.id, Sequence: client.window.BeginWrite(), Watermark: client.window.GetWatermark(),
+		DeadlineMicros: int64(client.cluster.Now().Add(timeout)),
+	}
+}
+
+// Submit records request in the history and retries it in the background.
+func (client *Client) Submit(request *pb.Request) *Operation {
+	operation := client.cluster.History.Begin(request)
+	client.retry(operation.Request, requestTimeout, operation.Finish)
+	return operation
+}
+
+// Execute is Submit, and runs the cluster until the result arrives.
+func (client *Client) Execute(request *pb.Request) *pb.Response {
+	operation := client.Submit(request)
+	client.cluster.WaitUntil("the request ends", func() bool { return operation.Response != nil })
+	return operation.Response
+}
+
+// call is one request's series of attempts.
+type call struct {
+	client  *Client
+	request *pb.Request
+	state   retry.State
+	done    func(*pb.Response) // nil once finished
+}
+
+func (client *Client) retry(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	c := client.cluster
+	k := &call{client: client, request: request.CloneVT(), state: retry.State{IsWrite: request.IsWrite()}, done: done}
+	if request.IsWrite() {
+		k.request.Txn.WriteId = client.NewWriteID(timeout)
+	}
+	c.openRequestCount++
+	client.budget.Deposit(c.Elapsed())
+	c.After(timeout, func() { k.finish(k.state.Abort("timeout")) })
+	k.sendAttempt()
+}
+
+func (k *call) sendAttempt() {
+	if k.done == nil {
+		return
+	}
+	c, request := k.client.cluster, k.request.CloneVT()
+	target := k.client.Gateway
+	if target == nil {
+		target = drawElement(c, c.Machines)
+	}
+	if !target.IsRunning() && !target.isPowerOff { // connection refused
+		c.After(10*time.Millisecond, k.sendAttempt)
+		return
+	}
+	if inDoubt := k.state.BeginAttempt(); request.IsWrite() {
+		request.Txn.WriteId.InDoubt, request.Txn.WriteId.Watermark = inDoubt, k.client.window.GetWatermark()
+	}
+	isCurrent := true
+	endAttempt := func(response *pb.Response) {
+		if isCurrent && k.done != nil {
+			isCurrent = false
+			k.handleResponse(response)
+		}
+	}
+	c.After(k.state.GetAttemptTimeout(firstAttemptTimeout), func() { endAttempt(retry.NewLostResponse("attempt timeout")) })
+	c.After(c.Network.drawClientDelay(), func() {
+		target.Send(request, func(response *pb.Response) {
+			if !c.drawChance(c.Network.LossRate) {
+				endAttempt(response)
+			}
+		})
+	})
+}
+
+func (k *call) handleResponse(response *pb.Response) {
+	c := k.client.cluster
+	if decision := k.state.Decide(response, &k.client.budget, c.Rand().Float64); decision.Result != nil {
+		k.finish(decision.Result)
+	} else {
+		c.After(decision.Delay, k.sendAttempt)
+	}
+}
+
+func (k *call) finish(response *pb.Response) {
+	done := k.done
+	if done == nil {
+		return
+	}
+	if k.done = nil; k.request.IsWrite() {
+		k.client.window.FinishWrite(k.request.Txn.WriteId.Sequence)
+	}
+	k.client.cluster.openRequestCount--
+	done(response)
+}
+
+func (n *Network) drawClientDelay() time.Duration {
+	if n.cluster.drawChance(n.ReorderRate) {
+		return n.cluster.DrawDuration(0, maxReorderDelay)
+	}
+	return n.cluster.DrawDuration(minLinkDelay, maxLinkDelay)
+}

@@ -1,0 +1,267 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"log/slog"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/directory"
+	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/sim"
+)
+
+const (
+	clusterID = "simulation"
+	// waitTimeout is how long WaitUntil gives the cluster.
+	waitTimeout = 2 * time.Minute
+	// syncPointPrefix, followed by a path, names the crash point before each sync.
+	syncPointPrefix = "sync:"
+)
+
+// Options configures a Cluster.
+type Options struct {
+	Seed uint64
+	// NodeCount is 3 if zero.
+	NodeCount int
+	SplitKeys [][]byte
+	// Automation leaves automatic splits, placement and repair on. Otherwise
+	// they are frozen, until Check needs to replace a wiped disk's replicas.
+	Automation bool
+	// MayAbandonRequests gives part of the workload short timeouts, no WriteID,
+	// or a retry under an idempotency key. Otherwise every request persists.
+	MayAbandonRequests bool
+	// Configure, if set, changes a node's options before each start.
+	Configure func(*node.Options)
+	// Log, if set, receives the nodes' logs and the injected faults.
+	Log io.Writer
+}
+
+// Cluster is a simulated cluster with its clients' history.
+type Cluster struct {
+	*sim.Scheduler
+	Machines []*Machine
+	Network  *Network
+	History  *History
+
+	t        testing.TB
+	options  Options
+	monitor  *monitor
+	triggers []*trigger
+	hasEnded bool
+	// isQuiescing stops the workload, the random faults and the operator.
+	isQuiescing      bool
+	openRequestCount int
+	hasWipedDisk     bool
+	splitIDs         []uint64 // of the splits that commands began
+	verified         map[verificationKey]bool
+}
+
+type trigger struct {
+	machine *Machine // nil means any
+	prefix  string
+	action  func(m *Machine, crashPoint string)
+}
+
+// NewCluster initializes a cluster and runs it until every shard serves.
+func NewCluster(t testing.TB, options Options) *Cluster {
+	c := &Cluster{Scheduler: sim.NewScheduler(options.Seed), t: t, options: options, verified: map[verificationKey]bool{}}
+	c.Network = &Network{cluster: c, links: map[[2]*Machine]*link{}}
+	c.History = &History{cluster: c}
+	c.monitor = &monitor{cluster: c, shards: map[ids.ShardID]*observedShard{}}
+	t.Cleanup(c.closeNodes)
+
+	var founders []*pb.Node
+	for range cmp.Or(options.NodeCount, 3) {
+		founders = append(founders, c.AddMachine().describe())
+	}
+	plan, err := directory.NewPlan(founders, options.SplitKeys)
+	c.requireNoError(err, "plan cluster")
+	for index, m := range c.Machines {
+		i := m.openNode()
+		i.node.Initialize(clusterID, ids.NodeID(index+1), plan, directory.EncodeInitialState(plan), nil, i.startAfterInitialize)
+	}
+	c.WaitUntil("all nodes run", func() bool { return len(c.listRunningMachines()) == len(c.Machines) })
+	c.SetAutomation(options.Automation)
+	c.waitUntilHealthy()
+	c.repeat(time.Second, c.collectVerifications)
+	return c
+}
+
+// AddMachine adds a machine with an empty disk. Its Start joins the cluster.
+func (c *Cluster) AddMachine() *Machine {
+	m := &Machine{Name: fmt.Sprint("m", len(c.Machines)+1), Disk: sim.NewDisk(), cluster: c, witness: &diskio.MemoryWitness{}}
+	c.Machines = append(c.Machines, m)
+	return m
+}
+
+// newNodeOptions makes every size tiny, so that a few hundred writes cause
+// flushes, log truncation, segment reuse and snapshots.
+func (c *Cluster) newNodeOptions(m *Machine) node.Options {
+	options := node.Options{
+		Directory: dataDirectory, Address: m.Name, Machine: m.Name,
+		Logger:            c.newLogger().With("machine", m.Name),
+		GetCPUUtilization: func() float64 { return 0 },
+	}
+	options.Storage.Deterministic = true
+	options.Storage.TableBytes = 8 << 10
+	options.Storage.BlockCacheBytes = 256 << 10
+	options.Storage.RowCacheBytes = 64 << 10
+	options.Log.SegmentBytes = 256 << 10
+	options.Log.CacheBytes = 8 << 10
+	options.Config.LogRetainBytes = 16 << 10
+	options.DirectoryConfig.DeadNodeTimeout = 5 * time.Second
+	if c.options.Configure != nil {
+		c.options.Configure(&options)
+	}
+	return options
+}
+
+func (c *Cluster) newLogger() *slog.Logger {
+	if c.options.Log == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(c.options.Log, &slog.HandlerOptions{
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				attribute.Value = slog.StringValue(fmt.Sprintf("%.6f", c.Elapsed().Seconds()))
+			}
+			return attribute
+		},
+	}))
+}
+
+func (c *Cluster) closeNodes() {
+	c.isQuiescing, c.hasEnded, c.options.Log = true, true, nil
+	for _, m := range c.Machines {
+		m.Kill()
+	}
+	c.Scheduler.RunFor(closeTimeout + time.Second)
+}
+
+// Logf writes a line to Options.Log.
+func (c *Cluster) Logf(format string, arguments ...any) {
+	if c.options.Log != nil {
+		fmt.Fprintf(c.options.Log, "time=%.6f SIM %s\n", c.Elapsed().Seconds(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+// Failf reports the run's first violation. It may be called from a task, and
+// the test ends when that task returns.
+func (c *Cluster) Failf(format string, arguments ...any) {
+	if !c.hasEnded {
+		c.hasEnded = true
+		c.Logf("VIOLATION: "+format, arguments...)
+		c.t.Errorf("seed %d at %v: %s", c.options.Seed, c.Elapsed(), fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (c *Cluster) requireNoError(err error, action string) {
+	if err != nil {
+		c.Failf("%s: %v", action, err)
+	}
+}
+
+// RunUntil is Scheduler.RunUntil, and ends the test at a violation.
+func (c *Cluster) RunUntil(condition func() bool, timeout time.Duration) bool {
+	isMet := c.Scheduler.RunUntil(func() bool { return c.hasEnded || condition() }, timeout)
+	if c.hasEnded {
+		c.t.FailNow()
+	}
+	return isMet
+}
+
+// RunFor is Scheduler.RunFor, and ends the test at a violation.
+func (c *Cluster) RunFor(duration time.Duration) { c.RunUntil(func() bool { return false }, duration) }
+
+// WaitUntil runs the cluster until condition holds, and fails the test if it never does.
+func (c *Cluster) WaitUntil(description string, condition func() bool) {
+	if !c.RunUntil(condition, waitTimeout) {
+		c.Failf("timed out waiting until %s", description)
+		c.t.FailNow()
+	}
+}
+
+// waitForSuccess repeats attempt, which may run the cluster, until it returns nil.
+func (c *Cluster) waitForSuccess(description string, attempt func() error) {
+	deadline := c.Elapsed() + waitTimeout
+	for err := attempt(); err != nil; err = attempt() {
+		c.Logf("waiting until %s: %v", description, err)
+		if c.Elapsed() > deadline {
+			c.Failf("timed out waiting until %s: %v", description, err)
+		}
+		c.RunFor(250 * time.Millisecond)
+	}
+}
+
+// OnReach runs action once, inside the next task of m (of any machine if m is
+// nil) that reaches a crash point with the given prefix. The crash points are
+// those of env.Runtime.Reach, and "sync:" with a path before each sync.
+func (c *Cluster) OnReach(m *Machine, prefix string, action func(*Machine)) {
+	var cancel func()
+	cancel = c.OnEachReach(m, prefix, func(m *Machine, _ string) {
+		cancel()
+		action(m)
+	})
+}
+
+// OnEachReach is like OnReach, but repeats until cancel is called.
+func (c *Cluster) OnEachReach(m *Machine, prefix string, action func(m *Machine, crashPoint string)) (cancel func()) {
+	added := &trigger{m, prefix, action}
+	c.triggers = append(c.triggers, added)
+	return func() {
+		c.triggers = slices.DeleteFunc(slices.Clone(c.triggers), func(other *trigger) bool { return other == added })
+	}
+}
+
+func (c *Cluster) runTriggers(m *Machine, crashPoint string) {
+	for _, t := range c.triggers {
+		if (t.machine == nil || t.machine == m) && strings.HasPrefix(crashPoint, t.prefix) {
+			t.action(m, crashPoint)
+		}
+	}
+}
+
+// FindMachine returns the machine whose node has the given ID, or nil.
+func (c *Cluster) FindMachine(id ids.NodeID) *Machine {
+	for _, m := range c.Machines {
+		if m.ID == id && id != 0 {
+			return m
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) listRunningMachines() []*Machine {
+	return slices.DeleteFunc(slices.Clone(c.Machines), func(m *Machine) bool { return !m.IsRunning() })
+}
+
+// drawRunningMachine returns nil if no machine runs.
+func (c *Cluster) drawRunningMachine() *Machine { return drawElement(c, c.listRunningMachines()) }
+
+// drawElement returns the zero value if elements is empty.
+func drawElement[T any](c *Cluster, elements []T) (element T) {
+	if len(elements) == 0 {
+		return element
+	}
+	return elements[c.Rand().IntN(len(elements))]
+}
+
+func (c *Cluster) drawChance(probability float64) bool { return c.Rand().Float64() < probability }
+
+// repeat runs action at random intervals up to maxInterval, until the cluster quiesces.
+func (c *Cluster) repeat(maxInterval time.Duration, action func()) {
+	c.After(c.DrawDuration(0, maxInterval), func() {
+		if !c.isQuiescing {
+			action()
+			c.repeat(maxInterval, action)
+		}
+	})
+}

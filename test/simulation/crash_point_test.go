@@ -1,0 +1,100 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+)
+
+const (
+	splitKey      = "p08#"
+	maxWritePause = 2 * time.Second
+	// splitDuration covers a split and the deletion of its parent.
+	splitDuration = 5 * time.Second
+)
+
+// splitRun is a split under load. Its seed is fixed, so a run that crashes at
+// a point is identical, up to there, to the clean run that discovered the point.
+type splitRun struct {
+	cut      pb.Cut
+	isLeader bool
+}
+
+// run calls onReach at each crash point of the chosen replica during the split.
+func (r splitRun) run(t *testing.T, onReach func(m *Machine, crashPoint string)) *Cluster {
+	c := NewCluster(t, Options{Seed: *firstSeed, Log: getLogWriter(), Configure: func(options *node.Options) {
+		options.Storage.TableBytes = 2 << 10
+	}})
+	c.StartWorkload()
+	c.RunFor(time.Second)
+	victim := c.FindLeader(splitKey)
+	if !r.isLeader {
+		victim = c.ListFollowers(splitKey)[0]
+	}
+	cancel := c.OnEachReach(victim, "", func(m *Machine, crashPoint string) {
+		if !strings.HasPrefix(crashPoint, syncPointPrefix) {
+			onReach(m, crashPoint)
+		}
+	})
+	command := c.NewSplitCommand(splitKey, r.cut)
+	command.GetSplit().CopyBytesPerSecond = 16 << 10
+	// A slow cut on the other replicas lets this one record and replay runs.
+	for _, m := range c.Machines {
+		if m != victim {
+			c.After(time.Second, m.Stall("staging.manifest."))
+		}
+	}
+	parentID := command.ShardId
+	for end := c.Elapsed() + splitDuration; c.Elapsed() < end; c.RunFor(250 * time.Millisecond) {
+		// A crash may lose the command. A repetition is refused.
+		_, _ = c.ExecuteCommand(command)
+	}
+	cancel()
+	require.NotEqual(t, parentID, c.FindRoute(splitKey).Shard.Id, "the split did not complete")
+	return c
+}
+
+// TestCrashAtEachStepOfSplit cuts one machine's power on each side of every
+// durable step, at the step's first and last occurrence.
+func TestCrashAtEachStepOfSplit(t *testing.T) {
+	for _, cut := range []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY} {
+		for _, isLeader := range []bool{true, false} {
+			r := splitRun{cut, isLeader}
+			var crashPoints []string
+			counts := map[string]int{}
+			r.run(t, func(_ *Machine, crashPoint string) {
+				if counts[crashPoint]++; counts[crashPoint] == 1 {
+					crashPoints = append(crashPoints, crashPoint)
+				}
+			})
+			require.Subset(t, crashPoints, []string{"checkpoint.before", "run.link.after", "child.first-flush.after"})
+			for _, crashPoint := range crashPoints {
+				runParallel(t, fmt.Sprintf("%v/leader=%t/%s", cut, isLeader, crashPoint), func(t *testing.T) {
+					r.crashAt(t, crashPoint, 1)
+				})
+			}
+		}
+	}
+}
+
+func (r splitRun) crashAt(t *testing.T, target string, occurrence int) {
+	c := r.run(t, func(m *Machine, crashPoint string) {
+		if crashPoint != target {
+			return
+		}
+		if occurrence--; occurrence == 0 {
+			m.LosePower(false)
+			m.cluster.After(maxWritePause+time.Second, m.Start)
+		}
+	})
+	require.LessOrEqual(t, occurrence, 0, "the crash point was not reached")
+	pause, slowest := c.History.MeasureWritePause()
+	require.LessOrEqual(t, pause, maxWritePause, "slowest write: %v", slowest)
+	require.Equal(t, 1, c.Check().CompletedSplitCount)
+}

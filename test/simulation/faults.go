@@ -1,0 +1,158 @@
+package simulation
+
+import (
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/sim"
+)
+
+const maxFaultDuration = 6 * time.Second
+
+// fault starts a fault on m and returns the function that ends it.
+type fault func(m *Machine) (undo func())
+
+// listTransientFaults returns the faults that lose no synced data, so that any
+// number of them may overlap.
+func (c *Cluster) listTransientFaults() []fault {
+	n := c.Network
+	// Only a minority of clocks may be wrong.
+	wrongClock := drawElement(c, c.Machines)
+	crash := func(m *Machine) (undo func()) {
+		if c.drawChance(0.4) {
+			m.Kill()
+		} else {
+			m.LosePower(c.drawChance(0.3))
+		}
+		return m.Start
+	}
+	// crashAt crashes whichever machine next reaches a crash point with one of the prefixes.
+	crashAt := func(prefixes ...string) fault {
+		return func(*Machine) (undo func()) {
+			skipCount := c.Rand().IntN(6)
+			return c.OnEachReach(nil, drawElement(c, prefixes), func(m *Machine, crashPoint string) {
+				if skipCount--; skipCount == -1 {
+					c.Logf("%s: crash at %s", m.Name, crashPoint)
+					c.After(c.drawFaultDuration(), crash(m))
+				}
+			})
+		}
+	}
+	setRate := func(rate *float64, limit float64) fault {
+		return func(*Machine) (undo func()) {
+			*rate = c.Rand().Float64() * limit
+			return func() { *rate = 0 }
+		}
+	}
+	return []fault{
+		crash,
+		crashAt("", "flush.", syncPointPrefix, syncPointPrefix+catalog.Layout(dataDirectory).Stores()),
+		crashAt("checkpoint.", "excise.", "staging.", "copy.", "run.", "replay.", "snapshot."),
+		crashAt("begin.", "abort.", "child.", "cutover.", "destroy."),
+		func(*Machine) (undo func()) {
+			for _, m := range c.Machines {
+				m.LosePower(false)
+				c.After(c.drawFaultDuration()/3, m.Start)
+			}
+			return func() {}
+		},
+		func(m *Machine) (undo func()) {
+			m.Stop(func() { c.After(c.drawFaultDuration(), m.Start) })
+			return func() {}
+		},
+		(*Machine).Pause,
+		func(m *Machine) (undo func()) {
+			c.Logf("%s: isolate", m.Name)
+			n.Isolate(m)
+			return n.Heal
+		},
+		func(*Machine) (undo func()) {
+			for range 1 + c.Rand().IntN(len(c.Machines)) {
+				from, to := drawElement(c, c.Machines), drawElement(c, c.Machines)
+				c.Logf("%s: block to %s", from.Name, to.Name)
+				n.Block(from, to)
+			}
+			return n.Heal
+		},
+		setRate(&n.LossRate, 0.3), setRate(&n.DuplicationRate, 0.5), setRate(&n.ReorderRate, 0.3),
+		func(*Machine) (undo func()) {
+			offset := time.Hour >> c.Rand().IntN(14)
+			wrongClock.SetClockOffset(c.DrawDuration(-offset, offset))
+			return func() { wrongClock.SetClockOffset(0) }
+		},
+		func(m *Machine) (undo func()) {
+			return m.Stall(drawElement(c, []string{"", "raftlog.", "flush.", "child.", "checkpoint.", "apply."}))
+		},
+		func(m *Machine) (undo func()) { return m.FillDisk(c.Rand().Int64N(64 << 10)) },
+		func(m *Machine) (undo func()) {
+			m.FailSync(1 + c.Rand().IntN(100))
+			return func() {}
+		},
+	}
+}
+
+// drawFaultDuration is as often shorter than an election as it is longer.
+func (c *Cluster) drawFaultDuration() time.Duration {
+	return c.DrawDuration(0, maxFaultDuration>>c.Rand().IntN(5))
+}
+
+// startTransientFaults enables a random subset of the faults. A run with few
+// kinds repeats each one often, and reaches states that the others would undo.
+func (c *Cluster) startTransientFaults(maxInterval time.Duration) {
+	faults := c.listTransientFaults()
+	c.Rand().Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
+	faults = faults[:2+c.Rand().IntN(len(faults)-1)]
+	c.repeat(maxInterval, func() {
+		c.After(c.drawFaultDuration(), drawElement(c, faults)(drawElement(c, c.Machines)))
+	})
+}
+
+// runDataLossFaults runs the cluster for duration. It wipes or restores a disk
+// only while every replica works, because no majority survives two such losses.
+func (c *Cluster) runDataLossFaults(duration time.Duration) {
+	for end := c.Elapsed() + duration; c.Elapsed() < end; {
+		m := drawElement(c, c.Machines)
+		var backup *sim.Disk
+		if m.IsRunning() && c.drawChance(0.7) {
+			backup = m.Disk.Clone()
+		}
+		c.RunFor(c.DrawDuration(0, 4*time.Second))
+		_, err := c.listRedundantShards()
+		for ; err != nil && c.Elapsed() < end; _, err = c.listRedundantShards() {
+			c.RunFor(250 * time.Millisecond)
+		}
+		switch {
+		case err != nil:
+			return
+		case backup == nil:
+			m.WipeDisk()
+		case c.drawChance(0.5):
+			m.LosePower(false)
+			fallthrough
+		default:
+			m.RestoreDisk(backup)
+		}
+		c.RunFor(c.drawFaultDuration())
+		m.Start()
+	}
+}
+
+// startCorruption damages the table files of one machine. Damage can stay
+// undetected for long, so no other machine may lose data in the same run.
+func (c *Cluster) startCorruption(m *Machine) {
+	c.repeat(5*time.Second, func() {
+		stores := catalog.Layout(dataDirectory).Stores()
+		names, _ := m.Disk.List(stores)
+		directory := path.Join(stores, drawElement(c, names))
+		names, _ = m.Disk.List(directory)
+		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
+		name := path.Join(directory, drawElement(c, names))
+		if info, err := m.Disk.Stat(name); err == nil && info.Size() > 0 {
+			c.Logf("%s: corrupt %s", m.Name, name)
+			c.requireNoError(m.Disk.CorruptByte(name, c.Rand().Int64N(info.Size())), "corrupt a file")
+		}
+	})
+}

@@ -1,0 +1,334 @@
+package simulation
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/sim"
+)
+
+const (
+	dataDirectory = "/data"
+	// maxDiskDelay is the latency of most durable steps. One in slowDiskPeriod
+	// takes up to maxSlowDiskDelay.
+	maxDiskDelay     = time.Millisecond
+	maxSlowDiskDelay = 40 * time.Millisecond
+	slowDiskPeriod   = 50
+
+	restartDelay = 500 * time.Millisecond
+	closeTimeout = 10 * time.Second
+)
+
+// Machine is a disk, a clock and an address, with at most one node process.
+type Machine struct {
+	// Name is also the address.
+	Name string
+	// ID is zero until the node has joined.
+	ID   ids.NodeID
+	Disk *sim.Disk
+
+	cluster     *Cluster
+	running     *incarnation // nil while the machine is down
+	witness     *diskio.MemoryWitness
+	clockOffset time.Duration
+	isPowerOff  bool
+	stalls      []*string // prefixes of crash points
+	// syncsUntilFailure, if positive, counts down to a failed sync.
+	syncsUntilFailure int
+	isDiskFull        bool
+}
+
+// incarnation is one process of a machine.
+type incarnation struct {
+	machine   *Machine
+	process   *sim.Process
+	node      *node.Node
+	isStarted bool
+	isClosing bool
+	// isDead cuts the process off from the cluster. It still runs, on a disk of
+	// its own, until it has closed its stores, which own goroutines.
+	isDead bool
+	// mayFail is set once a disk fault has given the process a reason to stop.
+	mayFail bool
+}
+
+// Send implements node.Network.
+func (i *incarnation) Send(to ids.NodeID, message *peerpb.Message) bool {
+	return i.machine.cluster.Network.send(i, to, message)
+}
+
+// post runs task in the process, unless the process dies first.
+func (i *incarnation) post(task func()) {
+	i.process.Go(func() {
+		if !i.isDead {
+			task()
+		}
+	})
+}
+
+// IsRunning reports whether the machine has a started node, which may be paused.
+func (m *Machine) IsRunning() bool { return m.running != nil && m.running.isStarted }
+
+// Node returns the node of a machine that IsRunning.
+func (m *Machine) Node() *node.Node { return m.running.node }
+
+// Start starts a process, unless one runs. With an empty disk, it joins as a new node.
+func (m *Machine) Start() {
+	if m.running != nil {
+		return
+	}
+	i := m.openNode()
+	if i == nil {
+		return
+	}
+	if _, m.ID = i.node.Identity(); m.ID != 0 {
+		i.startNode()
+	} else {
+		i.join(m.cluster.Rand().Uint64())
+	}
+}
+
+func (m *Machine) openNode() *incarnation {
+	c := m.cluster
+	c.Logf("%s: start", m.Name)
+	i := &incarnation{machine: m, process: c.NewProcess(m.Name), mayFail: m.isDiskFull}
+	m.running, m.isPowerOff = i, false
+	i.process.ClockOffset, i.process.OnReach, m.Disk.OnSync = m.clockOffset, i.reach, i.beforeSync
+
+	options := c.newNodeOptions(m)
+	options.FS, options.Runtime, options.Witness = m.Disk, i.process, m.witness
+	options.Network, options.OnFailure = i, i.fail
+	var err error
+	if i.node, err = node.Open(options); err != nil {
+		i.fail(err)
+	}
+	if i.isDead {
+		return nil
+	}
+	return i
+}
+
+func (i *incarnation) startNode() {
+	if i.isDead {
+		return
+	}
+	_, i.machine.ID = i.node.Identity()
+	i.isStarted = true
+	if err := i.node.Start(); err != nil {
+		i.fail(err)
+	}
+}
+
+func (i *incarnation) startAfterInitialize(err error) {
+	if err != nil {
+		i.fail(err)
+		return
+	}
+	i.post(i.startNode)
+}
+
+// join asks random members for a node ID until one grants it.
+func (i *incarnation) join(token uint64) {
+	c := i.machine.cluster
+	cancelRetry := c.After(time.Second, func() { i.post(func() { i.join(token) }) })
+	member := c.drawRunningMachine()
+	if member == nil {
+		return
+	}
+	deadline := c.Elapsed() + time.Second
+	member.Call(func(n *node.Node) {
+		n.Directory().Join(i.machine.describe(), token, func(id ids.NodeID, state []byte, err error) {
+			if err == nil && c.Elapsed() < deadline {
+				cancelRetry()
+				i.post(func() { i.node.Initialize(clusterID, id, nil, state, nil, i.startAfterInitialize) })
+			}
+		})
+	})
+}
+
+func (m *Machine) describe() *pb.Node { return &pb.Node{Address: m.Name, Machine: m.Name} }
+
+// Call runs action as a task of the node's process. If the machine is down, it does nothing.
+func (m *Machine) Call(action func(*node.Node)) {
+	if i := m.running; m.IsRunning() {
+		i.post(func() { action(i.node) })
+	}
+}
+
+// fail ends the process, which a supervisor then restarts.
+func (i *incarnation) fail(err error) {
+	if m := i.machine; !i.isDead {
+		if !i.mayFail {
+			m.cluster.Failf("%s failed without a disk fault: %v", m.Name, err)
+		}
+		m.cluster.Logf("%s: failed: %v", m.Name, err)
+		m.Kill()
+		m.cluster.After(restartDelay, m.Start)
+	}
+}
+
+// Kill is SIGKILL: unsynced writes and the witness survive, and peers see their connections close.
+func (m *Machine) Kill() {
+	if i := m.running; i != nil {
+		m.cluster.Logf("%s: kill", m.Name)
+		m.running, m.Disk, m.witness = nil, m.Disk.Clone(), cloneWitness(m.witness)
+		i.bury()
+		m.cluster.Network.breakConnections(m)
+	}
+}
+
+// LosePower drops unsynced writes, and peers are not told. A real reboot also
+// clears the witness; keepWitness is for a disk that loses its cache alone.
+func (m *Machine) LosePower(keepWitness bool) {
+	m.cluster.Logf("%s: power loss, keepWitness=%t", m.Name, keepWitness)
+	m.Disk, m.witness, m.isPowerOff = m.Disk.CloneAfterPowerLoss(m.cluster.Rand()), cloneWitness(m.witness), true
+	if !keepWitness {
+		m.witness = &diskio.MemoryWitness{}
+	}
+	if i := m.running; i != nil {
+		m.running = nil
+		i.bury()
+	}
+}
+
+// Stop hands over leaderships, closes the node and then calls done, unless the process dies first.
+func (m *Machine) Stop(done func()) {
+	i := m.running
+	m.Call(func(n *node.Node) {
+		m.cluster.Logf("%s: stop", m.Name)
+		n.Drain(func() { i.post(func() { i.closeNode(done) }) })
+	})
+}
+
+func (i *incarnation) closeNode(done func()) {
+	if !i.isStarted {
+		return
+	}
+	i.isStarted, i.isClosing = false, true
+	i.node.Close(func(err error) {
+		if err != nil {
+			i.fail(err)
+		}
+		if !i.isDead {
+			i.machine.Kill()
+			done()
+		}
+	})
+}
+
+// RestoreDisk kills the process and swaps in backup, an earlier Clone of its disk.
+func (m *Machine) RestoreDisk(backup *sim.Disk) {
+	m.Kill()
+	m.cluster.Logf("%s: replace disk", m.Name)
+	m.Disk, m.isDiskFull = backup, false
+	backup.SetFreeBytes(sim.DiskBytes)
+}
+
+// WipeDisk kills the process and empties the disk, so that its node ID is gone for good.
+func (m *Machine) WipeDisk() {
+	m.RestoreDisk(sim.NewDisk())
+	m.ID, m.cluster.hasWipedDisk = 0, true
+}
+
+func (i *incarnation) bury() {
+	i.isDead = true
+	i.process.Resume()
+	i.process.Go(func() {
+		if i.node != nil && !i.isClosing {
+			i.node.Close(func(error) { i.process.Kill() })
+		}
+	})
+	i.process.After(closeTimeout, i.process.Kill)
+}
+
+func cloneWitness(witness *diskio.MemoryWitness) *diskio.MemoryWitness {
+	clone := &diskio.MemoryWitness{}
+	if epoch, position, ok := witness.Load(); ok {
+		clone.Store(epoch, position)
+	}
+	return clone
+}
+
+// Pause is SIGSTOP. Messages queue up until resume is called.
+func (m *Machine) Pause() (resume func()) {
+	if m.running == nil {
+		return func() {}
+	}
+	m.cluster.Logf("%s: pause", m.Name)
+	m.running.process.Pause()
+	return m.running.process.Resume
+}
+
+// SetClockOffset makes the wall clock jump to offset from the true time.
+func (m *Machine) SetClockOffset(offset time.Duration) {
+	m.cluster.Logf("%s: clock offset %v", m.Name, offset)
+	if m.clockOffset = offset; m.running != nil {
+		m.running.process.ClockOffset = offset
+	}
+}
+
+// Stall blocks each task that reaches a crash point with the given prefix,
+// until release is called. "raftlog." stalls the log, and "" the whole disk.
+func (m *Machine) Stall(prefix string) (release func()) {
+	m.cluster.Logf("%s: stall at %q", m.Name, prefix)
+	m.stalls = append(m.stalls, &prefix)
+	return func() { m.stalls = slices.DeleteFunc(m.stalls, func(other *string) bool { return other == &prefix }) }
+}
+
+// FillDisk leaves freeBytes of space, until release is called.
+func (m *Machine) FillDisk(freeBytes int64) (release func()) {
+	m.cluster.Logf("%s: %d bytes free", m.Name, freeBytes)
+	m.Disk.SetFreeBytes(freeBytes)
+	if m.isDiskFull = true; m.running != nil {
+		m.running.mayFail = true // Pebble cannot continue after a failed manifest write
+	}
+	return func() {
+		m.isDiskFull = false
+		m.Disk.SetFreeBytes(sim.DiskBytes)
+	}
+}
+
+// FailSync makes the count-th sync from now fail with EIO.
+func (m *Machine) FailSync(count int) { m.syncsUntilFailure = count }
+
+func (i *incarnation) beforeSync(path string) error {
+	m := i.machine
+	if i.isDead {
+		return nil
+	}
+	m.cluster.runTriggers(m, syncPointPrefix+path)
+	if m.syncsUntilFailure == 0 || i.isDead {
+		return nil
+	}
+	if m.syncsUntilFailure--; m.syncsUntilFailure > 0 {
+		return nil
+	}
+	m.cluster.Logf("%s: fail sync of %s", m.Name, path)
+	i.mayFail = true
+	return syscall.EIO
+}
+
+// reach gives each durable step its latency, during which other tasks run.
+func (i *incarnation) reach(crashPoint string) {
+	m, c := i.machine, i.machine.cluster
+	if i.isDead {
+		return
+	}
+	c.runTriggers(m, crashPoint)
+	isStalled := func(prefix *string) bool { return !i.isDead && strings.HasPrefix(crashPoint, *prefix) }
+	for isInTask := true; isInTask && slices.ContainsFunc(m.stalls, isStalled); {
+		isInTask = i.process.Sleep(5 * time.Millisecond)
+	}
+	limit := maxDiskDelay
+	if c.Rand().IntN(slowDiskPeriod) == 0 {
+		limit = maxSlowDiskDelay
+	}
+	i.process.Sleep(c.DrawDuration(0, limit))
+}

@@ -1,0 +1,194 @@
+package simulation
+
+import (
+	"maps"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/kv"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// monitor rebuilds each shard's committed log from the Raft messages on the
+// network. It trusts no node, and it catches a double vote or a lost entry when
+// it happens, even if no client ever notices.
+type monitor struct {
+	cluster *Cluster
+	shards  map[ids.ShardID]*observedShard
+}
+
+type observedShard struct {
+	votes     map[ballot]uint64 // the candidate's replica ID
+	leaders   map[ids.Term]*observedLeader
+	entries   map[ids.EntryID]observedEntry
+	committed map[ids.Index]observedEntry
+}
+
+type ballot struct{ term, voterID uint64 }
+
+type observedLeader struct {
+	replicaID uint64
+	last      ids.EntryID
+}
+
+type observedEntry struct {
+	*peerpb.Entry
+	previous ids.EntryID
+}
+
+func (m *monitor) observe(message *peerpb.ReplicaMessage) {
+	raft := message.GetRaft()
+	if raft == nil {
+		return
+	}
+	shardID, term := ids.ShardID(message.ShardId), ids.Term(raft.Term)
+	if m.shards[shardID] == nil {
+		m.shards[shardID] = &observedShard{
+			votes: map[ballot]uint64{}, leaders: map[ids.Term]*observedLeader{},
+			entries: map[ids.EntryID]observedEntry{}, committed: map[ids.Index]observedEntry{},
+		}
+	}
+	shard := m.shards[shardID]
+	switch messageType := raftpb.MessageType(raft.Type); {
+	case messageType == raftpb.MsgVoteResp && !raft.Reject:
+		key := ballot{raft.Term, message.FromReplicaId}
+		if candidateID, voted := shard.votes[key]; voted && candidateID != message.ToReplicaId {
+			m.cluster.Failf("replica %d of shard %d voted for %d and %d in term %d", key.voterID, shardID, candidateID, message.ToReplicaId, term)
+		}
+		shard.votes[key] = message.ToReplicaId
+	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
+		if shard.leaders[term] == nil {
+			m.cluster.Logf("shard %d: replica %d leads term %d", shardID, message.FromReplicaId, term)
+			shard.leaders[term] = &observedLeader{replicaID: message.FromReplicaId}
+		}
+		leader := shard.leaders[term]
+		if leader.replicaID != message.FromReplicaId {
+			m.cluster.Failf("replicas %d and %d of shard %d both lead term %d", leader.replicaID, message.FromReplicaId, shardID, term)
+		}
+		shard.addEntries(leader, raft)
+		m.commitEntries(shardID, leader, ids.Index(raft.Commit))
+	}
+}
+
+func (s *observedShard) addEntries(leader *observedLeader, raft *peerpb.Raft) {
+	last := ids.EntryID{Term: ids.Term(raft.LogTerm), Index: ids.Index(raft.Index)}
+	for _, entry := range raft.Entries {
+		id := ids.EntryID{Term: ids.Term(entry.Term), Index: ids.Index(entry.Index)}
+		s.entries[id], last = observedEntry{entry, last}, id
+	}
+	if leader.last.Less(last) {
+		leader.last = last
+	}
+}
+
+// commitEntries follows the leader's log back to the entries that are known to be committed.
+func (m *monitor) commitEntries(shardID ids.ShardID, leader *observedLeader, commit ids.Index) {
+	shard := m.shards[shardID]
+	for entry := shard.entries[leader.last]; entry.Entry != nil; entry = shard.entries[entry.previous] {
+		index := ids.Index(entry.Index)
+		if known, exists := shard.committed[index]; exists {
+			// A deposed leader may hold other entries beyond its own commit index.
+			if known.Term == entry.Term {
+				return
+			}
+			if index <= commit {
+				m.cluster.Failf("shard %d committed index %d in terms %d and %d", shardID, index, known.Term, entry.Term)
+			}
+		} else if index <= commit {
+			shard.committed[index] = entry
+		}
+	}
+}
+
+// logSummary is what the committed logs of all user shards decided.
+type logSummary struct {
+	// owners lists, for each marker, the shards that logged it before their cutover.
+	owners map[string][]ids.ShardID
+	// splits holds every split that began, in its latest state.
+	splits map[ids.SplitID]*pb.Split
+}
+
+func (m *monitor) summarizeLogs() logSummary {
+	summary := logSummary{owners: map[string][]ids.ShardID{}, splits: map[ids.SplitID]*pb.Split{}}
+	for _, shardID := range slices.Sorted(maps.Keys(m.shards)) {
+		committed := m.shards[shardID].committed
+		for _, index := range slices.Sorted(maps.Keys(committed)) {
+			if shardID == ids.SystemShard || m.summarizeEntry(summary, shardID, committed[index].Entry) {
+				break
+			}
+		}
+	}
+	return summary
+}
+
+func (m *monitor) summarizeEntry(summary logSummary, shardID ids.ShardID, logged *peerpb.Entry) (isCutover bool) {
+	if raftpb.EntryType(logged.Type) != raftpb.EntryNormal || len(logged.Data) == 0 {
+		return false
+	}
+	entry, err := kv.DecodeEntry(logged.Data)
+	m.cluster.requireNoError(err, "decode entry")
+	if entry.Term != ids.Term(logged.Term) {
+		return false
+	}
+	m.cluster.requireNoError(storage.RangeEffects(entry.Effects, func(storeKey, _ []byte) {
+		if key := keys.UserKey(storeKey); (keys.Range{}).RecordSpan().Contains(storeKey) && isMarker(key) {
+			summary.owners[string(key)] = append(summary.owners[string(key)], shardID)
+		}
+	}), "decode effects")
+
+	control := &statepb.Control{}
+	m.cluster.requireNoError(control.UnmarshalVT(entry.Control), "decode control")
+	if begin := control.GetSplitBegin(); begin != nil {
+		begin.State = pb.Split_STATE_RUNNING
+		summary.splits[ids.SplitID(begin.Id)] = begin
+	}
+	if ended := summary.splits[ids.SplitID(control.GetSplitAbort().GetSplitId())]; ended != nil {
+		ended.State = pb.Split_STATE_ABORTED
+	}
+	ended := summary.splits[ids.SplitID(control.GetSplitCommit().GetSplitId())]
+	if isCutover = ended.GetState() == pb.Split_STATE_RUNNING; isCutover {
+		ended.State = pb.Split_STATE_COMPLETED
+	}
+	return isCutover
+}
+
+// checkOwners checks that each key had one writable owner at a time: every
+// write took effect in exactly one log, and in version order a partition's
+// owner changed only from a shard to one of its descendants.
+func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
+	parents := map[ids.ShardID]ids.ShardID{}
+	for _, split := range summary.splits {
+		if split.State == pb.Split_STATE_COMPLETED {
+			parents[ids.ShardID(split.LeftId)], parents[ids.ShardID(split.RightId)] = ids.ShardID(split.ParentId), ids.ShardID(split.ParentId)
+		}
+	}
+	var markers []*pb.Record
+	for _, operation := range m.cluster.History.operations {
+		marker, owners := final[string(operation.markerKey)], summary.owners[string(operation.markerKey)]
+		switch {
+		case marker != nil && len(owners) == 1:
+			markers = append(markers, marker)
+		case marker != nil || len(owners) > 0:
+			m.cluster.Failf("shards %v committed a write that ended as {%v}: %v", owners, marker, operation)
+		}
+	}
+	slices.SortStableFunc(markers, func(a, b *pb.Record) int { return int(a.Version) - int(b.Version) })
+	lastOwners := map[string]ids.ShardID{}
+	for _, marker := range markers {
+		partition, owner := string(keys.Partition(marker.Key)), summary.owners[string(marker.Key)][0]
+		ancestor := owner
+		for ancestor != 0 && ancestor != lastOwners[partition] {
+			ancestor = parents[ancestor]
+		}
+		if ancestor != lastOwners[partition] {
+			m.cluster.Failf("shard %d wrote {%v} after shard %d had owned the partition", owner, marker, lastOwners[partition])
+		}
+		lastOwners[partition] = owner
+	}
+}

@@ -1,0 +1,110 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/node"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
+	seedCount = flag.Uint64("seeds", 40, "the number of seeds of TestRandomFaults")
+	showLog   = flag.Bool("log", false, "print the nodes' logs and the injected faults")
+)
+
+const (
+	faultDuration = 15 * time.Second
+	// A run goes on with its faults until it has served this much traffic, and
+	// fails if maxExtensionCount more seconds of calm do not get it there.
+	minWriteCount, minReadCount = 300, 100
+	maxExtensionCount           = 60
+)
+
+func getLogWriter() io.Writer {
+	if *showLog {
+		return os.Stdout
+	}
+	return nil
+}
+
+// runParallel runs test as a parallel subtest, in which a panic fails only that subtest.
+func runParallel(t *testing.T, name string, test func(*testing.T)) {
+	t.Run(name, func(t *testing.T) {
+		t.Parallel()
+		defer func() {
+			if value := recover(); value != nil {
+				t.Fatalf("panic: %v\n%s", value, debug.Stack())
+			}
+		}()
+		test(t)
+	})
+}
+
+func drawOptions(seed uint64) Options {
+	random := rand.New(rand.NewPCG(seed, 1))
+	tableBytes, retainBytes := int64(2<<10)<<random.IntN(4), int64(2<<10)<<random.IntN(6)
+	autoSplitBytes, bufferBytes := int64(32<<10)<<random.IntN(6), int64(8<<10)<<random.IntN(8)
+	return Options{
+		Seed: seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
+		Automation: random.IntN(4) > 0, MayAbandonRequests: true, Log: getLogWriter(),
+		Configure: func(options *node.Options) {
+			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
+			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
+		},
+	}
+}
+
+func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
+	c := NewCluster(t, drawOptions(seed))
+	c.StartWorkload()
+	c.startOperator(1500 * time.Millisecond)
+	c.startTransientFaults(time.Second << c.Rand().IntN(3))
+	switch c.Rand().IntN(6) {
+	case 0, 1:
+		c.runDataLossFaults(faultDuration)
+	case 2:
+		c.startCorruption(drawElement(c, c.Machines))
+		fallthrough
+	default:
+		c.RunFor(faultDuration)
+	}
+	for range maxExtensionCount {
+		if writeCount, readCount := c.History.CountApplied(); writeCount >= minWriteCount && readCount >= minReadCount {
+			break
+		}
+		c.Heal()
+		c.RunFor(time.Second)
+	}
+	report := c.Check()
+	require.GreaterOrEqual(t, report.WriteCount, minWriteCount, "traffic was too thin")
+	require.GreaterOrEqual(t, report.ReadCount, minReadCount, "traffic was too thin")
+	return c, report
+}
+
+func TestRandomFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
+			c, report := runRandomFaults(t, seed)
+			t.Logf("%v simulated: %+v", c.Elapsed().Round(time.Second), report)
+		})
+	}
+}
+
+func TestSeedReplaysExactly(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
+		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
+			first, _ := runRandomFaults(t, seed)
+			second, _ := runRandomFaults(t, seed)
+			require.Equal(t, first.TraceHash(), second.TraceHash())
+		})
+	}
+}
