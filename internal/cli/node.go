@@ -18,6 +18,7 @@ import (
 func newNodeCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "node", Short: "Run, inspect and retire nodes"}
 	command.AddCommand(
+		newNodeStartCommand(),
 		newNodeStatusCommand(options),
 		newNodeStateCommand(options, "drain", "Move every replica off a node", pb.Node_STATE_DRAINING),
 		newNodeStateCommand(options, "undrain", "Let a drained node hold replicas again", pb.Node_STATE_ACTIVE),

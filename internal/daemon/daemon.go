@@ -1,0 +1,282 @@
+// Package daemon assembles one node process from the production implementations
+// of everything that the node has injected: the disk, the clock, the network.
+//
+// A node listens before it belongs to a cluster, because `cluster init` reaches
+// it through the same port. Its parts start once it is a member: at once after
+// a restart, else when the formation service founds or joins.
+package daemon
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"google.golang.org/grpc"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/admin"
+	"github.com/finchline/splitkv/internal/buildinfo"
+	"github.com/finchline/splitkv/internal/directory"
+	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/formation"
+	"github.com/finchline/splitkv/internal/formationpb"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/security"
+	"github.com/finchline/splitkv/internal/server"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/transport"
+)
+
+// shutdownTimeout bounds the wait for clients' requests during a graceful stop.
+const shutdownTimeout = 5 * time.Second
+
+// ErrWrongCluster marks a data directory that belongs to another cluster than the configured one.
+var ErrWrongCluster = errors.New("refusing to start")
+
+type daemon struct {
+	config      Config
+	credentials *security.NodeCredentials
+	// peerAddresses holds the members that answered at the join addresses before the start.
+	peerAddresses map[ids.NodeID]string
+
+	transport *transport.Transport
+	node      *node.Node
+	server    *server.Server
+	admin     *admin.Service
+	formation *formation.Service
+}
+
+// Run runs a node until ctx ends, then stops it gracefully. config must be
+// complete. If the node can no longer trust its disk, Run ends the process.
+func Run(ctx context.Context, config Config) (err error) {
+	d := &daemon{config: config}
+	if config.CertsDirectory != "" {
+		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {
+			return err
+		}
+	}
+	if err := d.checkCluster(ctx); err != nil {
+		return err
+	}
+	witness, err := diskio.OpenWitness(diskio.DefaultWitnessPath(config.DataDirectory))
+	if err != nil {
+		return err
+	}
+	defer witness.Close()
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	usage := startUsageMonitor()
+	defer usage.stop()
+	d.transport = transport.New(transport.Options{Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress})
+	defer d.transport.Close()
+
+	if d.node, err = node.Open(d.newNodeOptions(runtime, witness, usage)); err != nil {
+		return err
+	}
+	return errors.Join(d.serve(ctx), waitForCallback(d.node.Close))
+}
+
+// checkCluster refuses a data directory of another cluster before anything is written.
+func (d *daemon) checkCluster(ctx context.Context) error {
+	clusterID, err := formation.ReadClusterID(d.config.DataDirectory)
+	if err != nil || clusterID == "" {
+		return err
+	}
+	if expected := d.config.ClusterID; expected != "" && expected != clusterID {
+		err = fmt.Errorf("--cluster-id is %s", expected)
+	} else {
+		d.peerAddresses, err = formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w", ErrWrongCluster, d.config.DataDirectory, clusterID, err)
+	}
+	return nil
+}
+
+func (d *daemon) dial(address string) (*grpc.ClientConn, error) {
+	return rpc.Dial(address, d.credentials.ClientTLS())
+}
+
+func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usage *usageMonitor) node.Options {
+	config := d.config
+	fs := vfs.Default
+	if config.DiskBytesPerSecond > 0 {
+		fs = diskio.Throttle(fs, config.DiskBytesPerSecond)
+	}
+	rowCacheBytes := config.CacheBytes / 4
+	return node.Options{
+		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
+		Network: d.transport, Witness: witness,
+		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
+		GetCPUUtilization: usage.getCPUUtilization,
+		OnFailure:         d.exit,
+		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes - rowCacheBytes, RowCacheBytes: rowCacheBytes},
+		Config: replica.Config{
+			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
+			AutoSplitBytes:         config.AutoSplitBytes,
+			SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
+		},
+		DirectoryConfig: directory.Config{DeadNodeTimeout: config.DeadNodeTimeout},
+	}
+}
+
+// exit ends the process without a graceful stop, which would write to a disk that has failed.
+func (d *daemon) exit(err error) {
+	d.config.Logger.Error("node failed and exits", "error", err)
+	os.Exit(1)
+}
+
+// serve runs everything that depends on the open node.
+func (d *daemon) serve(ctx context.Context) error {
+	config := d.config
+	listener, err := net.Listen("tcp", config.ListenAddress)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	self := &pb.Node{Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone}
+	d.server = server.New(server.Options{Logger: config.Logger, Credentials: d.credentials, Peers: d.transport})
+	d.admin = admin.New(admin.Options{
+		Self: self, Dial: d.dial,
+		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
+			return d.formation.Init(ctx, request)
+		},
+	})
+	wasMember := d.GetID() != 0
+	d.formation, err = formation.Open(formation.Options{
+		Member: d, Dial: d.dial, Logger: config.Logger, DataDirectory: config.DataDirectory,
+		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID,
+	})
+	if err != nil {
+		return err
+	}
+	pb.RegisterAdminServer(d.server, d.admin)
+	formationpb.RegisterFormationServer(d.server, d.formation)
+
+	failures := make(chan error, 1)
+	go func() { failures <- d.server.Serve(listener) }()
+	defer d.stop()
+	if config.FaultInput != nil {
+		go d.injectFaults()
+	}
+	config.Logger.Info("listening", "address", listener.Addr().String(), "tls", d.credentials != nil, "version", buildinfo.GetVersion())
+	if wasMember {
+		err = d.start()
+	} else {
+		config.Logger.Info("waiting for cluster init, or to join", "join", config.JoinAddresses)
+		err = d.formation.JoinCluster(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case err := <-failures:
+		return fmt.Errorf("serve %s: %w", config.ListenAddress, err)
+	}
+}
+
+// start starts the parts that need the node's identity.
+func (d *daemon) start() error {
+	if err := d.node.Start(); err != nil {
+		return err
+	}
+	// These are newer than the stored addresses if the whole cluster has moved.
+	for id, address := range d.peerAddresses {
+		d.node.Directory().LearnAddress(id, address)
+	}
+	clusterID, nodeID := d.node.Identity()
+	d.transport.Start(clusterID, nodeID, d.node, d.node.Directory())
+	d.server.Start(d.node)
+	d.admin.Start(d.node)
+	d.config.Logger.Info("node started", "cluster", clusterID, "node", nodeID)
+	return nil
+}
+
+// stop hands over leaderships while clients are still served, so that their
+// last requests are forwarded and none fails, and only then ends their connections.
+func (d *daemon) stop() {
+	d.config.Logger.Info("stopping")
+	d.formation.Close()
+	if started, err := d.admin.GetStartedNode(); err == nil {
+		drained := make(chan struct{})
+		started.Drain(func() { close(drained) })
+		<-drained
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
+	defer cancel()
+	d.server.Shutdown(ctx)
+}
+
+func (d *daemon) injectFaults() {
+	for {
+		var inbound, outbound bool
+		if _, err := fmt.Fscanln(d.config.FaultInput, &inbound, &outbound); err != nil {
+			return
+		}
+		d.transport.SetBlocked(inbound, outbound)
+	}
+}
+
+// GetID implements formation.Member.
+func (d *daemon) GetID() ids.NodeID {
+	_, id := d.node.Identity()
+	return id
+}
+
+// Initialize implements formation.Member. A failure ends the process, because
+// only a restart makes memory agree with a partly initialized disk.
+func (d *daemon) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan, directoryState []byte) error {
+	seedTables, err := d.listSeedTables(plan)
+	if err == nil {
+		err = waitForCallback(func(done func(error)) { d.node.Initialize(clusterID, id, plan, directoryState, seedTables, done) })
+	}
+	if err == nil {
+		err = d.start()
+	}
+	if err != nil {
+		d.exit(fmt.Errorf("initialize node: %w", err))
+	}
+	return err
+}
+
+func (d *daemon) listSeedTables(plan *directory.Plan) (paths []string, err error) {
+	if plan == nil || d.config.SeedDirectory == "" {
+		return nil, nil
+	}
+	entries, err := os.ReadDir(d.config.SeedDirectory)
+	for _, entry := range entries {
+		paths = append(paths, filepath.Join(d.config.SeedDirectory, entry.Name()))
+	}
+	return paths, err
+}
+
+// Register implements formation.Member.
+func (d *daemon) Register(ctx context.Context, joiner *pb.Node, token uint64) (ids.NodeID, []byte, error) {
+	started, err := d.admin.GetStartedNode()
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := admin.Await(ctx, func(done func(*formationpb.JoinResponse, error)) {
+		started.Directory().Join(joiner, token, func(id ids.NodeID, state []byte, err error) {
+			done(&formationpb.JoinResponse{NodeId: uint64(id), DirectoryState: state}, err)
+		})
+	})
+	return ids.NodeID(response.GetNodeId()), response.GetDirectoryState(), err
+}
+
+func waitForCallback(start func(done func(error))) error {
+	errs := make(chan error, 1)
+	start(func(err error) { errs <- err })
+	return <-errs
+}
