@@ -25,8 +25,9 @@ const (
 	statusBatchTimeout = 100 * time.Millisecond
 	// statusTimeout is how long the last answers may take.
 	statusTimeout = 3 * time.Second
-	// maxListAttempts bounds how often a listing restarts because a shard split.
-	maxListAttempts = 3
+	// routeTimeout is how long a listing waits for the children of a shard that has split.
+	routeTimeout      = 2 * time.Second
+	routePollInterval = 20 * time.Millisecond
 	readBatchBytes  = 1 << 20
 )
 
@@ -75,15 +76,15 @@ func (s *Service) listRange(ctx context.Context, span keys.Range) ([]*pb.ShardSt
 		return nil, status.Errorf(codes.InvalidArgument, "start %.100q is not before end %.100q", span.Start, span.End)
 	}
 	results := map[ids.ShardID]*peerpb.CommandResult{}
+	hasSplit := func(route *pb.Route) bool { return codes.Code(results[route.Shard.ShardID()].Code) == codes.NotFound }
 	var routes []*pb.Route
-	for range maxListAttempts {
-		// An answer from a split shard brings its children's routes, which the next attempt finds.
+	for deadline := time.Now().Add(routeTimeout); ; time.Sleep(routePollInterval) {
 		routes = started.Routes().List(span)
 		unasked := slices.DeleteFunc(slices.Clone(routes), func(route *pb.Route) bool { return results[route.Shard.ShardID()] != nil })
-		if len(unasked) == 0 {
+		queryLeaders(ctx, started, unasked, results)
+		if isCovered(span, routes) && !slices.ContainsFunc(routes, hasSplit) || time.Now().After(deadline) {
 			break
 		}
-		queryLeaders(ctx, started, unasked, results)
 	}
 	if !isCovered(span, routes) {
 		return nil, status.Errorf(codes.Unavailable, "node %s has not yet learned the routes of %v", s.options.Self.Address, span)

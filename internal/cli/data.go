@@ -84,7 +84,7 @@ func (e *argumentEncoding) decodeInPlace(texts ...*string) error {
 	return nil
 }
 
-// rangeFlags selects keys for scan and export.
+// rangeFlags selects a range of keys.
 type rangeFlags struct {
 	prefix, start, end string
 	encoding           *argumentEncoding

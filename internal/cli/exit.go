@@ -18,7 +18,7 @@ const (
 	exitUnavailable      = 4   // no endpoint or leader answered, or the request was rejected
 	exitConflict         = 5   // a write's condition or a command's precondition failed; nothing changed
 	exitNotFound         = 6   // no such key, shard, split or node
-	exitUnknownOutcome   = 7   // the write may or may not have been applied
+	exitUnknownOutcome   = 7   // the write or command may or may not have been applied
 	exitSplitAborted     = 8   // the split ended without children; the parent still serves
 	exitViolation        = 9   // a verification or a benchmark's checker found wrong data
 	exitPermissionDenied = 10  // the certificate's role does not allow the command
@@ -51,6 +51,8 @@ func getExitCode(err error, fallback int) int {
 		return exitUnavailable
 	case codes.FailedPrecondition, codes.AlreadyExists:
 		return exitConflict
+	case codes.Aborted:
+		return exitUnknownOutcome
 	case codes.NotFound:
 		return exitNotFound
 	case codes.PermissionDenied, codes.Unauthenticated:

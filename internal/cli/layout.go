@@ -72,24 +72,3 @@ func generateEvenKeys(prefix []byte, partCount int) [][]byte {
 	}
 	return splitKeys
 }
-
-// rangeSelector holds the flags that select a range of keys.
-type rangeSelector struct{ prefix, start, end string }
-
-func (s *rangeSelector) addFlags(command *cobra.Command) {
-	command.Flags().StringVar(&s.prefix, "prefix", "", "select the keys with this prefix")
-	command.Flags().StringVar(&s.start, "start", "", "first key of the range")
-	command.Flags().StringVar(&s.end, "end", "", "first key after the range (default: no bound)")
-	command.MarkFlagsMutuallyExclusive("prefix", "start")
-	command.MarkFlagsMutuallyExclusive("prefix", "end")
-}
-
-func (s *rangeSelector) getRange() (keys.Range, error) {
-	switch {
-	case s.prefix != "":
-		return keys.Range{Start: []byte(s.prefix), End: keys.PrefixEnd([]byte(s.prefix))}, nil
-	case s.end != "" && s.start >= s.end:
-		return keys.Range{}, newUsageError("--start %q is not before --end %q", s.start, s.end)
-	}
-	return keys.Range{Start: []byte(s.start), End: []byte(s.end)}, nil
-}

@@ -44,7 +44,7 @@ func (o *globalOptions) withShard(run func(*cobra.Command, *adminclient.Client, 
 
 func newShardListCommand(options *globalOptions) *cobra.Command {
 	var (
-		selector     rangeSelector
+		selector     *rangeFlags
 		owned, order string
 		limit        uint
 	)
@@ -54,8 +54,11 @@ func newShardListCommand(options *globalOptions) *cobra.Command {
 		Example: "  splitkv shard list --sort writes --limit 5\n  splitkv shard list --owner-of 'seat/e42/sec101#r7s12'",
 		Args:    cobra.MaximumNArgs(1),
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
-			span, err := selector.getRange()
+			span, err := selector.parseRange()
 			if err != nil {
+				return err
+			}
+			if err := selector.encoding.decodeInPlace(&owned); err != nil {
 				return err
 			}
 			if owned != "" {
@@ -82,7 +85,7 @@ func newShardListCommand(options *globalOptions) *cobra.Command {
 			return printShards(command, options, listing)
 		}),
 	}
-	selector.addFlags(command)
+	selector = addRangeFlags(command)
 	command.Flags().StringVar(&owned, "owner-of", "", "select the shard that owns this key")
 	command.Flags().StringVar(&order, "sort", "key", "order: key, or descending writes, reads or size")
 	command.Flags().UintVar(&limit, "limit", 0, "most shards to show (default: all)")
@@ -159,6 +162,7 @@ func newShardSplitCommand(options *globalOptions) *cobra.Command {
 		key, cut string
 		copyRate byteSize
 		detach   bool
+		encoding *argumentEncoding
 	)
 	command := &cobra.Command{
 		Use:   "split SHARD_ID",
@@ -169,6 +173,9 @@ Without --at, the key is the median of recent load, or of size on an idle shard.
 Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 		Args: cobra.ExactArgs(1),
 		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) (err error) {
+			if err := encoding.decodeInPlace(&key); err != nil {
+				return err
+			}
 			request.ShardId, request.Key, request.CopyBytesPerSecond = shardID, []byte(key), uint64(copyRate)
 			if request.Cut, err = parseCut(cut, copyRate); err != nil {
 				return err
@@ -193,6 +200,7 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 	flags.BoolVar(&request.DryRun, "dry-run", false, "run the checks and show the key, but change nothing")
 	flags.BoolVar(&request.Verify, "verify", false, "compare the children with the parent, row by row, on every replica")
 	flags.BoolVar(&detach, "detach", false, "return once the split has begun")
+	encoding = addEncodingFlag(command)
 	completeFlag(command, "cut", "link", "copy")
 	return command
 }

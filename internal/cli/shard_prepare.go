@@ -26,7 +26,7 @@ const (
 
 func newShardPrepareCommand(options *globalOptions) *cobra.Command {
 	var (
-		selector  rangeSelector
+		selector  *rangeFlags
 		texts     []string
 		partCount int
 	)
@@ -41,12 +41,17 @@ Existing boundaries are skipped, so an interrupted command can be repeated.`,
 		Example: "  splitkv shard prepare --prefix seat/e42/ --parts 8",
 		Args:    cobra.NoArgs,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
-			span, err := selector.getRange()
+			span, err := selector.parseRange()
 			if err != nil {
 				return err
 			}
 			if partCount < 1 || partCount > maxPreparedParts {
 				return newUsageError("--parts is %d; expected 1 to %d", partCount, maxPreparedParts)
+			}
+			for index := range texts {
+				if err := selector.encoding.decodeInPlace(&texts[index]); err != nil {
+					return err
+				}
 			}
 			splitKeys, err := parseBoundaries(span, texts)
 			if err != nil {
@@ -63,7 +68,7 @@ Existing boundaries are skipped, so an interrupted command can be repeated.`,
 			return printShards(command, options, listing)
 		}),
 	}
-	selector.addFlags(command)
+	selector = addRangeFlags(command)
 	command.Flags().StringSliceVar(&texts, "at", nil, "keys at which to split the range")
 	command.Flags().IntVar(&partCount, "parts", 1, "number of shards into which to split the range")
 	command.MarkFlagsMutuallyExclusive("at", "parts")

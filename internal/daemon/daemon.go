@@ -45,8 +45,6 @@ var ErrWrongCluster = errors.New("refusing to start")
 type daemon struct {
 	config      Config
 	credentials *security.NodeCredentials
-	// peerAddresses holds the members that answered at the join addresses before the start.
-	peerAddresses map[ids.NodeID]string
 
 	transport *transport.Transport
 	node      *node.Node
@@ -94,7 +92,7 @@ func (d *daemon) checkCluster(ctx context.Context) error {
 	if expected := d.config.ClusterID; expected != "" && expected != clusterID {
 		err = fmt.Errorf("--cluster-id is %s", expected)
 	} else {
-		d.peerAddresses, err = formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
+		_, err = formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w", ErrWrongCluster, d.config.DataDirectory, clusterID, err)
@@ -170,7 +168,9 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	config.Logger.Info("listening", "address", listener.Addr().String(), "tls", d.credentials != nil, "version", buildinfo.GetVersion())
 	if wasMember {
-		err = d.start()
+		if err = d.start(); err == nil {
+			d.learnAddresses(ctx)
+		}
 	} else {
 		config.Logger.Info("waiting for cluster init, or to join", "join", config.JoinAddresses)
 		err = d.formation.JoinCluster(ctx)
@@ -191,16 +191,22 @@ func (d *daemon) start() error {
 	if err := d.node.Start(); err != nil {
 		return err
 	}
-	// These are newer than the stored addresses if the whole cluster has moved.
-	for id, address := range d.peerAddresses {
-		d.node.Directory().LearnAddress(id, address)
-	}
 	clusterID, nodeID := d.node.Identity()
 	d.transport.Start(clusterID, nodeID, d.node, d.node.Directory())
 	d.server.Start(d.node)
 	d.admin.Start(d.node)
 	d.config.Logger.Info("node started", "cluster", clusterID, "node", nodeID)
 	return nil
+}
+
+// learnAddresses replaces the stored addresses of the nodes at the join
+// addresses. Without it, nodes that have all moved could not find each other.
+func (d *daemon) learnAddresses(ctx context.Context) {
+	clusterID, _ := d.node.Identity()
+	peers, _ := formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
+	for id, address := range peers {
+		d.node.Directory().LearnAddress(id, address)
+	}
 }
 
 // stop hands over leaderships while clients are still served, so that their
