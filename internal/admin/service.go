@@ -142,7 +142,9 @@ func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.Ge
 	clusterID, nodeID := started.Identity()
 	response.ClusterId, response.Node.Id = clusterID, uint64(nodeID)
 	response.Load, response.UnavailableReplicas = started.GetLoad(), started.ListUnavailable()
-	// STATS
+	counters := started.Stats().Counters
+	response.PeakBufferMemoryBytes = uint64(counters.PeakBufferMemoryBytes.Load())
+	response.PeakBufferDiskBytes = uint64(counters.PeakBufferDiskBytes.Load())
 	if request.VerificationId != 0 {
 		response.Verification = started.GetVerification(request.VerificationId)
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/google/renameio/v2"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/formationpb"
 )
 
@@ -77,9 +78,5 @@ func writeRecord(dataDirectory string, record *formationpb.Record) error {
 	if err := renameio.WriteFile(filepath.Join(dataDirectory, recordFile), content, 0o600, renameio.WithTempDir(dataDirectory)); err != nil {
 		return err
 	}
-	directory, err := vfs.Default.OpenDir(dataDirectory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return diskio.SyncDirectory(vfs.Default, dataDirectory)
 }

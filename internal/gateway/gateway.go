@@ -23,7 +23,7 @@ import (
 )
 
 // Responder receives responses, from any task. Respond must not block.
-type Responder interface {
+type Responder = interface {
 	Respond(*pb.Response)
 }
 
