@@ -1,0 +1,180 @@
+package client
+
+import (
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/rpc"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+// testTimeout detects a hang, not slowness.
+const testTimeout = time.Minute
+
+// mockClusterTime is decades from the machine's clock, which the client must not use.
+var mockClusterTime = time.Date(2090, 1, 1, 0, 0, 0, 0, time.UTC)
+
+// mockCluster speaks the frame protocol, and passes every request to one handler.
+type mockCluster struct {
+	t     testing.TB
+	nodes []*mockNode
+}
+
+type mockNode struct {
+	listener net.Listener
+	// paused makes the node discard what it reads, pings included.
+	paused  atomic.Bool
+	sockets sync.Map
+}
+
+// exchange is one attempt as a node received it.
+type exchange struct {
+	*pb.Request
+	nodeIndex int
+	send      func(*pb.ResponseBatch)
+}
+
+func (e exchange) respond(response *pb.Response) {
+	response.Id = e.Id
+	e.send(&pb.ResponseBatch{Responses: []*pb.Response{response}})
+}
+
+// startMock starts three nodes. handle returns nil to leave a request unanswered.
+func startMock(t testing.TB, handle func(exchange) *pb.Response) *mockCluster {
+	cluster := &mockCluster{t: t}
+	for index := range 3 {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		node := &mockNode{listener: listener}
+		cluster.nodes = append(cluster.nodes, node)
+		t.Cleanup(node.kill)
+		go func() {
+			for socket, err := listener.Accept(); err == nil; socket, err = listener.Accept() {
+				go node.serve(socket, index, handle)
+			}
+		}()
+	}
+	return cluster
+}
+
+// startManualMock returns a cluster whose attempts the test answers one by one.
+func startManualMock(t *testing.T) (cluster *mockCluster, receive func() exchange) {
+	exchanges := make(chan exchange, 1000)
+	cluster = startMock(t, func(e exchange) *pb.Response {
+		exchanges <- e
+		return nil
+	})
+	return cluster, func() exchange { return waitForValue(t, exchanges) }
+}
+
+func waitForValue[T any](t testing.TB, values <-chan T) T {
+	t.Helper()
+	select {
+	case value := <-values:
+		return value
+	case <-time.After(testTimeout):
+		require.FailNow(t, "timed out")
+		panic("unreachable")
+	}
+}
+
+func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *pb.Response) {
+	defer socket.Close()
+	n.sockets.Store(socket, nil)
+	protocol, _, err := rpc.ReadPreface(socket)
+	if err != nil {
+		return
+	}
+	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) error { return nil })
+	if err != nil {
+		return
+	}
+	var sendMutex sync.Mutex
+	send := func(batch *pb.ResponseBatch) {
+		sendMutex.Lock()
+		defer sendMutex.Unlock()
+		if batch.ClusterTimeMicros = mockClusterTime.UnixMicro(); !n.paused.Load() {
+			_ = conn.Send(batch) // The client may have gone.
+		}
+	}
+	send(&pb.ResponseBatch{})
+	for batch := new(pb.RequestBatch); conn.Receive(batch) == nil; batch = new(pb.RequestBatch) {
+		if n.paused.Load() {
+			continue
+		}
+		reply := &pb.ResponseBatch{}
+		for _, request := range batch.Requests {
+			if response := handle(exchange{request, nodeIndex, send}); response != nil {
+				response.Id = request.Id
+				reply.Responses = append(reply.Responses, response)
+			}
+		}
+		if len(batch.Requests) == 0 || len(reply.Responses) > 0 {
+			send(reply)
+		}
+	}
+}
+
+func (n *mockNode) kill() {
+	n.listener.Close()
+	n.closeConnections()
+}
+
+func (n *mockNode) closeConnections() {
+	for socket := range n.sockets.Range {
+		socket.(net.Conn).Close()
+	}
+}
+
+// newRoute returns a route whose replicas are the three nodes, with IDs from 1.
+func (m *mockCluster) newRoute(id, generation uint64, start, end string, leaderIndex int) *pb.Route {
+	route := &pb.Route{
+		Shard:        &pb.Shard{Id: id, Generation: generation, Start: []byte(start), End: []byte(end)},
+		LeaderNodeId: uint64(leaderIndex + 1), Term: 1,
+	}
+	for index, node := range m.nodes {
+		route.Shard.Replicas = append(route.Shard.Replicas, &pb.Replica{NodeId: uint64(index + 1)})
+		route.Addresses = append(route.Addresses, node.listener.Addr().String())
+	}
+	return route
+}
+
+// connect returns a client that knows node 0 only. Unless config says
+// otherwise, no attempt times out.
+func (m *mockCluster) connect(config Config) *Client {
+	config.Endpoints = []string{m.nodes[0].listener.Addr().String()}
+	if config.Timeout == 0 {
+		config.Timeout = testTimeout
+	}
+	if config.AttemptTimeout == 0 {
+		config.AttemptTimeout = time.Hour
+	}
+	c, err := New(m.t.Context(), config)
+	require.NoError(m.t, err)
+	m.t.Cleanup(c.Close)
+	return c
+}
+
+func newApplied(routes ...*pb.Route) *pb.Response {
+	return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 7, Routes: routes}
+}
+
+func newPut(key string) *pb.Request {
+	return &pb.Request{Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key)}}}}
+}
+
+// submitPut returns the channel that receives the write's final response.
+func submitPut(c *Client, key string) <-chan *pb.Response {
+	result := make(chan *pb.Response, 1)
+	c.Submit(newPut(key), testTimeout, func(response *pb.Response) { result <- response })
+	return result
+}

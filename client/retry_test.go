@@ -1,0 +1,238 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/retry"
+)
+
+func TestRetryKeepsWriteIDAndReportsDoubt(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	result := submitPut(cluster.connect(Config{}), "a")
+
+	first := receive()
+	id := first.WriteID()
+	require.False(t, id.InDoubt)
+	require.WithinRange(t, time.UnixMicro(id.DeadlineMicros), mockClusterTime, mockClusterTime.Add(pb.MaxWriteDeadline))
+	first.respond(newRejection(ReasonOverloaded, "busy"))
+
+	second := receive()
+	require.True(t, id.EqualVT(second.WriteID()), "a rejection leaves no doubt")
+	cluster.nodes[0].closeConnections()
+
+	third := receive()
+	id.InDoubt = true
+	require.True(t, id.EqualVT(third.WriteID()))
+	third.respond(newRejection(ReasonDeadlinePassed, "too late"))
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, waitForValue(t, result).Outcome)
+}
+
+func TestLateConflictOfAbandonedAttemptIsIgnored(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	result := submitPut(cluster.connect(Config{AttemptTimeout: 500 * time.Millisecond}), "a")
+	first, second := receive(), receive()
+	require.True(t, second.WriteID().InDoubt)
+
+	// This conflict was not logged, so the second attempt can still apply.
+	first.respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT})
+	second.respond(newApplied())
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
+}
+
+func TestWatermarkWaitsForOldestWrite(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{})
+	oldestResult := submitPut(c, "a")
+	oldest := receive()
+	for range 2 {
+		result, next := submitPut(c, "b"), receive()
+		require.EqualValues(t, 1, next.WriteID().Watermark)
+		next.respond(newApplied())
+		waitForValue(t, result)
+	}
+	oldest.respond(newApplied())
+	waitForValue(t, oldestResult)
+	submitPut(c, "c")
+	require.EqualValues(t, 4, receive().WriteID().Watermark)
+}
+
+func TestEndingEarlyGivesUnknownOnlyForSentWrites(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{})
+	for _, isWrite := range []bool{true, false} {
+		ctx, cancel := context.WithCancel(t.Context())
+		go func() { receive(); cancel() }()
+		if isWrite {
+			_, err := c.Put(ctx, "a", nil)
+			require.ErrorAs(t, err, new(*UnknownError))
+			require.ErrorIs(t, err, context.Canceled)
+		} else {
+			_, err := c.Get(ctx, "a")
+			require.ErrorAs(t, err, new(*RejectedError))
+		}
+		_, err := c.Put(ctx, "a", nil)
+		require.ErrorAs(t, err, new(*RejectedError), "the context had ended before the write was sent")
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := c.Put(ctx, "a", nil)
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+
+	pending := submitPut(c, "a")
+	c.Close()
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, waitForValue(t, pending).Outcome)
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, waitForValue(t, submitPut(c, "a")).Outcome)
+}
+
+func TestFailoverFailsNoRequest(t *testing.T) {
+	const (
+		faultNone int32 = iota
+		faultRejects
+		faultHolds
+	)
+	var fault atomic.Int32
+	for name, injectFault := range map[string]func(*mockNode){
+		"killed":             (*mockNode).kill,
+		"paused":             func(n *mockNode) { n.paused.Store(true) },
+		"draining":           func(*mockNode) { fault.Store(faultRejects) },
+		"cut off from peers": func(*mockNode) { fault.Store(faultHolds) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			fault.Store(faultNone)
+			var route atomic.Pointer[pb.Route]
+			cluster := startMock(t, func(e exchange) *pb.Response {
+				switch {
+				case e.nodeIndex == 0 && fault.Load() == faultRejects:
+					return newRejection(ReasonUnavailable, "draining")
+				case e.nodeIndex == 0 && fault.Load() == faultHolds:
+					return nil
+				}
+				return newApplied(route.Load())
+			})
+			route.Store(cluster.newRoute(2, 1, "", "", 0))
+			c := cluster.connect(Config{AttemptTimeout: 300 * time.Millisecond})
+			// These earn the budget that repeating a live node's requests needs.
+			for range 1000 {
+				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
+			}
+
+			injectFault(cluster.nodes[0])
+			var results []<-chan *pb.Response
+			for range 20 {
+				results = append(results, submitPut(c, "a"))
+			}
+			for _, result := range results {
+				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
+			}
+		})
+	}
+}
+
+// submitAll returns how many of count writes ended with each outcome.
+func submitAll(c *Client, count int, timeout time.Duration) map[pb.Outcome]int {
+	var group sync.WaitGroup
+	var mutex sync.Mutex
+	outcomes := map[pb.Outcome]int{}
+	group.Add(count)
+	for range count {
+		c.Submit(newPut("a"), timeout, func(response *pb.Response) {
+			defer group.Done()
+			mutex.Lock()
+			defer mutex.Unlock()
+			outcomes[response.Outcome]++
+		})
+	}
+	group.Wait()
+	return outcomes
+}
+
+func TestOverloadIsNotMultiplied(t *testing.T) {
+	const requestCount = 5000
+	for name, test := range map[string]struct {
+		handle          func(exchange) *pb.Response
+		config          Config
+		timeout         time.Duration
+		expectedOutcome pb.Outcome
+	}{
+		"refusing": {func(exchange) *pb.Response { return newRejection(ReasonOverloaded, "busy") }, Config{}, testTimeout, pb.Outcome_OUTCOME_REJECTED},
+		"slow":     {func(exchange) *pb.Response { return nil }, Config{AttemptTimeout: 2 * time.Second}, 3 * time.Second, pb.Outcome_OUTCOME_UNKNOWN},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startMock(t, test.handle).connect(test.config)
+			require.Equal(t, map[pb.Outcome]int{test.expectedOutcome: requestCount}, submitAll(c, requestCount, test.timeout))
+			require.Less(t, float64(c.Stats().WriteAttemptCount), 1.11*requestCount)
+		})
+	}
+}
+
+func TestNaiveRetriesIgnoreBudgetAndDelay(t *testing.T) {
+	var attemptCount atomic.Int32
+	c := startMock(t, func(exchange) *pb.Response {
+		if attemptCount.Add(1) == 100 {
+			return newApplied()
+		}
+		rejection := newRejection(ReasonOverloaded, "busy")
+		rejection.Failure.RetryDelayMs = uint32(time.Hour.Milliseconds())
+		return rejection
+	}).connect(Config{NaiveRetries: true})
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
+}
+
+func TestPendingRequestsAreBounded(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{MaxPendingRequests: 1})
+	accepted := submitPut(c, "a")
+	require.Equal(t, ReasonOverloaded, waitForValue(t, submitPut(c, "b")).Failure.Reason)
+
+	receive().respond(retry.NewLostResponse("a retry takes no second slot"))
+	receive().respond(newApplied())
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, accepted).Outcome)
+	submitPut(c, "c")
+	require.Equal(t, "c", string(receive().FirstKey()))
+}
+
+func TestNewNamesWhyItCannotConnect(t *testing.T) {
+	cluster, _ := startManualMock(t)
+	cluster.nodes[0].kill()
+	_, err := New(t.Context(), Config{Endpoints: []string{cluster.nodes[0].listener.Addr().String()}, Timeout: time.Second})
+	require.ErrorContains(t, err, "connection refused")
+
+	_, err = New(t.Context(), Config{Endpoints: []string{"no-port"}})
+	require.ErrorContains(t, err, `endpoint "no-port" is not host:port`)
+}
+
+// BenchmarkSubmit measures the client's own work for one write: admission,
+// routing, encoding, and handling its response. It leaves out the socket and
+// the decoding of the response.
+func BenchmarkSubmit(b *testing.B) {
+	const batchSize = 64
+	cluster := startMock(b, nil)
+	c := cluster.connect(Config{})
+	route := cluster.newRoute(2, 1, "", "", 0)
+	c.routes.Update(route)
+	c.pool.learnAddresses(route)
+	unsent := &connection{node: c.pool.ready[0], close: func() {}}
+	unsent.node.connection = unsent
+	request := newPut("seat/e42/sec101#r7s12")
+	request.Txn.Mutations[0].Value = make([]byte, 256)
+	batch := &pb.ResponseBatch{}
+	for range batchSize {
+		batch.Responses = append(batch.Responses, newApplied())
+	}
+	b.ReportAllocs()
+	for index := 0; b.Loop(); index = (index + 1) % batchSize {
+		c.Submit(request, time.Minute, func(*pb.Response) {})
+		if batch.Responses[index].Id = request.Id; index == batchSize-1 {
+			unsent.queue, unsent.spare = unsent.queue[:0], unsent.queue[0][:0]
+			c.handleResponses(unsent, batch)
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package retry
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func returnHalf() float64 { return 0.5 }
+
+func newRejection(reason pb.Failure_Reason) *pb.Response {
+	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: reason}}
+}
+
+func TestCallerNeverHearsRejectedOnceInDoubt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		state := State{IsWrite: rapid.Bool().Draw(t, "is_write")}
+		budget := Budget{surplus: -float64(rapid.IntRange(0, idleBudget).Draw(t, "spent"))}
+		mayApply := false
+		var result *pb.Response
+		for result == nil {
+			require.Equal(t, mayApply, state.BeginAttempt())
+			if rapid.IntRange(0, 9).Draw(t, "abort_in_flight") == 0 {
+				mayApply, result = state.IsWrite, state.Abort("timed out")
+				break
+			}
+			response := newRejection(pb.Failure_Reason(rapid.IntRange(0, 7).Draw(t, "reason")))
+			response.Failure.RetryDelayMs = rapid.Uint32Range(0, 1000).Draw(t, "delay_ms")
+			if rapid.Bool().Draw(t, "is_indefinite") {
+				// An outcome that this client does not know is as indefinite as "unknown".
+				response.Outcome = rapid.SampledFrom([]pb.Outcome{pb.Outcome_OUTCOME_UNKNOWN, 0, 99}).Draw(t, "outcome")
+				mayApply = state.IsWrite
+			}
+			decision := state.Decide(response, &budget, returnHalf)
+			if result = decision.Result; result == nil {
+				require.Greater(t, decision.Delay, time.Duration(response.Failure.RetryDelayMs)*time.Millisecond)
+				if rapid.IntRange(0, 9).Draw(t, "abort_waiting") == 0 {
+					result = state.Abort("timed out")
+				}
+			}
+		}
+		expected := pb.Outcome_OUTCOME_REJECTED
+		if mayApply {
+			expected = pb.Outcome_OUTCOME_UNKNOWN
+		}
+		require.Equal(t, expected, result.Outcome)
+		require.NotNil(t, result.Failure)
+	})
+}
+
+func TestBudgetBoundsRetriesUnderOverload(t *testing.T) {
+	const requestCount = 100_000
+	var budget Budget
+	attemptCount := 0
+	for index := range requestCount {
+		budget.Deposit(time.Duration(index) * 100 * time.Microsecond)
+		state := State{IsWrite: true}
+		for decision := (Decision{}); decision.Result == nil; attemptCount++ {
+			state.BeginAttempt()
+			decision = state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf)
+		}
+	}
+	require.InDelta(t, 1.1, float64(attemptCount)/requestCount, 0.001)
+}
+
+func TestIdleClientDoesNotSaveRetries(t *testing.T) {
+	var budget Budget
+	for range 100_000 {
+		budget.Deposit(time.Second)
+	}
+	budget.Deposit(time.Minute)
+	retryCount := 0
+	for budget.Withdraw() {
+		retryCount++
+	}
+	require.Equal(t, idleBudget, retryCount)
+}
+
+func TestEmptyBudgetSlowsFailoverButDoesNotFailIt(t *testing.T) {
+	budget := Budget{surplus: -idleBudget}
+	state := State{IsWrite: true}
+	for _, expectedDelay := range []time.Duration{minBackoff / 2, overBudgetBackoff / 2} {
+		state.BeginAttempt()
+		decision := state.Decide(newRejection(pb.Failure_REASON_UNAVAILABLE), &budget, returnHalf)
+		require.Equal(t, Decision{Delay: expectedDelay, AvoidNode: true}, decision)
+	}
+}
+
+func TestWatermarkIsLowestUnfinishedSequence(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var window Window
+		var unfinished []uint64
+		next := uint64(1)
+		for _, choice := range rapid.SliceOf(rapid.IntRange(0, 8)).Draw(t, "steps") {
+			if choice < len(unfinished) {
+				window.FinishWrite(unfinished[choice])
+				unfinished = slices.Delete(unfinished, choice, choice+1)
+			} else {
+				require.Equal(t, next, window.BeginWrite())
+				unfinished, next = append(unfinished, next), next+1
+			}
+			require.Equal(t, slices.Min(append(slices.Clone(unfinished), next)), window.GetWatermark())
+		}
+	})
+}
