@@ -35,14 +35,17 @@ func TestRetryKeepsWriteIDAndReportsDoubt(t *testing.T) {
 }
 
 func TestLateConflictOfAbandonedAttemptIsIgnored(t *testing.T) {
-	cluster, receive := startManualMock(t)
+	var first atomic.Pointer[exchange]
+	cluster := startMock(t, func(e exchange) *pb.Response {
+		if !e.WriteID().InDoubt {
+			first.Store(&e)
+			return nil
+		}
+		// This conflict was not logged, so the later attempt can still apply.
+		first.Load().respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT})
+		return newApplied()
+	})
 	result := submitPut(cluster.connect(Config{AttemptTimeout: 500 * time.Millisecond}), "a")
-	first, second := receive(), receive()
-	require.True(t, second.WriteID().InDoubt)
-
-	// This conflict was not logged, so the second attempt can still apply.
-	first.respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT})
-	second.respond(newApplied())
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
 }
 

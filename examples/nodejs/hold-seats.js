@@ -1,0 +1,56 @@
+// Holds seats for a cart, using nothing but kv.proto. Any node accepts the call.
+//
+//   npm ci
+//   node hold-seats.js 127.0.0.1:7400 cart-9 r7s12 r7s13
+import { randomUUID } from "node:crypto";
+import { setTimeout as sleep } from "node:timers/promises";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import grpc from "@grpc/grpc-js";
+import protoLoader from "@grpc/proto-loader";
+
+const SECTION = "seat/e42/sec101#";
+const HOLD_MS = 10 * 60 * 1000;
+const MAX_ATTEMPTS = 5;
+
+const [address, cart, ...seats] = process.argv.slice(2);
+if (seats.length === 0) {
+  console.error("usage: node hold-seats.js HOST:PORT CART SEAT...");
+  process.exit(2);
+}
+
+const protoPath = fileURLToPath(new URL("../../api/splitkv/v1/kv.proto", import.meta.url));
+const { KV } = grpc.loadPackageDefinition(protoLoader.loadSync(protoPath, { longs: String, enums: String })).splitkv.v1;
+const kv = new KV(address, grpc.credentials.createInsecure());
+const callTxn = promisify(kv.txn).bind(kv);
+
+// Every attempt carries the same idempotency key, so the hold applies at most once.
+async function holdSeats() {
+  const keys = seats.map((seat) => Buffer.from(SECTION + seat));
+  const request = {
+    conditions: keys.map((key) => ({ kind: "KIND_ABSENT", key })),
+    mutations: keys.map((key) => ({ kind: "KIND_PUT", key, value: Buffer.from(cart), ttlMs: HOLD_MS })),
+    idempotencyKey: Buffer.from(randomUUID()),
+  };
+  for (let attempt = 1; ; attempt++) {
+    const response = await callTxn(request, { deadline: Date.now() + 5000 }).catch((error) => {
+      if (error.code !== grpc.status.UNAVAILABLE && error.code !== grpc.status.DEADLINE_EXCEEDED) throw error;
+      return { failure: error };
+    });
+    if (response.outcome === "OUTCOME_APPLIED" || response.outcome === "OUTCOME_CONFLICT") return response;
+    if (attempt === MAX_ATTEMPTS) throw new Error(`the seats may or may not be held: ${response.failure.message}`);
+    await sleep((response.failure.retryDelayMs ?? 0) + Math.random() * 100 * 2 ** attempt);
+  }
+}
+
+try {
+  const { outcome, version, current } = await holdSeats();
+  if (outcome === "OUTCOME_APPLIED") {
+    console.log(`${cart} holds ${seats.join(", ")} at version ${version}`);
+  } else {
+    console.log(`${current.key} is taken by ${current.value}`);
+    process.exitCode = 1;
+  }
+} finally {
+  kv.close();
+}

@@ -1,0 +1,120 @@
+// Seats sells tickets with the Go client: it holds seats, extends a hold, buys
+// and releases. Start a cluster with `splitkv cluster start`, then:
+//
+//	go run ./examples/seats -endpoints 127.0.0.1:7400
+package main
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"strings"
+	"time"
+
+	"github.com/finchline/splitkv/client"
+)
+
+const holdDuration = 10 * time.Minute
+
+// cart is one customer's seats in one section. A section is a partition, so its
+// seats change in one transaction, and sections can spread over many shards.
+type cart struct {
+	store   *client.Client
+	id      string
+	section string // ends with '#'
+	seats   []string
+}
+
+func (c cart) getHoldValue() []byte { return []byte("held by " + c.id) }
+
+// holdSeats takes all the seats or none. An abandoned hold expires by itself.
+func (c cart) holdSeats(ctx context.Context) error {
+	return c.updateSeats(ctx, func(key string) client.Op {
+		return client.OpPut(key, c.getHoldValue(), client.IfAbsent(), client.WithTTL(holdDuration))
+	})
+}
+
+// extendHold fails if the hold has expired, even if nobody else took the seats.
+func (c cart) extendHold(ctx context.Context) error {
+	return c.updateSeats(ctx, func(key string) client.Op {
+		return client.OpSetTTL(key, holdDuration, client.IfValue(c.getHoldValue()))
+	})
+}
+
+// buySeats replaces the hold with records that never expire. With the
+// idempotency key, a process that crashed or heard "unknown" can call it again,
+// and gets the first result rather than a conflict with its own purchase.
+func (c cart) buySeats(ctx context.Context) error {
+	return c.updateSeats(ctx, func(key string) client.Op {
+		return client.OpPut(key, []byte("sold to "+c.id), client.IfValue(c.getHoldValue()))
+	}, client.WithIdempotencyKey("buy/"+c.id))
+}
+
+// releaseSeats cannot free a seat that another cart has held since.
+func (c cart) releaseSeats(ctx context.Context) error {
+	return c.updateSeats(ctx, func(key string) client.Op {
+		return client.OpDelete(key, client.IfValue(c.getHoldValue()))
+	})
+}
+
+func (c cart) updateSeats(ctx context.Context, buildOp func(key string) client.Op, options ...client.Option) error {
+	var ops []client.Op
+	for _, seat := range c.seats {
+		ops = append(ops, buildOp(c.section+seat))
+	}
+	_, err := c.store.Txn(ctx, ops, options...)
+	return err
+}
+
+func sellTickets(ctx context.Context, endpoints []string) error {
+	store, err := client.New(ctx, client.Config{Endpoints: endpoints})
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+
+	section := "seat/" + rand.Text()[:8] + "/sec101#" // a new event for each run
+	first := cart{store, "cart-1", section, []string{"r7s12", "r7s13"}}
+	second := cart{store, "cart-2", section, []string{"r7s13", "r7s14"}}
+	third := cart{store, "cart-3", section, []string{"r7s14"}}
+	for _, step := range []struct {
+		name string
+		run  func(context.Context) error
+	}{
+		{"cart-1 holds", first.holdSeats},
+		{"cart-2 holds", second.holdSeats},
+		{"cart-3 holds", third.holdSeats},
+		{"cart-1 extends", first.extendHold},
+		{"cart-1 buys", first.buySeats},
+		{"cart-1 buys again", first.buySeats},
+		{"cart-3 releases", third.releaseSeats},
+	} {
+		err := step.run(ctx)
+		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+			fmt.Printf("%s: conflict, %s is %s\n", step.name, strings.TrimPrefix(conflict.Current.Key, section), conflict.Current.Value)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", step.name, err)
+		} else {
+			fmt.Printf("%s: applied\n", step.name)
+		}
+	}
+
+	for record, err := range store.Scan(ctx, section, client.PrefixEnd(section)) {
+		if err != nil {
+			return err
+		}
+		fmt.Printf("%s is %s\n", strings.TrimPrefix(record.Key, section), record.Value)
+	}
+	return nil
+}
+
+func main() {
+	endpoints := flag.String("endpoints", "127.0.0.1:7400", "host:port of one or more nodes, separated by commas")
+	flag.Parse()
+	if err := sellTickets(context.Background(), strings.Split(*endpoints, ",")); err != nil {
+		log.Fatal(err)
+	}
+}
