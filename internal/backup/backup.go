@@ -18,8 +18,11 @@ import (
 	"path/filepath"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/adminclient"
+	"github.com/finchline/splitkv/internal/diskio"
 )
 
 // Store is the part of client.Client that this package uses.
@@ -85,10 +88,5 @@ func replaceFile(path string, write func(io.Writer) error) error {
 	if err := os.Rename(file.Name(), path); err != nil {
 		return err
 	}
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+	return diskio.SyncDirectory(vfs.Default, filepath.Dir(path))
 }

@@ -1,0 +1,84 @@
+package data_test
+
+import (
+	"os"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/test/harness"
+)
+
+// runProgram runs a program from the repository's root, and returns all its output.
+func runProgram(t *testing.T, name string, arguments ...string) (string, error) {
+	command := exec.CommandContext(harness.NewContext(t), name, arguments...)
+	command.Dir = "../.."
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func skipWithoutProgram(t *testing.T, name string) {
+	if _, err := exec.LookPath(name); err != nil {
+		t.Skipf("%s is not on PATH", name)
+	}
+}
+
+func TestGoExample(t *testing.T) {
+	output, err := runProgram(t, "go", "run", "./examples/seats", "-endpoints", startCluster(t, 3).Endpoints()[1])
+	require.NoError(t, err, output)
+	require.Equal(t, `cart-1 holds: applied
+cart-2 holds: conflict, r7s13 is held by cart-1
+cart-3 holds: applied
+cart-1 extends: applied
+cart-1 buys: applied
+cart-1 buys again: applied
+cart-3 releases: applied
+r7s12 is sold to cart-1
+r7s13 is sold to cart-1
+`, output)
+}
+
+func TestNodeExample(t *testing.T) {
+	skipWithoutProgram(t, "node")
+	if _, err := os.Stat("../../examples/nodejs/node_modules"); err != nil {
+		t.Skip("the example's packages are not installed; run `npm ci` in examples/nodejs")
+	}
+	cluster := startCluster(t, 3)
+	output, err := runProgram(t, "node", "examples/nodejs/hold-seats.js", cluster.Endpoints()[1], "cart-1", "r1s1", "r1s2")
+	require.NoError(t, err, output)
+	require.Contains(t, output, "cart-1 holds r1s1, r1s2 at version")
+
+	output, err = runProgram(t, "node", "examples/nodejs/hold-seats.js", cluster.Endpoints()[2], "cart-2", "r1s3", "r1s2")
+	require.Error(t, err)
+	require.Equal(t, "seat/e42/sec101#r1s2 is taken by cart-1\n", output)
+	require.Len(t, scanAll(t, connect(t, cluster.Endpoints()...)), 2)
+}
+
+func TestGrpcurlUsesAnyNode(t *testing.T) {
+	skipWithoutProgram(t, "grpcurl")
+	// In base64, the keys are "a" and "z", and the value is "1".
+	endpoints, callCount := startCluster(t, 3, "m").Endpoints(), 0
+	call := func(method, request string) (string, error) {
+		callCount++
+		return runProgram(t, "grpcurl", "-plaintext", "-d", request, endpoints[callCount%len(endpoints)], "splitkv.v1.KV/"+method)
+	}
+	for _, step := range []struct{ method, request, expected string }{
+		{"Put", `{"key": "YQ==", "value": "MQ==", "condition": {"kind": "KIND_ABSENT"}}`, `OUTCOME_APPLIED`},
+		{"Put", `{"key": "YQ==", "value": "MQ==", "condition": {"kind": "KIND_ABSENT"}}`, `(?s)OUTCOME_CONFLICT.*"MQ=="`},
+		{"Get", `{"key": "YQ=="}`, `"value": "MQ=="`},
+		{"Increment", `{"key": "eg==", "delta": 7, "idempotency_key": "MQ=="}`, `"7"`},
+		{"Increment", `{"key": "eg==", "delta": 7, "idempotency_key": "MQ=="}`, `"7"`},
+		{"BatchGet", `{"keys": ["eg==", "YQ=="]}`, `(?s)"Nw==".*"MQ=="`},
+		{"Scan", `{}`, `"key": "YQ=="`},
+		{"Delete", `{"key": "YQ=="}`, `OUTCOME_APPLIED`},
+		{"Get", `{"key": "YQ=="}`, `^\{\s*\}`},
+	} {
+		output, err := call(step.method, step.request)
+		require.NoError(t, err, output)
+		require.Regexp(t, step.expected, output, "%s %s", step.method, step.request)
+	}
+	output, err := call("Txn", `{"mutations": [{"kind": "KIND_DELETE", "key": "YQ=="}, {"kind": "KIND_DELETE", "key": "eg=="}]}`)
+	require.Error(t, err)
+	require.Regexp(t, `(?s)InvalidArgument.*spans partitions`, output)
+}

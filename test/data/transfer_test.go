@@ -1,0 +1,197 @@
+package data_test
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/adminclient"
+	"github.com/finchline/splitkv/internal/backup"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+// writeImportFile writes records with random keys and 256-byte random values.
+func writeImportFile(t testing.TB, recordCount int) (path string, byteCount int64) {
+	path = writeFile(t, "")
+	file, err := os.Create(path)
+	require.NoError(t, err)
+	defer file.Close()
+	output, random, value := bufio.NewWriter(file), rand.NewChaCha8([32]byte{}), make([]byte, 192)
+	for range recordCount {
+		_, _ = random.Read(value)
+		written, _ := fmt.Fprintf(output, "{\"key\":\"order/%016x\",\"value\":\"%s\"}\n", random.Uint64(), base64.StdEncoding.EncodeToString(value))
+		byteCount += int64(written)
+	}
+	require.NoError(t, output.Flush())
+	return path, byteCount
+}
+
+func clearVersions(records []client.Record) []client.Record {
+	for index := range records {
+		records[index].Version = 0
+	}
+	return records
+}
+
+func TestImportAndExport(t *testing.T) {
+	source, target := startCluster(t, 3, "order/4", "order/9"), startCluster(t, 1)
+	path, _ := writeImportFile(t, 30_000)
+	lines, err := os.ReadFile(path)
+	require.NoError(t, err)
+	const lastLine = `{"key_base64": "/wA=", "value": "last", "expires_at": "2100-01-02T03:04:05.000006Z"}`
+	input := `{"key_base64": "/wA=", "value": "first"}` + "\n" + string(lines)
+
+	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
+	harness.RunOn(t, source, "import", writeFile(t, input+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, exitFailure, "line 30002: invalid JSON")
+	resumed := harness.RunOn(t, source, "import", writeFile(t, input+lastLine), "--checkpoint", checkpoint, "-o", "json")
+	require.Equal(t, 1.0, decodeObject(t, resumed.RequireSuccess(t))["record_count"])
+
+	exported := harness.RunOn(t, source, "export").RequireSuccess(t)
+	require.Equal(t, 30_001, strings.Count(exported, "\n"))
+	require.Regexp(t, `"value":"last","version":\d+,"expires_at":"2100-01-02T03:04:05.000006Z"}\n$`, exported[len(exported)-200:])
+
+	torn := writeFile(t, exported[:len(exported)/2])
+	harness.RunOn(t, source, "export", torn).RequireFailure(t, exitConflict, "exists")
+	harness.RunOn(t, source, "export", torn, "--resume").RequireSuccess(t)
+	harness.RunOn(t, target, "import", torn).RequireSuccess(t)
+	require.Equal(t, clearVersions(scanAll(t, connect(t, source.Endpoints()...))), clearVersions(scanAll(t, connect(t, target.Endpoints()...))))
+}
+
+func TestRestoreIntoClusterOfAnotherSize(t *testing.T) {
+	source := startCluster(t, 3, "order/8")
+	path, _ := writeImportFile(t, 10_000)
+	harness.RunOn(t, source, "import", path).RequireSuccess(t)
+	store := connect(t, source.Endpoints()...)
+	_, err := store.Put(t.Context(), "hold", []byte("cart"), client.WithTTL(time.Hour))
+	require.NoError(t, err)
+	const deletedVersion = 1 << 40
+	require.NoError(t, store.Load(t.Context(), []client.Record{{Key: "z/deleted", Version: deletedVersion}}))
+	require.NoError(t, store.Delete(t.Context(), "z/deleted"))
+
+	directory := filepath.Join(t.TempDir(), "backup")
+	harness.RunOn(t, source, "backup", directory).RequireSuccess(t)
+	harness.RunOn(t, source, "backup", directory).RequireFailure(t, exitConflict, "not empty")
+	harness.RunOn(t, source, "restore", directory).RequireFailure(t, exitConflict, "the cluster is not empty")
+	harness.Run(t, "restore", directory, "--verify-only").RequireSuccess(t)
+
+	target := startCluster(t, 4, "b", "order/3", "order/c", "z")
+	restored := connect(t, target.Endpoints()...)
+	damaged := filepath.Join(t.TempDir(), "damaged")
+	require.NoError(t, os.CopyFS(damaged, os.DirFS(directory)))
+	require.NoError(t, os.Truncate(filepath.Join(damaged, "000001-0.piece"), 1000))
+	harness.RunOn(t, target, "restore", damaged).RequireFailure(t, exitViolation, "000001-0.piece")
+	require.Empty(t, scanAll(t, restored))
+
+	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
+	require.Equal(t, clearVersions(scanAll(t, store)), clearVersions(scanAll(t, restored)))
+	version, err := restored.Put(t.Context(), "z/deleted", nil, client.IfAbsent())
+	require.NoError(t, err)
+	require.Greater(t, version, uint64(deletedVersion+2))
+}
+
+// gatedSource stops a backup before its first ReadShard, and again at the first message.
+type gatedSource struct {
+	backup.ClusterSource
+	listed, mayRead, reading, mayFinish chan struct{}
+	signalListed, signalReading         func()
+}
+
+func (s *gatedSource) ReadShard(ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error {
+	s.signalListed()
+	<-s.mayRead
+	return s.ClusterSource.ReadShard(ctx, address, start, func(message *pb.ReadShardResponse) error {
+		s.signalReading()
+		<-s.mayFinish
+		return visit(message)
+	})
+}
+
+func newGatedSource(cluster *localcluster.Cluster) *gatedSource {
+	s := &gatedSource{listed: make(chan struct{}), mayRead: make(chan struct{}), reading: make(chan struct{}), mayFinish: make(chan struct{})}
+	s.signalListed, s.signalReading = sync.OnceFunc(func() { close(s.listed) }), sync.OnceFunc(func() { close(s.reading) })
+	s.ClusterSource = backup.ClusterSource{Admin: cluster.Admin(), Dial: func(addresses ...string) (*adminclient.Client, error) {
+		return adminclient.New(adminclient.Options{Endpoints: addresses})
+	}}
+	return s
+}
+
+func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
+	cluster := startCluster(t, 3)
+	path, _ := writeImportFile(t, 100_000) // more than a stream's window holds
+	harness.RunOn(t, cluster, "import", path).RequireSuccess(t)
+	load := startCounterLoad(t, connect(t, cluster.Endpoints()...), 16)
+	load.waitForWrites(10)
+
+	source, directory := newGatedSource(cluster), t.TempDir()
+	group, ctx := errgroup.WithContext(harness.NewContext(t))
+	group.Go(func() error {
+		_, err := backup.Create(ctx, source, directory, new(backup.Progress))
+		return err
+	})
+	waitForSignal := func(signal chan struct{}) {
+		select {
+		case <-signal:
+		case <-ctx.Done():
+			require.FailNow(t, "the backup ended early", context.Cause(ctx))
+		}
+	}
+	waitForSignal(source.listed)
+	splitAt(t, cluster, "order/c")
+	close(source.mayRead)
+	waitForSignal(source.reading)
+	leader := cluster.FindIndex(ids.NodeID(waitForRoute(t, cluster, "counter").LeaderNodeId))
+	splitAt(t, cluster, getCounterKey(8, ""))
+	require.NoError(t, cluster.Kill(leader))
+	close(source.mayFinish)
+	require.NoError(t, group.Wait())
+	load.stop()
+
+	target := startCluster(t, 1)
+	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
+	records := scanAll(t, connect(t, target.Endpoints()...))
+	require.Len(t, records, 100_000+2*len(load.counts))
+	for pair := range slices.Chunk(records[:2*len(load.counts)], 2) {
+		require.Equal(t, pair[0].Value, pair[1].Value, "the backup tore a transaction")
+		count, err := strconv.Atoi(string(pair[0].Value))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, count, 10, "the backup lacks an earlier write")
+	}
+}
+
+// BenchmarkTransfer runs each command once on 1 GB. Use -benchtime 1x.
+func BenchmarkTransfer(b *testing.B) {
+	path, byteCount := writeImportFile(b, 3_300_000)
+	for _, splitKeys := range [][]string{nil, {"order/2", "order/4", "order/6", "order/8", "order/a", "order/c", "order/e"}} {
+		b.Run(fmt.Sprintf("shards=%d", len(splitKeys)+1), func(b *testing.B) {
+			for b.Loop() {
+				source, target, directory := startCluster(b, 3, splitKeys...), startCluster(b, 3, splitKeys...), b.TempDir()
+				measure := func(cluster *localcluster.Cluster, command, path string) {
+					startedAt := time.Now()
+					harness.RunOn(b, cluster, command, path).RequireSuccess(b)
+					b.ReportMetric(float64(byteCount)/1e6/time.Since(startedAt).Seconds(), command+"-MB/s")
+				}
+				measure(source, "import", path)
+				measure(source, "export", filepath.Join(directory, "export"))
+				measure(source, "backup", filepath.Join(directory, "backup"))
+				measure(target, "restore", filepath.Join(directory, "backup"))
+			}
+		})
+	}
+}
