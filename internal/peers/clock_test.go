@@ -1,0 +1,77 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+)
+
+const trueEpoch ids.Timestamp = 1e15
+
+type manualClock struct {
+	env.Runtime
+	elapsed, skew time.Duration
+}
+
+func (c *manualClock) Elapsed() time.Duration { return c.elapsed }
+func (c *manualClock) Now() ids.Timestamp     { return trueEpoch.Add(c.elapsed + c.skew) }
+func (c *manualClock) Uint64() uint64         { return 1 }
+
+func newTestTracker(clock *manualClock, onChange func(ids.NodeID)) (*Tracker, *pb.Shard) {
+	shard := &pb.Shard{}
+	for node := range uint64(3) {
+		shard.Replicas = append(shard.Replicas, &pb.Replica{NodeId: node + 1, Role: pb.Replica_ROLE_VOTER})
+	}
+	tracker := NewTracker(Options{Runtime: clock, Self: 1, Send: func(ids.NodeID, *peerpb.Ping) {}, OnChange: onChange})
+	tracker.Replace(nil, shard)
+	return tracker, shard
+}
+
+func TestOneWrongClockCannotMoveTimeBounds(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawDelay := func(label string) time.Duration {
+			return time.Duration(rapid.IntRange(0, 2000).Draw(t, label)) * time.Millisecond
+		}
+		skews := make([]time.Duration, 4)
+		skews[rapid.IntRange(1, 3).Draw(t, "wrong node")] = time.Duration(rapid.IntRange(-3600, 3600).Draw(t, "skew")) * time.Second
+		clock := &manualClock{skew: skews[1]}
+		tracker, shard := newTestTracker(clock, func(ids.NodeID) {})
+		_, _, ok := tracker.BoundTime(shard)
+		require.False(t, ok, "one clock is no majority")
+
+		for _, node := range rapid.SliceOfN(rapid.IntRange(2, 3), 1, 6).Draw(t, "replies") {
+			sent := clock.elapsed
+			clock.elapsed += drawDelay("outbound")
+			wall := trueEpoch.Add(clock.elapsed + skews[node])
+			clock.elapsed += drawDelay("inbound")
+			tracker.Receive(ids.NodeID(node), &peerpb.Ping{IsReply: true, RequesterBootId: 1, SentNanos: int64(sent), WallMicros: int64(wall)})
+
+			earliest, latest, ok := tracker.BoundTime(shard)
+			require.True(t, ok)
+			require.LessOrEqual(t, earliest, trueEpoch.Add(clock.elapsed))
+			require.GreaterOrEqual(t, latest, trueEpoch.Add(clock.elapsed))
+		}
+	})
+}
+
+func TestSilenceAndRestartAreReported(t *testing.T) {
+	var changes []ids.NodeID
+	tracker, _ := newTestTracker(&manualClock{}, func(node ids.NodeID) { changes = append(changes, node) })
+	for range 3 {
+		tracker.Receive(2, &peerpb.Ping{IsReply: true, RequesterBootId: 1})
+		tracker.Tick(time.Second)
+	}
+	require.Equal(t, []ids.NodeID{3}, changes)
+	require.True(t, tracker.IsLive(2))
+	require.False(t, tracker.IsLive(3))
+
+	tracker.Receive(2, &peerpb.Ping{IsReply: true, RequesterBootId: 1, BootId: 99})
+	require.Equal(t, []ids.NodeID{3, 2}, changes)
+}
