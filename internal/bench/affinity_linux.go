@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pinProcess moves every thread of this process to cores. New threads inherit them.
-func pinProcess(cores []int) error {
+// PinProcess moves every thread of this process to cores. New threads inherit them.
+func PinProcess(cores []int) error {
 	if len(cores) == 0 {
 		return errors.New("no core is left")
 	}

@@ -4,4 +4,5 @@ package bench
 
 import "errors"
 
-func pinProcess([]int) error { return errors.New("pinning needs Linux") }
+// PinProcess is available on Linux only.
+func PinProcess([]int) error { return errors.New("pinning needs Linux") }

@@ -17,6 +17,7 @@ const (
 type Trial struct {
 	OfferedPerSecond float64 `json:"offered_per_second"`
 	AppliedPerSecond float64 `json:"applied_per_second"`
+	P99Ms            float64 `json:"p99_ms"`
 	WorstSecondP99Ms float64 `json:"worst_second_p99_ms"`
 	// Failure says why the rate was not held; it is empty if it was.
 	Failure string `json:"failure,omitempty"`
@@ -48,8 +49,8 @@ func FindCapacity(ctx context.Context, options Options, runTrial func(context.Co
 			return nil, fmt.Errorf("trial at %.0f/s: %w", options.Rate, err)
 		}
 		options.Seed = result.Seed + 1
-		failure := result.describeFailure(toMilliseconds(options.LatencyLimit))
-		capacity.Trials = append(capacity.Trials, Trial{result.OfferedPerSecond, result.AppliedPerSecond, result.WorstSecondP99Ms, failure})
+		failure := result.describeFailure(&options)
+		capacity.Trials = append(capacity.Trials, Trial{result.OfferedPerSecond, result.AppliedPerSecond, result.P99Ms, result.WorstSecondP99Ms, failure})
 		options.reportEvent("Trial at %.0f/s: %s", options.Rate, cmp.Or(failure, "held"))
 		switch {
 		case result.ViolationCount > 0:
@@ -71,14 +72,15 @@ func FindCapacity(ctx context.Context, options Options, runTrial func(context.Co
 	}
 }
 
-func (r *Result) describeFailure(latencyLimitMs float64) string {
+func (r *Result) describeFailure(options *Options) string {
+	limitMs := toMilliseconds(options.LatencyLimit)
 	switch {
 	case r.ViolationCount > 0:
 		return fmt.Sprintf("%d violations", r.ViolationCount)
 	case r.FailedCount+r.UnknownCount > 0:
 		return fmt.Sprintf("%d requests failed", r.FailedCount+r.UnknownCount)
-	case r.WorstSecondP99Ms > latencyLimitMs:
-		return fmt.Sprintf("worst second's p99 is %.1f ms", r.WorstSecondP99Ms)
+	case r.P99Ms > limitMs, r.WorstSecondP99Ms > limitMs && !options.AllowSlowSeconds:
+		return fmt.Sprintf("p99 is %.1f ms, and %.1f ms in the worst second", r.P99Ms, r.WorstSecondP99Ms)
 	case r.SplitState != SplitCompleted && r.SplitState != SplitNone:
 		return "split " + r.SplitState
 	}

@@ -76,7 +76,7 @@ func (c *cluster) getTarget() Target {
 	if c.options.Unary {
 		target.ConnectLoad = func(_ context.Context, index int) (Connection, error) {
 			channel, err := rpc.Dial(c.endpoints[index%len(c.endpoints)], c.tls)
-			return &unaryConnection{channel: channel}, err
+			return newStubConnection(channel), err
 		}
 	}
 	return target

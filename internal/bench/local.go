@@ -65,7 +65,7 @@ func (c *cluster) startLocal(ctx context.Context, sales []*workload.Sale, abort 
 	}
 	c.endpoints = c.local.Endpoints()
 	if local.CoresPerNode > 0 {
-		if err := pinProcess(c.local.ListSpareCores()); err != nil {
+		if err := PinProcess(c.local.ListSpareCores()); err != nil {
 			return fmt.Errorf("pin the driver to the cores that --cores-per-node leaves: %w", err)
 		}
 	}

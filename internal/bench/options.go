@@ -20,8 +20,8 @@ const (
 	maxShardBytes  = 1 << 40
 )
 
-// Options describe one run; start from NewOptions. Each field matches a flag
-// of `splitkv bench onsale`, and errors name the flag.
+// Options describe one run; start from NewOptions. Errors name the
+// matching flag of `splitkv bench onsale`.
 type Options struct {
 	// Endpoints and TLS reach an existing cluster, unless Local.NodeCount is set.
 	Endpoints []string
@@ -50,6 +50,8 @@ type Options struct {
 	RequestTimeout  time.Duration
 	MaxInFlight     int
 	LatencyLimit    time.Duration
+	// AllowSlowSeconds makes FindCapacity limit only the p99 of the whole surge.
+	AllowSlowSeconds bool
 
 	NoSplit            bool
 	Cut                pb.Cut

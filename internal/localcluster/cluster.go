@@ -269,6 +269,10 @@ func (c *Cluster) FindIndex(id ids.NodeID) int {
 // HTTPAddress returns the address of the node's HTTP endpoints as of its last start.
 func (c *Cluster) HTTPAddress(index int) string { return c.getMember(index).info.GetHttpAddress() }
 
+// ListAllowedCores returns the cores that this process had at its start, in the
+// order in which nodes are pinned to them.
+func ListAllowedCores() []int { return slices.Clone(allowedCores) }
+
 // ListSpareCores returns the allowed cores to which no node is pinned.
 func (c *Cluster) ListSpareCores() []int {
 	return slices.Clone(allowedCores[len(c.Endpoints())*c.options.CoresPerNode:])
