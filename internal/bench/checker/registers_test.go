@@ -193,6 +193,8 @@ func isLinearizable(history []*simulatedRequest) bool {
 				return []any{s}
 			case request.outcome == outcomeApplied && holds && request.result.Version > s.lastVersion:
 				return []any{applyWrite(request.result.Version)}
+			case request.outcome == outcomeUnknown && holds && request.write.Stamp == 0:
+				return []any{s, applyWrite(s.lastVersion)} // a delete need not use up a version
 			case request.outcome == outcomeUnknown:
 				after := []any{s}
 				for version := s.lastVersion + 1; holds && int(version) <= len(history); version++ {
