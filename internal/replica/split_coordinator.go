@@ -16,6 +16,9 @@ import (
 	"github.com/finchline/splitkv/internal/statepb"
 )
 
+// lostMemberTimeout is how long a split waits for a silent member that it needs for a majority.
+const lostMemberTimeout = 30 * time.Second
+
 // splitCoordinator is the leader's part in a split. It keeps nothing that a new
 // leader needs: the split is in the log, and the members report again.
 type splitCoordinator struct {
@@ -214,6 +217,7 @@ func (c *splitCoordinator) tick() {
 		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
 			member.Progress = &pb.SplitProgress{} // alive, but it has not applied the begin entry
 		}
+		member.IsLost = l.now-l.followers.get(replica.ReplicaID()).lastHeard > lostMemberTimeout
 		if members = append(members, member); member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}

@@ -25,6 +25,8 @@ type Member struct {
 	Progress *pb.SplitProgress
 	// Current is whether the replica has applied nearly all of the log.
 	Current bool
+	// IsLost is whether the replica has been silent for too long to wait for.
+	IsLost bool
 }
 
 // IsReady reports whether the member could serve a child at once.
@@ -46,12 +48,15 @@ type Decision struct {
 // majority has been ready for majorityAge.
 func Decide(members []Member, age, majorityAge time.Duration) Decision {
 	majority := len(members)/2 + 1
-	var readyCount, droppedCount, stragglerCount int
+	var readyCount, droppedCount, lostCount, stragglerCount int
 	var dropReason string
 	var pressures []float64
 	for _, member := range members {
 		switch {
 		case member.Progress == nil:
+			if member.IsLost {
+				lostCount++
+			}
 			continue
 		case member.Progress.Phase == pb.SplitPhase_SPLIT_PHASE_DROPPED:
 			droppedCount++
@@ -64,7 +69,8 @@ func Decide(members []Member, age, majorityAge time.Duration) Decision {
 		}
 		pressures = append(pressures, member.Progress.Pressure)
 	}
-	if len(members)-droppedCount < majority {
+	// A running split blocks the repair of a lost replica, so it must not wait for one.
+	if droppedCount > 0 && len(members)-droppedCount-lostCount < majority {
 		return Decision{AbortReason: dropReason}
 	}
 	decision := Decision{HasMajority: readyCount >= majority}
