@@ -132,6 +132,13 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_RETIRED}
 	case message.RecoveryQuery != nil && record == nil:
 		reply.RecoveryReply = &peerpb.RecoveryReply{Nonce: message.RecoveryQuery.Nonce}
+	case message.RecoveryQuery != nil && record.State == statepb.Catalog_STATE_DAMAGED:
+		// Its log is intact. Without this answer, no majority could form after a power loss.
+		log := s.shared.Log.Group(shard)
+		reply.RecoveryReply = &peerpb.RecoveryReply{
+			Nonce: message.RecoveryQuery.Nonce, Shard: record.Shard, Damaged: true,
+			Term: uint64(log.HardState().Term), LastTerm: uint64(log.LastEntry().Term), LastIndex: uint64(log.LastEntry().Index),
+		}
 	case message.Raft == nil:
 		return nil
 	case raftpb.MessageType(message.Raft.Type) == raftpb.MsgHeartbeat && s.canCreateLocked(shard, ids.ReplicaID(message.ToReplicaId)):

@@ -619,8 +619,10 @@ type RecoveryReply struct {
 	Shard *v1.Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
 	// The sender leads, as a quorum confirmed after the query arrived.
 	ConfirmedLeader bool `protobuf:"varint,6,opt,name=confirmed_leader,json=confirmedLeader,proto3" json:"confirmed_leader,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender's store is corrupt, so it cannot pass its entries on.
+	Damaged       bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoveryReply) Reset() {
@@ -691,6 +693,13 @@ func (x *RecoveryReply) GetShard() *v1.Shard {
 func (x *RecoveryReply) GetConfirmedLeader() bool {
 	if x != nil {
 		return x.ConfirmedLeader
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetDamaged() bool {
+	if x != nil {
+		return x.Damaged
 	}
 	return false
 }
@@ -1645,7 +1654,7 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x125\n" +
 	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\"%\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xc9\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xe3\x01\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1653,7 +1662,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12'\n" +
 	"\x05shard\x18\x05 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12)\n" +
-	"\x10confirmed_leader\x18\x06 \x01(\bR\x0fconfirmedLeader\"\x8c\x01\n" +
+	"\x10confirmed_leader\x18\x06 \x01(\bR\x0fconfirmedLeader\x12\x18\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\"\x8c\x01\n" +
 	"\aAbsence\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.splitkv.peer.v1.Absence.ReasonR\x06reason\"H\n" +
 	"\x06Reason\x12\x16\n" +

@@ -208,6 +208,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.ConfirmedLeader = m.ConfirmedLeader
+	r.Damaged = m.Damaged
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -855,6 +856,9 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.ConfirmedLeader != that.ConfirmedLeader {
+		return false
+	}
+	if this.Damaged != that.Damaged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1927,6 +1931,16 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Damaged {
+		i--
+		if m.Damaged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.ConfirmedLeader {
 		i--
@@ -3098,6 +3112,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.ConfirmedLeader {
+		n += 2
+	}
+	if m.Damaged {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -4917,6 +4934,26 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ConfirmedLeader = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8246,6 +8283,26 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.ConfirmedLeader = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damaged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Damaged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

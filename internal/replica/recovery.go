@@ -123,16 +123,23 @@ func (c *recovery) evaluate() {
 }
 
 func (c *recovery) setFloor() {
-	var floor ids.EntryID
+	var floor, reachable ids.EntryID
 	c.voteFloorTerm = max(c.voteFloorTerm, c.replica.group.term)
 	for _, reply := range c.replies {
 		c.voteFloorTerm = max(c.voteFloorTerm, ids.Term(reply.Term))
-		if last := (ids.EntryID{Term: ids.Term(reply.LastTerm), Index: ids.Index(reply.LastIndex)}); floor.Less(last) {
+		last := ids.EntryID{Term: ids.Term(reply.LastTerm), Index: ids.Index(reply.LastIndex)}
+		if floor.Less(last) {
 			floor = last
+		}
+		if !reply.Damaged && reachable.Less(last) {
+			reachable = last
 		}
 	}
 	c.floor = &floor
 	c.reason = fmt.Sprintf("node %d is catching up to index %d before it votes", c.replica.shared.NodeID, floor.Index)
+	if reachable.Less(floor) {
+		c.reason += ", which only a corrupt replica has reported; if no other node has it, run 'splitkv node confirm-disk'"
+	}
 	c.replica.group.raiseTerm(c.voteFloorTerm)
 }
 
@@ -195,10 +202,10 @@ func (r *Replica) ConfirmDisk() {
 	r.post(func() {
 		if c := &r.recovery; c.isActive() {
 			r.logger.Warn("operator confirmed the disk")
-			// A voter that replied and then left must not hold the floor up.
-			for id := range c.replies {
-				if !r.shared.Peers.IsLive(r.group.findNode(id)) {
-					delete(c.replies, id)
+			// A voter that cannot send its entries must not hold the floor up.
+			for id, reply := range c.replies {
+				if reply.Damaged || !r.shared.Peers.IsLive(r.group.findNode(id)) {
+					c.replies[id] = &peerpb.RecoveryReply{Term: reply.Term}
 				}
 			}
 			c.setFloor()

@@ -17,9 +17,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/statepb"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -248,9 +250,21 @@ func (r *Replica) publishView() {
 		published := next
 		r.view.Store(&published)
 		r.shared.Peers.Replace(previous.Shard, next.Shard)
+		if next.Shard != previous.Shard {
+			r.recordDescriptor()
+		}
 		r.publishStatus()
 		r.shared.Host.NotifyChange(previous, &published)
 	}
+}
+
+// recordDescriptor keeps the members in the catalog, which outlives a corrupt store.
+func (r *Replica) recordDescriptor() {
+	r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		if batch.Get(r.shardID).Shard.Generation < r.applied.Shard.Generation {
+			batch.Edit(r.shardID, func(record *statepb.Catalog) { record.Shard = r.applied.Shard })
+		}
+	})
 }
 
 // receiveApplied takes the apply queue's report on a batch of entries.

@@ -452,7 +452,7 @@ type Catalog struct {
 	// A cutover at or before this index may have happened in the forgotten past,
 	// so its children start as recovering.
 	RecoveredThroughIndex uint64 `protobuf:"varint,8,opt,name=recovered_through_index,json=recoveredThroughIndex,proto3" json:"recovered_through_index,omitempty"`
-	// The descriptor at the replica's creation. The store holds the current one.
+	// The latest descriptor applied, for when the store is corrupt.
 	Shard         *v1.Shard `protobuf:"bytes,9,opt,name=shard,proto3" json:"shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
