@@ -16,7 +16,7 @@ import (
 
 const (
 	// confirmDelay is how long the operator waits before confirming the disks
-	// of replicas that wait for a wiped voter.
+	// of replicas that wait for a wiped or corrupt voter.
 	confirmDelay = 20 * time.Second
 	// maxExpiryDelay is the promised bound on a late expiry.
 	maxExpiryDelay = time.Second
@@ -74,6 +74,7 @@ func (c *Cluster) Check() Report {
 // Heal ends every fault, filter and trigger, and starts every machine that is down.
 func (c *Cluster) Heal() {
 	n := c.Network
+	c.isHealed = true
 	n.Heal()
 	n.LossRate, n.DuplicationRate, n.ReorderRate, c.triggers = 0, 0, 0, nil
 	for len(n.filters) > 0 {
@@ -92,12 +93,12 @@ func (c *Cluster) Heal() {
 }
 
 // recoverCluster helps only where the manual tells an operator to: a rebooted
-// replica whose fellow voter is gone for good needs its disk confirmed.
+// replica whose fellow voter is wiped or corrupt needs its disk confirmed.
 func (c *Cluster) recoverCluster() {
 	isDone := false
 	var confirmDisks func()
 	confirmDisks = func() {
-		if isDone || !c.hasWipedDisk {
+		if isDone || !c.hasLostStore {
 			return
 		}
 		for _, m := range c.Machines {
@@ -106,7 +107,7 @@ func (c *Cluster) recoverCluster() {
 		c.After(confirmDelay, confirmDisks)
 	}
 	c.After(confirmDelay, confirmDisks)
-	if c.hasWipedDisk {
+	if c.hasLostStore {
 		c.SetAutomation(true)
 	}
 	c.waitUntilHealthy()

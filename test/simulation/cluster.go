@@ -56,10 +56,11 @@ type Cluster struct {
 	monitor  *monitor
 	triggers []*trigger
 	hasEnded bool
-	// isQuiescing stops the workload, the random faults and the operator.
+	// isHealed stops the random faults, and isQuiescing the workload and the operator.
+	isHealed         bool
 	isQuiescing      bool
 	openRequestCount int
-	hasWipedDisk     bool
+	hasLostStore     bool
 	splitIDs         []uint64 // of the splits that commands began
 	verified         map[verificationKey]bool
 }
@@ -91,7 +92,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	c.WaitUntil("all nodes run", func() bool { return len(c.listRunningMachines()) == len(c.Machines) })
 	c.SetAutomation(options.Automation)
 	c.waitUntilHealthy()
-	c.repeat(time.Second, c.collectVerifications)
+	c.repeat(time.Second, &c.isQuiescing, c.collectVerifications)
 	return c
 }
 
@@ -139,7 +140,7 @@ func (c *Cluster) newLogger() *slog.Logger {
 }
 
 func (c *Cluster) closeNodes() {
-	c.isQuiescing, c.hasEnded, c.options.Log = true, true, nil
+	c.isHealed, c.isQuiescing, c.hasEnded, c.options.Log = true, true, true, nil
 	for _, m := range c.Machines {
 		m.Kill()
 	}
@@ -256,12 +257,12 @@ func drawElement[T any](c *Cluster, elements []T) (element T) {
 
 func (c *Cluster) drawChance(probability float64) bool { return c.Rand().Float64() < probability }
 
-// repeat runs action at random intervals up to maxInterval, until the cluster quiesces.
-func (c *Cluster) repeat(maxInterval time.Duration, action func()) {
+// repeat runs action at random intervals up to maxInterval, until *isStopped.
+func (c *Cluster) repeat(maxInterval time.Duration, isStopped *bool, action func()) {
 	c.After(c.DrawDuration(0, maxInterval), func() {
-		if !c.isQuiescing {
+		if !*isStopped {
 			action()
-			c.repeat(maxInterval, action)
+			c.repeat(maxInterval, isStopped, action)
 		}
 	})
 }

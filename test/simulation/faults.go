@@ -53,6 +53,9 @@ func (c *Cluster) listTransientFaults() []fault {
 		crashAt("checkpoint.", "excise.", "staging.", "copy.", "run.", "replay.", "snapshot."),
 		crashAt("begin.", "abort.", "child.", "cutover.", "destroy."),
 		func(*Machine) (undo func()) {
+			if c.drawChance(0.6) { // at the full rate, little else would happen
+				return func() {}
+			}
 			for _, m := range c.Machines {
 				m.LosePower(false)
 				c.After(c.drawFaultDuration()/3, m.Start)
@@ -105,7 +108,7 @@ func (c *Cluster) startTransientFaults(maxInterval time.Duration) {
 	faults := c.listTransientFaults()
 	c.Rand().Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	faults = faults[:2+c.Rand().IntN(len(faults)-1)]
-	c.repeat(maxInterval, func() {
+	c.repeat(maxInterval, &c.isHealed, func() {
 		c.After(c.drawFaultDuration(), drawElement(c, faults)(drawElement(c, c.Machines)))
 	})
 }
@@ -143,7 +146,8 @@ func (c *Cluster) runDataLossFaults(duration time.Duration) {
 // startCorruption damages the table files of one machine. Damage can stay
 // undetected for long, so no other machine may lose data in the same run.
 func (c *Cluster) startCorruption(m *Machine) {
-	c.repeat(5*time.Second, func() {
+	c.hasLostStore = true
+	c.repeat(5*time.Second, &c.isHealed, func() {
 		stores := catalog.Layout(dataDirectory).Stores()
 		names, _ := m.Disk.List(stores)
 		directory := path.Join(stores, drawElement(c, names))

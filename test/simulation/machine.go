@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/node"
@@ -101,6 +102,7 @@ func (m *Machine) openNode() *incarnation {
 	i := &incarnation{machine: m, process: c.NewProcess(m.Name), mayFail: m.isDiskFull}
 	m.running, m.isPowerOff = i, false
 	i.process.ClockOffset, i.process.OnReach, m.Disk.OnSync = m.clockOffset, i.reach, i.beforeSync
+
 
 	options := c.newNodeOptions(m)
 	options.FS, options.Runtime, options.Witness = m.Disk, i.process, m.witness
@@ -234,7 +236,7 @@ func (m *Machine) RestoreDisk(backup *sim.Disk) {
 // WipeDisk kills the process and empties the disk, so that its node ID is gone for good.
 func (m *Machine) WipeDisk() {
 	m.RestoreDisk(sim.NewDisk())
-	m.ID, m.cluster.hasWipedDisk = 0, true
+	m.ID, m.cluster.hasLostStore = 0, true
 }
 
 func (i *incarnation) bury() {
@@ -305,6 +307,11 @@ func (i *incarnation) beforeSync(path string) error {
 	}
 	m.cluster.runTriggers(m, syncPointPrefix+path)
 	if m.syncsUntilFailure == 0 || i.isDead {
+		return nil
+	}
+	// If a store's directory fails to sync, Pebble ends the process by a panic,
+	// sometimes on a goroutine of its own, where no test could recover.
+	if info, err := m.Disk.Stat(path); err == nil && info.IsDir() && path != catalog.Layout(dataDirectory).Log() {
 		return nil
 	}
 	if m.syncsUntilFailure--; m.syncsUntilFailure > 0 {

@@ -150,7 +150,7 @@ func (c *Cluster) setNodeState(id ids.NodeID, state pb.Node_State) {
 
 // startOperator issues random commands, valid or not, until Check.
 func (c *Cluster) startOperator(maxInterval time.Duration) {
-	c.repeat(maxInterval, func() {
+	c.repeat(maxInterval, &c.isQuiescing, func() {
 		gateway, route := c.drawRunningMachine(), drawElement(c, c.listRoutes())
 		if route == nil {
 			return
@@ -172,7 +172,10 @@ func (c *Cluster) startOperator(maxInterval time.Duration) {
 			gateway.SendCommand(command, ignoreResult)
 		default:
 			c.setNodeState(other, pb.Node_STATE_DRAINING)
-			c.After(c.DrawDuration(time.Second, 6*time.Second), func() { c.setNodeState(other, pb.Node_STATE_ACTIVE) })
+			// The first attempts may meet a fault.
+			for delay := c.DrawDuration(time.Second, 6*time.Second); delay < waitTimeout; delay *= 2 {
+				c.After(delay, func() { c.setNodeState(other, pb.Node_STATE_ACTIVE) })
+			}
 		}
 	})
 }

@@ -23,10 +23,10 @@ var (
 
 const (
 	faultDuration = 15 * time.Second
-	// A run goes on with its faults until it has served this much traffic, and
-	// fails if maxExtensionCount more seconds of calm do not get it there.
+	// A run that has served less traffic than this goes on without faults, and
+	// fails if it has not got there by maxExtension.
 	minWriteCount, minReadCount = 300, 100
-	maxExtensionCount           = 60
+	maxExtension                = time.Minute
 )
 
 func getLogWriter() io.Writer {
@@ -77,11 +77,15 @@ func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	default:
 		c.RunFor(faultDuration)
 	}
-	for range maxExtensionCount {
-		if writeCount, readCount := c.History.CountApplied(); writeCount >= minWriteCount && readCount >= minReadCount {
-			break
-		}
-		c.Heal()
+	c.Heal()
+	isThin := func() bool {
+		writeCount, readCount := c.History.CountApplied()
+		return writeCount < minWriteCount || readCount < minReadCount
+	}
+	if isThin() {
+		c.recoverCluster()
+	}
+	for end := c.Elapsed() + maxExtension; isThin() && c.Elapsed() < end; {
 		c.RunFor(time.Second)
 	}
 	report := c.Check()
