@@ -7,7 +7,8 @@
 // A log is a directory with a FORMAT file and consecutively numbered segment
 // files. A segment is a series of batches. A batch holds the records that
 // waited together, starts on a 4 KiB boundary, and is synced before the next
-// one is written. No write touches a block that holds synced data.
+// one is written. No write changes a block that holds synced data, and on Linux
+// writes bypass the page cache.
 //
 // # Torn tail or damage
 //
@@ -27,5 +28,5 @@
 // Only live entries pin a segment. When the oldest segments hold none, the log
 // appends a checkpoint of every group's metadata, hard state and truncation
 // point. Once that is durable, it renames those segments for reuse, because
-// overwriting allocated blocks needs no file system journal commit.
+// overwriting allocated blocks changes no file system metadata to sync.
 package raftlog

@@ -58,6 +58,21 @@ func TestRecordWithoutCallbackIsSyncedLazily(t *testing.T) {
 	require.Equal(t, Position(1), h.log.SyncedPosition())
 }
 
+func TestEntryReplacedDuringSyncIsNotServed(t *testing.T) {
+	h := newHarness(t, 0)
+	h.options.CacheBytes = 1
+	h.openLog()
+	replacement := []*raftpb.Entry{h.newRandomEntry(1, 2, 10)}
+	h.beforeOperation = func(errorfs.Op) error {
+		h.beforeOperation = nil
+		h.log.Append(nil, Write{Shard: 1, Entries: replacement})
+		return nil
+	}
+	h.appendEntries(1, 1, 10)
+	require.Equal(t, Position(1), h.log.SyncedPosition())
+	require.Equal(t, convertEntries(replacement), h.readAllEntries(1))
+}
+
 func TestOnlyLiveEntriesPinSegments(t *testing.T) {
 	h := newHarness(t, 0).openLog()
 	hardState := HardState{Term: 1, Vote: 2, Commit: 3}

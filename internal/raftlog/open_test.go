@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"path"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -113,6 +114,7 @@ func TestEveryTornBatchIsDroppedWhole(t *testing.T) {
 		h.appendDurably(Write{Shard: 2, Metadata: []byte("child")}, Write{Shard: 1, Entries: []*raftpb.Entry{entry}})
 		name := segmentNumber(1).String()
 		content := h.readFile(name)
+		laterBlocks := slices.Clone(content[2*blockBytes:])
 		for i := range blockCount {
 			if survivors&(1<<i) == 0 {
 				clear(content[(1+i)*blockBytes:][:blockBytes])
@@ -120,8 +122,10 @@ func TestEveryTornBatchIsDroppedWhole(t *testing.T) {
 		}
 		h.writeFile(name, content)
 
-		h.openLog()
-		require.Equal(t, Position(1), h.log.SyncedPosition())
+		require.Equal(t, Position(1), h.openLog().log.SyncedPosition())
+		// A second torn write with the same data must not complete the first.
+		h.writeFile(name, append(h.readFile(name)[:2*blockBytes], laterBlocks...))
+		require.Equal(t, Position(1), h.openLog().log.SyncedPosition())
 		require.Empty(t, h.log.Shards())
 		h.appendEntries(1, 1, 10)
 		require.Equal(t, ids.Index(2), h.openLog().log.Group(1).LastEntry().Index)

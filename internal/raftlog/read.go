@@ -10,7 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-// One read covers neighbouring entries, up to these limits.
+// One read covers neighboring entries, up to these limits.
 const (
 	maxReadGapBytes = 2 * blockBytes
 	maxReadBytes    = 1 << 20
