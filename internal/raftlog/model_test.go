@@ -77,7 +77,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 			c.beforeOperation = c.injectFault
 			c.crashCountdown = c.random.IntN(60)
 			c.reopenLog()
-			for range 400 {
+			for step := 0; step < 400 || c.crashImage != nil; step++ {
 				c.runRandomStep()
 			}
 			c.isDiskFull = false
