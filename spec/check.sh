@@ -1,0 +1,46 @@
+#!/usr/bin/env bash
+# Verifies split.pml exhaustively, and that each safeguard is needed.
+set -euo pipefail
+
+model=$(cd "$(dirname "$0")" && pwd)/split.pml
+build_directory=$(mktemp -d)
+trap 'rm -rf "$build_directory"' EXIT
+cd "$build_directory"
+
+# Usage: run_verifier OPTIMIZATION [MACRO...]. Writes the file report.
+run_verifier() {
+	local optimization=$1
+	shift
+	# -o2 keeps the variables that name the properties.
+	spin -o2 "${@/#/-D}" -a "$model" >/dev/null
+	gcc "$optimization" -w -DSAFETY -DNOREDUCE -o pan pan.c
+	./pan -n -w23 >report
+}
+
+exit_with_report() {
+	cat report
+	echo "spec: $1" >&2
+	exit 1
+}
+
+# Usage: expect_violation MACRO PROPERTY_PATTERN
+expect_violation() {
+	run_verifier -O1 "$1"
+	local violation
+	violation=$(grep -oE "violated ($2)" report) || exit_with_report "expected $1 to violate $2"
+	echo "spec: $1 $violation, as expected"
+}
+
+run_verifier -O2
+grep -q 'errors: 0$' report || exit_with_report "the model violates a property"
+if grep -qE 'Search not completed|max search depth too small' report; then
+	exit_with_report "the search was incomplete"
+fi
+echo "spec: all properties hold in $(awk '/states, stored/ { print $1 }' report) states"
+
+expect_violation NO_FENCE 'one_writable_owner|no_lost_write'
+expect_violation NO_ATOMIC_ACTIVATION no_half_built_child
+expect_violation NO_RETRY_TABLE no_repeated_write
+expect_violation RECREATE_CHILD no_lost_write
+expect_violation EARLY_DELETE 'no_half_built_child|split_ends'
+expect_violation NO_CHILD_SNAPSHOT split_ends
