@@ -53,7 +53,7 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 func (d *downstream) requestFullReports(nodeIDs []uint64) {
 	s := d.service
 	for _, id := range nodeIDs {
-		if s.leader == nil && d.subscribers.get(ids.NodeID(id)) != nil && s.upstream.relayID == 0 && ids.NodeID(id) != s.upstream.getLeaderID() {
+		if d.subscribers.get(ids.NodeID(id)) != nil {
 			s.sendMessage(ids.NodeID(id), &directorypb.Message{Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
 		}
 	}
