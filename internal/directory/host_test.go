@@ -5,9 +5,11 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"runtime"
 	"slices"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"google.golang.org/grpc/codes"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -44,18 +46,29 @@ type usage struct {
 	contactTimes map[ids.NodeID]time.Duration
 }
 
-// meteredRuntime charges the real duration of each task to a node.
+// meteredRuntime measures the real CPU time of a node's tasks while it leads the system shard.
 type meteredRuntime struct {
 	*sim.Process
-	usage *usage
+	node *testNode
 }
 
 func (r meteredRuntime) Go(task func()) {
 	r.Process.Go(func() {
-		start := time.Now()
+		if r.node.cluster.sharesMemory && r.node.GetSystemLeaderTerm() != 0 {
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			defer func(start time.Duration) { r.node.usage.cpu += readThreadCPU() - start }(readThreadCPU())
+		}
 		task()
-		r.usage.cpu += time.Since(start)
 	})
+}
+
+func readThreadCPU() time.Duration {
+	var value unix.Timespec
+	if err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &value); err != nil {
+		panic(err)
+	}
+	return time.Duration(value.Nano())
 }
 
 func (n *testNode) getID() ids.NodeID { return ids.NodeID(n.record.Id) }
@@ -70,7 +83,7 @@ func (n *testNode) newOptions(routes *routing.Table) Options {
 	n.process, n.routes = n.cluster.scheduler.NewProcess(fmt.Sprint("node ", n.record.Id)), routes
 	n.usage = usage{contactTimes: map[ids.NodeID]time.Duration{}}
 	return Options{
-		Runtime:   meteredRuntime{n.process, &n.usage},
+		Runtime:   meteredRuntime{n.process, n},
 		Logger:    slog.New(slog.NewTextHandler(&n.logs, &slog.HandlerOptions{Level: slog.LevelWarn})),
 		Host:      n,
 		Self:      n.record,
