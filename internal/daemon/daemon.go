@@ -27,6 +27,7 @@ import (
 	"github.com/finchline/splitkv/internal/formation"
 	"github.com/finchline/splitkv/internal/formationpb"
 	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/monitor"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/rpc"
@@ -141,10 +142,19 @@ func (d *daemon) serve(ctx context.Context) error {
 		return err
 	}
 	defer listener.Close()
+	var httpListener net.Listener
+	var httpAddress string
+	if config.HTTPListenAddress != "" {
+		if httpListener, err = net.Listen("tcp", config.HTTPListenAddress); err != nil {
+			return err
+		}
+		defer httpListener.Close()
+		httpAddress = httpListener.Addr().String()
+	}
 	self := &pb.Node{Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone}
 	d.server = server.New(server.Options{Logger: config.Logger, Credentials: d.credentials, Peers: d.transport})
 	d.admin = admin.New(admin.Options{
-		Self: self, Dial: d.dial,
+		Self: self, HTTPAddress: httpAddress, Dial: d.dial,
 		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
 			return d.formation.Init(ctx, request)
 		},
@@ -160,13 +170,20 @@ func (d *daemon) serve(ctx context.Context) error {
 	pb.RegisterAdminServer(d.server, d.admin)
 	formationpb.RegisterFormationServer(d.server, d.formation)
 
+	if httpListener != nil {
+		stopMonitor := monitor.Start(httpListener, monitor.Options{
+			Logger: config.Logger, Credentials: d.credentials,
+			GetNode: d.admin.GetStartedNode, Server: d.server, Transport: d.transport, Admin: d.admin,
+		})
+		defer stopMonitor()
+	}
 	failures := make(chan error, 1)
 	go func() { failures <- d.server.Serve(listener) }()
 	defer d.stop()
 	if config.FaultInput != nil {
 		go d.injectFaults()
 	}
-	config.Logger.Info("listening", "address", listener.Addr().String(), "tls", d.credentials != nil, "version", buildinfo.GetVersion())
+	config.Logger.Info("listening", "address", listener.Addr().String(), "http", httpAddress, "tls", d.credentials != nil, "version", buildinfo.GetVersion())
 	if wasMember {
 		if err = d.start(); err == nil {
 			d.learnAddresses(ctx)

@@ -64,7 +64,7 @@ func runAppendBenchmark(b *testing.B, shouldTruncate bool, megabytesPerSecond, e
 	latencies = nil
 
 	b.SetBytes(int64(entryBytes))
-	start, startCPU, startSyncCount, byteCount := time.Now(), getCPUTime(b), log.Stats().SyncCount, 0
+	start, startCPU, startSyncCount, byteCount := time.Now(), getCPUTime(b), log.Stats().SyncDurations.Count, 0
 	for ; b.Loop(); byteCount += entryBytes {
 		if megabytesPerSecond > 0 {
 			time.Sleep(time.Duration(byteCount/megabytesPerSecond)*time.Microsecond - time.Since(start))
@@ -76,7 +76,7 @@ func runAppendBenchmark(b *testing.B, shouldTruncate bool, megabytesPerSecond, e
 	b.ReportMetric(float64(latencies[len(latencies)/2].Microseconds()), "p50-us")
 	b.ReportMetric(float64(latencies[len(latencies)*99/100].Microseconds()), "p99-us")
 	b.ReportMetric(float64(getCPUTime(b)-startCPU)/float64(time.Since(start)), "cores")
-	b.ReportMetric(float64(log.Stats().SyncCount-startSyncCount)/time.Since(start).Seconds(), "syncs/s")
+	b.ReportMetric(float64(log.Stats().SyncDurations.Count-startSyncCount)/time.Since(start).Seconds(), "syncs/s")
 	require.NoError(b, closeAndWait(log))
 }
 

@@ -44,8 +44,7 @@ func TestGroupsShareOneSyncAndCallbacksRunInOrder(t *testing.T) {
 	h.runtime.advanceTime(time.Hour)
 	require.Equal(t, []any{Position(3), ids.ShardID(3), ids.ShardID(0), ids.ShardID(2)}, events)
 	stats := h.log.Stats()
-	require.EqualValues(t, 1, stats.SyncCount)
-	require.EqualValues(t, 1, stats.SyncBuckets[firstSyncBucket.Seconds()])
+	require.EqualValues(t, 1, stats.SyncDurations.Count)
 	require.EqualValues(t, blockBytes, h.log.DiskBytes())
 }
 

@@ -11,6 +11,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/histogram"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/peers"
@@ -108,6 +109,8 @@ type Counters struct {
 	Proposals, Campaigns, TermsLed              atomic.Int64
 	CompletedSplits, AbortedSplits              atomic.Int64
 	PeakBufferMemoryBytes, PeakBufferDiskBytes  atomic.Int64
+	// CutoverPauses run from a parent's commit entry until a child's first leader evaluates.
+	CutoverPauses histogram.Durations
 }
 
 func raiseTo(peak *atomic.Int64, value int64) {

@@ -68,7 +68,11 @@ func newLeader(r *Replica) *leader {
 	r.election.failedCount = 0
 
 	a := r.applier
+	endsCutover := r.cutoverEntry.Index != 0 && r.applied.Entry == r.cutoverEntry
 	r.afterApplied(r.group.lastIndex, func() {
+		if endsCutover && !l.closed {
+			r.shared.Counters.CutoverPauses.Observe(r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros)), 1)
+		}
 		a.queue.Post(func() {
 			base := kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
 			r.post(func() { l.evaluator = kv.NewEvaluator(l.term, base) })

@@ -32,8 +32,10 @@ type Replica struct {
 	logger  *slog.Logger
 	shardID ids.ShardID
 	id      ids.ReplicaID
-	queue   *env.Queue
-	applier *applier
+	// cutoverEntry is set if a cutover, not a restart or a snapshot, started the replica.
+	cutoverEntry ids.EntryID
+	queue        *env.Queue
+	applier      *applier
 
 	view      atomic.Pointer[View]
 	status    atomic.Pointer[pb.ShardStatus] // nil unless leading
@@ -76,6 +78,9 @@ func Start(shared *Shared, options Options) *Replica {
 		shardID: shardID,
 		id:      ids.ReplicaID(record.ReplicaId),
 		applied: appliedReport{Applied: options.State.Applied, store: options.Store},
+	}
+	if options.FirstLeader != 0 && r.applied.Split != nil {
+		r.cutoverEntry = r.applied.Entry
 	}
 	r.queue = env.NewBatchQueue(shared.Runtime, r.advance)
 	r.view.Store(&View{Shard: r.applied.Shard, Split: r.applied.Split})

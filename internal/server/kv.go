@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"context"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -101,12 +102,13 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request) (*pb.Respo
 	if err != nil {
 		return nil, err
 	}
-	responses := make(channelResponder, 1)
+	start, responses := time.Now(), make(channelResponder, 1)
 	node.Execute([]*pb.Request{request}, responses)
 	select {
 	case <-ctx.Done():
 		return nil, status.FromContextError(ctx.Err()).Err()
 	case response := <-responses:
+		k.server.counters.requestDurations.Observe(time.Since(start), 1)
 		if response.Failure.GetReason() == pb.Failure_REASON_INVALID {
 			return nil, status.Error(codes.InvalidArgument, response.Failure.Message)
 		}

@@ -1,10 +1,15 @@
 package server
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/finchline/splitkv/internal/histogram"
+)
 
 type counters struct {
 	streams                         atomic.Int64
 	refusedConnections, deniedCalls atomic.Uint64
+	requestDurations                histogram.Durations
 }
 
 // Stats holds the server's counters.
@@ -15,6 +20,8 @@ type Stats struct {
 	RefusedConnectionCount uint64
 	// DeniedCallCount counts calls and requests that the caller's role forbids.
 	DeniedCallCount uint64
+	// RequestDurations gives every request of a batch the duration of the slowest.
+	RequestDurations histogram.Reading
 }
 
 // Stats returns the current counters.
@@ -23,5 +30,6 @@ func (s *Server) Stats() Stats {
 		StreamCount:            s.counters.streams.Load(),
 		RefusedConnectionCount: s.counters.refusedConnections.Load(),
 		DeniedCallCount:        s.counters.deniedCalls.Load(),
+		RequestDurations:       s.counters.requestDurations.Read(),
 	}
 }

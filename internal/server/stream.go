@@ -50,7 +50,10 @@ func (s *Server) newStream(conn batchConn, identity security.Identity) (*stream,
 	if err != nil {
 		return nil, err
 	}
-	return &stream{server: s, node: node, conn: conn, identity: identity, window: newWindow(), readerDone: make(chan struct{})}, nil
+	return &stream{
+		server: s, node: node, conn: conn, identity: identity,
+		window: newWindow(&s.counters.requestDurations), readerDone: make(chan struct{}),
+	}, nil
 }
 
 // serveFrames serves a ProtocolKV connection and closes it.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/histogram"
 	"github.com/finchline/splitkv/internal/rpc"
 )
 
@@ -72,7 +73,7 @@ func TestStreamStopsReadingAtItsWindow(t *testing.T) {
 }
 
 func TestWindowBoundsQueuedResponses(t *testing.T) {
-	w := newWindow()
+	w := newWindow(&histogram.Durations{})
 	requests := make([]*pb.Request, 200)
 	admitted := w.admit(requests)
 	record := &pb.Record{Value: make([]byte, 1<<20)}

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/histogram"
 )
 
 // The limits of one stream.
@@ -27,6 +29,8 @@ const (
 // window holds a stream's requests from admission until their responses are
 // taken for sending. One goroutine admits, one takes, and any may respond.
 type window struct {
+	durations *histogram.Durations
+
 	mutex sync.Mutex
 	// hasRoom wakes the reader, and hasWork the writer.
 	hasRoom, hasWork sync.Cond
@@ -47,8 +51,8 @@ type queuedResponse struct {
 	size     int
 }
 
-func newWindow() *window {
-	w := &window{}
+func newWindow(durations *histogram.Durations) *window {
+	w := &window{durations: durations}
 	w.hasRoom.L, w.hasWork.L = &w.mutex, &w.mutex
 	return w
 }
@@ -56,16 +60,17 @@ func newWindow() *window {
 // admission is the Responder of requests that were admitted together. Their
 // bytes alias one buffer, so they are released together.
 type admission struct {
-	window               *window
-	pendingCount, weight int
+	window                                *window
+	start                                 time.Time
+	requestCount, pendingCount, byteCount int
 }
 
 // admit waits until the window is below its limits. It returns nil if the
 // window has closed, and then requests must not be executed.
 func (w *window) admit(requests []*pb.Request) *admission {
-	admitted := &admission{window: w, pendingCount: len(requests)}
+	admitted := &admission{window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests)}
 	for _, request := range requests {
-		admitted.weight += request.SizeVT()
+		admitted.byteCount += request.SizeVT()
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -76,7 +81,7 @@ func (w *window) admit(requests []*pb.Request) *admission {
 		return nil
 	}
 	w.executingCount += len(requests)
-	w.executingBytes += admitted.weight
+	w.executingBytes += admitted.byteCount
 	return admitted
 }
 
@@ -86,7 +91,8 @@ func (a *admission) Respond(response *pb.Response) {
 	defer w.mutex.Unlock()
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {
-		w.executingBytes -= a.weight
+		w.executingBytes -= a.byteCount
+		w.durations.Observe(time.Since(a.start), a.requestCount)
 	}
 	if w.closed {
 		return
