@@ -136,6 +136,18 @@ func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64)
 	progress := newProgressPrinter(command)
 	defer progress.clear()
 	err := adminclient.Poll(ctx, func() (bool, error) {
+		// The directory must agree with the leaders, because it decides whether the node can be removed.
+		cluster, err := admin.GetCluster(ctx, &pb.GetClusterRequest{})
+		if err != nil {
+			return false, err
+		}
+		node, err := cluster.FindNode(ids.NodeID(nodeID))
+		if err != nil {
+			return false, err
+		}
+		if node.Node.State == pb.Node_STATE_ACTIVE && cluster.SystemLeaderNodeId != 0 {
+			return false, withExitCode(exitConflict, errors.New("the node was undrained"))
+		}
 		var remaining []*pb.ShardStatus
 		for _, request := range []*pb.ListShardsRequest{{}, {ShardId: uint64(ids.SystemShard)}} {
 			listing, err := admin.ListShards(ctx, request)
@@ -151,12 +163,12 @@ func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64)
 		if len(remaining) > 0 {
 			progress.print(fmt.Sprintf("node %d: replicas left: %d; %s", nodeID, len(remaining), describeMove(remaining[0])))
 		}
-		return len(remaining) == 0, nil
+		return len(remaining) == 0 && node.Load.GetReplicaCount() == 0, nil
 	})
-	if err != nil {
-		return fmt.Errorf("stopped following the drain, which continues until `splitkv node undrain %d`: %w", nodeID, err)
+	if ctx.Err() != nil || adminclient.IsTransient(err) {
+		return fmt.Errorf("stopped following the drain, which continues until `splitkv node undrain %d`: %w", nodeID, cmp.Or(err, ctx.Err()))
 	}
-	return nil
+	return err
 }
 
 func newConfirmDiskCommand(options *globalOptions) *cobra.Command {

@@ -142,8 +142,9 @@ func listFounderAddresses(founding *formationpb.Founding, plan *directory.Plan, 
 	return addresses
 }
 
+// forEachAddress makes every call, even after one has failed, and returns the first error.
 func forEachAddress(ctx context.Context, addresses []string, call func(ctx context.Context, index int, address string) error) error {
-	group, ctx := errgroup.WithContext(ctx)
+	var group errgroup.Group
 	group.SetLimit(maxParallelCalls)
 	for index, address := range addresses {
 		group.Go(func() error { return call(ctx, index, address) })

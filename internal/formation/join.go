@@ -60,6 +60,9 @@ func (s *Service) tryJoin(ctx context.Context, address string, request *formatio
 	if s.isMember() {
 		return nil
 	}
+	if s.record.Load().Founding != nil {
+		return s.initializeFounder()
+	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	response, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Join, request)
@@ -67,7 +70,10 @@ func (s *Service) tryJoin(ctx context.Context, address string, request *formatio
 		return err
 	}
 	if response.Founding != nil {
-		return s.found(response.Founding)
+		if err := s.saveCluster(response.Founding.ClusterId, response.Founding); err != nil {
+			return err
+		}
+		return s.initializeFounder()
 	}
 	if err := s.saveCluster(response.ClusterId, nil); err != nil {
 		return err

@@ -84,7 +84,7 @@ func Open(options Options) (*Service, error) {
 		err = fmt.Errorf("data directory %s holds a node but lacks its %s file", options.DataDirectory, recordFile)
 	case service.isMember():
 	case record.GetFounding() != nil:
-		err = service.found(record.Founding)
+		err = service.initializeFounder()
 	case record == nil || record.ClusterId != "":
 		// The directory is new, its join was interrupted, or its log was deleted.
 		err = service.saveRecord(newRecord())
@@ -132,7 +132,7 @@ func (s *Service) Describe(context.Context, *formationpb.DescribeRequest) (*form
 	return &formationpb.Description{Record: s.record.Load(), Node: node}, nil
 }
 
-// Found implements formationpb.FormationServer.
+// Found implements formationpb.FormationServer. It only stores the plan; Complete creates the replicas.
 func (s *Service) Found(_ context.Context, founding *formationpb.Founding) (*formationpb.FoundResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -142,25 +142,27 @@ func (s *Service) Found(_ context.Context, founding *formationpb.Founding) (*for
 		return &formationpb.FoundResponse{IsOtherDisk: true}, nil
 	case record.ClusterId != "" && record.ClusterId != founding.ClusterId:
 		return nil, newAlreadyInitializedError(s.options.Self.Address, record.ClusterId)
-	case s.isMember():
+	case record.ClusterId != "":
 		return &formationpb.FoundResponse{}, nil
 	}
-	return &formationpb.FoundResponse{}, s.found(founding)
+	if _, err := decodePlan(founding); err != nil {
+		return nil, err
+	}
+	return &formationpb.FoundResponse{}, s.saveCluster(founding.ClusterId, founding)
 }
 
-func (s *Service) found(founding *formationpb.Founding) error {
-	plan, err := decodePlan(founding)
+// initializeFounder makes the node a member by its stored plan.
+func (s *Service) initializeFounder() error {
+	record := s.record.Load()
+	plan, err := decodePlan(record.Founding)
 	if err != nil {
 		return err
 	}
-	index := slices.Index(founding.DiskIds, s.record.Load().DiskId)
+	index := slices.Index(record.Founding.DiskIds, record.DiskId)
 	if index < 0 {
 		return status.Error(codes.InvalidArgument, "the founding plan does not include this node's disk")
 	}
-	if err := s.saveCluster(founding.ClusterId, founding); err != nil {
-		return err
-	}
-	return s.options.Member.Initialize(founding.ClusterId, ids.NodeID(plan.GetNodes()[index].Id), plan, directory.EncodeInitialState(plan))
+	return s.options.Member.Initialize(record.ClusterId, ids.NodeID(plan.GetNodes()[index].Id), plan, directory.EncodeInitialState(plan))
 }
 
 func decodePlan(founding *formationpb.Founding) (*directory.Plan, error) {
@@ -175,10 +177,15 @@ func decodePlan(founding *formationpb.Founding) (*directory.Plan, error) {
 func (s *Service) Complete(_ context.Context, request *formationpb.CompleteRequest) (*formationpb.CompleteResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.isMember() && s.record.Load().Founding.GetClusterId() == request.ClusterId && request.ClusterId != "" {
-		return &formationpb.CompleteResponse{}, s.saveCluster(request.ClusterId, nil)
+	if founding := s.record.Load().Founding; founding == nil || founding.ClusterId != request.ClusterId {
+		return &formationpb.CompleteResponse{}, nil
 	}
-	return &formationpb.CompleteResponse{}, nil
+	if !s.isMember() && !s.isClosed {
+		if err := s.initializeFounder(); err != nil {
+			return nil, err
+		}
+	}
+	return &formationpb.CompleteResponse{}, s.saveCluster(request.ClusterId, nil)
 }
 
 // Join implements formationpb.FormationServer.

@@ -30,7 +30,7 @@ type Record struct {
 	DiskId string `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
 	// Empty until the node starts to become a member.
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	// Kept until every founder has been founded.
+	// Kept until every founder has stored it.
 	Founding      *Founding `protobuf:"bytes,4,opt,name=founding,proto3" json:"founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -32,9 +32,10 @@ const (
 // Formation turns empty nodes into members of a cluster. Only nodes may call it.
 type FormationClient interface {
 	Describe(ctx context.Context, in *DescribeRequest, opts ...grpc.CallOption) (*Description, error)
-	// Found makes the receiver a founder. It does nothing on a member of the same cluster.
+	// Found makes the receiver store the Founding. It does nothing on a node of the same cluster.
 	Found(ctx context.Context, in *Founding, opts ...grpc.CallOption) (*FoundResponse, error)
-	// Complete makes the receiver forget the Founding, so that it is never used again.
+	// Complete follows once every founder has stored the Founding. The receiver
+	// starts as a member, and then forgets the Founding so that it is never used again.
 	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*CompleteResponse, error)
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 }
@@ -94,9 +95,10 @@ func (c *formationClient) Join(ctx context.Context, in *JoinRequest, opts ...grp
 // Formation turns empty nodes into members of a cluster. Only nodes may call it.
 type FormationServer interface {
 	Describe(context.Context, *DescribeRequest) (*Description, error)
-	// Found makes the receiver a founder. It does nothing on a member of the same cluster.
+	// Found makes the receiver store the Founding. It does nothing on a node of the same cluster.
 	Found(context.Context, *Founding) (*FoundResponse, error)
-	// Complete makes the receiver forget the Founding, so that it is never used again.
+	// Complete follows once every founder has stored the Founding. The receiver
+	// starts as a member, and then forgets the Founding so that it is never used again.
 	Complete(context.Context, *CompleteRequest) (*CompleteResponse, error)
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	mustEmbedUnimplementedFormationServer()

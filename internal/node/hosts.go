@@ -19,7 +19,6 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool {
 
 func (h replicaHost) GetDiskFreeBytes() int64    { return h.housekeeper.diskFreeBytes.Load() }
 func (h replicaHost) GetCPUUtilization() float64 { return h.options.GetCPUUtilization() }
-func (h replicaHost) IsDraining() bool           { return h.isDraining.Load() }
 func (h replicaHost) Fail(err error)             { h.options.OnFailure(err) }
 
 func (h replicaHost) AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error)) {

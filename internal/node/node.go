@@ -71,8 +71,7 @@ type Node struct {
 	shared  *replica.Shared
 	routes  *routing.Table
 	// diskEpoch is what the witness stores beside the log's position.
-	diskEpoch  atomic.Uint64
-	isDraining atomic.Bool
+	diskEpoch atomic.Uint64
 	// foundingStores are open from Initialize until Start.
 	foundingStores map[ids.ShardID]*storage.Store
 
@@ -218,14 +217,14 @@ func (n *Node) ClusterTime() ids.Timestamp { return n.shared.Peers.ClusterTime()
 // Drain hands the node's leaderships to other nodes, and runs done when none
 // that can move is left, or after a timeout.
 func (n *Node) Drain(done func()) {
-	n.isDraining.Store(true)
+	n.shared.Peers.BeginDrain()
 	runtime := n.options.Runtime
 	deadline := runtime.Elapsed() + drainTimeout
 	var poll func()
 	poll = func() {
 		isLeading := false
 		for _, r := range n.replicas.list() {
-			if view := r.View(); view.IsLeader && n.hasLivePeer(view.Shard) {
+			if view := r.View(); view.IsLeader && n.hasSuccessor(view.Shard) {
 				isLeading = true
 				r.Wake()
 			}
@@ -239,9 +238,9 @@ func (n *Node) Drain(done func()) {
 	runtime.Go(poll)
 }
 
-func (n *Node) hasLivePeer(shard *pb.Shard) bool {
+func (n *Node) hasSuccessor(shard *pb.Shard) bool {
 	for _, member := range shard.Replicas {
-		if member.IsVoter() && member.NodeID() != n.shared.NodeID && n.shared.Peers.IsLive(member.NodeID()) {
+		if member.IsVoter() && n.shared.Peers.IsLive(member.NodeID()) && !n.shared.Peers.IsDraining(member.NodeID()) {
 			return true
 		}
 	}

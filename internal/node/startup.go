@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/directory"
 	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/gateway"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
@@ -27,6 +28,8 @@ var foundingEntry = ids.EntryID{Term: 1, Index: 1}
 
 // seedVersion is the version of the rows in seed tables.
 const seedVersion ids.Version = 1
+
+const maxParallelCreations = 32
 
 func createDirectories(fs vfs.FS, layout catalog.Layout) error {
 	for _, path := range []string{layout.Log(), layout.Stores(), layout.Splits(), layout.Snapshots()} {
@@ -84,8 +87,7 @@ func (n *Node) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan,
 	}
 	// The stores are created only once the log is not empty; see checkUninitialized.
 	n.shared.Catalog.Update(func() {
-		n.options.Runtime.Go(func() {
-			records, err := n.createFoundingStores(id, plan, seedTables)
+		n.createFoundingStores(id, plan, seedTables, func(records []*statepb.Catalog, err error) {
 			if err != nil {
 				done(err)
 				return
@@ -102,30 +104,40 @@ func (n *Node) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan,
 	}, func(batch *catalog.Batch) { batch.EditIdentity(func(*statepb.Identity) {}) })
 }
 
-func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTables []string) ([]*statepb.Catalog, error) {
-	if err := n.removeUnclaimed(n.shared.Layout.Stores(), nil); err != nil {
-		return nil, err
-	}
+// createFoundingStores creates several stores at a time, because each waits for a series of fsyncs.
+func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTables []string, done func([]*statepb.Catalog, error)) {
 	var records []*statepb.Catalog
 	for _, shard := range plan.GetShards() {
-		member := shard.FindReplicaOnNode(id)
-		if member == nil {
-			continue
+		if member := shard.FindReplicaOnNode(id); member != nil {
+			name := catalog.NameStore(shard.ShardID(), 0)
+			records = append(records, &statepb.Catalog{State: statepb.Catalog_STATE_ACTIVE, ReplicaId: member.ReplicaId, Directory: name, Shard: shard})
 		}
-		tables := seedTables
+	}
+	stores := make([]*storage.Store, len(records))
+	create := func(index int) (err error) {
+		shard, tables := records[index].Shard, seedTables
 		if shard.ShardID() == ids.SystemShard {
 			tables = nil
 		}
-		name := catalog.NameStore(shard.ShardID(), 0)
 		state := replica.EncodeInitialState(shard, foundingEntry, seedVersion)
-		store, err := n.shared.Engine.Create(n.shared.Layout.Store(name), storage.Mark{Index: foundingEntry.Index}, state, tables)
+		stores[index], err = n.shared.Engine.Create(n.shared.Layout.Store(records[index].Directory), storage.Mark{Index: foundingEntry.Index}, state, tables)
 		if err != nil {
-			return nil, fmt.Errorf("create store of shard %d: %w", shard.Id, err)
+			return fmt.Errorf("create store of shard %d: %w", shard.Id, err)
 		}
-		n.foundingStores[shard.ShardID()] = store
-		records = append(records, &statepb.Catalog{State: statepb.Catalog_STATE_ACTIVE, ReplicaId: member.ReplicaId, Directory: name, Shard: shard})
+		return nil
 	}
-	return records, nil
+	n.options.Runtime.Go(func() {
+		if err := n.removeUnclaimed(n.shared.Layout.Stores(), nil); err != nil {
+			done(nil, err)
+			return
+		}
+		env.ForEach(n.options.Runtime, len(records), maxParallelCreations, create, func(err error) {
+			for index, record := range records {
+				n.foundingStores[record.Shard.ShardID()] = stores[index]
+			}
+			done(records, err)
+		})
+	})
 }
 
 // Start opens the stores of an initialized node and starts its replicas.

@@ -760,8 +760,10 @@ type Ping struct {
 	WallMicros int64 `protobuf:"varint,4,opt,name=wall_micros,json=wallMicros,proto3" json:"wall_micros,omitempty"`
 	// In a reply: the boot to which sent_nanos belongs.
 	RequesterBootId uint64 `protobuf:"varint,5,opt,name=requester_boot_id,json=requesterBootId,proto3" json:"requester_boot_id,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The sender is about to stop, and takes no leadership.
+	IsDraining    bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -827,6 +829,13 @@ func (x *Ping) GetRequesterBootId() uint64 {
 		return x.RequesterBootId
 	}
 	return 0
+}
+
+func (x *Ping) GetIsDraining() bool {
+	if x != nil {
+		return x.IsDraining
+	}
+	return false
 }
 
 // Forward hands requests to the node that is believed to lead their shard.
@@ -1669,7 +1678,7 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
-	"\x0eREASON_RETIRED\x10\x02\"\xa6\x01\n" +
+	"\x0eREASON_RETIRED\x10\x02\"\xc7\x01\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -1677,7 +1686,9 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\bis_reply\x18\x03 \x01(\bR\aisReply\x12\x1f\n" +
 	"\vwall_micros\x18\x04 \x01(\x03R\n" +
 	"wallMicros\x12*\n" +
-	"\x11requester_boot_id\x18\x05 \x01(\x04R\x0frequesterBootId\"\x96\x01\n" +
+	"\x11requester_boot_id\x18\x05 \x01(\x04R\x0frequesterBootId\x12\x1f\n" +
+	"\vis_draining\x18\x06 \x01(\bR\n" +
+	"isDraining\"\x96\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +

@@ -254,6 +254,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.IsReply = m.IsReply
 	r.WallMicros = m.WallMicros
 	r.RequesterBootId = m.RequesterBootId
+	r.IsDraining = m.IsDraining
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -909,6 +910,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.RequesterBootId != that.RequesterBootId {
+		return false
+	}
+	if this.IsDraining != that.IsDraining {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2065,6 +2069,16 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsDraining {
+		i--
+		if m.IsDraining {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.RequesterBootId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequesterBootId))
 		i--
@@ -3154,6 +3168,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.RequesterBootId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequesterBootId))
+	}
+	if m.IsDraining {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5171,6 +5188,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8520,6 +8557,26 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDraining", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDraining = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

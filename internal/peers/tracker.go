@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -38,7 +39,8 @@ type Options struct {
 // Tracker is safe for concurrent use.
 type Tracker struct {
 	Options
-	bootID uint64
+	bootID     uint64
+	isDraining atomic.Bool
 
 	mu    sync.RWMutex
 	peers map[ids.NodeID]*peer
@@ -52,6 +54,7 @@ type peer struct {
 	silence        time.Duration
 	sincePing      time.Duration
 	clock          clockSample
+	isDraining     bool
 }
 
 func (p *peer) isLive() bool { return p.silence < silenceTimeout }
@@ -91,6 +94,27 @@ func (t *Tracker) IsLive(node ids.NodeID) bool {
 	return node == t.Self || p != nil && p.isLive()
 }
 
+// BeginDrain tells the peers, at the next Tick, that this node is about to stop.
+func (t *Tracker) BeginDrain() {
+	t.isDraining.Store(true)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.peers {
+		p.sincePing = pingInterval
+	}
+}
+
+// IsDraining reports whether node, which may be this one, is about to stop.
+func (t *Tracker) IsDraining(node ids.NodeID) bool {
+	if node == t.Self {
+		return t.isDraining.Load()
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return p != nil && p.isDraining
+}
+
 // Tick sends the pings that are due. The caller runs it once each interval.
 func (t *Tracker) Tick(interval time.Duration) {
 	var due, suspected []ids.NodeID
@@ -116,7 +140,7 @@ func (t *Tracker) Tick(interval time.Duration) {
 	slices.Sort(due)
 	slices.Sort(suspected)
 	for _, id := range due {
-		t.Send(id, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(elapsed)})
+		t.Send(id, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(elapsed), IsDraining: t.isDraining.Load()})
 	}
 	for _, id := range suspected {
 		t.OnChange(id)
@@ -137,7 +161,7 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	if !ping.IsReply {
 		t.Send(from, &peerpb.Ping{
 			BootId: t.bootID, SentNanos: ping.SentNanos, RequesterBootId: ping.BootId,
-			IsReply: true, WallMicros: int64(t.Runtime.Now()),
+			IsReply: true, WallMicros: int64(t.Runtime.Now()), IsDraining: t.isDraining.Load(),
 		})
 	}
 	changed := false
@@ -145,13 +169,14 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	switch p := t.peers[from]; {
 	case p == nil:
 	case !ping.IsReply:
+		p.isDraining = ping.IsDraining
 		// Only a reply shows that both directions work, so ask for one now.
 		if !p.isLive() || p.bootID != ping.BootId {
 			p.sincePing = pingInterval
 		}
 	case ping.RequesterBootId == t.bootID:
 		changed = !p.isLive() || p.bootID != ping.BootId
-		p.silence, p.bootID = 0, ping.BootId
+		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
 		p.clock.observe(ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed())
 	}
 	t.mu.Unlock()

@@ -77,7 +77,6 @@ type Host interface {
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool
 	GetDiskFreeBytes() int64
 	GetCPUUtilization() float64
-	IsDraining() bool
 	AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error))
 	RecordVerification(id uint64, verification *pb.Verification)
 	// NotifyChange reports that a replica's View has changed.

@@ -79,7 +79,7 @@ func (t *leaderTransfer) handOver() {
 // campaign while a configuration change is unapplied.
 func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 	l := t.leader
-	return len(l.controls) == 0 && l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
+	return len(l.controls) == 0 && !l.shared.Peers.IsDraining(l.group.findNode(id)) && l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
 func (t *leaderTransfer) advance() {
@@ -107,7 +107,7 @@ func (t *leaderTransfer) tick() {
 	case t.isRequested && l.group.raft.BasicStatus().LeadTransferee == 0, !t.isRequested && t.target != 0 && l.now > t.deadline:
 		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time", l.group.findNode(t.target), r.shardID))
 	case t.target != 0:
-	case l.shared.Host.IsDraining(), t.stalledTicks >= stalledApplyTicks, l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
+	case l.shared.Peers.IsDraining(l.shared.NodeID), t.stalledTicks >= stalledApplyTicks, l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
 		t.handOver()
 	}
 }

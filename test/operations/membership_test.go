@@ -51,7 +51,7 @@ func TestJoinMoveDrainAndRemoveUnderLoad(t *testing.T) {
 
 	cluster.mustRun("node", "remove", "2")
 	require.Zero(t, cluster.countReplicas(2))
-	cluster.run("node", "undrain", "2").RequireFailure(t, exitConflict, "removed")
+	cluster.run("node", "undrain", "2").RequireFailure(t, exitNotFound, "no node 2")
 	require.NoError(t, cluster.Stop(cluster.FindIndex(2)))
 	cluster.waitForReplication()
 	load.stop()
@@ -104,7 +104,7 @@ func TestConfirmDiskEndsWaitForLostVoter(t *testing.T) {
 		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
 	}
 	cluster.run("cluster", "status", "--check").RequireFailure(t, exitUnavailable, "no leader")
-	require.Contains(t, cluster.runOnNode(0, "node", "status").RequireSuccess(t), "recover")
+	require.Contains(t, cluster.runOnNode(0, "node", "status").RequireSuccess(t), "confirm-disk")
 
 	cluster.runOnNode(0, "node", "confirm-disk").RequireFailure(t, exitUsage, "--accept-data-loss")
 	for _, index := range survivors {

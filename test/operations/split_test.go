@@ -115,7 +115,7 @@ func TestBadInputChangesNothing(t *testing.T) {
 		{exitUsage, `"z"`, []string{"shard", "split", firstShard, "--at", "z"}},
 		{exitUsage, `"t"`, []string{"shard", "split", "3", "--at", "t"}},
 		{exitUsage, "partition", []string{"shard", "split", firstShard, "--at", "seat/e42/sec001#07"}},
-		{exitUsage, "system", []string{"shard", "split", formatID(ids.SystemShard), "--at", "m"}},
+		{exitConflict, "system", []string{"shard", "split", formatID(ids.SystemShard), "--at", "m"}},
 		{exitNotFound, "99", []string{"shard", "split", "99"}},
 		{exitNotFound, "99", []string{"shard", "list", "99"}},
 		{exitNotFound, "99", []string{"shard", "verify", "99"}},
