@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"io"
 	"reflect"
+	"strings"
 	"time"
 	"unicode/utf8"
 
@@ -118,7 +119,7 @@ func unmarshalStrictly(data []byte, target any) error {
 	case err == nil:
 		return nil
 	case !ok:
-		return fmt.Errorf("invalid JSON: %w", err)
+		return errors.New("invalid JSON: " + strings.TrimPrefix(err.Error(), "jsontext: "))
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.100q", semantic.JSONPointer.LastToken())
 	case semantic.JSONPointer == "":

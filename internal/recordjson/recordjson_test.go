@@ -65,6 +65,7 @@ func TestBadTxnNamesItsCause(t *testing.T) {
 		`[{"op": "put", "key": "a", "value": "", "ttl": "10"}]`:   `expected a duration`,
 		`[{"op": "delete", "key": "a", "value": "b"}]`:            `a value needs "op": "put"`,
 		`[{"op": "put", "key": "a", "value": "", "by": 1}]`:       `field "by" needs`,
+		`[{"op": "delete", "key": "a", "if_version": null}]`:      `field "if_version" is null`,
 		`[{"op": "ttl", "key": "a"}]`:                             `needs the field "ttl"`,
 	} {
 		_, err := ParseTxn([]byte(text))

@@ -2,6 +2,8 @@ package recordjson
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json/jsontext"
@@ -46,6 +48,9 @@ func parseOperation(data []byte) (client.Op, error) {
 	if err := unmarshalStrictly(data, &o); err != nil {
 		return client.Op{}, err
 	}
+	if err := checkNoNull(data); err != nil {
+		return client.Op{}, err
+	}
 	key, err := decodeBytes("key", o.Key, o.KeyBase64)
 	if err != nil {
 		return client.Op{}, err
@@ -86,6 +91,19 @@ func parseOperation(data []byte) (client.Op, error) {
 		return client.OpCheck(string(key), options...), nil
 	}
 	return client.Op{}, fmt.Errorf(`field "op" is %.100q; expected put, delete, incr, ttl or check`, o.Op)
+}
+
+// checkNoNull refuses a null field, as a script writes for a failed look-up.
+// Taking it as absent would silently drop a condition, a bound or a TTL.
+func checkNoNull(object []byte) error {
+	var fields map[string]any
+	err := unmarshalStrictly(object, &fields)
+	for _, name := range slices.Sorted(maps.Keys(fields)) {
+		if fields[name] == nil {
+			return fmt.Errorf("field %q is null; give it a value or omit it", name)
+		}
+	}
+	return err
 }
 
 // listOptions returns the conditions and bounds. The client refuses those that do not fit the op.
