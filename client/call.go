@@ -86,7 +86,8 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 		request: request, done: done, byteCount: request.SizeVT(),
 		deadline: now + min(timeout, maxReadTimeout), scheduleIndex: unscheduled,
 	}
-	if call.retry.IsWrite = request.IsWrite(); call.retry.IsWrite {
+	call.retry.IsWrite, call.retry.IsBulk = request.IsWrite(), request.Load != nil
+	if call.retry.IsWrite {
 		call.deadline = now + min(timeout, maxWriteTimeout)
 	}
 

@@ -68,6 +68,15 @@ func scanPage(ctx context.Context, store Store, start, end string, limit int) (p
 	return page, err
 }
 
+func sendValue[T any](ctx context.Context, queue chan<- T, value T) error {
+	select {
+	case queue <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
 // fileMode keeps a copy of the data as private as the data.
 const fileMode = 0o600
 

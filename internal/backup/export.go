@@ -8,7 +8,10 @@ import (
 	"io"
 	"os"
 
+	"golang.org/x/sync/errgroup"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/recordjson"
 )
@@ -19,26 +22,34 @@ const lineStart = `{"key`
 // Export writes the records of span to output as JSON Lines, in key order. Like
 // any scan, it is not one snapshot.
 func Export(ctx context.Context, store Store, span keys.Range, output io.Writer, progress *Progress) error {
-	buffered := bufio.NewWriterSize(output, 1<<20)
-	for start := string(span.Start); ; {
-		page, err := scanPage(ctx, store, start, string(span.End), pb.MaxScanLimit)
-		if err != nil {
-			return err
-		}
-		for _, record := range page.Records {
-			byteCount, err := recordjson.WriteLine(buffered, record)
-			if err != nil {
+	group, ctx := errgroup.WithContext(ctx)
+	pages := make(chan []client.Record, 1) // One page is read while another is encoded.
+	group.Go(func() error {
+		defer close(pages)
+		for start := string(span.Start); ; {
+			page, err := scanPage(ctx, store, start, string(span.End), pb.MaxScanLimit)
+			if err == nil {
+				err = sendValue(ctx, pages, page.Records)
+			}
+			if start = page.NextStart; err != nil || start == "" {
 				return err
 			}
-			progress.add(1, byteCount)
 		}
-		if err := buffered.Flush(); err != nil {
-			return err
+	})
+	group.Go(func() error {
+		buffered := bufio.NewWriterSize(output, 1<<20)
+		for records := range pages {
+			for _, record := range records {
+				byteCount, err := recordjson.WriteLine(buffered, record)
+				if err != nil {
+					return err
+				}
+				progress.add(1, byteCount)
+			}
 		}
-		if start = page.NextStart; start == "" {
-			return nil
-		}
-	}
+		return buffered.Flush()
+	})
+	return group.Wait()
 }
 
 // ExportFile exports to a new file. With resume, it continues after the last

@@ -108,7 +108,7 @@ func readChunks(ctx context.Context, input io.Reader, chunks chan<- *chunk) erro
 		next := &chunk{data: data[:end], parsed: make(chan struct{}), loaded: make(chan struct{}, laneCount)}
 		rest = data[end:]
 		go next.parseLines()
-		if err := sendChunk(ctx, chunks, next); err != nil {
+		if err := sendValue(ctx, chunks, next); err != nil {
 			return err
 		}
 	}
@@ -160,7 +160,7 @@ func dispatchChunks(ctx context.Context, chunks <-chan *chunk, queues []chan *ch
 			}
 			<-next.parsed
 			for _, queue := range queues {
-				if err := sendChunk(ctx, queue, next); err != nil {
+				if err := sendValue(ctx, queue, next); err != nil {
 					return err
 				}
 			}
@@ -168,15 +168,6 @@ func dispatchChunks(ctx context.Context, chunks <-chan *chunk, queues []chan *ch
 				return nil
 			}
 		}
-	}
-}
-
-func sendChunk(ctx context.Context, queue chan<- *chunk, next *chunk) error {
-	select {
-	case queue <- next:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
 	}
 }
 

@@ -29,8 +29,10 @@ const (
 // owner must discard any late response to an earlier one: its conflict or
 // rejection says nothing about the attempts that followed.
 type State struct {
-	// IsWrite is set before the first attempt.
-	IsWrite bool
+	// IsWrite and IsBulk are set before the first attempt. A bulk request waits
+	// out an overload: its sender has few in flight, so waiting slows it down,
+	// whereas a refusal would make it repeat the parts that had succeeded.
+	IsWrite, IsBulk bool
 
 	inFlight     bool
 	inDoubt      bool
@@ -86,7 +88,7 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 	case pb.Failure_REASON_INVALID, pb.Failure_REASON_DEADLINE_PASSED, pb.Failure_REASON_PERMISSION_DENIED:
 		return Decision{Result: s.newResult(response.Failure)}
 	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
-		if reason == pb.Failure_REASON_DISK_FULL || !budget.Withdraw() {
+		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw() {
 			// A prompt refusal sheds the load, but only a write that is not in doubt can be refused.
 			if !s.inDoubt {
 				return Decision{Result: s.newResult(response.Failure)}

@@ -91,6 +91,15 @@ func TestEmptyBudgetSlowsFailoverButDoesNotFailIt(t *testing.T) {
 	}
 }
 
+func TestBulkRequestWaitsOutOverloadButNotFullDisk(t *testing.T) {
+	budget := Budget{surplus: -idleBudget}
+	state := State{IsWrite: true, IsBulk: true}
+	state.BeginAttempt()
+	require.Nil(t, state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf).Result)
+	state.BeginAttempt()
+	require.NotNil(t, state.Decide(newRejection(pb.Failure_REASON_DISK_FULL), &budget, returnHalf).Result)
+}
+
 func TestWatermarkIsLowestUnfinishedSequence(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var window Window
