@@ -12,7 +12,7 @@ const (
 	replayBatchRunCount = 8
 	// A linked child compacts only above this read amplification, because a
 	// compaction rewrites files that it shares with the parent.
-	pausedReadAmplification = storage.HealthyReadAmplification * 2 / 3
+	pausedReadAmplification = storage.HealthyReadAmplification * 3 / 4
 )
 
 func (s *Staging) startReplay() error {

@@ -1,23 +1,17 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
 )
 
 const (
-	// flushFileBytes keeps level-0 files narrow, so that compactions of
-	// different key ranges run in parallel.
-	flushFileBytes     = 8 << 20
 	minFlushRetryDelay = 20 * time.Millisecond
 	maxFlushRetryShift = 6
 )
@@ -86,15 +80,8 @@ func (s *Store) flushOldest() {
 
 func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.Span) (err error) {
 	flush := Flush{From: from, To: tables.record.mark.Index}
-	for _, span := range clipSpans(spans, rowSpan) {
-		cursor := memtable.NewCursor(tables.views, span.Start, span.End)
-		for key, value := cursor.Next(); key != nil; {
-			table := RowTable{Path: s.makeTemporaryPath(strconv.Itoa(len(flush.RowTables))), FirstKey: key}
-			if key, value, err = s.writeRowTable(&table, value, cursor); err != nil {
-				return err
-			}
-			flush.RowTables = append(flush.RowTables, table)
-		}
+	if flush.RowTables, err = s.writeRowTables(tables.views, spans); err != nil {
+		return err
 	}
 	if flush.StatePath, err = s.writeStateTable(tables.record); err != nil {
 		return err
@@ -123,32 +110,6 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 		s.observer.AfterIngest()
 	}
 	return nil
-}
-
-// writeRowTable writes the row (table.FirstKey, value) and as many of cursor's
-// rows as belong in the same file. It returns the first row that does not.
-func (s *Store) writeRowTable(table *RowTable, value []byte, cursor *memtable.Cursor) (nextKey, nextValue []byte, err error) {
-	writer, err := s.engine.NewSeedWriter(table.Path)
-	if err != nil {
-		return nil, nil, err
-	}
-	key := table.FirstKey
-	// A file that crossed key spaces would overlap the rest of the first one.
-	end := []byte{key[0] + 1}
-	for _, span := range s.observedSpans {
-		for _, bound := range [][]byte{span.Start, span.End} {
-			if bytes.Compare(key, bound) < 0 && bytes.Compare(bound, end) < 0 {
-				end = bound
-			}
-		}
-	}
-	for err == nil && key != nil && bytes.Compare(key, end) < 0 && writer.ByteCount() < flushFileBytes {
-		err = writer.Add(key, value)
-		key, value = cursor.Next()
-	}
-	err = errors.Join(err, writer.Close())
-	table.ByteCount = writer.ByteCount()
-	return key, value, err
 }
 
 // refreshCache updates the row cache for the flushed keys and returns the

@@ -14,7 +14,10 @@ import (
 )
 
 const (
-	pebbleFormat = pebble.FormatValueSeparation
+	// pebbleFormat is the last format with row-oriented blocks. The columnar
+	// writer passes each block to a goroutine, which costs a quarter more CPU
+	// and makes file boundaries nondeterministic.
+	pebbleFormat = pebble.FormatFlushableIngestExcises
 	// bytesPerSync spreads a file's write-back, so that the Raft log's fsync
 	// never queues behind a whole file.
 	bytesPerSync = 1 << 20
@@ -30,7 +33,7 @@ func newTuningOptions() *pebble.Options {
 		MemTableSize:               32 << 10, // never written
 		BytesPerSync:               bytesPerSync,
 		MaxManifestFileSize:        1 << 20, // a checkpoint copies the manifest
-		L0CompactionThreshold:      8,       // Pebble compacts at half as many sublevels
+		L0CompactionThreshold:      20,      // Pebble compacts at half as many sublevels
 		L0StopWritesThreshold:      1 << 20, // Pressure limits writes instead
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return maxCompactionCount, maxCompactionCount },
@@ -57,7 +60,7 @@ func newWriterOptions() sstable.WriterOptions {
 func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 	e := s.engine
 	options := newTuningOptions()
-	options.FS, options.Cache, options.FileCache = e.fs, e.blockCache, e.fileCache
+	options.FS, options.Cache, options.FileCache = bufferedFS{e.fs}, e.blockCache, e.fileCache
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{s}
 	options.Experimental.CompactionScheduler = s.compactions

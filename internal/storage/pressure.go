@@ -13,8 +13,8 @@ const (
 // Limits on read amplification, in level-0 sublevels.
 const (
 	// HealthyReadAmplification is the most that causes no Pressure.
-	HealthyReadAmplification = 12
-	maxReadAmplification     = 32
+	HealthyReadAmplification = 16
+	maxReadAmplification     = 36
 )
 
 // IsBacklogged reports whether the caller must stop applying until OnDurable.

@@ -51,6 +51,7 @@ type Store struct {
 	observer        FlushObserver
 	observedSpans   []keys.Span
 	flushRetryCount int
+	flushBounds     [][]byte // in order; where the next flush prefers to end files
 
 	mu         sync.Mutex
 	mark       Mark

@@ -1,9 +1,7 @@
 package storage
 
 import (
-	"bufio"
 	"errors"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,11 +21,7 @@ func (e *Engine) NewSeedWriter(path string) (*SeedWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &tableFile{
-		file:   vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync}),
-		buffer: bufferPool.Get().(*bufio.Writer),
-	}
-	file.buffer.Reset(file.file)
+	file := &tableFile{file: vfs.NewSyncingFile(newBufferedFile(created), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
 	return &SeedWriter{table: sstable.NewWriter(file, e.writerOptions), file: file}, nil
 }
 
@@ -55,33 +49,17 @@ func (s *Store) writeStateTable(record stateRecord) (path string, err error) {
 	return path, errors.Join(writer.Add(keys.StateKey(), record.encode()), writer.Close())
 }
 
-var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
-
 // tableFile implements objstorage.Writable.
 type tableFile struct {
 	file      vfs.File
-	buffer    *bufio.Writer
 	byteCount int64
 }
 
 func (f *tableFile) Write(data []byte) error {
 	f.byteCount += int64(len(data))
-	_, err := f.buffer.Write(data)
+	_, err := f.file.Write(data)
 	return err
 }
 
-func (f *tableFile) Finish() error {
-	err := f.buffer.Flush()
-	if err == nil {
-		err = f.file.Sync()
-	}
-	return errors.Join(err, f.close())
-}
-
-func (f *tableFile) Abort() { _ = f.close() } // the caller has an error already
-
-func (f *tableFile) close() error {
-	f.buffer.Reset(nil)
-	bufferPool.Put(f.buffer)
-	return f.file.Close()
-}
+func (f *tableFile) Finish() error { return errors.Join(f.file.Sync(), f.file.Close()) }
+func (f *tableFile) Abort()        { _ = f.file.Close() } // the caller has an error already
