@@ -110,12 +110,16 @@ type simulatedRequest struct {
 
 // simulateHistory runs random requests on a register whose answers are wrong
 // with probability errorRate, and returns the history and whether Registers
-// found a violation.
-func simulateHistory(random *rand.Rand, errorRate float64) (history []*simulatedRequest, hasViolation bool) {
-	registers := NewRegisters(1, false, time.Hour)
+// found a violation. Puts on an absent key get ttl.
+func simulateHistory(random *rand.Rand, errorRate float64, ttl time.Duration) (history []*simulatedRequest, hasViolation bool) {
+	registers := NewRegisters(1, true, time.Hour)
 	states, lastVersion := []Record{{}}, ids.Version(0)
 	var inFlight, delayed []*simulatedRequest
+	now, expiry := time.Duration(1), endOfTime
 	execute := func(request *simulatedRequest) {
+		if now >= expiry {
+			states, expiry = append(states, Record{}), endOfTime
+		}
 		current := states[len(states)-1]
 		if random.Float64() < errorRate {
 			current = states[random.IntN(len(states))]
@@ -123,18 +127,23 @@ func simulateHistory(random *rand.Rand, errorRate float64) (history []*simulated
 		request.isExecuted, request.outcome, request.result = true, outcomeObserved, current
 		if request.isWrite && current.Version == request.write.IfVersion {
 			lastVersion++
+			if expiry = endOfTime; request.write.TTL > 0 {
+				expiry = now + request.write.TTL
+			}
 			request.outcome, request.result = outcomeApplied, Record{lastVersion, request.write.Stamp}
 			if states = append(states, request.result); request.write.Stamp == 0 {
 				states[len(states)-1] = Record{}
 			}
 		}
 	}
-	for now := time.Duration(1); len(history) < 14 || len(inFlight) > 0; now++ {
+	for ; len(history) < 14 || len(inFlight) > 0; now++ {
 		switch choice := random.IntN(4); {
 		case choice == 0 && len(history) < 14:
 			request := &simulatedRequest{event: event{start: now, isWrite: random.IntN(2) == 0}}
 			if request.write.Stamp = Stamp(now); registers.GetState(0).IsPresent() && random.IntN(4) > 0 {
 				request.write.IfVersion, request.write.Stamp = registers.GetState(0).Version, Stamp(random.IntN(2))*Stamp(now)
+			} else {
+				request.write.TTL = ttl
 			}
 			if request.isWrite {
 				request.access = registers.BeginWrite(0, request.write, now)
@@ -215,11 +224,20 @@ func isLinearizable(history []*simulatedRequest) bool {
 func TestRegistersAgreeWithPorcupine(t *testing.T) {
 	violationCount := 0
 	for seed := range uint64(20_000) {
-		history, hasViolation := simulateHistory(rand.New(rand.NewPCG(seed, 0)), float64(seed%2)*0.15)
+		history, hasViolation := simulateHistory(rand.New(rand.NewPCG(seed, 0)), float64(seed%2)*0.15, 0)
 		require.Equal(t, !isLinearizable(history), hasViolation, "seed %d: %v", seed, history)
 		if hasViolation {
 			violationCount++
 		}
 	}
 	require.Greater(t, violationCount, 1000)
+}
+
+// A hold that is slower than its TTL makes a concurrent read of an absent key
+// ambiguous: it may precede the hold or follow its expiry.
+func TestSlowHoldsAreNoViolation(t *testing.T) {
+	for seed := range uint64(100_000) {
+		history, hasViolation := simulateHistory(rand.New(rand.NewPCG(seed, 0)), 0, time.Duration(1+seed%25))
+		require.False(t, hasViolation, "seed %d: %v", seed, history)
+	}
 }

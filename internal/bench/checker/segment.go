@@ -44,8 +44,9 @@ func (s *segment) settle(state State, timeout time.Duration) (State, *Violation)
 		}
 	}
 	var violation *Violation
-	next, isLinearizable := search.linearize(state, required, optional)
-	if !isLinearizable {
+	search.extendOrder(state, required, optional)
+	next := search.last
+	if !search.isLinearizable {
 		violation = newViolation(search.kind, "no order of %v is possible from state %+v", s.events, state)
 		next = s.guessState(state)
 	}
@@ -94,41 +95,50 @@ func (s *segment) guessState(state State) State {
 
 // search looks for an order of events that respects real time and applyEvent.
 // Sets of events are bit masks.
+//
+// Versions fix the order of writes, so valid orders differ only in whether the
+// last record is gone at the end: a read that finds the key absent may precede
+// a slow hold or follow its expiry. An order that leaves the record present is
+// preferred, because that state can still lead to the other.
 type search struct {
-	events []event
+	events         []event
+	isLinearizable bool
+	last           State
 	// kind is the failure of the attempt that ordered the most events.
 	kind       Kind
 	fewestLeft int
 }
 
-func (s *search) linearize(state State, required, optional uint64) (State, bool) {
+// extendOrder tries each event that can come next, until an order leaves the key present.
+func (s *search) extendOrder(state State, required, optional uint64) {
 	if required == 0 {
-		return state, true
+		s.isLinearizable, s.last = true, state
+		return
 	}
 	firstEnd := endOfTime
 	for rest := required; rest != 0; rest &= rest - 1 {
 		firstEnd = min(firstEnd, s.events[bits.TrailingZeros64(rest)].end)
 	}
-	for _, candidates := range [...]uint64{required, optional} {
-		for ; candidates != 0; candidates &= candidates - 1 {
-			index := bits.TrailingZeros64(candidates)
-			if s.events[index].start > firstEnd {
-				continue
-			}
-			next, kind := applyEvent(state, &s.events[index])
-			if kind != "" {
-				if leftCount := bits.OnesCount64(required); leftCount < s.fewestLeft {
-					s.kind, s.fewestLeft = kind, leftCount
-				}
-				continue
-			}
-			last, isLinearizable := s.linearize(next, required&^(1<<index), optional&^(1<<index))
-			// An event that changes nothing can go first in any valid order,
-			// so no other candidate can do better.
-			if isLinearizable || next == state {
-				return last, isLinearizable
-			}
+	var changing uint64
+	for candidates := required | optional; candidates != 0; candidates &= candidates - 1 {
+		index := bits.TrailingZeros64(candidates)
+		if s.events[index].start > firstEnd {
+			continue
+		}
+		switch next, kind := applyEvent(state, &s.events[index]); {
+		case kind == "" && next == state:
+			// An event that changes nothing can go first in any valid order.
+			s.extendOrder(state, required&^(1<<index), optional)
+			return
+		case kind == "":
+			changing |= 1 << index
+		case required&(1<<index) != 0 && bits.OnesCount64(required) < s.fewestLeft:
+			s.kind, s.fewestLeft = kind, bits.OnesCount64(required)
 		}
 	}
-	return state, false
+	for ; changing != 0 && !s.last.IsPresent(); changing &= changing - 1 {
+		index := bits.TrailingZeros64(changing)
+		next, _ := applyEvent(state, &s.events[index])
+		s.extendOrder(next, required&^(1<<index), optional&^(1<<index))
+	}
 }
