@@ -54,7 +54,7 @@ func newReadinessChecks(options Options) healthChecks {
 			// With one replica, this would be a check of one shard.
 			count := int(started.GetLoad().ReplicaCount)
 			if count > 1 && started.Stats().LeaderlessCount >= count {
-				return fmt.Errorf("none of the node's %d replicas knows a leader", count)
+				return fmt.Errorf("none of the node's %d replicas has a leader with a quorum", count)
 			}
 			return nil
 		}},

@@ -69,7 +69,7 @@ func collectReplicas(out emitter, stats node.Stats, load *pb.NodeLoad, unavailab
 	counters := stats.Counters
 	out.emitGauge("replicas", "Replicas on this node.", float64(load.ReplicaCount))
 	out.emitGauge("leaders", "Shards that this node leads.", float64(load.LeaderCount))
-	out.emitGauge("leaderless_replicas", "Replicas that know no leader.", float64(stats.LeaderlessCount))
+	out.emitGauge("leaderless_replicas", "Replicas that know no leader, or lead without a reachable majority.", float64(stats.LeaderlessCount))
 	out.emitGauge("unavailable_replicas", "Replicas that cannot vote because they are recovering or damaged.", float64(unavailableCount))
 	out.emitGauge("splitting_replicas", "Replicas in a running split.", float64(stats.SplittingCount))
 	out.emitCounter("raft_proposals_total", "Log entries proposed; one entry carries many writes.", float64(counters.Proposals.Load()))

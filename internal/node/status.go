@@ -36,7 +36,8 @@ func (n *Node) Stats() Stats {
 	}
 	for _, r := range n.replicas.list() {
 		view := r.View()
-		if view.Leader == 0 && !view.IsFrozen {
+		// An idle leader runs no timers, and so does not step down without a majority.
+		if !view.IsFrozen && (view.Leader == 0 || view.IsLeader && !n.hasLiveMajority(view.Shard)) {
 			stats.LeaderlessCount++
 		}
 		if split.IsRunning(view.Split) {
@@ -44,6 +45,19 @@ func (n *Node) Stats() Stats {
 		}
 	}
 	return stats
+}
+
+func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
+	voterCount, liveCount := 0, 0
+	for _, member := range shard.Replicas {
+		if member.IsVoter() {
+			voterCount++
+			if n.shared.Peers.IsLive(member.NodeID()) {
+				liveCount++
+			}
+		}
+	}
+	return 2*liveCount > voterCount
 }
 
 // GetLoad returns the node's current load.

@@ -75,16 +75,15 @@ func DialFrames(ctx context.Context, address string, tlsConfig *tls.Config, prot
 }
 
 func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
-	if _, err := c.Write(append([]byte(magic), byte(protocol))); err != nil {
-		return err
-	}
 	hello.WireVersion = wireVersion
-	if err := c.Send(hello); err != nil {
-		return err
+	// A write fails only if the node has closed the connection, and then the
+	// read says why: in TLS 1.3 a refused certificate shows no earlier.
+	if _, err := c.Write(append([]byte(magic), byte(protocol))); err == nil {
+		_ = c.Send(hello)
 	}
 	var reply peerpb.HelloReply
 	if err := c.Receive(&reply); err != nil {
-		return fmt.Errorf("no reply (is it a splitkv node, and do both ends agree on TLS?): %w", err)
+		return fmt.Errorf("not accepted (is it a splitkv node, and are the TLS settings right?): %w", err)
 	}
 	return status.Error(codes.Code(reply.Code), reply.Message)
 }
