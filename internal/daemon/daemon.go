@@ -13,6 +13,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -159,10 +160,14 @@ func (d *daemon) serve(ctx context.Context) error {
 			return d.formation.Init(ctx, request)
 		},
 	})
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return err
+	}
 	wasMember := d.GetID() != 0
 	d.formation, err = formation.Open(formation.Options{
 		Member: d, Dial: d.dial, Logger: config.Logger, DataDirectory: config.DataDirectory,
-		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID,
+		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, MaxOpenFiles: openFiles.Cur,
 	})
 	if err != nil {
 		return err

@@ -193,6 +193,14 @@ func TestConcurrentInitsFoundOneCluster(t *testing.T) {
 	require.Positive(t, successCount)
 }
 
+func TestInitRefusesMoreReplicasThanOpenFilesAllow(t *testing.T) {
+	descriptions := []*formationpb.Description{{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * openFilesPerReplica}}
+	_, err := selectFounding(descriptions, nil)
+	require.NoError(t, err)
+	_, err = selectFounding(descriptions, [][]byte{[]byte("m")})
+	require.ErrorContains(t, err, "would hold 3 replicas")
+}
+
 func TestDecodeRecordRefusesNewerFormat(t *testing.T) {
 	content, err := encodeRecord(&formationpb.Record{FormatVersion: formatVersion + 1})
 	require.NoError(t, err)

@@ -22,6 +22,8 @@ const (
 	startTimeout     = 10 * time.Second
 	maxParallelCalls = 64
 	clusterIDLength  = 16
+	// openFilesPerReplica covers the 8 files that an empty store keeps open, one table, and connections.
+	openFilesPerReplica = 10
 )
 
 // Init founds a cluster on request.Addresses, this node and its join
@@ -124,8 +126,29 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, status.Convert(err).Message())
 	}
+	if err := checkCapacity(plan, descriptions); err != nil {
+		return nil, err
+	}
 	founding.Plan, err = plan.MarshalVT()
 	return founding, err
+}
+
+// checkCapacity refuses a plan that a founder would store and then fail to carry out at every start.
+func checkCapacity(plan *directory.Plan, descriptions []*formationpb.Description) error {
+	replicaCounts := map[uint64]uint64{}
+	for _, shard := range plan.GetShards() {
+		for _, replica := range shard.Replicas {
+			replicaCounts[replica.NodeId]++
+		}
+	}
+	for index, node := range plan.GetNodes() {
+		replicaCount, limit := replicaCounts[node.Id], descriptions[index].MaxOpenFiles
+		if limit != 0 && replicaCount*openFilesPerReplica > limit {
+			return status.Errorf(codes.FailedPrecondition, "node %s would hold %d replicas, which need %d open files, but its limit is %d; use more nodes or fewer shards, or raise the hard limit (ulimit -Hn)",
+				node.Address, replicaCount, replicaCount*openFilesPerReplica, limit)
+		}
+	}
+	return nil
 }
 
 // listFounderAddresses returns each founder's current address if it was described, else the plan's.

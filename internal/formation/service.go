@@ -57,6 +57,8 @@ type Options struct {
 	JoinAddresses []string
 	// ClusterID, if set, is the only cluster of which the node may become a member.
 	ClusterID string
+	// MaxOpenFiles, if set, bounds the replicas with which the node is founded.
+	MaxOpenFiles uint64
 }
 
 // Service implements the Formation gRPC service and its clients, Init and Join.
@@ -129,7 +131,7 @@ func (s *Service) saveCluster(clusterID string, founding *formationpb.Founding) 
 func (s *Service) Describe(context.Context, *formationpb.DescribeRequest) (*formationpb.Description, error) {
 	node := s.options.Self.CloneVT()
 	node.Id = uint64(s.options.Member.GetID())
-	return &formationpb.Description{Record: s.record.Load(), Node: node}, nil
+	return &formationpb.Description{Record: s.record.Load(), Node: node, MaxOpenFiles: s.options.MaxOpenFiles}, nil
 }
 
 // Found implements formationpb.FormationServer. It only stores the plan; Complete creates the replicas.

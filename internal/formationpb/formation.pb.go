@@ -197,7 +197,9 @@ type Description struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
 	// The ID is zero until the node is a member.
-	Node          *v1.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Node *v1.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	// The process's limit on open files; zero if unknown.
+	MaxOpenFiles  uint64 `protobuf:"varint,3,opt,name=max_open_files,json=maxOpenFiles,proto3" json:"max_open_files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -244,6 +246,13 @@ func (x *Description) GetNode() *v1.Node {
 		return x.Node
 	}
 	return nil
+}
+
+func (x *Description) GetMaxOpenFiles() uint64 {
+	if x != nil {
+		return x.MaxOpenFiles
+	}
+	return 0
 }
 
 type FoundResponse struct {
@@ -526,10 +535,11 @@ const file_internal_formationpb_formation_proto_rawDesc = "" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\fR\x04plan\x12\x19\n" +
 	"\bdisk_ids\x18\x03 \x03(\tR\adiskIds\"\x11\n" +
-	"\x0fDescribeRequest\"i\n" +
+	"\x0fDescribeRequest\"\x8f\x01\n" +
 	"\vDescription\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.splitkv.formation.v1.RecordR\x06record\x12$\n" +
-	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\"3\n" +
+	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12$\n" +
+	"\x0emax_open_files\x18\x03 \x01(\x04R\fmaxOpenFiles\"3\n" +
 	"\rFoundResponse\x12\"\n" +
 	"\ris_other_disk\x18\x01 \x01(\bR\visOtherDisk\"0\n" +
 	"\x0fCompleteRequest\x12\x1d\n" +

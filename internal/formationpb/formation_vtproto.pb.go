@@ -90,6 +90,7 @@ func (m *Description) CloneVT() *Description {
 	}
 	r := new(Description)
 	r.Record = m.Record.CloneVT()
+	r.MaxOpenFiles = m.MaxOpenFiles
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -297,6 +298,9 @@ func (this *Description) EqualVT(that *Description) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Node, that.Node) {
+		return false
+	}
+	if this.MaxOpenFiles != that.MaxOpenFiles {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -603,6 +607,11 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxOpenFiles != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOpenFiles))
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.Node != nil {
 		if vtmsg, ok := interface{}(m.Node).(interface {
@@ -969,6 +978,9 @@ func (m *Description) SizeVT() (n int) {
 			l = proto.Size(m.Node)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxOpenFiles != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxOpenFiles))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1546,6 +1558,25 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOpenFiles", wireType)
+			}
+			m.MaxOpenFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOpenFiles |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2615,6 +2646,25 @@ func (m *Description) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxOpenFiles", wireType)
+			}
+			m.MaxOpenFiles = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxOpenFiles |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -187,8 +187,21 @@ func (c *Cluster) found(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, InitTimeout)
 	defer cancel()
 	_, err := c.admin.InitCluster(ctx, &pb.InitClusterRequest{Addresses: c.Endpoints(), SplitKeys: c.options.SplitKeys})
-	if err != nil && status.Code(err) != codes.AlreadyExists {
-		return fmt.Errorf("initialize the cluster: %w", err)
+	switch {
+	case err == nil || status.Code(err) == codes.AlreadyExists:
+		return nil
+	case adminclient.IsTransient(err):
+		err = errors.Join(err, c.findFailedNode())
+	}
+	return fmt.Errorf("initialize the cluster: %w", err)
+}
+
+// findFailedNode kills the nodes, and describes the first that had exited by itself.
+func (c *Cluster) findFailedNode() error {
+	for index := range c.members {
+		if process := c.getMember(index).process; c.Kill(index) == nil && process.command.ProcessState.Exited() {
+			return fmt.Errorf("node %d: %w", index, process.describeExit())
+		}
 	}
 	return nil
 }
