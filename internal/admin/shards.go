@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// Leaders are asked statusBatchSize at a time, so that a listing does not
+	// Leaders are asked in batches, two at a time, so that a listing does not
 	// fill the queues that forwarded writes use. Shards without a leader delay
 	// the next batch by at most statusBatchTimeout.
 	statusBatchSize    = 512
@@ -109,10 +109,10 @@ func queryLeaders(ctx context.Context, n *node.Node, routes []*pb.Route, results
 	}
 	answers := make(chan answer, len(routes))
 	pendingCount := 0
-	collect := func(timeout time.Duration) {
+	collect := func(maxPendingCount int, timeout time.Duration) {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		for ; pendingCount > 0; pendingCount-- {
+		for ; pendingCount > maxPendingCount; pendingCount-- {
 			select {
 			case answer := <-answers:
 				results[answer.shardID] = answer.result
@@ -123,7 +123,7 @@ func queryLeaders(ctx context.Context, n *node.Node, routes []*pb.Route, results
 	}
 	noAnswer := &peerpb.CommandResult{Code: uint32(codes.Unavailable), Message: "no leader answered"}
 	for batch := range slices.Chunk(routes, statusBatchSize) {
-		collect(statusBatchTimeout)
+		collect(statusBatchSize, statusBatchTimeout)
 		for _, route := range batch {
 			shardID := route.Shard.ShardID()
 			results[shardID] = noAnswer
@@ -131,7 +131,7 @@ func queryLeaders(ctx context.Context, n *node.Node, routes []*pb.Route, results
 			n.ExecuteCommand(newStatusCommand(shardID), func(result *peerpb.CommandResult) { answers <- answer{shardID, result} })
 		}
 	}
-	collect(statusTimeout)
+	collect(0, statusTimeout)
 }
 
 // isCovered reports whether routes, in key order, leave no key of span without an owner.
