@@ -36,6 +36,8 @@ type clusterOptions struct {
 	nodeCount, shardCount      int
 	nodesPerMachine, zoneCount int
 	config                     Config
+	// backgroundRate is the mean of every shard's reads per second, which fluctuate by 30%.
+	backgroundRate float64
 	// sharesMemory makes nodes share decoded messages, and each relay group one route cache.
 	sharesMemory bool
 }

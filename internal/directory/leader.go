@@ -139,7 +139,6 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 			Shard:     status.Route.Shard,
 			Leader:    l.getLeaderID(record, now),
 			Load:      status.Load,
-			Moving:    status.Moving,
 			Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING,
 		}
 	}

@@ -18,6 +18,8 @@ const (
 	modelElectionTimeout = time.Second
 )
 
+var modelHotPartitions = slices.Repeat([]*pb.HotPartition{{Partition: []byte("seat/e000042/sec101#"), Share: 0.1}}, 5)
+
 // modelShard stands in for a Raft group: it has a leader while a majority is
 // connected, and performs moves, transfers and splits.
 type modelShard struct {
@@ -31,9 +33,13 @@ type modelShard struct {
 }
 
 func (s *modelShard) getStatus() *pb.ShardStatus {
+	load := &pb.ShardLoad{WritesPerSecond: s.writesPerSecond, DiskBytes: modelShardBytes}
+	if rate := s.cluster.backgroundRate; rate > 0 {
+		load.ReadsPerSecond, load.HotPartitions = rate*(0.7+0.6*s.cluster.scheduler.Rand().Float64()), modelHotPartitions
+	}
 	return &pb.ShardStatus{
 		Route:  &pb.Route{Shard: s.descriptor, LeaderNodeId: s.leader.record.Id, Term: uint64(s.term)},
-		Load:   &pb.ShardLoad{WritesPerSecond: s.writesPerSecond, DiskBytes: modelShardBytes},
+		Load:   load,
 		Split:  s.split,
 		Moving: s.cancelMove != nil,
 	}

@@ -2,10 +2,13 @@ package directory
 
 import (
 	"math"
+	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/directory/directorypb"
 	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/placement"
 )
 
 const (
@@ -14,6 +17,11 @@ const (
 	loadChangeShare = 0.1
 	minRateChange   = 5
 	minByteChange   = 64 << 10
+	// Measured rates fluctuate all the time, so a change of less than
+	// urgentRateChange waits its turn: the whole cluster sends about
+	// routineStatusesPerSecond of them, whatever its size.
+	urgentRateChange         = 1000
+	routineStatusesPerSecond = 1000
 )
 
 // reporter builds this node's reports, each relative to the one before.
@@ -27,7 +35,8 @@ type reporter struct {
 }
 
 type reportedShard struct {
-	status *pb.ShardStatus // as last sent
+	status   *pb.ShardStatus // as last sent
+	sendTime time.Duration
 	// sequence is that of the last report at which this node led the shard.
 	sequence uint64
 }
@@ -36,7 +45,16 @@ func newReporter(options *Options) *reporter {
 	return &reporter{options: options, bootID: uint32(options.Runtime.Uint64()), needsFullReport: true}
 }
 
-func (r *reporter) buildReport() *directorypb.Report {
+// isUrgent reports whether placement may need to relieve this node.
+func (r *reporter) isUrgent() bool {
+	return placement.IsUnderPressure(r.options.Host.GetLoad()) ||
+		slices.ContainsFunc(r.options.Host.ListLeaders(), func(status *pb.ShardStatus) bool { return placement.IsRefusing(status.Load) })
+}
+
+// buildReport takes the number of records in the directory as the cluster's size.
+func (r *reporter) buildReport(recordCount int) *directorypb.Report {
+	now := r.options.Runtime.Elapsed()
+	routineInterval := time.Duration(recordCount) * time.Second / routineStatusesPerSecond
 	r.sequence++
 	report := &directorypb.Report{NodeId: r.options.Self.Id, BootId: r.bootID, Sequence: r.sequence, Load: r.options.Host.GetLoad()}
 	if r.needsFullReport {
@@ -45,8 +63,8 @@ func (r *reporter) buildReport() *directorypb.Report {
 	for _, status := range r.options.Host.ListLeaders() {
 		shard := r.shards.getOrCreate(status.Route.Shard.ShardID())
 		shard.sequence = r.sequence
-		if r.needsFullReport || hasStatusChanged(shard.status, status) {
-			shard.status = status
+		if r.needsFullReport || hasStatusChanged(shard.status, status) || now-shard.sendTime >= routineInterval && hasLoadChanged(shard.status.Load, status.Load) {
+			shard.status, shard.sendTime = status, now
 			report.Shards = append(report.Shards, status)
 		}
 	}
@@ -64,21 +82,24 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 	return old == nil ||
 		old.Route.Shard.Generation != current.Route.Shard.Generation || old.Route.Term != current.Route.Term ||
 		old.Split.GetId() != current.Split.GetId() || old.Split.GetState() != current.Split.GetState() ||
-		old.Moving != current.Moving ||
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
-		hasLoadChanged(old.Load, current.Load)
+		placement.IsRefusing(old.Load) != placement.IsRefusing(current.Load) ||
+		differs(getRequestRate(old.Load), getRequestRate(current.Load), urgentRateChange)
+}
+
+func getRequestRate(load *pb.ShardLoad) float64 {
+	return load.GetWritesPerSecond() + load.GetReadsPerSecond() + load.GetRejectionsPerSecond()
 }
 
 func hasLoadChanged(old, current *pb.ShardLoad) bool {
-	return differs(old.GetWritesPerSecond(), current.GetWritesPerSecond(), minRateChange) ||
+	return (getRequestRate(old) == 0) != (getRequestRate(current) == 0) ||
+		differs(old.GetWritesPerSecond(), current.GetWritesPerSecond(), minRateChange) ||
 		differs(old.GetReadsPerSecond(), current.GetReadsPerSecond(), minRateChange) ||
 		differs(old.GetRejectionsPerSecond(), current.GetRejectionsPerSecond(), minRateChange) ||
 		differs(old.GetWriteBytesPerSecond(), current.GetWriteBytesPerSecond(), minByteChange) ||
 		differs(float64(old.GetDiskBytes()), float64(current.GetDiskBytes()), minByteChange)
 }
 
-// differs reports whether a figure has changed enough to report. A change to
-// or from zero always has, so that an idle shard is shown as idle.
 func differs(old, current, threshold float64) bool {
-	return math.Abs(current-old) > max(threshold, loadChangeShare*old) || (old < 1) != (current < 1)
+	return math.Abs(current-old) > max(threshold, loadChangeShare*old)
 }

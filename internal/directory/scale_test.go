@@ -27,7 +27,8 @@ func TestScaleLosingAZone(t *testing.T) {
 		}
 		t.Run(fmt.Sprint("nodes=", nodeCount), func(t *testing.T) {
 			c := newTestCluster(t, clusterOptions{
-				nodeCount: nodeCount, shardCount: 2 * nodeCount, nodesPerMachine: min(5, nodeCount/10), zoneCount: 3, sharesMemory: true,
+				nodeCount: nodeCount, shardCount: 2 * nodeCount, nodesPerMachine: min(5, nodeCount/10), zoneCount: 3,
+				backgroundRate: 200, sharesMemory: true,
 			})
 			c.scheduler.RunFor(contactWindow + stableInterval)
 			steady := measure(c, func() { c.scheduler.RunFor(10 * time.Second) })

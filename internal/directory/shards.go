@@ -7,7 +7,6 @@ import (
 	"github.com/finchline/splitkv/internal/directory/directorypb"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/placement"
 	"github.com/finchline/splitkv/internal/routing"
 )
 
@@ -81,7 +80,7 @@ func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardSt
 		}
 		// Only the end of a move is published, and no change of leader: the old
 		// route still names a member, and forwarding corrects the rest.
-		if shard.Generation > known.Shard.Generation && placement.HasOnlyVoters(shard) {
+		if shard.Generation > known.Shard.Generation && !shard.IsMoving() {
 			x.store.publish(&directorypb.Entry{Route: route})
 		}
 	}

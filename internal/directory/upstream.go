@@ -6,7 +6,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/directory/directorypb"
 	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/placement"
 )
 
 const (
@@ -51,7 +50,7 @@ func (u *upstream) tick() {
 			u.probe()
 		}
 	}
-	if u.isWaiting || len(u.relayed) > 0 || s.getElapsed() >= u.nextReportTime || placement.IsUnderPressure(s.options.Host.GetLoad()) {
+	if u.isWaiting || len(u.relayed) > 0 || s.getElapsed() >= u.nextReportTime || s.reporter.isUrgent() {
 		u.sendReport()
 	}
 }
@@ -77,7 +76,7 @@ func (u *upstream) sendReport() {
 		u.relayID = 0
 	}
 	batch := u.newBatch()
-	batch.Reports, batch.ForRelay = append(u.relayed, s.reporter.buildReport()), u.relayID != 0
+	batch.Reports, batch.ForRelay = append(u.relayed, s.reporter.buildReport(len(s.cache.feed.entries))), u.relayID != 0
 	u.relayed, u.relayedBytes = nil, 0
 	// Half a tick early, so that timer jitter does not delay the heartbeat by a tick.
 	u.nextReportTime = now + heartbeatInterval - tickInterval/2

@@ -29,7 +29,7 @@ func (p *planner) balance() {
 		if fromCount-toCount < max(minImbalance, fromCount/imbalanceDivisor) || s.pinned || s.hasVacated(to) || !to.isStable() {
 			return false
 		}
-		return work == 0 || to.work+work < from.work && !IsUnderPressure(to.Load) && predictCPU(from, to, work) <= maxBalanceCPU
+		return work == 0 || to.work+work < from.work && !to.hadPressure && predictCPU(from, to, work) <= maxBalanceCPU
 	})
 }
 

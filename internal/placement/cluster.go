@@ -62,10 +62,13 @@ type Node struct {
 
 	// The Controller fills in the rest.
 
-	// pressureDuration is how long the node has been under CPU or storage pressure.
+	// isRefusing means that a shard led by the node refuses requests.
+	isRefusing bool
+	// hadPressure means that the node is under pressure, or was a moment ago.
+	hadPressure bool
+	// pressureDuration is how long the pressure has lasted. It is zero unless the
+	// latest reading shows pressure and postdates the node's last relief.
 	pressureDuration time.Duration
-	// settling means that Load predates a finished relief action.
-	settling bool
 }
 
 // Shard is one shard as its leader last reported it.
@@ -74,7 +77,6 @@ type Shard struct {
 	// Leader is zero unless a live node claims to lead the shard.
 	Leader    ids.NodeID
 	Load      *pb.ShardLoad
-	Moving    bool
 	Splitting bool
 
 	// The Controller fills in the rest.
@@ -88,19 +90,6 @@ type Shard struct {
 	pinned bool
 	// vacated lists nodes to which relief and balance must not return the shard yet.
 	vacated []ids.NodeID
-}
-
-// isChangingMembers reports whether a move has begun and not finished.
-func (s *Shard) isChangingMembers() bool { return s.Moving || !HasOnlyVoters(s.Shard) }
-
-// HasOnlyVoters reports whether shard has no learner and is not in joint consensus.
-func HasOnlyVoters(shard *pb.Shard) bool {
-	for _, replica := range shard.GetReplicas() {
-		if replica.Role != pb.Replica_ROLE_VOTER {
-			return false
-		}
-	}
-	return true
 }
 
 // Kind is the type of an Action.
@@ -126,6 +115,7 @@ const (
 	ReasonDiversity       Reason = "shared machine or zone"
 	ReasonCPUPressure     Reason = "CPU pressure"
 	ReasonStoragePressure Reason = "storage pressure"
+	ReasonRefusals        Reason = "refused requests"
 	ReasonDiskSpace       Reason = "disk space"
 	ReasonBalance         Reason = "balance"
 	ReasonScatter         Reason = "scatter"

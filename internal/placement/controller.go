@@ -20,6 +20,8 @@ const (
 	minMoveBytesPerSecond = 1 << 20
 	// settleDuration is how long load readings take to reflect a finished action.
 	settleDuration = 1500 * time.Millisecond
+	// maxPressureGap joins readings into one period: storage pressure rises and falls with each flush.
+	maxPressureGap = 3 * time.Second
 	// returnDelay keeps a shard from returning to a node when its load fluctuates.
 	returnDelay = 30 * time.Second
 	minBackOff  = 500 * time.Millisecond
@@ -37,7 +39,7 @@ type Controller struct {
 }
 
 type nodeHistory struct {
-	pressureStart, settlingUntil time.Duration
+	pressureStart, pressureEnd, settlingUntil time.Duration
 }
 
 type shardHistory struct {
@@ -152,13 +154,18 @@ func (c *Cluster) findShard(id ids.ShardID) *Shard {
 // observe updates the histories from cluster, and annotates cluster from the histories.
 func (c *Controller) observe(now time.Duration, cluster *Cluster) {
 	for index := range cluster.Shards {
-		if s := &cluster.Shards[index]; s.isChangingMembers() {
+		if s := &cluster.Shards[index]; s.IsMoving() {
 			c.getHistory(s.ShardID())
 		}
 	}
 	for id, history := range c.shards { // The iterations are independent, so map order has no effect.
 		if s := cluster.findShard(id); s == nil || !c.observeShard(now, s, history) {
 			delete(c.shards, id)
+		}
+	}
+	for _, s := range cluster.Shards {
+		if s.Leader != 0 && IsRefusing(s.Load) {
+			cluster.Nodes[s.Leader-1].isRefusing = true
 		}
 	}
 	for index := range cluster.Nodes {
@@ -168,7 +175,7 @@ func (c *Controller) observe(now time.Duration, cluster *Cluster) {
 
 // observeShard reports whether history is still needed.
 func (c *Controller) observeShard(now time.Duration, s *Shard, history *shardHistory) bool {
-	if isMoving := s.isChangingMembers(); isMoving != history.isMoving {
+	if isMoving := s.IsMoving(); isMoving != history.isMoving {
 		history.isMoving, history.moveStart = isMoving, now
 	}
 	if history.action != nil {
@@ -215,7 +222,7 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 	if action.Kind == TransferLeader {
 		history.loadUntil = now + settleDuration
 	}
-	if source := c.nodes[action.From]; source != nil && (action.Reason == ReasonCPUPressure || action.Reason == ReasonStoragePressure) {
+	if source := c.nodes[action.From]; source != nil {
 		source.settlingUntil = now + settleDuration
 	}
 }
@@ -229,13 +236,16 @@ func (h *shardHistory) fail(now time.Duration) {
 func (c *Controller) observeNode(now time.Duration, n *Node) {
 	id := ids.NodeID(n.Id)
 	history := c.nodes[id]
-	if !IsUnderPressure(n.Load) {
+	if IsUnderPressure(n.Load) || n.isRefusing {
+		if history == nil {
+			history = &nodeHistory{pressureStart: now}
+			c.nodes[id] = history
+		}
+		if history.pressureEnd = now; now >= history.settlingUntil {
+			n.pressureDuration = now - history.pressureStart
+		}
+	} else if history != nil && now-history.pressureEnd > maxPressureGap {
 		delete(c.nodes, id)
-		return
 	}
-	if history == nil {
-		history = &nodeHistory{pressureStart: now}
-		c.nodes[id] = history
-	}
-	n.pressureDuration, n.settling = now-history.pressureStart, now < history.settlingUntil
+	n.hadPressure = history != nil
 }

@@ -64,6 +64,7 @@ func (m *model) observe() *Cluster {
 		factor := m.noise()
 		view.Shards[index].Load = &pb.ShardLoad{
 			WritesPerSecond: s.Load.WritesPerSecond * factor, WriteBytesPerSecond: s.Load.WriteBytesPerSecond * factor, DiskBytes: s.Load.DiskBytes,
+			RejectionsPerSecond: s.Load.RejectionsPerSecond,
 		}
 	}
 	for index := range view.Nodes {
@@ -250,6 +251,14 @@ func TestStoragePressureSeparatesTwoChildren(t *testing.T) {
 	for _, n := range m.observe().Nodes {
 		require.Zero(t, n.Load.StoragePressure)
 	}
+}
+
+func TestRefusalsAloneSeparateTwoChildren(t *testing.T) {
+	m := newModel(6)
+	m.addShard(5000, 1, 2, 3)
+	m.addShard(5000, 2, 1, 3)
+	m.Shards[0].Load.RejectionsPerSecond = 1000
+	require.Equal(t, []Action{{MoveReplica, 3, 1, 4, ReasonRefusals}}, m.run(t, time.Minute))
 }
 
 func TestNewNodeGetsReplicasAndLeaders(t *testing.T) {

@@ -125,7 +125,7 @@ func (p *planner) addShard(s *shard) {
 			n.addLeader(s, 1)
 		}
 	}
-	s.busy = s.busy || s.leader == nil || s.Splitting || s.backingOff || s.isChangingMembers()
+	s.busy = s.busy || s.leader == nil || s.Splitting || s.backingOff || s.IsMoving()
 }
 
 // getRunningAction returns the Controller's action on s, or else what the
@@ -139,6 +139,9 @@ func (s *Shard) getRunningAction() Action {
 		switch replica.Role {
 		case pb.Replica_ROLE_LEARNER, pb.Replica_ROLE_INCOMING:
 			action.Kind, action.To = MoveReplica, replica.NodeID()
+			if replaced := s.FindReplica(ids.ReplicaID(replica.ReplacesReplicaId)); replaced != nil {
+				action.From = replaced.NodeID()
+			}
 		case pb.Replica_ROLE_OUTGOING:
 			action.Kind, action.From = MoveReplica, replica.NodeID()
 		default:

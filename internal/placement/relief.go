@@ -12,6 +12,9 @@ const (
 	// A node at or above either level is under pressure.
 	cpuPressureLevel     = 0.7
 	storagePressureLevel = 0.25
+	// So is the leader of a shard that refuses this share of its requests. That
+	// covers the limits that neither reading shows, such as a slow log fsync.
+	refusalShare = 0.01
 	// Pressure must last this long before it moves a leader, and a replica.
 	transferDelay = 500 * time.Millisecond
 	moveDelay     = 2 * time.Second
@@ -26,12 +29,17 @@ func IsUnderPressure(load *pb.NodeLoad) bool {
 	return load.GetCpuUtilization() >= cpuPressureLevel || load.GetStoragePressure() >= storagePressureLevel
 }
 
+// IsRefusing reports whether a shard with this load puts its leader under pressure.
+func IsRefusing(load *pb.ShardLoad) bool {
+	return load.GetRejectionsPerSecond() > refusalShare*(load.GetWritesPerSecond()+load.GetReadsPerSecond())
+}
+
 // relieve sheds work from the nodes under pressure, busiest first. All leader
 // transfers come before any move, because a shard takes one action at a time.
 func (p *planner) relieve() {
 	var sources []*node
 	for _, n := range p.nodes {
-		if n.isAvailable() && (n.pressureDuration >= transferDelay && !n.settling || n.isLowOnDisk()) {
+		if n.isAvailable() && (n.pressureDuration >= transferDelay || n.isLowOnDisk()) {
 			sources = append(sources, n)
 		}
 	}
@@ -39,7 +47,7 @@ func (p *planner) relieve() {
 		return
 	}
 	slices.SortStableFunc(sources, func(a, b *node) int { return compareWork(b, a) })
-	p.indexTargets(compareWork, func(n *node) bool { return !IsUnderPressure(n.Load) })
+	p.indexTargets(compareWork, func(n *node) bool { return !n.hadPressure })
 	for _, n := range sources {
 		slices.SortStableFunc(n.shards, func(a, b *shard) int { return cmp.Compare(b.leaderWork, a.leaderWork) })
 		p.shedLeaders(n)
@@ -87,7 +95,7 @@ func (p *planner) shedReplicas(from *node) {
 		if to == nil || s.hasVacated(to) || !isRelief(from, to, s.followerWork, reason) {
 			continue
 		}
-		if reason == ReasonCPUPressure || to.writeBytes+s.Load.WriteBytesPerSecond <= maxTargetShare*from.writeBytes {
+		if reason != ReasonStoragePressure || to.writeBytes+s.Load.WriteBytesPerSecond <= maxTargetShare*from.writeBytes {
 			p.start(s, MoveReplica, from, to, reason)
 		}
 	}
@@ -110,16 +118,18 @@ func (p *planner) shedLargestReplica(from *node) {
 }
 
 // getPressure returns the pressure that n will still be under once the
-// projected actions finish, or "" if there is none.
+// projected actions finish, or "" if there is none. Only CPU is proportional to
+// work; for the others, a new reading must show what an action gained.
 func (n *node) getPressure() Reason {
 	switch {
-	case n.settling || n.pressureDuration < transferDelay || n.reportedWork == 0:
+	case n.pressureDuration < transferDelay || n.reportedWork == 0:
 		return ""
 	case n.Load.StoragePressure >= storagePressureLevel && n.leavingCount == 0:
-		// Storage pressure is not proportional to load, so only a new reading shows what a move gained.
 		return ReasonStoragePressure
 	case n.Load.CpuUtilization*n.work/n.reportedWork >= cpuPressureLevel:
 		return ReasonCPUPressure
+	case n.isRefusing && n.leavingCount+n.transferCount == 0:
+		return ReasonRefusals
 	default:
 		return ""
 	}
