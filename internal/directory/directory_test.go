@@ -328,6 +328,21 @@ func TestScatterSpreadsARangeWhileFrozen(t *testing.T) {
 	}
 }
 
+func TestRelayThatBecomesLeaderHandsOverItsGroup(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: minRelayedNodes + 8, shardCount: 4})
+	c.setFrozen(true)
+	system := c.shards.get(ids.SystemShard)
+	relay := c.getNode(c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.service.upstream.relayID != 0 })].service.upstream.relayID)
+	system.execute(&peerpb.Command{Action: &peerpb.Command_Move{Move: &peerpb.Move{ToNodeId: relay.record.Id}}})
+	c.scheduler.RunFor(modelCopyDuration + time.Second)
+	system.setLeader(relay)
+	c.scheduler.RunFor(liveTimeout)
+	require.Len(t, slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool { return n.service.upstream.relayID != 0 }), 2, "only the leader and one relay report directly")
+	for _, m := range relay.service.leader.registry.members {
+		require.True(t, m.isSynchronized)
+	}
+}
+
 func TestCloseFailsCalls(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 1})
 	c.nodes[0].service.Close()

@@ -37,16 +37,21 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 	case s.leader.isReady():
 		update.Verdict = directorypb.Update_VERDICT_ACCEPTED
 		s.leader.handleReports(from, batch.Reports, update)
+		if update.RelayNodeId == 0 && from != s.selfID {
+			d.subscribe(from)
+		}
 	case batch.ForRelay && s.upstream.canRelay():
-		update.Verdict = directorypb.Update_VERDICT_ACCEPTED
+		update.Verdict = directorypb.Update_VERDICT_RELAYED
 		s.upstream.relayReports(batch.Reports)
+		d.subscribe(from)
 	default:
 		update.Verdict = directorypb.Update_VERDICT_REFUSED
 	}
-	if update.Verdict == directorypb.Update_VERDICT_ACCEPTED && update.RelayNodeId == 0 && from != s.selfID {
-		*d.subscribers.getOrCreate(from) = subscriber{revision: s.cache.feed.revision, reportTime: s.getElapsed()}
-	}
 	s.sendMessage(from, &directorypb.Message{Update: update})
+}
+
+func (d *downstream) subscribe(id ids.NodeID) {
+	*d.subscribers.getOrCreate(id) = subscriber{revision: d.service.cache.feed.revision, reportTime: d.service.getElapsed()}
 }
 
 // requestFullReports passes the leader's request on to those of nodeIDs that report here.

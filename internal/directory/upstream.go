@@ -155,15 +155,16 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 		}
 	}
 
-	switch {
-	case update.Verdict == directorypb.Update_VERDICT_ACCEPTED && (u.relayID == 0 || from == u.relayID):
-		u.isWaiting = false
-		relayID := ids.NodeID(update.RelayNodeId)
-		if s.GetAddress(relayID) != "" && (relayID != u.failedRelayID || s.getElapsed() >= u.failedUntil) {
-			u.relayID = relayID
+	switch isFromRelay := from == u.relayID; {
+	case update.Verdict == directorypb.Update_VERDICT_ACCEPTED && (u.relayID == 0 || isFromRelay):
+		u.isWaiting, u.relayID = false, ids.NodeID(update.RelayNodeId)
+		if s.GetAddress(u.relayID) == "" || u.relayID == u.failedRelayID && s.getElapsed() < u.failedUntil {
+			u.relayID = 0
 		}
-	case update.Verdict == directorypb.Update_VERDICT_REFUSED && from == u.relayID:
-		u.relayID, u.nextReportTime = 0, 0
+	case update.Verdict == directorypb.Update_VERDICT_RELAYED && isFromRelay:
+		u.isWaiting = false
+	case update.Verdict == directorypb.Update_VERDICT_REFUSED && isFromRelay:
+		u.abandonRelay()
 	}
 
 	hasNewLeader := u.getLeaderID() != leaderID

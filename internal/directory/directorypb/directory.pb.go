@@ -28,9 +28,12 @@ type Update_Verdict int32
 
 const (
 	Update_VERDICT_UNSPECIFIED Update_Verdict = 0
-	Update_VERDICT_ACCEPTED    Update_Verdict = 1
+	// The sender is the leader.
+	Update_VERDICT_ACCEPTED Update_Verdict = 1
 	// The sender is not the leader, or cannot relay.
 	Update_VERDICT_REFUSED Update_Verdict = 2
+	// The sender will pass the reports on.
+	Update_VERDICT_RELAYED Update_Verdict = 3
 )
 
 // Enum value maps for Update_Verdict.
@@ -39,11 +42,13 @@ var (
 		0: "VERDICT_UNSPECIFIED",
 		1: "VERDICT_ACCEPTED",
 		2: "VERDICT_REFUSED",
+		3: "VERDICT_RELAYED",
 	}
 	Update_Verdict_value = map[string]int32{
 		"VERDICT_UNSPECIFIED": 0,
 		"VERDICT_ACCEPTED":    1,
 		"VERDICT_REFUSED":     2,
+		"VERDICT_RELAYED":     3,
 	}
 )
 
@@ -1307,17 +1312,18 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12(\n" +
 	"\x04load\x18\x05 \x01(\v2\x14.splitkv.v1.NodeLoadR\x04load\x12/\n" +
 	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12,\n" +
-	"\x12resigned_shard_ids\x18\a \x03(\x04R\x10resignedShardIds\"\xc9\x02\n" +
+	"\x12resigned_shard_ids\x18\a \x03(\x04R\x10resignedShardIds\"\xde\x02\n" +
 	"\x06Update\x12>\n" +
 	"\averdict\x18\x01 \x01(\x0e2$.splitkv.directory.v1.Update.VerdictR\averdict\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12\"\n" +
 	"\rrelay_node_id\x18\x04 \x01(\x04R\vrelayNodeId\x12&\n" +
-	"\x0fresend_node_ids\x18\x05 \x03(\x04R\rresendNodeIds\"M\n" +
+	"\x0fresend_node_ids\x18\x05 \x03(\x04R\rresendNodeIds\"b\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
-	"\x0fVERDICT_REFUSED\x10\x02\"\xfb\x04\n" +
+	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
+	"\x0fVERDICT_RELAYED\x10\x03\"\xfb\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
