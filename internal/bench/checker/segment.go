@@ -81,13 +81,13 @@ func (s *segment) resolveUnknownPuts() {
 	}
 }
 
-// guessState returns the last record that the store showed, so that one
-// violation is not reported again for each later request.
+// guessState returns the last record that the store showed, which may expire at
+// any time, so that one violation is not reported again for each later request.
 func (s *segment) guessState(state State) State {
 	end := time.Duration(-1)
 	for _, e := range s.events {
 		if e.outcome != outcomeUnknown && e.outcome != outcomeNoEffect && e.end > end {
-			state.Record, end = e.result, e.end
+			state, end = State{e.result, Expiry{0, endOfTime - MaxExpiryDelay}}, e.end
 		}
 	}
 	return state
