@@ -3,7 +3,6 @@ package raftlog
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"slices"
 
@@ -39,16 +38,12 @@ func decodeFormat(content string) (logID uint64, err error) {
 // readOrCreateFormat returns the log's ID. It creates the log if there is none.
 func (s *segmentSet) readOrCreateFormat() (logID uint64, err error) {
 	path := s.fs.PathJoin(s.log.options.Directory, formatFileName)
-	file, err := s.fs.Open(path)
+	content, err := diskio.ReadFile(s.fs, path)
 	if errors.Is(err, fs.ErrNotExist) {
 		logID = s.log.options.Runtime.Uint64()
 		return logID, s.createLog(path, logID)
 	}
 	if err != nil {
-		return 0, err
-	}
-	content, err := io.ReadAll(io.LimitReader(file, blockBytes))
-	if err := errors.Join(err, file.Close()); err != nil {
 		return 0, err
 	}
 	return decodeFormat(string(content))
@@ -77,7 +72,7 @@ func (s *segmentSet) createLog(formatPath string, logID uint64) error {
 	if err := s.createFile(1); err != nil {
 		return err
 	}
-	if err := syncDirectory(s.fs, directory); err != nil {
+	if err := diskio.SyncDirectory(s.fs, directory); err != nil {
 		return err
 	}
 	temporaryPath := formatPath + ".tmp"
@@ -117,13 +112,5 @@ func createDirectory(fileSystem vfs.FS, directory string) error {
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(fileSystem, parent)
-}
-
-func syncDirectory(fileSystem vfs.FS, directory string) error {
-	file, err := fileSystem.OpenDir(directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
+	return diskio.SyncDirectory(fileSystem, parent)
 }

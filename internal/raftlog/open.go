@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/env"
 )
 
@@ -45,7 +46,7 @@ func (r *recovery) recoverLog() error {
 		return err
 	}
 	// A process that was killed may have left file names that are not durable.
-	if err := syncDirectory(s.fs, l.options.Directory); err != nil {
+	if err := diskio.SyncDirectory(s.fs, l.options.Directory); err != nil {
 		return err
 	}
 	if err := r.openSegments(); err != nil {

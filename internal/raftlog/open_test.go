@@ -2,7 +2,6 @@ package raftlog
 
 import (
 	"fmt"
-	"io"
 	"path"
 	"slices"
 	"testing"
@@ -11,14 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/ids"
 )
 
 func (h *harness) readFile(name string) []byte {
-	file, err := h.memory.Open(path.Join(testDirectory, name))
-	require.NoError(h.t, err)
-	defer file.Close()
-	content, err := io.ReadAll(file)
+	content, err := diskio.ReadFile(h.memory, path.Join(testDirectory, name))
 	require.NoError(h.t, err)
 	return content
 }

@@ -210,7 +210,7 @@ func (s *segmentSet) addSpare(number segmentNumber) {
 
 // syncNames syncs the log's directory. If it cannot, it fails the log.
 func (s *segmentSet) syncNames() (ok bool) {
-	err := syncDirectory(s.fs, s.log.options.Directory)
+	err := diskio.SyncDirectory(s.fs, s.log.options.Directory)
 	if err != nil {
 		s.log.fail(err)
 	}
