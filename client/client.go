@@ -137,6 +137,9 @@ func (config Config) validate() error {
 	if config.Timeout < 0 || config.AttemptTimeout < 0 || config.MaxPendingRequests < 0 || config.MaxPendingBytes < 0 {
 		return errors.New("Config has a negative timeout or limit")
 	}
+	if config.AttemptTimeout != 0 && config.AttemptTimeout < time.Millisecond {
+		return fmt.Errorf("Config.AttemptTimeout is %v; the minimum is 1ms", config.AttemptTimeout)
+	}
 	return nil
 }
 
