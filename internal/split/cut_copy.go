@@ -8,6 +8,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/storage"
 )
 
 const (
@@ -80,11 +81,16 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 		return 0, nil, err
 	}
 	defer snapshot.Close()
-	writer, err := s.options.Engine.NewSeedWriter(path)
+	maxBytes := min(max(s.options.CopyBytesPerSecond/copyFilesPerSecond, 1), maxCopyFileBytes)
+	byteCount, nextKey, err = copyRows(s.options.Engine, snapshot, span, path, maxBytes)
+	return byteCount, nextKey, errors.Join(err, diskio.SyncDirectory(s.options.FS, s.makePath(copyName)))
+}
+
+func copyRows(engine *storage.Engine, snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64) (byteCount int64, nextKey []byte, err error) {
+	writer, err := engine.NewSeedWriter(path)
 	if err != nil {
 		return 0, nil, err
 	}
-	maxBytes := min(max(s.options.CopyBytesPerSecond/copyFilesPerSecond, 1), maxCopyFileBytes)
 	var writeErr error
 	err = snapshot.Scan(span, func(key, value []byte) bool {
 		if byteCount >= maxBytes {
@@ -95,7 +101,7 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 		writeErr = writer.Add(key, value)
 		return writeErr == nil
 	})
-	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close(), diskio.SyncDirectory(s.options.FS, s.makePath(copyName)))
+	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close())
 }
 
 // completeCopy creates the children from the copied files.

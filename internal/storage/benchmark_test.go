@@ -110,18 +110,14 @@ func openPlainPebble(b *testing.B, workload *storagetest.Workload) *pebble.DB {
 	engine, directory := storage.NewEngine(storage.Options{FS: vfs.Default}), b.TempDir()
 	defer engine.Close()
 	options := storage.NewTuningOptions()
-	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 64<<20, 3, 32
-	options.CacheSize, options.TargetFileSizes[0], options.Logger = 1<<30, 8<<20, quietLogger{pebble.DefaultLogger}
+	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 64<<20, 3, 36
+	options.CacheSize, options.TargetFileSizes[0], options.Logger = 1<<30, 4<<20, storagetest.QuietLogger
 	db, err := pebble.Open(directory+"/store", options)
 	require.NoError(b, err)
 	b.Cleanup(func() { require.NoError(b, db.Close()) })
 	require.NoError(b, db.Ingest(b.Context(), workload.WriteSeedTables(b, engine, directory)))
 	return db
 }
-
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
 
 func writeBatches(b *testing.B, db *pebble.DB, workload *storagetest.Workload, rowCount int) (applyTime, generateTime time.Duration) {
 	batch := db.NewBatch()

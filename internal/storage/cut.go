@@ -71,7 +71,7 @@ func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 
 // complementSpans returns the row keys outside spans, which must be in order.
 func complementSpans(spans []keys.Span) (gaps []keys.Span) {
-	start := []byte{0}
+	start := rowSpan.Start
 	for _, span := range spans {
 		if bytes.Compare(start, span.Start) < 0 {
 			gaps = append(gaps, keys.Span{Start: start, End: span.Start})

@@ -12,7 +12,7 @@ import (
 // entries, whose format version covers this encoding.
 
 // rowSpan holds every key that an effect may write.
-var rowSpan = keys.Span{Start: []byte{}, End: keys.StateKey()}
+var rowSpan = keys.Span{Start: []byte{0}, End: keys.StateKey()}
 
 // AppendEffect appends a write of key to effects. The value is valueHeader
 // followed by valueBody, and an empty value deletes the key. storedKey and
