@@ -14,7 +14,6 @@ import (
 type resourceSample struct {
 	clients                            client.Stats
 	driverCPUSeconds, serverCPUSeconds float64
-	routeLookupCount                   uint64
 	// These are of the node with the most.
 	rssBytes, peakRSSBytes                     uint64
 	peakBufferMemoryBytes, peakBufferDiskBytes uint64
@@ -60,7 +59,6 @@ func (s *resourceSample) addNode(node, previous *pb.GetNodeResponse) {
 		previous = nil
 	}
 	s.serverCPUSeconds += node.CpuSeconds - previous.GetCpuSeconds()
-	s.routeLookupCount += node.RouteLookupCount - previous.GetRouteLookupCount()
 	s.rssBytes = max(s.rssBytes, node.RssBytes)
 	s.peakRSSBytes = max(s.peakRSSBytes, node.PeakRssBytes)
 	s.peakBufferMemoryBytes = max(s.peakBufferMemoryBytes, node.PeakBufferMemoryBytes)

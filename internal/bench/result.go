@@ -52,7 +52,6 @@ type Result struct {
 
 	AttemptsPerWrite            float64 `json:"attempts_per_write"`
 	WorstSecondAttemptsPerWrite float64 `json:"worst_second_attempts_per_write"`
-	RouteLookupCount            uint64  `json:"route_lookup_count"`
 	RouteUpdateCount            uint64  `json:"route_update_count"`
 	DialCount                   uint64  `json:"dial_count"`
 

@@ -100,7 +100,6 @@ func (r *run) fillResources(result *Result) {
 	first, last := &r.samples[surgeSecond], &r.samples[lastSecond]
 	counts := r.traffic[0].recorder.Summarize(time.Duration(surgeSecond)*time.Second, time.Duration(lastSecond)*time.Second)
 	result.AttemptsPerWrite = computeAttemptsPerWrite(first, last)
-	result.RouteLookupCount = last.routeLookupCount - first.routeLookupCount
 	result.RouteUpdateCount = last.clients.RouteUpdateCount - first.clients.RouteUpdateCount
 	result.DialCount = last.clients.DialCount - first.clients.DialCount
 	result.PeakBufferMemoryBytes, result.PeakBufferDiskBytes = last.peakBufferMemoryBytes, last.peakBufferDiskBytes

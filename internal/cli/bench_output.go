@@ -67,8 +67,8 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 	printField(output, "Run", "%s mix, seed %d, %.0f s, %s %s", r.Mix, r.Seed, r.DurationSeconds, humanize.IBytes(uint64(r.ShardBytes)), preload)
 	printBenchTraffic(output, r)
 	printField(output, "Time to relief", "%s", formatRecovery(r.TimeToReliefSeconds))
-	printField(output, "Attempts per write", "%.3f, worst second %.3f; %d route look-ups, %d route updates, %d dials",
-		r.AttemptsPerWrite, r.WorstSecondAttemptsPerWrite, r.RouteLookupCount, r.RouteUpdateCount, r.DialCount)
+	printField(output, "Attempts per write", "%.3f, worst second %.3f; %d route updates, %d dials",
+		r.AttemptsPerWrite, r.WorstSecondAttemptsPerWrite, r.RouteUpdateCount, r.DialCount)
 	if r.ReconnectSeconds > 0 {
 		printField(output, "Reconnection", "%.2f s", r.ReconnectSeconds)
 	}
@@ -94,8 +94,10 @@ func printBenchTraffic(output io.Writer, r *bench.Result) {
 	}
 	for _, split := range r.Splits {
 		printField(output, "Split", "%s in %.2f s, longest write pause %.0f ms", split.State, split.Seconds, split.WritePauseMs)
-		if split.Reason != "" {
-			printField(output, "", "%q", split.Reason)
+		if split.Reason != "" && split.State == bench.SplitCompleted {
+			printField(output, "", "first refused: %s", split.Reason)
+		} else if split.Reason != "" {
+			printField(output, "", "%s", split.Reason)
 		}
 		if split.VerifiedReplicaCount > 0 {
 			printField(output, "", "children equal the parent on %d replicas", split.VerifiedReplicaCount)

@@ -1,0 +1,84 @@
+// Package benchmark_test runs the demo and the benchmark against real processes.
+package benchmark_test
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/bench"
+	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+const exitUsage = 3
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// runOnSale runs a small benchmark, which must exit with 0 and complete its splits.
+func runOnSale(t *testing.T, flags string, arguments ...string) bench.Result {
+	command := strings.Fields("bench onsale --output json --rate 1000 --connections 8 --shard-size 4MiB --duration 3s " + flags)
+	var result bench.Result
+	require.NoError(t, json.Unmarshal([]byte(harness.Run(t, append(command, arguments...)...).RequireSuccess(t)), &result))
+	require.Zero(t, result.ViolationCount)
+	require.Positive(t, result.AppliedCount)
+	require.Equal(t, bench.SplitCompleted, result.SplitState, "%+v", result.Splits)
+	return result
+}
+
+func TestDemo(t *testing.T) {
+	output := harness.Run(t, "demo").RequireSuccess(t)
+	require.Contains(t, output, "children equal the parent on 3 replicas")
+	require.Contains(t, output, "PASS")
+}
+
+func TestEachFaultGetsASplit(t *testing.T) {
+	result := runOnSale(t, "--local-nodes 3 --faults kill-leader,kill-follower,pause,partition --fault-duration 1s")
+	require.Len(t, result.Splits, 4)
+	require.Len(t, result.Faults, 4)
+	require.Zero(t, result.FailedCount+result.UnknownCount, "%+v", result.Failures)
+}
+
+func TestLocalClusterOptions(t *testing.T) {
+	directory := t.TempDir()
+	result := runOnSale(t, "--local-nodes 3 --tls --share-preload --verify --cut copy --interface unary --mix hot-partition",
+		"--plot", filepath.Join(directory, "plot.svg"), "--cpu-profile-dir", directory)
+	require.True(t, result.SharedPreload)
+	require.Equal(t, 3, result.Splits[0].VerifiedReplicaCount)
+	require.Positive(t, result.ServerCPUUsPerWrite)
+	require.Positive(t, result.PeakRSSBytes)
+	for _, name := range []string{"plot.svg", "driver.pprof", "node2.pprof"} {
+		require.FileExists(t, filepath.Join(directory, name))
+	}
+}
+
+func TestRemoteCluster(t *testing.T) {
+	cluster := harness.StartCluster(t, localcluster.Options{})
+	endpoints := "--endpoints " + strings.Join(cluster.Endpoints(), ",")
+	result := runOnSale(t, endpoints+" --seed 1 --onsales 2 --neighbor-rate 100 --reconnect-at 2s")
+	require.Len(t, result.Splits, 2)
+	require.NotEqual(t, result.Splits[0].ParentID, result.Splits[1].ParentID)
+	require.Positive(t, result.Neighbor.AppliedPerSecond)
+	harness.RunOn(t, cluster, "bench", "onsale", "--seed", "1").RequireFailure(t, 1, "already holds key")
+}
+
+func TestBadFlags(t *testing.T) {
+	for flags, message := range map[string]string{
+		"--mix other":                    "unknown mix",
+		"--faults flood":                 "unknown fault",
+		"--rate 0":                       "--rate",
+		"--rate NaN":                     "--rate",
+		"--duration 5s --split-at 6s":    "--split-at",
+		"--cut move":                     "--cut",
+		"--interface http":               "--interface",
+		"--key-prefix a#b":               "--key-prefix",
+		"--share-preload --onsales 2":    "--share-preload",
+		"--faults pause --no-split":      "--no-split",
+		"--local-nodes 1 --faults pause": "at least 3",
+	} {
+		harness.Run(t, strings.Fields("bench onsale --local-nodes 3 "+flags)...).RequireFailure(t, exitUsage, message)
+	}
+}
