@@ -3,6 +3,7 @@ package replica
 import (
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
@@ -35,6 +36,9 @@ func (r *Replica) runVerification(id uint64, index ids.Index, stores []*storage.
 		if err != nil {
 			r.logger.Error("verification failed", "id", id, "error", err)
 			result.Error = err.Error()
+			if isDamage(err) || errors.Is(err, storage.ErrClosed) {
+				result.Index = 0 // not a mismatch: the check could not run
+			}
 		}
 		result.Finished = true
 		r.shared.Host.RecordVerification(id, result)

@@ -3,6 +3,8 @@ package storage
 import (
 	"bytes"
 	"context"
+	"errors"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -60,10 +62,21 @@ func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 		s.engine.options.Runtime.Reach("excise.before")
 		defer s.engine.options.Runtime.Reach("excise.after")
 		// A file that crosses a bound of spans still has rows outside them.
+		readErrorCount := s.engine.fs.readErrorCount.Load()
 		for _, gap := range complementSpans(spans) {
 			if err := child.db.Excise(context.Background(), pebble.KeyRange(gap)); err != nil {
 				return err
 			}
+		}
+		// Excise takes a failed seek for the end of a file, and silently drops
+		// the rows that it should have kept.
+		if child.hasBadBlock.Load() {
+			err := fmt.Errorf("%w: the link cut of %s read a damaged block", errCorruption, s.directory)
+			s.reportCorruption(err)
+			return err
+		}
+		if s.engine.fs.readErrorCount.Load() != readErrorCount {
+			return errors.New("a read failed during the link cut")
 		}
 		return nil
 	})

@@ -165,6 +165,9 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 			err = fmt.Errorf("open store %s: %w", directory, err)
 		}
 	}()
+	if e.fs.halted.Load() {
+		return nil, errHalted // pebble.Open would retry its manifest forever
+	}
 	if !mode.create {
 		// Pebble would create the directory before it reports it as empty.
 		if _, err := e.fs.Stat(directory); err != nil {

@@ -18,6 +18,8 @@ type haltingFS struct {
 	vfs.FS
 	onFailure func(error)
 	halted    atomic.Bool
+	// readErrorCount reveals the failed reads that Pebble ignores; see CutByLink.
+	readErrorCount atomic.Int64
 }
 
 func (h *haltingFS) halt(err error) {
@@ -31,6 +33,11 @@ func (h *haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 		return nil, errHalted
 	}
 	file, err := h.FS.Create(name, category)
+	return h.wrapFile(name, file, err)
+}
+
+func (h *haltingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := h.FS.Open(name, options...)
 	return h.wrapFile(name, file, err)
 }
 
@@ -66,6 +73,14 @@ type haltingFile struct {
 	vfs.File
 	fs   *haltingFS
 	name string
+}
+
+func (f *haltingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	byteCount, err := f.File.ReadAt(buffer, offset)
+	if byteCount < len(buffer) {
+		f.fs.readErrorCount.Add(1)
+	}
+	return byteCount, err
 }
 
 func (f *haltingFile) Sync() error     { return f.checkSync(f.File.Sync()) }

@@ -66,6 +66,7 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 	options.Experimental.CompactionScheduler = s.compactions
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
+			s.hasBadBlock.Store(true)
 			// Pebble may hold its locks here.
 			err := fmt.Errorf("%w: %s: %w", errCorruption, info.Path, info.Details)
 			e.options.Runtime.Go(func() { s.reportCorruption(err) })

@@ -36,6 +36,9 @@ type Store struct {
 	// database closes when it reaches zero.
 	referenceCount atomic.Int64
 
+	// hasBadBlock is set inside the read that finds corruption, before any hook runs.
+	hasBadBlock atomic.Bool
+
 	opened            atomic.Bool // db is set
 	statsMu           sync.Mutex  // keeps an older reading from replacing a newer one
 	memoryBytes       atomic.Int64
