@@ -57,6 +57,8 @@ type Options struct {
 	// BytesPerSecond paces each incoming transfer.
 	BytesPerSecond int64
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
+	// VerifyFile keeps a sender from passing latent corruption on to its peers.
+	VerifyFile func(path string) error
 	// CheckOffer returns why the node does not want a snapshot. It sees the offer
 	// without files, then with them.
 	CheckOffer func(*peerpb.SnapshotOffer) error

@@ -59,9 +59,15 @@ func (s *sender) offerFiles() error {
 
 func (s *sender) sendChunk(index uint64) error {
 	described, offset, size := s.locateChunk(index)
+	path := s.FS.PathJoin(s.getDirectory(), described.Name)
+	if offset == 0 {
+		if err := s.VerifyFile(path); err != nil {
+			return err
+		}
+	}
 	data := make([]byte, size)
 	if size > 0 {
-		file, err := s.FS.Open(s.FS.PathJoin(s.getDirectory(), described.Name))
+		file, err := s.FS.Open(path)
 		if err != nil {
 			return err
 		}
