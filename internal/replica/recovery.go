@@ -2,6 +2,8 @@ package replica
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -51,19 +53,24 @@ func (c *recovery) start(record *statepb.Catalog) {
 
 func (c *recovery) tick() {
 	if c.ticks++; c.isActive() && c.ticks%recoveryQueryTicks == 0 {
+		if c.floor == nil {
+			c.evaluate()
+		}
 		c.query()
 	}
 }
 
-// query continues after the floor is known, because a query also makes the
-// leader probe a match index that may be stale.
+// query also asks every replica that has sent a message, because all members
+// of an old descriptor may have left. It continues after the floor is known,
+// because a query also makes the leader probe a match index that may be stale.
 func (c *recovery) query() {
 	g := c.replica.group
 	for _, member := range c.shard.Replicas {
-		isUseful := c.floor == nil || member.ReplicaID() == g.leaderID
-		if member.ReplicaID() != c.replica.id && member.IsVoter() && isUseful {
-			g.nodes[member.ReplicaID()] = member.NodeID()
-			g.send(member.ReplicaID(), &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce}})
+		g.nodes[member.ReplicaID()] = member.NodeID()
+	}
+	for _, id := range slices.Sorted(maps.Keys(g.nodes)) {
+		if id != c.replica.id && (c.floor == nil || id == g.leaderID) {
+			g.send(id, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce}})
 		}
 	}
 }
@@ -108,6 +115,9 @@ func (c *recovery) receive(sender ids.ReplicaID, reply *peerpb.RecoveryReply) {
 }
 
 func (c *recovery) evaluate() {
+	if applied := c.replica.applied.Shard; applied.Generation > c.shard.Generation {
+		c.shard = applied
+	}
 	var missing []ids.NodeID
 	for _, member := range c.shard.Replicas {
 		if member.IsVoter() && member.ReplicaID() != c.replica.id && c.replies[member.ReplicaID()] == nil {
@@ -125,8 +135,11 @@ func (c *recovery) evaluate() {
 func (c *recovery) setFloor() {
 	var floor, reachable ids.EntryID
 	c.voteFloorTerm = max(c.voteFloorTerm, c.replica.group.term)
-	for _, reply := range c.replies {
+	for id, reply := range c.replies {
 		c.voteFloorTerm = max(c.voteFloorTerm, ids.Term(reply.Term))
+		if !c.shard.FindReplica(id).IsVoter() {
+			continue // it can never lead, so no one might deliver its entries
+		}
 		last := ids.EntryID{Term: ids.Term(reply.LastTerm), Index: ids.Index(reply.LastIndex)}
 		if floor.Less(last) {
 			floor = last
