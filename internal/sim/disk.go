@@ -23,6 +23,8 @@ const DiskBytes = 1 << 40
 type Disk struct {
 	// OnSync, if set, runs before each sync, with no lock held. An error fails the sync.
 	OnSync func(path string) error
+	// OnFull, if set, runs before a create or write that may not fit, with no lock held.
+	OnFull func(path string)
 
 	mu        sync.Mutex // Pebble closes files from its own goroutines
 	root      *inode
@@ -38,7 +40,7 @@ func NewDisk() *Disk {
 }
 
 // Clone returns what a new process sees after the disk's user is killed:
-// the same data, still unsynced, and no lock. The clone has no OnSync.
+// the same data, still unsynced, and no lock. The clone has no hooks.
 func (d *Disk) Clone() *Disk {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -117,8 +119,15 @@ func (d *Disk) addEntry(name string, n *inode) error {
 	return nil
 }
 
+func (d *Disk) checkSpace(name string, byteCount int) {
+	if usage, _ := d.GetDiskUsage(name); usage.AvailBytes < uint64(byteCount) && d.OnFull != nil {
+		d.OnFull(name)
+	}
+}
+
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	d.checkSpace(name, 1)
 	n := &inode{}
 	if err := d.withInode("create", path.Dir(name), func(*inode) error { return d.addEntry(name, n) }); err != nil {
 		return nil, err

@@ -64,6 +64,7 @@ func (f *file) Write(data []byte) (int, error) {
 
 // WriteAt writes the prefix of data that fits on the disk.
 func (f *file) WriteAt(data []byte, offset int64) (byteCount int, err error) {
+	f.disk.checkSpace(f.path, len(data))
 	err = f.withInode("write", func(n *inode) error {
 		oldSize := n.size
 		byteCount = int(max(min(int64(len(data)), oldSize+f.disk.freeBytes-offset), 0))

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"syscall"
@@ -50,6 +51,7 @@ type Machine struct {
 type incarnation struct {
 	machine   *Machine
 	process   *sim.Process
+	disk      *sim.Disk
 	node      *node.Node
 	isStarted bool
 	isClosing bool
@@ -99,10 +101,10 @@ func (m *Machine) Start() {
 func (m *Machine) openNode() *incarnation {
 	c := m.cluster
 	c.Logf("%s: start", m.Name)
-	i := &incarnation{machine: m, process: c.NewProcess(m.Name), mayFail: m.isDiskFull}
+	i := &incarnation{machine: m, process: c.NewProcess(m.Name), disk: m.Disk, mayFail: m.isDiskFull}
 	m.running, m.isPowerOff = i, false
-	i.process.ClockOffset, i.process.OnReach, m.Disk.OnSync = m.clockOffset, i.reach, i.beforeSync
-
+	i.process.ClockOffset, i.process.OnReach = m.clockOffset, i.reach
+	m.Disk.OnSync, m.Disk.OnFull = i.beforeSync, func(path string) { i.exitIfManifest(path, syscall.ENOSPC) }
 
 	options := c.newNodeOptions(m)
 	options.FS, options.Runtime, options.Witness = m.Disk, i.process, m.witness
@@ -241,6 +243,7 @@ func (m *Machine) WipeDisk() {
 
 func (i *incarnation) bury() {
 	i.isDead = true
+	i.disk.SetFreeBytes(sim.DiskBytes)
 	i.process.Resume()
 	i.process.Go(func() {
 		if i.node != nil && !i.isClosing {
@@ -318,8 +321,20 @@ func (i *incarnation) beforeSync(path string) error {
 		return nil
 	}
 	m.cluster.Logf("%s: fail sync of %s", m.Name, path)
-	i.mayFail = true
+	if i.mayFail = true; i.exitIfManifest(path, syscall.EIO) {
+		return nil
+	}
 	return syscall.EIO
+}
+
+// exitIfManifest ends the process just before an error that Pebble treats as
+// fatal. A real process exits there; one that went on could retry forever.
+func (i *incarnation) exitIfManifest(path string, err error) bool {
+	isManifest := strings.Contains(path, "MANIFEST-")
+	if isManifest {
+		i.fail(fmt.Errorf("%s: %w", path, err))
+	}
+	return isManifest
 }
 
 // reach gives each durable step its latency, during which other tasks run.
