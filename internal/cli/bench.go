@@ -12,6 +12,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/bench"
 	"github.com/finchline/splitkv/internal/bench/workload"
+	"github.com/finchline/splitkv/internal/hugepage"
 )
 
 const (
@@ -111,6 +112,7 @@ func (f *onSaleFlags) addLocalFlags(flags *pflag.FlagSet) {
 }
 
 func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) (err error) {
+	hugepage.AdviseHeap()
 	if f.Cut, err = parseCut(f.cut, byteSize(f.CopyBytesPerSecond)); err != nil {
 		return err
 	}

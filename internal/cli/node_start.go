@@ -8,6 +8,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/daemon"
 	"github.com/finchline/splitkv/internal/directory"
+	"github.com/finchline/splitkv/internal/hugepage"
 )
 
 func newNodeStartCommand() *cobra.Command {
@@ -35,6 +36,7 @@ leaderships, finishes its requests and exits.`,
 			if err := errors.Join(validateAddresses("--join", config.JoinAddresses...), config.Complete()); err != nil {
 				return withExitCode(exitUsage, err)
 			}
+			hugepage.AdviseHeap()
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
 			}
