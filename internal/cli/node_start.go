@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/daemon"
 	"github.com/finchline/splitkv/internal/directory"
 	"github.com/finchline/splitkv/internal/hugepage"
+	"github.com/finchline/splitkv/internal/replica"
 )
 
 func newNodeStartCommand() *cobra.Command {
@@ -43,6 +44,9 @@ leaderships, finishes its requests and exits.`,
 			return err
 		},
 	}
+	defaults := replica.Config{}.WithDefaults()
+	config.SplitBufferDiskBytes, config.AutoSplitBytes = defaults.SplitBufferDiskBytes, defaults.AutoSplitBytes
+	config.SnapshotBytesPerSecond = defaults.SnapshotBytesPerSecond
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the node's data")
 	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "host:port for clients and other nodes")
@@ -54,7 +58,7 @@ leaderships, finishes its requests and exits.`,
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
 	flags.StringVar(&config.Machine, "machine", "", "label of nodes that fail together (default: the host name)")
 	flags.StringVar(&config.Zone, "zone", "", "label of machines that fail together")
-	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached blocks and rows")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached blocks and rows, half each (default 1GiB)")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle", "cap on the bytes written per second, to model a slow disk")
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")
 	flags.Var((*byteSize)(&config.AutoSplitBytes), "auto-split-size", "size at which a shard splits by itself")

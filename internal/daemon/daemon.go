@@ -112,14 +112,13 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usa
 	if config.DiskBytesPerSecond > 0 {
 		fs = diskio.Throttle(fs, config.DiskBytesPerSecond)
 	}
-	rowCacheBytes := config.CacheBytes / 4
 	return node.Options{
 		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
 		Network: d.transport, Witness: witness,
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetCPUUtilization: usage.getCPUUtilization,
 		OnFailure:         d.exit,
-		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes - rowCacheBytes, RowCacheBytes: rowCacheBytes},
+		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes / 2, RowCacheBytes: config.CacheBytes / 2},
 		Config: replica.Config{
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
 			AutoSplitBytes:         config.AutoSplitBytes,
