@@ -9,7 +9,7 @@ staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 cd "$repository"
 
-CGO_ENABLED=0 go build -trimpath -o "$staging/splitkv" ./cmd/splitkv
+CGO_ENABLED=0 go build -trimpath -buildvcs=true -o "$staging/splitkv" ./cmd/splitkv
 # The toolchain stamps the version that `splitkv --version` prints.
 version=$(go version -m "$staging/splitkv" | awk '$1 == "mod" { print $3 }')
 name=splitkv-$version-$(go env GOOS)-$(go env GOARCH)

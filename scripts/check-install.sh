@@ -10,8 +10,8 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
 echo "==> go install"
-# The clone gives even a detached HEAD a branch, which `go install` needs to find it.
-git init -q --bare remote.git
+# The copy gives even a detached HEAD a branch, which `go install` needs to find it.
+git init -q --bare --initial-branch main remote.git
 git -C "$repository" push -q "$work_directory/remote.git" HEAD:refs/heads/main
 GOBIN=$work_directory/bin GOPRIVATE=$module GIT_ALLOW_PROTOCOL=file \
 	GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0="url.file://$work_directory/remote.git.insteadOf" GIT_CONFIG_VALUE_0="https://$module" \
