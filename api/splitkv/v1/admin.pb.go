@@ -600,7 +600,6 @@ type GetNodeResponse struct {
 	PeakRssBytes          uint64  `protobuf:"varint,7,opt,name=peak_rss_bytes,json=peakRssBytes,proto3" json:"peak_rss_bytes,omitempty"`
 	PeakBufferMemoryBytes uint64  `protobuf:"varint,8,opt,name=peak_buffer_memory_bytes,json=peakBufferMemoryBytes,proto3" json:"peak_buffer_memory_bytes,omitempty"`
 	PeakBufferDiskBytes   uint64  `protobuf:"varint,9,opt,name=peak_buffer_disk_bytes,json=peakBufferDiskBytes,proto3" json:"peak_buffer_disk_bytes,omitempty"`
-	RouteLookupCount      uint64  `protobuf:"varint,10,opt,name=route_lookup_count,json=routeLookupCount,proto3" json:"route_lookup_count,omitempty"`
 	// Local replicas that cannot vote or serve, each with its reason.
 	UnavailableReplicas []*ShardStatus `protobuf:"bytes,11,rep,name=unavailable_replicas,json=unavailableReplicas,proto3" json:"unavailable_replicas,omitempty"`
 	Verification        *Verification  `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
@@ -700,13 +699,6 @@ func (x *GetNodeResponse) GetPeakBufferMemoryBytes() uint64 {
 func (x *GetNodeResponse) GetPeakBufferDiskBytes() uint64 {
 	if x != nil {
 		return x.PeakBufferDiskBytes
-	}
-	return 0
-}
-
-func (x *GetNodeResponse) GetRouteLookupCount() uint64 {
-	if x != nil {
-		return x.RouteLookupCount
 	}
 	return 0
 }
@@ -1804,7 +1796,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x12unavailable_shards\x18\n" +
 	" \x03(\v2\x17.splitkv.v1.ShardStatusR\x11unavailableShards\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
-	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xe6\x04\n" +
+	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xb8\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -1816,9 +1808,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\trss_bytes\x18\x06 \x01(\x04R\brssBytes\x12$\n" +
 	"\x0epeak_rss_bytes\x18\a \x01(\x04R\fpeakRssBytes\x127\n" +
 	"\x18peak_buffer_memory_bytes\x18\b \x01(\x04R\x15peakBufferMemoryBytes\x123\n" +
-	"\x16peak_buffer_disk_bytes\x18\t \x01(\x04R\x13peakBufferDiskBytes\x12,\n" +
-	"\x12route_lookup_count\x18\n" +
-	" \x01(\x04R\x10routeLookupCount\x12J\n" +
+	"\x16peak_buffer_disk_bytes\x18\t \x01(\x04R\x13peakBufferDiskBytes\x12J\n" +
 	"\x14unavailable_replicas\x18\v \x03(\v2\x17.splitkv.v1.ShardStatusR\x13unavailableReplicas\x12<\n" +
 	"\fverification\x18\f \x01(\v2\x18.splitkv.v1.VerificationR\fverification\x12\x1d\n" +
 	"\n" +

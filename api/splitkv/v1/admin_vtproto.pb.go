@@ -221,7 +221,6 @@ func (m *GetNodeResponse) CloneVT() *GetNodeResponse {
 	r.PeakRssBytes = m.PeakRssBytes
 	r.PeakBufferMemoryBytes = m.PeakBufferMemoryBytes
 	r.PeakBufferDiskBytes = m.PeakBufferDiskBytes
-	r.RouteLookupCount = m.RouteLookupCount
 	r.Verification = m.Verification.CloneVT()
 	r.ProcessId = m.ProcessId
 	r.HttpAddress = m.HttpAddress
@@ -960,9 +959,6 @@ func (this *GetNodeResponse) EqualVT(that *GetNodeResponse) bool {
 		return false
 	}
 	if this.PeakBufferDiskBytes != that.PeakBufferDiskBytes {
-		return false
-	}
-	if this.RouteLookupCount != that.RouteLookupCount {
 		return false
 	}
 	if len(this.UnavailableReplicas) != len(that.UnavailableReplicas) {
@@ -2042,11 +2038,6 @@ func (m *GetNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i--
 			dAtA[i] = 0x5a
 		}
-	}
-	if m.RouteLookupCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RouteLookupCount))
-		i--
-		dAtA[i] = 0x50
 	}
 	if m.PeakBufferDiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PeakBufferDiskBytes))
@@ -3255,9 +3246,6 @@ func (m *GetNodeResponse) SizeVT() (n int) {
 	}
 	if m.PeakBufferDiskBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PeakBufferDiskBytes))
-	}
-	if m.RouteLookupCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RouteLookupCount))
 	}
 	if len(m.UnavailableReplicas) > 0 {
 		for _, e := range m.UnavailableReplicas {
@@ -4935,25 +4923,6 @@ func (m *GetNodeResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeakBufferDiskBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RouteLookupCount", wireType)
-			}
-			m.RouteLookupCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RouteLookupCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8336,25 +8305,6 @@ func (m *GetNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PeakBufferDiskBytes |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 10:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RouteLookupCount", wireType)
-			}
-			m.RouteLookupCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RouteLookupCount |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
