@@ -10,6 +10,7 @@ import (
 	"strconv"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/adminclient"
 	"github.com/finchline/splitkv/internal/bench/workload"
 	"github.com/finchline/splitkv/internal/localcluster"
 	"github.com/finchline/splitkv/internal/security"
@@ -69,10 +70,15 @@ func (c *cluster) startLocal(ctx context.Context, sales []*workload.Sale, abort 
 			return fmt.Errorf("pin the driver to the cores that --cores-per-node leaves: %w", err)
 		}
 	}
-	if local.FreezeAutomation {
-		_, err = c.local.Admin().SetAutomation(ctx, &pb.SetAutomationRequest{Frozen: true})
-	}
-	return err
+	// The preload saturates the shard, which would split before the run.
+	return c.setAutomationFrozen(ctx, true)
+}
+
+func (c *cluster) setAutomationFrozen(ctx context.Context, isFrozen bool) error {
+	return adminclient.Poll(ctx, func() (bool, error) {
+		_, err := c.local.Admin().SetAutomation(ctx, &pb.SetAutomationRequest{Frozen: isFrozen})
+		return true, err
+	})
 }
 
 // listSplitKeys separates sales, which are in key order, and adds empty shards

@@ -70,6 +70,7 @@ type Result struct {
 type SplitResult struct {
 	ID                   uint64  `json:"id"`
 	ParentID             uint64  `json:"parent_id"`
+	ParentDiskBytes      uint64  `json:"parent_disk_bytes"`
 	Key                  string  `json:"key"`
 	State                string  `json:"state"`
 	Reason               string  `json:"reason,omitempty"`

@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/adminclient"
 	"github.com/finchline/splitkv/internal/bench/checker"
 	"github.com/finchline/splitkv/internal/bench/driver"
 	"github.com/finchline/splitkv/internal/bench/workload"
@@ -171,14 +172,14 @@ func (r *run) measureTarget(ctx context.Context) (*Result, error) {
 	}
 	defer bulk.closeAll()
 	if !r.options.Local.SharePreload {
-		r.options.reportEvent("Preloading %s with seed %d", humanize.IBytes(uint64(r.options.ShardBytes)*uint64(r.options.SaleCount)), r.options.Seed)
-		start := time.Now()
-		for _, sale := range r.listSales() {
-			if err := sale.Preload(ctx, bulk.executeRequest); err != nil {
-				return nil, fmt.Errorf("preload: %w", err)
-			}
+		if err := r.preloadSales(ctx, bulk, result); err != nil {
+			return nil, fmt.Errorf("preload: %w", err)
 		}
-		result.PreloadSeconds = toSeconds(time.Since(start))
+	}
+	if r.cluster != nil && r.cluster.local != nil && !r.options.Local.FreezeAutomation {
+		if err := r.cluster.setAutomationFrozen(ctx, false); err != nil {
+			return nil, err
+		}
 	}
 	for _, t := range r.traffic {
 		if t.connections, err = openPool(ctx, r.target.ConnectLoad, t.connectionCount); err != nil {
@@ -211,6 +212,24 @@ func (r *run) measureTarget(ctx context.Context) (*Result, error) {
 	}
 	r.fillResult(result)
 	return result, nil
+}
+
+// preloadSales also waits for the compactions that would still slow writes,
+// which a shard that grew over months does not have.
+func (r *run) preloadSales(ctx context.Context, bulk *pool, result *Result) error {
+	r.options.reportEvent("Preloading %s with seed %d", humanize.IBytes(uint64(r.options.ShardBytes)*uint64(r.options.SaleCount)), r.options.Seed)
+	start := time.Now()
+	for _, sale := range r.listSales() {
+		if err := sale.Preload(ctx, bulk.executeRequest); err != nil {
+			return err
+		}
+	}
+	result.PreloadSeconds = toSeconds(time.Since(start))
+	deadline := time.Now().Add(bulkTimeout)
+	hasPressure := func(node *pb.GetNodeResponse) bool { return node.GetLoad().GetStoragePressure() > 0 }
+	return adminclient.Poll(ctx, func() (bool, error) {
+		return !slices.ContainsFunc(r.target.SampleNodes(ctx), hasPressure) || time.Now().After(deadline), nil
+	})
 }
 
 // offerLoad runs the load for Duration, and beyond it until splits and faults have ended.

@@ -99,6 +99,7 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 		switch code := status.Code(err); {
 		case err == nil:
 			split.ID, split.ParentID, split.Key, split.IsAutomatic = begun.Id, begun.ParentId, string(begun.Key), begun.Automatic
+			split.ParentDiskBytes = shard.Load.GetDiskBytes()
 			r.options.reportEvent("Split %d of shard %d began at key %q", begun.Id, begun.ParentId, begun.Key)
 			return shard.Route, nil
 		case code == codes.FailedPrecondition && !needsKey:

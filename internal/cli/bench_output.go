@@ -93,7 +93,8 @@ func printBenchTraffic(output io.Writer, r *bench.Result) {
 		printField(output, "", "p99 of refusals %.1f ms", r.RefusalP99Ms)
 	}
 	for _, split := range r.Splits {
-		printField(output, "Split", "%s in %.2f s, longest write pause %.0f ms", split.State, split.Seconds, split.WritePauseMs)
+		printField(output, "Split", "%s in %.2f s, longest write pause %.0f ms, parent %s on disk",
+			split.State, split.Seconds, split.WritePauseMs, humanize.IBytes(split.ParentDiskBytes))
 		if split.Reason != "" && split.State == bench.SplitCompleted {
 			printField(output, "", "first refused: %s", split.Reason)
 		} else if split.Reason != "" {
