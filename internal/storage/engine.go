@@ -58,7 +58,9 @@ type Engine struct {
 	rowCache      *rowcache.Cache
 	compactions   *compactionBudget
 	writerOptions sstable.WriterOptions
+	filterQueue   *env.Queue
 
+	filterBytes    atomic.Int64
 	memoryBytes    atomic.Int64
 	flushCount     atomic.Uint64
 	flushedBytes   atomic.Uint64
@@ -82,6 +84,7 @@ func NewEngine(options Options) *Engine {
 		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
 		compactions:   &compactionBudget{limit: min(max(coreCount/2, 1), maxCompactionCount)},
 		writerOptions: newWriterOptions(),
+		filterQueue:   env.NewQueue(options.Runtime),
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -44,7 +43,7 @@ func newTuningOptions() *pebble.Options {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
 			IndexBlockSize: 256 << 10,
-			FilterPolicy:   bloom.FilterPolicy(10),
+			FilterPolicy:   filterPolicy,
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 	}

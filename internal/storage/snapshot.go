@@ -2,7 +2,9 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -18,6 +20,7 @@ type fileSet struct {
 	reader         *pebble.Snapshot
 	generation     rowcache.Generation
 	referenceCount atomic.Int64
+	getFilterIndex func() (*filterIndex, error)
 }
 
 // publishFilesLocked shows Pebble's current content to new snapshots. The
@@ -25,7 +28,7 @@ type fileSet struct {
 func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fileSet) {
 	previous = s.files
 	s.referenceCount.Add(1)
-	s.files = &fileSet{store: s, reader: s.db.NewSnapshot(), generation: generation}
+	s.files = &fileSet{store: s, reader: s.db.NewSnapshot(), generation: generation, getFilterIndex: sync.OnceValues(s.buildFilterIndex)}
 	s.files.referenceCount.Store(1)
 	if !s.frozen {
 		s.cacheGate.Open(generation)
@@ -58,7 +61,6 @@ type Snapshot struct {
 	files     *fileSet
 	namespace *rowcache.Namespace
 	spans     []keys.Span
-	iterator  *pebble.Iterator // for Get; opened on the first cache miss
 	viewArray [4]memtable.View
 }
 
@@ -93,26 +95,26 @@ func (s *Snapshot) Get(storeKey []byte) ([]byte, error) {
 	if value, found := cache.Get(s.namespace, s.files.generation, storeKey); found {
 		return value, nil
 	}
-	value, err := s.readFromFiles(storeKey)
+	value, err := s.files.get(storeKey)
 	if err == nil {
 		cache.Fill(&store.cacheGate, s.namespace, s.files.generation, storeKey, value)
 	}
 	return value, err
 }
 
-// readFromFiles uses an iterator because Pebble's Get skips the Bloom filters
-// of the last level, and so reads a block for every new key.
-func (s *Snapshot) readFromFiles(storeKey []byte) (value []byte, err error) {
-	if s.iterator == nil {
-		if s.iterator, err = s.files.reader.NewIter(&pebble.IterOptions{UseL6Filters: true}); err != nil {
-			return nil, err
-		}
+func (f *fileSet) get(storeKey []byte) ([]byte, error) {
+	filters, err := f.getFilterIndex()
+	if err != nil || !filters.mayContain(f.store.engine, storeKey) {
+		return nil, err
 	}
-	if !s.iterator.SeekPrefixGE(storeKey) {
-		return nil, s.iterator.Error()
+	value, closer, err := f.reader.Get(storeKey)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
 	}
-	value, err = s.iterator.ValueAndErr()
-	return bytes.Clone(value), err
+	if err != nil {
+		return nil, err
+	}
+	return bytes.Clone(value), closer.Close()
 }
 
 // Scan calls visit for each row of span in order, until visit returns false.
@@ -159,12 +161,7 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 }
 
 // Close releases the snapshot. It must be called once.
-func (s *Snapshot) Close() {
-	if s.iterator != nil {
-		_ = s.iterator.Close() // Get has returned its errors
-	}
-	s.files.release()
-}
+func (s *Snapshot) Close() { s.files.release() }
 
 // containsKey reports whether key is in one of spans. Nil spans hold every row.
 func containsKey(spans []keys.Span, key []byte) bool {

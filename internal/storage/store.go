@@ -44,6 +44,7 @@ type Store struct {
 	memoryBytes       atomic.Int64
 	diskBytes         atomic.Int64
 	readAmplification atomic.Int64
+	lastFilterIndex   atomic.Pointer[filterIndex]
 
 	// Only the writer uses these fields.
 	active         *memtable.Table

@@ -303,6 +303,7 @@ func readWholeStore(t *testing.T, disk *sim.Disk, log storagetest.Log) error {
 	defer snapshot.Close()
 	err = snapshot.Scan(keys.Span{End: keys.StateKey()}, func(_, _ []byte) bool { return true })
 	for index := 0; err == nil && index < storagetest.PartitionCount; index++ {
+		node.Scheduler.RunFor(time.Second) // loads the filters that were requested
 		partition := storagetest.FormatPartition(index)
 		if _, err = snapshot.Get(keys.AppendRecordKey(nil, partition)); err == nil {
 			_, err = snapshot.Get(keys.AppendIdempotencyKey(nil, partition, []byte("order")))
@@ -314,6 +315,36 @@ func readWholeStore(t *testing.T, disk *sim.Disk, log storagetest.Log) error {
 	}
 	log.RequireRows(t, snapshot, keys.Range{})
 	return nil
+}
+
+func TestNewKeysAreRejectedByFiltersAlone(t *testing.T) {
+	node := storagetest.NewNode(10, sim.NewDisk())
+	defer node.Engine.Close()
+	workload := storagetest.NewWorkload(10, 300<<10, 0)
+	store, err := node.Engine.Create(storeDirectory, storage.Mark{}, nil, workload.WriteSeedTables(t, node.Engine, "/"))
+	require.NoError(t, err)
+	defer node.WaitForCallback(t, store.Close)
+	snapshot, err := store.Snapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	countBlockReads := func(keyCount int) uint64 {
+		before := node.Engine.Stats()
+		for range keyCount {
+			value, err := snapshot.Get(workload.DrawNewKey())
+			require.NoError(t, err)
+			require.Nil(t, value)
+		}
+		after := node.Engine.Stats()
+		return after.BlockCacheHitCount + after.BlockCacheMissCount - before.BlockCacheHitCount - before.BlockCacheMissCount
+	}
+	require.Positive(t, countBlockReads(10), "the filter is not loaded yet")
+	node.Scheduler.RunFor(time.Second)
+	require.Less(t, countBlockReads(1000), uint64(50))
+	for index := range workload.SeedRowCount {
+		value, err := snapshot.Get(storagetest.AppendSeedKey(nil, index))
+		require.NoError(t, err)
+		require.NotNil(t, value)
+	}
 }
 
 func TestMiddleKeyDividesTheRows(t *testing.T) {
