@@ -7,7 +7,6 @@ import (
 	"net"
 	"os"
 	"os/exec"
-	"runtime"
 	"runtime/debug"
 	"sync"
 	"sync/atomic"
@@ -70,7 +69,6 @@ func (n *committingNode) commitForever() {
 
 // runChildServer prints its address, and then its CPU time for each line of input.
 func runChildServer(certsDirectory string) (err error) {
-	runtime.GOMAXPROCS(8)
 	// A node's heap is large, so its collections are rare.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(1 << 30)
