@@ -72,8 +72,7 @@ func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) 
 // shakeHands authenticates the caller, and returns the function that serves
 // its protocol and closes the connection.
 func (s *Server) shakeHands(connection net.Conn, handoff *handoffListener) (serve func(), err error) {
-	identity, socket := security.InsecureIdentity, &socket{TCPConn: connection.(*net.TCPConn)}
-	connection = socket
+	identity := security.InsecureIdentity
 	if s.tlsConfig != nil {
 		secured := tls.Server(connection, s.tlsConfig)
 		if err := secured.Handshake(); err != nil {
@@ -94,7 +93,7 @@ func (s *Server) shakeHands(connection net.Conn, handoff *handoffListener) (serv
 	if protocol == rpc.ProtocolPeer {
 		return func() { s.options.Peers.ServeConn(conn, hello) }, err
 	}
-	return func() { s.serveFrames(conn, socket, identity) }, err
+	return func() { s.serveFrames(conn, identity) }, err
 }
 
 func (s *Server) checkHello(protocol rpc.Protocol, identity security.Identity, hello *peerpb.Hello) error {

@@ -19,7 +19,7 @@ type kvService struct {
 }
 
 func (k *kvService) Stream(grpcStream pb.KV_StreamServer) error {
-	stream, err := k.server.newStream(grpcBatchConn{grpcStream}, nil, getCaller(grpcStream.Context()).identity, k.server.runtime.Go)
+	stream, err := k.server.newStream(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
 	if err != nil {
 		return err
 	}

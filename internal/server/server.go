@@ -14,7 +14,6 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
-	"runtime"
 	"sync"
 	"sync/atomic"
 
@@ -24,7 +23,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/routing"
@@ -72,10 +70,6 @@ type Server struct {
 	counters  counters
 	refusals  refusalLog
 
-	runtime    *env.System
-	writers    []*env.Queue
-	nextWriter atomic.Uint64
-
 	// draining ends when Shutdown begins, and stopped when it waits no longer.
 	draining, stopped context.Context
 	beginDrain, stop  context.CancelFunc
@@ -88,11 +82,6 @@ type Server struct {
 // New returns a server whose KV service is unavailable until Start.
 func New(options Options) *Server {
 	s := &Server{options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert), refusals: newRefusalLog(options.Logger)}
-	s.runtime = env.NewSystem()
-	// Half of the cores at most write responses, which leaves the rest to Raft.
-	for range max(1, runtime.GOMAXPROCS(0)/2) {
-		s.writers = append(s.writers, env.NewQueue(s.runtime))
-	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)
 	s.grpc = grpc.NewServer(append(rpc.ServerOptions(),
@@ -138,7 +127,6 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.taskMutex.Lock()
 	s.beginDrain()
 	s.taskMutex.Unlock()
-	defer s.runtime.Close()
 	defer s.stop()
 	defer context.AfterFunc(ctx, func() {
 		s.stop()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"runtime"
 	"slices"
 	"time"
 
@@ -33,39 +34,33 @@ type grpcBatchConn struct{ grpc.ServerStream }
 func (c grpcBatchConn) Send(message rpc.Message) error    { return c.SendMsg(message) }
 func (c grpcBatchConn) Receive(message rpc.Message) error { return c.RecvMsg(message) }
 
-// stream serves one batchConn.
+// stream serves one batchConn with a reading and a writing goroutine.
 type stream struct {
 	server   *Server
 	node     Node
 	conn     batchConn
-	socket   *socket
 	identity security.Identity
 	window   *window
 	// readerDone is closed when the reading goroutine exits.
 	readerDone chan struct{}
-	// batch belongs to the running write.
-	batch pb.ResponseBatch
 }
 
-// newStream returns a stream that runs each write through schedule. socket is
-// nil if conn's Send may block.
-func (s *Server) newStream(conn batchConn, socket *socket, identity security.Identity, schedule func(func())) (*stream, error) {
+func (s *Server) newStream(conn batchConn, identity security.Identity) (*stream, error) {
 	node, err := s.getNode()
 	if err != nil {
 		return nil, err
 	}
-	created := &stream{server: s, node: node, conn: conn, socket: socket, identity: identity, readerDone: make(chan struct{})}
-	write := created.writeBatch
-	created.window = newWindow(&s.counters.requestDurations, func() { schedule(write) })
-	return created, nil
+	return &stream{
+		server: s, node: node, conn: conn, identity: identity,
+		window: newWindow(&s.counters.requestDurations), readerDone: make(chan struct{}),
+	}, nil
 }
 
 // serveFrames serves a ProtocolKV connection and closes it.
-func (s *Server) serveFrames(conn *rpc.Conn, socket *socket, identity security.Identity) {
+func (s *Server) serveFrames(conn *rpc.Conn, identity security.Identity) {
 	defer conn.Close()
-	writer := s.writers[s.nextWriter.Add(1)%uint64(len(s.writers))]
-	stream, err := s.newStream(conn, socket, identity, writer.Post)
-	if err != nil || socket.setNonblocking() != nil || !s.addTask() {
+	stream, err := s.newStream(conn, identity)
+	if err != nil || !s.addTask() {
 		return
 	}
 	defer s.tasks.Done()
@@ -91,7 +86,8 @@ func (s *stream) serve() error {
 	defer context.AfterFunc(s.server.draining, func() { s.window.finish(errDraining) })()
 	defer context.AfterFunc(s.server.stopped, func() { s.window.abort(errDraining) })()
 	go s.readRequests()
-	err := s.window.wait()
+	err := s.writeResponses()
+	s.window.abort(err)
 	if errors.Is(err, io.EOF) {
 		return nil
 	}
@@ -150,14 +146,22 @@ func newRejection(id uint64, reason pb.Failure_Reason, message string) *pb.Respo
 	return &pb.Response{Id: id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: reason, Message: message}}
 }
 
-func (s *stream) writeBatch() {
-	s.batch.Responses = s.window.takeResponses(s.batch.Responses[:0])
-	s.batch.ClusterTimeMicros = int64(s.node.ClusterTime())
-	err := s.conn.Send(&s.batch)
-	clear(s.batch.Responses)
-	if err == nil && s.socket != nil && s.socket.hasBacklog() {
-		go func() { s.window.endWrite(s.socket.flushBacklog()) }()
-	} else {
-		s.window.endWrite(err)
+func (s *stream) writeResponses() error {
+	var batch pb.ResponseBatch
+	for {
+		expectsMore, err := s.window.waitForResponses()
+		if err != nil {
+			return err
+		}
+		if expectsMore {
+			// The task that woke this goroutine is probably answering more requests.
+			runtime.Gosched()
+		}
+		batch.Responses = s.window.takeResponses(batch.Responses[:0])
+		batch.ClusterTimeMicros = int64(s.node.ClusterTime())
+		if err := s.conn.Send(&batch); err != nil {
+			return err
+		}
+		clear(batch.Responses)
 	}
 }

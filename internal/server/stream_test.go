@@ -73,7 +73,7 @@ func TestStreamStopsReadingAtItsWindow(t *testing.T) {
 }
 
 func TestWindowBoundsQueuedResponses(t *testing.T) {
-	w := newWindow(&histogram.Durations{}, func() {})
+	w := newWindow(&histogram.Durations{})
 	requests := make([]*pb.Request, 200)
 	admitted := w.admit(requests)
 	record := &pb.Record{Value: make([]byte, 1<<20)}

@@ -27,16 +27,13 @@ const (
 )
 
 // window holds a stream's requests from admission until their responses are
-// taken for sending. One goroutine admits, and any may respond.
+// taken for sending. One goroutine admits, one takes, and any may respond.
 type window struct {
 	durations *histogram.Durations
-	// startWrite must lead, without blocking, to takeResponses and then endWrite.
-	startWrite func()
-	// done is closed once the stream has ended and no write is running.
-	done chan struct{}
 
-	mutex   sync.Mutex
-	hasRoom sync.Cond
+	mutex sync.Mutex
+	// hasRoom wakes the reader, and hasWork the writer.
+	hasRoom, hasWork sync.Cond
 
 	executingCount, executingBytes int
 	queue                          []queuedResponse
@@ -47,8 +44,6 @@ type window struct {
 	cause error
 	// closed says that nothing more will be admitted or sent.
 	closed bool
-	// writing is set from startWrite to endWrite, and for good once done is closed.
-	writing bool
 }
 
 type queuedResponse struct {
@@ -56,24 +51,10 @@ type queuedResponse struct {
 	size     int
 }
 
-func newWindow(durations *histogram.Durations, startWrite func()) *window {
-	w := &window{durations: durations, startWrite: startWrite, done: make(chan struct{})}
-	w.hasRoom.L = &w.mutex
+func newWindow(durations *histogram.Durations) *window {
+	w := &window{durations: durations}
+	w.hasRoom.L, w.hasWork.L = &w.mutex, &w.mutex
 	return w
-}
-
-// advance starts the next write or ends the stream. It follows each change under mutex.
-func (w *window) advance() {
-	switch {
-	case w.writing:
-	case !w.closed && (len(w.queue) > 0 || w.clockRequested):
-		w.writing = true
-		w.startWrite()
-	case w.closed || w.cause != nil && w.executingCount == 0:
-		w.closed, w.writing = true, true
-		w.hasRoom.Signal()
-		close(w.done)
-	}
 }
 
 // admission is the Responder of requests that were admitted together. Their
@@ -122,7 +103,9 @@ func (a *admission) Respond(response *pb.Response) {
 	}
 	w.queue = append(w.queue, queuedResponse{response, size})
 	w.queuedBytes += size
-	w.advance()
+	if len(w.queue) == 1 {
+		w.hasWork.Signal()
+	}
 }
 
 // newOverflowResponse replaces a response for which the queue has no room.
@@ -140,8 +123,26 @@ func (w *window) requestClock() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.clockRequested = true
-	w.advance()
+	w.hasWork.Signal()
 	return !w.closed
+}
+
+// waitForResponses returns once there is a batch to send, and says whether
+// further requests are executing; or it returns why the stream has ended.
+func (w *window) waitForResponses() (expectsMore bool, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for !w.closed {
+		switch {
+		case len(w.queue) > 0 || w.clockRequested:
+			return w.executingCount > 0, nil
+		case w.cause != nil && w.executingCount == 0:
+			w.closed = true
+		default:
+			w.hasWork.Wait()
+		}
+	}
+	return false, w.cause
 }
 
 // takeResponses appends the oldest responses, up to one batch, to responses.
@@ -163,39 +164,19 @@ func (w *window) takeResponses(responses []*pb.Response) []*pb.Response {
 	return responses
 }
 
-// endWrite follows the sending of what takeResponses returned.
-func (w *window) endWrite(err error) {
-	if err != nil {
-		w.abort(err)
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.writing = false
-	w.advance()
-}
-
 // finish ends the stream with cause once every admitted request is answered.
 func (w *window) finish(cause error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.cause = cmp.Or(w.cause, cause)
-	w.advance()
+	w.hasWork.Signal()
 }
 
 // abort ends the stream with cause now. Later responses are discarded.
 func (w *window) abort(cause error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.closed {
-		w.cause, w.closed = cause, true
-	}
-	w.advance()
-}
-
-// wait returns the cause once the stream has ended.
-func (w *window) wait() error {
-	<-w.done
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	return w.cause
+	w.cause, w.closed = cause, true
+	w.hasWork.Signal()
+	w.hasRoom.Signal()
 }
