@@ -130,7 +130,7 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 	switch {
 	case record.GetState() == statepb.Catalog_STATE_RETIRED:
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_RETIRED}
-	case message.RecoveryQuery != nil && record == nil:
+	case message.RecoveryQuery != nil && record.GetReplicaId() < message.ToReplicaId: // the node has never held the replica
 		reply.RecoveryReply = &peerpb.RecoveryReply{Nonce: message.RecoveryQuery.Nonce}
 	case message.RecoveryQuery != nil && record.State == statepb.Catalog_STATE_DAMAGED:
 		// Its log is intact. Without this answer, no majority could form after a power loss.
