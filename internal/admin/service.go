@@ -9,6 +9,7 @@ package admin
 import (
 	"context"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/procfs"
@@ -115,9 +116,22 @@ func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest)
 	for _, shard := range shards {
 		if shard.UnavailableReason != "" {
 			cluster.UnavailableShards = append(cluster.UnavailableShards, shard)
+		} else if isDegraded(shard) {
+			cluster.DegradedShardCount++
+		}
+	}
+	if cluster.SystemLeaderNodeId != 0 {
+		if system, err := s.getStatus(ctx, ids.SystemShard); err != nil || isDegraded(system) {
+			cluster.DegradedShardCount++
 		}
 	}
 	return cluster, nil
+}
+
+func isDegraded(shard *pb.ShardStatus) bool {
+	return slices.ContainsFunc(shard.Replicas, func(replica *pb.ReplicaStatus) bool {
+		return !replica.Current && shard.Route.Shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter()
+	})
 }
 
 // GetNode implements pb.AdminServer.

@@ -153,13 +153,13 @@ of the first attempt.`,
 }
 
 func newClusterStatusCommand(options *globalOptions) *cobra.Command {
-	var check bool
+	var check, wait bool
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the nodes, and the shards that do not serve",
 		Args:  cobra.NoArgs,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
-			cluster, err := admin.GetCluster(command.Context(), &pb.GetClusterRequest{CheckShards: true})
+			cluster, err := getClusterStatus(command, admin, wait)
 			if err != nil {
 				return err
 			}
@@ -173,7 +173,31 @@ func newClusterStatusCommand(options *globalOptions) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&check, "check", false, "exit with code 4 unless every shard serves")
+	command.Flags().BoolVar(&wait, "wait", false, "first wait until every shard serves and every voter is current, so that a node can be stopped")
 	return command
+}
+
+func getClusterStatus(command *cobra.Command, admin *adminclient.Client, waitsForHealth bool) (cluster *pb.GetClusterResponse, err error) {
+	request := &pb.GetClusterRequest{CheckShards: true}
+	if !waitsForHealth {
+		return admin.GetCluster(command.Context(), request)
+	}
+	progress := newProgressPrinter(command)
+	defer progress.clear()
+	err = adminclient.Poll(command.Context(), func() (bool, error) {
+		if cluster, err = admin.GetCluster(command.Context(), request); err != nil {
+			return false, err
+		}
+		obstacle := adminclient.FindObstacle(cluster)
+		if obstacle == "" && cluster.DegradedShardCount > 0 {
+			obstacle = fmt.Sprintf("shards with a voter that is down or catching up: %d", cluster.DegradedShardCount)
+		}
+		if obstacle != "" {
+			progress.print(obstacle)
+		}
+		return obstacle == "", nil
+	})
+	return cluster, err
 }
 
 func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
@@ -186,6 +210,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	}
 	printRow(output, "Cluster:", cluster.ClusterId)
 	printRow(output, "Shards:", fmt.Sprintf("%d, of which %d do not serve", cluster.ShardCount, len(cluster.UnavailableShards)))
+	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is down or catching up", cluster.DegradedShardCount))
 	printRow(output, "System shard:", systemState)
 	printRow(output, "Automation:", automation)
 	fmt.Fprintln(output)

@@ -85,8 +85,9 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	for index := range cluster.Endpoints() {
 		require.NoError(t, cluster.Stop(index))
 		load.waitForProgress()
+		waitUntil(t, "the status shows that every shard lacks a voter", func() bool { return cluster.getStatus().DegradedShardCount == 4 })
 		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
-		cluster.waitForReplication()
+		cluster.mustRun("cluster", "status", "--wait")
 	}
 	load.stop()
 }

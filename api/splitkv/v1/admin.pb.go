@@ -414,7 +414,7 @@ func (x *InitClusterResponse) GetShardCount() uint32 {
 
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also ask every user shard's leader, and fill unavailable_shards.
+	// Also ask every shard's leader, and fill unavailable_shards and degraded_shard_count.
 	CheckShards   bool `protobuf:"varint,1,opt,name=check_shards,json=checkShards,proto3" json:"check_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -466,6 +466,8 @@ type GetClusterResponse struct {
 	// Zero if the system shard did not answer and the rest is from a cache.
 	SystemLeaderNodeId uint64         `protobuf:"varint,5,opt,name=system_leader_node_id,json=systemLeaderNodeId,proto3" json:"system_leader_node_id,omitempty"`
 	UnavailableShards  []*ShardStatus `protobuf:"bytes,10,rep,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
+	// Shards, the system shard included, that serve while a voter is down or catching up.
+	DegradedShardCount uint32 `protobuf:"varint,11,opt,name=degraded_shard_count,json=degradedShardCount,proto3" json:"degraded_shard_count,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -540,6 +542,13 @@ func (x *GetClusterResponse) GetUnavailableShards() []*ShardStatus {
 		return x.UnavailableShards
 	}
 	return nil
+}
+
+func (x *GetClusterResponse) GetDegradedShardCount() uint32 {
+	if x != nil {
+		return x.DegradedShardCount
+	}
+	return 0
 }
 
 type GetNodeRequest struct {
@@ -1784,7 +1793,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\"6\n" +
 	"\x11GetClusterRequest\x12!\n" +
-	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xaa\x02\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xdc\x02\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1794,7 +1803,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"shardCount\x121\n" +
 	"\x15system_leader_node_id\x18\x05 \x01(\x04R\x12systemLeaderNodeId\x12F\n" +
 	"\x12unavailable_shards\x18\n" +
-	" \x03(\v2\x17.splitkv.v1.ShardStatusR\x11unavailableShards\"9\n" +
+	" \x03(\v2\x17.splitkv.v1.ShardStatusR\x11unavailableShards\x120\n" +
+	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xb8\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +

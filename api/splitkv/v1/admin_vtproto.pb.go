@@ -165,6 +165,7 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 	r.AutomationFrozen = m.AutomationFrozen
 	r.ShardCount = m.ShardCount
 	r.SystemLeaderNodeId = m.SystemLeaderNodeId
+	r.DegradedShardCount = m.DegradedShardCount
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -898,6 +899,9 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.DegradedShardCount != that.DegradedShardCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1882,6 +1886,11 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DegradedShardCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DegradedShardCount))
+		i--
+		dAtA[i] = 0x58
 	}
 	if len(m.UnavailableShards) > 0 {
 		for iNdEx := len(m.UnavailableShards) - 1; iNdEx >= 0; iNdEx-- {
@@ -3192,6 +3201,9 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DegradedShardCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DegradedShardCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4583,6 +4595,25 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedShardCount", wireType)
+			}
+			m.DegradedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7957,6 +7988,25 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DegradedShardCount", wireType)
+			}
+			m.DegradedShardCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DegradedShardCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

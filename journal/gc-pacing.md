@@ -1,0 +1,25 @@
+# Pacing the garbage collector
+
+## Problem
+
+A busy node allocates requests, entries and messages that die within milliseconds, and keeps comparatively little. Under Go's default, `GOGC=100`, it collects whenever the heap has doubled, which is many times a second. The usual cure, a large fixed `GOGC` or a ballast, applies to every node all the time, and the design runs many mostly idle nodes on one machine.
+
+## Choice
+
+Four times a second the node reads its allocation rate, and sets `GOGC` so that the headroom holds one second of allocation: at least the default, at most 64 MiB a core and 1 GiB. The headroom decays by 5% a sample, so a lull does not shrink it at once and an idle node is back at the default within a minute. Changes under 25% are skipped, because setting `GOGC` stops the world.
+
+`GOMEMLIMIT` with the collector otherwise off was not tried: an idle node would grow to the limit too.
+
+## Measurement
+
+`GOGC=N splitkv bench onsale --local-nodes 3 --rate 40000 --duration 8s --shard-size 64MiB --no-split --freeze-automation`, three rounds in alternation. The 32-core machine was shared and overloaded (load average 86 to 130), so CPU is inflated and noisy.
+
+| Setting | Server CPU per write, µs | Peak RSS of a node, MiB | p99, ms |
+|---|---|---|---|
+| `GOGC=100` | 121, 92, 103 | 563, 565, 552 | 54, 49, 23 |
+| paced | 82, 75, 77 | 854, 814, 807 | 52, 88, 62 |
+| `GOGC=800` | 82, 70, 104 | 1,405, 1,334, 1,230 | 93, 132, 73 |
+
+Pacing used 18 to 33% less CPU than the default in each round, for about 270 MiB more memory. `GOGC=800` saved no more CPU and took another 500 MiB.
+
+The expected gain in latency did not appear: p99 was worse than the default's in two rounds of three, and worse still with `GOGC=800`. That may be the other load, or page faults while the heap grows during so short a run. It needs a longer run on a quiet machine.
