@@ -23,6 +23,8 @@ const (
 	maxEncodedRequestBytes = rpc.MaxMessageBytes - 1<<10
 	// maxQueuedBatchCount bounds what waits behind a socket that does not drain.
 	maxQueuedBatchCount = 16
+	// maxQuietCallCount is the most calls in flight for which batching is not worth a yield.
+	maxQuietCallCount = 2
 	// requestsField is the number of RequestBatch.requests.
 	requestsField = 1
 )
@@ -147,9 +149,14 @@ func (c *Client) sendBatches(ctx context.Context, connection *connection, socket
 		case <-ctx.Done():
 			return
 		}
-		// Yielding lets the goroutines that are about to submit join this batch.
-		runtime.Gosched()
 		c.mutex.Lock()
+		// On a busy client, yielding lets the goroutines that are about to submit
+		// join this batch. On a quiet one it would only wake another thread.
+		if len(c.inFlight) > maxQuietCallCount {
+			c.unlock()
+			runtime.Gosched()
+			c.mutex.Lock()
+		}
 		batches, connection.queue = connection.queue, batches[:0]
 		if spare != nil {
 			connection.spare, spare = spare, nil
