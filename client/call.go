@@ -184,19 +184,25 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 }
 
 // checkAttempt runs twice per AttemptTimeout while an attempt is unanswered. It
-// tells a stopped node from a busy one. Moving every request off a node that
-// does not even answer a ping adds no load, but repeating requests that a busy
-// node still holds does, so that needs budget.
+// tells a failed node from a busy one. Moving requests off a node that answers
+// no ping, or off a deposed leader, adds no load. Repeating requests that a busy
+// leader still holds does, so that needs budget.
 func (c *Client) checkAttempt(call *call, now time.Duration) {
 	interval := c.config.AttemptTimeout / 2
 	switch {
 	case !call.connection.checkLiveness(now, interval):
 		c.dropConnection(call.connection, fmt.Errorf("no response for %v", c.config.AttemptTimeout), now)
-	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && c.budget.CanWithdraw():
+	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && (c.hasLeaderChanged(call) || c.budget.Withdraw()):
 		c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
 	default:
 		c.schedule.wakeCallAt(call, now+interval)
 	}
+}
+
+// hasLeaderChanged reports whether another leader has become known since the attempt was sent.
+func (c *Client) hasLeaderChanged(call *call) bool {
+	leader := c.routes.Lookup(call.request.FirstKey()).GetLeaderNodeId()
+	return call.route != nil && leader != 0 && leader != call.route.LeaderNodeId
 }
 
 func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch) {

@@ -122,19 +122,14 @@ func TestFailoverFailsNoRequest(t *testing.T) {
 			})
 			route.Store(cluster.newRoute(2, 1, "", "", 0))
 			c := cluster.connect(Config{AttemptTimeout: 300 * time.Millisecond})
-			// These earn the budget that repeating a live node's requests needs.
-			for range 1000 {
-				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
-			}
+			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
 
+			nextRoute := cluster.newRoute(2, 1, "", "", 1)
+			nextRoute.Term++
+			route.Store(nextRoute)
 			injectFault(cluster.nodes[0])
-			var results []<-chan *pb.Response
-			for range 20 {
-				results = append(results, submitPut(c, "a"))
-			}
-			for _, result := range results {
-				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
-			}
+			// These are far more than the retry budget holds.
+			require.Equal(t, map[pb.Outcome]int{pb.Outcome_OUTCOME_APPLIED: 1000}, submitAll(c, 1000, testTimeout))
 		})
 	}
 }

@@ -29,12 +29,9 @@ func (b *Budget) Deposit(now time.Duration) {
 	b.surplus += retriesPerRequest
 }
 
-// CanWithdraw reports whether the budget holds a retry.
-func (b *Budget) CanWithdraw() bool { return b.surplus+idleBudget >= 1 }
-
 // Withdraw spends one retry, and reports whether the budget held one.
 func (b *Budget) Withdraw() bool {
-	if !b.CanWithdraw() {
+	if b.surplus+idleBudget < 1 {
 		return false
 	}
 	b.surplus--

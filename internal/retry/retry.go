@@ -96,8 +96,9 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 			backoff = overBudgetBackoff
 		}
 	default:
-		// A failover must fail no request, so here the budget only sets the pace.
-		if !budget.Withdraw() && s.attemptCount > 1 {
+		// A failover must fail no request, so here the budget only sets the pace. The
+		// first retry is free, which keeps the budget for the new leader's busy start.
+		if s.attemptCount > 1 && !budget.Withdraw() {
 			backoff = overBudgetBackoff
 		}
 	}
