@@ -60,15 +60,15 @@ func (r *Result) drawPanel(svg *bytes.Buffer, top float64, unit string, lines []
 	for _, split := range r.Splits {
 		left := getX(split.AtSeconds)
 		fmt.Fprintf(svg, `<rect x="%.1f" y="%.1f" width="%.1f" height="%d" fill="#e4dcf2"/>`+"\n", left, top, max(getX(split.AtSeconds+split.Seconds)-left, 2), panelHeight)
-		drawText(svg, left+3, top+panelHeight/2, `fill="#5b4590"`, "split")
+		drawText(svg, left+3, top+14, `fill="#5b4590"`, "split")
 	}
 	for _, fault := range r.Faults {
 		fmt.Fprintf(svg, `<path d="M%.1f %.1fv%d" stroke="#c2352b" stroke-dasharray="4"/>`+"\n", getX(fault.AtSeconds), top, panelHeight)
-		drawText(svg, getX(fault.AtSeconds)+3, top+panelHeight/2+16, `fill="#c2352b"`, fault.Name)
+		drawText(svg, getX(fault.AtSeconds)+3, top+30, `fill="#c2352b"`, fault.Name)
 	}
 	for tick := 0.0; tick*step < highest+step/2; tick++ {
 		fmt.Fprintf(svg, `<path d="M%d %.1fh%d" stroke="#ddd"/>`+"\n", panelLeft, getY(tick*step), panelWidth)
-		drawText(svg, panelLeft-6, getY(tick*step)+4, `text-anchor="end"`, humanize.CommafWithDigits(tick*step, 1))
+		drawText(svg, panelLeft-6, getY(tick*step)+4, `text-anchor="end"`, humanize.Commaf(math.Round(tick*step*10)/10))
 	}
 	for seconds := 0.0; seconds <= r.DurationSeconds; seconds += max(1, chooseTickStep(r.DurationSeconds/2)) {
 		drawText(svg, getX(seconds), top+panelHeight+18, `text-anchor="middle"`, fmt.Sprint(seconds))
