@@ -3,6 +3,8 @@ package checker
 import (
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/finchline/splitkv/internal/ids"
 )
 
@@ -22,6 +24,8 @@ type Registers struct {
 	segments []segment
 	free     []uint32
 	timeout  time.Duration
+	// Neighbors in memory belong to other cores.
+	_ cpu.CacheLinePad
 }
 
 // NewRegisters returns a checker of keyCount keys. Writes may have a TTL only
@@ -63,8 +67,8 @@ func (r *Registers) CanBegin(key int) bool {
 // that call returns a violation by any request of the same segment.
 type Access struct {
 	// Key is the index of the key.
-	Key   int
-	event int
+	Key            int
+	segment, event uint32
 }
 
 // BeginRead starts a read. CanBegin must hold.
@@ -79,7 +83,7 @@ func (r *Registers) BeginWrite(key int, write Write, start time.Duration) Access
 
 // EndApplied ends a write that was acknowledged with version.
 func (r *Registers) EndApplied(access Access, version ids.Version, end time.Duration) *Violation {
-	stamp := r.segments[r.cells[access.Key].segment].events[access.event].write.Stamp
+	stamp := r.segments[access.segment].events[access.event].write.Stamp
 	return r.endEvent(access, outcomeApplied, Record{version, stamp}, end)
 }
 
@@ -111,29 +115,31 @@ func (r *Registers) beginEvent(key int, e event) Access {
 		} else {
 			c.segment, r.segments = uint32(len(r.segments)), append(r.segments, segment{})
 		}
+		r.segments[c.segment].state = r.GetState(key)
 	}
 	s := &r.segments[c.segment]
 	s.events = append(s.events, e)
 	s.pendingCount++
 	s.hasWrite = s.hasWrite || e.isWrite
-	return Access{Key: key, event: len(s.events) - 1}
+	return Access{Key: key, segment: c.segment, event: uint32(len(s.events) - 1)}
 }
 
+// endEvent only stores to the key's cell, which has left the CPU cache by now.
 func (r *Registers) endEvent(access Access, outcome outcome, result Record, end time.Duration) *Violation {
-	c := &r.cells[access.Key]
-	s := &r.segments[c.segment]
+	s := &r.segments[access.segment]
 	e := &s.events[access.event]
 	e.outcome, e.result, e.end = outcome, result, end
 	if s.pendingCount--; s.pendingCount > 0 {
 		return nil
 	}
-	state, violation := s.settle(r.GetState(access.Key), r.timeout)
-	c.version, c.stamp = state.Version, state.Stamp
-	if r.expiries != nil {
-		r.expiries[access.Key] = state.Expiry
-	}
+	violation := s.settle(r.timeout)
+	settled := cell{s.state.Version, s.state.Stamp, access.segment}
 	if len(s.events) == 0 {
-		r.free, c.segment = append(r.free, c.segment), 0
+		r.free, settled.segment = append(r.free, access.segment), 0
+	}
+	r.cells[access.Key] = settled
+	if r.expiries != nil {
+		r.expiries[access.Key] = s.state.Expiry
 	}
 	return violation
 }

@@ -19,15 +19,17 @@ const (
 // segment is the history of one key since no request on it was in flight,
 // with the unknown writes of earlier segments that may still take effect.
 type segment struct {
+	// state precedes the events.
+	state        State
 	events       []event
 	pendingCount int
 	// hasWrite is set if a write began in this segment.
 	hasWrite bool
 }
 
-// settle checks the segment from state and returns the state after it. Only
-// unknown writes that may still take effect stay in the segment.
-func (s *segment) settle(state State, timeout time.Duration) (State, *Violation) {
+// settle checks the segment and advances its state. Only unknown writes that
+// may still take effect stay in it.
+func (s *segment) settle(timeout time.Duration) *Violation {
 	s.resolveUnknownPuts()
 	search := search{events: s.events, fewestLeft: math.MaxInt}
 	var required, optional uint64
@@ -44,11 +46,11 @@ func (s *segment) settle(state State, timeout time.Duration) (State, *Violation)
 		}
 	}
 	var violation *Violation
-	search.extendOrder(state, required, optional)
+	search.extendOrder(s.state, required, optional)
 	next := search.last
 	if !search.isLinearizable {
-		violation = newViolation(search.kind, "no order of %v is possible from state %+v", s.events, state)
-		next = s.guessState(state)
+		violation = newViolation(search.kind, "no order of %v is possible from state %+v", s.events, s.state)
+		next = s.guessState()
 	}
 	s.events = slices.DeleteFunc(s.events, func(e event) bool {
 		if e.outcome != outcomeUnknown {
@@ -61,8 +63,8 @@ func (s *segment) settle(state State, timeout time.Duration) (State, *Violation)
 		// began past its deadline.
 		return lastWriteStart > e.start+timeout+deadlineSlack
 	})
-	s.hasWrite = false
-	return next, violation
+	s.state, s.hasWrite = next, false
+	return violation
 }
 
 // resolveUnknownPuts treats an unknown put that some answer shows as applied
@@ -83,8 +85,8 @@ func (s *segment) resolveUnknownPuts() {
 
 // guessState returns the last record that the store showed, which may expire at
 // any time, so that one violation is not reported again for each later request.
-func (s *segment) guessState(state State) State {
-	end := time.Duration(-1)
+func (s *segment) guessState() State {
+	state, end := s.state, time.Duration(-1)
 	for _, e := range s.events {
 		if e.outcome != outcomeUnknown && e.outcome != outcomeNoEffect && e.end > end {
 			state, end = State{e.result, Expiry{0, endOfTime - MaxExpiryDelay}}, e.end

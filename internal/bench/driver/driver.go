@@ -64,9 +64,10 @@ func Run(ctx context.Context, options Options, stop <-chan struct{}) error {
 			options:     &options,
 			generator:   options.Sales[saleIndex].Generators[index%workload.GeneratorCount],
 			firstRegion: saleIndex * workload.RegionCount,
-			random:      rand.New(rand.NewPCG(^options.Seed, uint64(index))),
+			source:      *rand.NewPCG(^options.Seed, uint64(index)),
 			maxInFlight: max(1, options.MaxInFlight/laneCount),
 		}
+		l.random = rand.New(&l.source)
 		for client := index % len(options.Clients); client < len(options.Clients); client += laneCount {
 			l.clients = append(l.clients, options.Clients[client])
 		}
@@ -82,6 +83,7 @@ type lane struct {
 	generator   *workload.Generator
 	clients     []Client
 	firstRegion int
+	source      rand.PCG // by value, as in a Generator
 	random      *rand.Rand
 	maxInFlight int
 
@@ -105,9 +107,10 @@ func (l *lane) run(ctx context.Context, stop <-chan struct{}) error {
 	stopTime := never
 	for l.scheduleArrival(); l.nextArrival < stopTime || l.inFlightCount > 0; {
 		now := l.options.GetTime()
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		select {
-		case <-ctx.Done():
-			return ctx.Err()
 		case <-stop:
 			stopTime = min(stopTime, now)
 		default:

@@ -24,8 +24,10 @@ var counterLimit int64 = math.MaxInt64 / 2
 // Generator makes the requests on one share of a sale's keys, and checks their
 // answers. It is not safe for concurrent use.
 type Generator struct {
-	sale      *Sale
-	id        int
+	sale *Sale
+	id   int
+	// source is held by value, so that it shares no cache line with another generator's.
+	source    rand.PCG
 	random    *rand.Rand
 	lastStamp checker.Stamp
 
@@ -41,11 +43,12 @@ func newGenerator(sale *Sale, id int) *Generator {
 	g := &Generator{
 		sale:      sale,
 		id:        id,
-		random:    rand.New(rand.NewPCG(sale.options.Seed, uint64(id))),
+		source:    *rand.NewPCG(sale.options.Seed, uint64(id)),
 		lastStamp: initialStamp,
 		carts:     checker.NewRegisters(sectionsPerGenerator*sale.layout.cartsPerSection, false, sale.options.Timeout),
 		counters:  make([]checker.Counter, sectionsPerGenerator*countersPerSection),
 	}
+	g.random = rand.New(&g.source)
 	seatCount := sectionsPerGenerator * seatsPerSection
 	if mix.seats == 0 {
 		seatCount = seatsPerRow
