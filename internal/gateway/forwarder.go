@@ -21,6 +21,8 @@ const (
 	// A node that leaves a forward unanswered for suspectDelay is tried last, for suspectDuration.
 	suspectDelay    = time.Second
 	suspectDuration = 5 * time.Second
+	// deposedDelay is how long a silent node may hold a forward once another node leads.
+	deposedDelay = 300 * time.Millisecond
 )
 
 var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's leader did not answer"}
@@ -30,16 +32,18 @@ var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the
 type forwarder struct {
 	gateway *Gateway
 
-	mu       sync.Mutex
-	lastID   uint64 // starts at random, so that a reply to an earlier process matches nothing
-	pending  map[uint64]*forward
-	suspects map[ids.NodeID]time.Duration // until when
+	mu          sync.Mutex
+	lastID      uint64 // starts at random, so that a reply to an earlier process matches nothing
+	pending     map[uint64]*forward
+	suspects    map[ids.NodeID]time.Duration // until when
+	lastReplies map[ids.NodeID]time.Duration
 }
 
 type forward struct {
 	id   uint64
 	node ids.NodeID
 	time time.Duration
+	term uint64 // of the route that calls followed
 	// calls holds nil where a call has been answered.
 	calls     []replica.Call
 	remaining int
@@ -64,7 +68,7 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
 		}
 		count := len(message.Requests)
-		if !f.send(&forward{node: node, calls: calls[:count:count], remaining: count}, message) {
+		if !f.send(&forward{node: node, term: route.Term, calls: calls[:count:count], remaining: count}, message) {
 			break
 		}
 		f.gateway.ForwardedCount.Add(int64(count))
@@ -108,6 +112,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 		delete(f.pending, reply.Id)
 	}
 	delete(f.suspects, pending.node)
+	f.lastReplies[pending.node] = f.gateway.Runtime.Elapsed()
 	f.mu.Unlock()
 
 	if pending.onResult != nil {
@@ -174,8 +179,19 @@ func (f *forwarder) expire() {
 		if now-pending.time > suspectDelay {
 			f.suspects[pending.node] = now + suspectDuration
 		}
-		return now-pending.time > forwardTimeout
+		return now-pending.time > forwardTimeout || now-pending.time > deposedDelay && f.isDeposed(pending)
 	})
+}
+
+// isDeposed reports whether pending went to a node that has since been silent
+// and lost the shard. After a power loss, no broken connection says so.
+func (f *forwarder) isDeposed(pending *forward) bool {
+	index := slices.IndexFunc(pending.calls, func(c replica.Call) bool { return c != nil })
+	if index < 0 || f.lastReplies[pending.node] > pending.time {
+		return false
+	}
+	route := pending.calls[index].(*call).findRoute()
+	return route.Term > pending.term && route.LeaderNodeId != uint64(pending.node)
 }
 
 // abandon ends the forwards for which isLost, called under the lock, is true.

@@ -63,6 +63,7 @@ func New(options Options) *Gateway {
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1,
 		pending: make(map[uint64]*forward), suspects: make(map[ids.NodeID]time.Duration),
+		lastReplies: make(map[ids.NodeID]time.Duration),
 	}
 	return g
 }
