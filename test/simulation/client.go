@@ -1,16 +1,19 @@
 package simulation
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/gateway"
+	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/retry"
 )
 
 const (
-	firstAttemptTimeout = 500 * time.Millisecond
+	firstAttemptTimeout = time.Second
 	// requestTimeout outlasts the faults of a run.
 	requestTimeout = time.Minute
 )
@@ -36,7 +39,7 @@ func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 // Client retries requests by the rules of the Go client. It suffers the
 // Network's rates of loss and reordering, but no Block or Filter.
 type Client struct {
-	// Gateway, if set, receives every attempt. Otherwise each goes to a random machine.
+	// Gateway, if set, receives every attempt. Otherwise the first goes to a random machine.
 	Gateway *Machine
 
 	cluster *Cluster
@@ -75,6 +78,7 @@ type call struct {
 	client  *Client
 	request *pb.Request
 	state   retry.State
+	next    *Machine           // the target of the next attempt; nil means any
 	done    func(*pb.Response) // nil once finished
 }
 
@@ -95,10 +99,9 @@ func (k *call) sendAttempt() {
 		return
 	}
 	c, request := k.client.cluster, k.request.CloneVT()
-	target := k.client.Gateway
-	if target == nil {
-		target = drawElement(c, c.Machines)
-	}
+	request.Generation = math.MaxUint64 // asks for the route
+	target := cmp.Or(k.client.Gateway, k.next, drawElement(c, c.Machines))
+	k.next = nil
 	if !target.IsRunning() && !target.isPowerOff { // connection refused
 		c.After(10*time.Millisecond, k.sendAttempt)
 		return
@@ -125,11 +128,18 @@ func (k *call) sendAttempt() {
 
 func (k *call) handleResponse(response *pb.Response) {
 	c := k.client.cluster
-	if decision := k.state.Decide(response, &k.client.budget, c.Rand().Float64); decision.Result != nil {
+	decision := k.state.Decide(response, &k.client.budget, c.Rand().Float64)
+	if decision.Result != nil {
 		k.finish(decision.Result)
-	} else {
-		c.After(decision.Delay, k.sendAttempt)
+		return
 	}
+	// The Go client retries only on a connection that it has heard from or newly dialed.
+	if k.next = c.drawRunningMachine(); len(response.Routes) > 0 {
+		if leader := c.FindMachine(ids.NodeID(response.Routes[0].LeaderNodeId)); leader != nil && leader.IsRunning() {
+			k.next = leader
+		}
+	}
+	c.After(decision.Delay, k.sendAttempt)
 }
 
 func (k *call) finish(response *pb.Response) {

@@ -38,6 +38,8 @@ type Options struct {
 	// MayAbandonRequests gives part of the workload short timeouts, no WriteID,
 	// or a retry under an idempotency key. Otherwise every request persists.
 	MayAbandonRequests bool
+	// MaxTaskDelay, if set, replaces that of each sim.Process.
+	MaxTaskDelay time.Duration
 	// Configure, if set, changes a node's options before each start.
 	Configure func(*node.Options)
 	// Log, if set, receives the nodes' logs and the injected faults.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -10,13 +11,12 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/peerpb"
 )
 
 const (
 	splitKey      = "p08#"
 	maxWritePause = 2 * time.Second
-	// splitDuration covers a split and the deletion of its parent.
-	splitDuration = 5 * time.Second
 )
 
 // splitRun is a split under load. Its seed is fixed, so a run that crashes at
@@ -50,13 +50,16 @@ func (r splitRun) run(t *testing.T, onReach func(m *Machine, crashPoint string))
 			c.After(time.Second, m.Stall("staging.manifest."))
 		}
 	}
-	parentID := command.ShardId
-	for end := c.Elapsed() + splitDuration; c.Elapsed() < end; c.RunFor(250 * time.Millisecond) {
+	c.waitForSuccess("the split completes", func() error {
 		// A crash may lose the command. A repetition is refused.
-		_, _ = c.ExecuteCommand(command)
-	}
+		c.drawRunningMachine().SendCommand(command, func(*peerpb.CommandResult) {})
+		if c.FindRoute(splitKey).Shard.Id == command.ShardId {
+			return errors.New("the parent still owns the key")
+		}
+		return nil
+	})
+	c.RunFor(maxWritePause + time.Second)
 	cancel()
-	require.NotEqual(t, parentID, c.FindRoute(splitKey).Shard.Id, "the split did not complete")
 	return c
 }
 
@@ -78,6 +81,11 @@ func TestCrashAtEachStepOfSplit(t *testing.T) {
 				runParallel(t, fmt.Sprintf("%v/leader=%t/%s", cut, isLeader, crashPoint), func(t *testing.T) {
 					r.crashAt(t, crashPoint, 1)
 				})
+				if last := counts[crashPoint]; last > 1 {
+					runParallel(t, fmt.Sprintf("%v/leader=%t/%s/last", cut, isLeader, crashPoint), func(t *testing.T) {
+						r.crashAt(t, crashPoint, last)
+					})
+				}
 			}
 		}
 	}
@@ -94,7 +102,9 @@ func (r splitRun) crashAt(t *testing.T, target string, occurrence int) {
 		}
 	})
 	require.LessOrEqual(t, occurrence, 0, "the crash point was not reached")
+	c.RunFor(maxWritePause)
 	pause, slowest := c.History.MeasureWritePause()
+	t.Logf("longest write: %v", pause)
 	require.LessOrEqual(t, pause, maxWritePause, "slowest write: %v", slowest)
 	require.Equal(t, 1, c.Check().CompletedSplitCount)
 }

@@ -108,9 +108,22 @@ func (c *Cluster) startTransientFaults(maxInterval time.Duration) {
 	faults := c.listTransientFaults()
 	c.Rand().Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
 	faults = faults[:2+c.Rand().IntN(len(faults)-1)]
-	c.repeat(maxInterval, &c.isHealed, func() {
-		c.After(c.drawFaultDuration(), drawElement(c, faults)(drawElement(c, c.Machines)))
-	})
+	startFault := func(m *Machine) { c.After(c.drawFaultDuration(), drawElement(c, faults)(m)) }
+	c.repeat(maxInterval, &c.isHealed, func() { startFault(drawElement(c, c.Machines)) })
+
+	// A split takes only milliseconds, so faults are also aimed at its steps.
+	probability := c.Rand().Float64() / 5
+	for _, crashPoint := range []string{"begin.apply.before", "cutover.record.before", "snapshot.install.before"} {
+		c.OnEachReach(nil, crashPoint, func(m *Machine, _ string) {
+			if c.drawChance(probability) {
+				c.After(c.DrawDuration(0, 200*time.Millisecond>>c.Rand().IntN(10)), func() {
+					if !c.isHealed {
+						startFault(m)
+					}
+				})
+			}
+		})
+	}
 }
 
 // runDataLossFaults runs the cluster for duration. It wipes or restores a disk

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -104,6 +105,7 @@ func (m *Machine) openNode() *incarnation {
 	i := &incarnation{machine: m, process: c.NewProcess(m.Name), disk: m.Disk, mayFail: m.isDiskFull}
 	m.running, m.isPowerOff = i, false
 	i.process.ClockOffset, i.process.OnReach = m.clockOffset, i.reach
+	i.process.MaxTaskDelay = cmp.Or(c.options.MaxTaskDelay, i.process.MaxTaskDelay)
 	m.Disk.OnSync, m.Disk.OnFull = i.beforeSync, func(path string) { i.exitIfManifest(path, syscall.ENOSPC) }
 
 	options := c.newNodeOptions(m)

@@ -110,7 +110,9 @@ func (n *Network) send(from *incarnation, to ids.NodeID, message *peerpb.Message
 	}
 	data, err := message.MarshalVT()
 	c.requireNoError(err, "encode message")
-	c.Trace(data)
+	if message.Snapshot.GetChunk() == nil { // Pebble's manifest holds real times
+		c.Trace(data)
+	}
 	packet := &Packet{From: from.machine, To: target, fromID: from.machine.ID, toID: to, data: data}
 	packet.Message = n.decodePacket(packet)
 	c.monitor.observe(packet.Message.Replica)

@@ -53,12 +53,17 @@ func drawOptions(seed uint64) Options {
 	random := rand.New(rand.NewPCG(seed, 1))
 	tableBytes, retainBytes := int64(2<<10)<<random.IntN(4), int64(2<<10)<<random.IntN(6)
 	autoSplitBytes, bufferBytes := int64(32<<10)<<random.IntN(6), int64(8<<10)<<random.IntN(8)
+	segmentBytes, snapshotRate := int64(32<<10)<<random.IntN(4), int64(32<<10)<<random.IntN(8)
+	retireTimeout := 200 * time.Millisecond << random.IntN(8)
 	return Options{
-		Seed: seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
+		MaxTaskDelay: 20 * time.Microsecond << random.IntN(7),
+		Seed:         seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
 		Automation: random.IntN(4) > 0, MayAbandonRequests: true, Log: getLogWriter(),
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
+			options.Log.SegmentBytes, options.Config.SnapshotBytesPerSecond = segmentBytes, snapshotRate
+			options.Config.RetireTimeout, options.Config.SweepInterval = retireTimeout, time.Second
 		},
 	}
 }
