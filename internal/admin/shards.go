@@ -28,7 +28,7 @@ const (
 	// routeTimeout is how long a listing waits for the children of a shard that has split.
 	routeTimeout      = 2 * time.Second
 	routePollInterval = 20 * time.Millisecond
-	readBatchBytes  = 1 << 20
+	readBatchBytes    = 1 << 20
 )
 
 func newStatusCommand(shardID ids.ShardID) *peerpb.Command {

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
@@ -79,11 +78,6 @@ func (o *globalOptions) loadTLS() (*tls.Config, error) {
 		return nil, withExitCode(exitUsage, err)
 	}
 	return config, nil
-}
-
-// withTimeout bounds one request by --command-timeout.
-func (o *globalOptions) withTimeout(ctx context.Context) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(ctx, o.commandTimeout)
 }
 
 // dialAdmin returns a client of endpoints. The caller closes it.
