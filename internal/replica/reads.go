@@ -159,6 +159,7 @@ func (p *readPipeline) startTask(calls []Call, now ids.Timestamp) {
 	store, reader := r.applied.store, kv.Reader{Range: r.applied.Shard.Range(), Now: now}
 	p.taskCount++
 	r.shared.Runtime.Go(func() {
+		r.shared.Runtime.Reach("read.before")
 		due, failed := r.serveReads(store, reader, calls)
 		r.queue.Post(func() {
 			p.taskCount--

@@ -148,6 +148,7 @@ func (w *writePipeline) startFetch(f *fetch, read func(source kv.RowSource, logT
 			err = read(snapshot, snapshot.Mark().LogTime)
 			snapshot.Close()
 		}
+		r.shared.Runtime.Reach("fetch.after")
 		r.queue.Post(func() {
 			w.runningCount--
 			f.isDone = true
