@@ -55,18 +55,20 @@ func openGRPCStream(b *testing.B, listener net.Listener, node *security.NodeCred
 }
 
 func openFrameStream(b *testing.B, listener net.Listener, node *security.NodeCredentials) messageStream {
-	if node != nil {
-		listener = tls.NewListener(listener, node.ServerTLS(tls.RequireAndVerifyClientCert))
-	}
-	go func() {
-		if accepted, err := listener.Accept(); err == nil {
-			defer accepted.Close()
-			_ = acknowledgeBatches(frameStream{newConn(accepted, ProtocolPeer.getReadBufferBytes())})
-		}
-	}()
-	connection, err := dialConnection(b.Context(), listener.Addr().String(), node.ClientTLS())
+	connection, err := net.Dial("tcp", listener.Addr().String())
 	require.NoError(b, err)
+	accepted, err := listener.Accept()
+	require.NoError(b, err)
+	if node != nil {
+		config := node.ClientTLS()
+		config.ServerName = "127.0.0.1"
+		connection, accepted = tls.Client(connection, config), tls.Server(accepted, node.ServerTLS(tls.RequireAndVerifyClientCert))
+	}
 	b.Cleanup(func() { connection.Close() })
+	go func() {
+		defer accepted.Close()
+		_ = acknowledgeBatches(frameStream{newConn(accepted, ProtocolPeer.getReadBufferBytes())})
+	}()
 	return frameStream{newConn(connection, ProtocolPeer.getReadBufferBytes())}
 }
 

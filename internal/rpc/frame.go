@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bufio"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -51,11 +50,6 @@ func (c *Conn) Send(message Message) error {
 	}
 	binary.LittleEndian.PutUint32(frame, uint32(size))
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, castagnoli))
-	if secured, ok := c.Conn.(*tls.Conn); ok && len(frame) > tlsRecordBytes {
-		if raw, ok := secured.NetConn().(*coalescingConn); ok {
-			return raw.writeFrame(secured, frame)
-		}
-	}
 	_, err := c.Write(frame)
 	return err
 }

@@ -53,7 +53,11 @@ func DialKV(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, 
 // bounds only that. It sets hello.WireVersion. A nil tlsConfig selects
 // plaintext. The node's refusal is a gRPC status error.
 func DialFrames(ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello) (*Conn, error) {
-	connection, err := dialConnection(ctx, address, tlsConfig)
+	dial := new(net.Dialer).DialContext
+	if tlsConfig != nil {
+		dial = (&tls.Dialer{Config: tlsConfig}).DialContext
+	}
+	connection, err := dial(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
@@ -68,23 +72,6 @@ func DialFrames(ctx context.Context, address string, tlsConfig *tls.Config, prot
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
-}
-
-func dialConnection(ctx context.Context, address string, tlsConfig *tls.Config) (net.Conn, error) {
-	connection, err := new(net.Dialer).DialContext(ctx, "tcp", address)
-	if err != nil || tlsConfig == nil {
-		return connection, err
-	}
-	if tlsConfig.ServerName == "" {
-		tlsConfig = tlsConfig.Clone()
-		tlsConfig.ServerName, _, _ = net.SplitHostPort(address) // The dial has parsed it.
-	}
-	secured := tls.Client(&coalescingConn{Conn: connection}, tlsConfig)
-	if err := secured.HandshakeContext(ctx); err != nil {
-		connection.Close()
-		return nil, fmt.Errorf("TLS handshake with %s: %w", address, err)
-	}
-	return secured, nil
 }
 
 func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
