@@ -119,11 +119,6 @@ func newRun(options Options) (*run, error) {
 	}
 	options.fillDerived()
 	r := &run{options: options}
-	deadline := options.RequestTimeout
-	if options.Unary {
-		// A write without a WriteID has no deadline in the cluster.
-		deadline = pb.MaxWriteDeadline
-	}
 	addTraffic := func(t *traffic, mixName string, saleCount int, preloadBytes int64) {
 		t.mix, _ = workload.FindMix(mixName) // validated
 		t.recorder = driver.NewRecorder(options.LatencyLimit)
@@ -132,7 +127,7 @@ func newRun(options Options) (*run, error) {
 			number := len(r.listSales())
 			sale := workload.NewSale(workload.Options{
 				Prefix: fmt.Sprintf("%s/%03d/", options.KeyPrefix, number), Mix: t.mix, Seed: options.Seed + uint64(number)<<32,
-				PreloadBytes: preloadBytes, Timeout: deadline, Report: &r.report,
+				PreloadBytes: preloadBytes, Report: &r.report,
 			})
 			sale.SetMassExpiryTime(options.SplitAt)
 			t.sales = append(t.sales, sale)

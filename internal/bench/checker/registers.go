@@ -23,15 +23,14 @@ type Registers struct {
 	expiries []Expiry
 	segments []segment
 	free     []uint32
-	timeout  time.Duration
 	// Neighbors in memory belong to other cores.
 	_ cpu.CacheLinePad
 }
 
 // NewRegisters returns a checker of keyCount keys. Writes may have a TTL only
-// if hasTTL is set. timeout is the time from a write's start to its deadline.
-func NewRegisters(keyCount int, hasTTL bool, timeout time.Duration) *Registers {
-	r := &Registers{cells: make([]cell, keyCount), segments: make([]segment, 1), timeout: timeout}
+// if hasTTL is set.
+func NewRegisters(keyCount int, hasTTL bool) *Registers {
+	r := &Registers{cells: make([]cell, keyCount), segments: make([]segment, 1)}
 	if hasTTL {
 		r.expiries = make([]Expiry, keyCount)
 	}
@@ -132,7 +131,7 @@ func (r *Registers) endEvent(access Access, outcome outcome, result Record, end 
 	if s.pendingCount--; s.pendingCount > 0 {
 		return nil
 	}
-	violation := s.settle(r.timeout)
+	violation := s.settle()
 	settled := cell{s.state.Version, s.state.Stamp, access.segment}
 	if len(s.events) == 0 {
 		r.free, settled.segment = append(r.free, access.segment), 0

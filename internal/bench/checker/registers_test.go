@@ -13,11 +13,9 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-const testTimeout = 200 * time.Millisecond
-
 // newTestRegister returns one key with version 5 and stamp 1.
 func newTestRegister() *Registers {
-	registers := NewRegisters(1, true, testTimeout)
+	registers := NewRegisters(1, true)
 	registers.Preload(0, Record{5, 1})
 	return registers
 }
@@ -61,9 +59,9 @@ func TestUnknownWriteCannotApplyOnceItsConditionFails(t *testing.T) {
 }
 
 func TestUnknownWritesDoNotAccumulate(t *testing.T) {
-	r := NewRegisters(1, true, testTimeout)
+	r := NewRegisters(1, true)
 	for round := range 10 * maxSegmentEvents {
-		now, stamp := time.Duration(round+1)*time.Second, Stamp(2*round+1)
+		now, stamp := time.Duration(round+1)*time.Minute, Stamp(2*round+1)
 		require.Nil(t, r.EndUnknown(r.BeginWrite(0, Write{Stamp: stamp, TTL: time.Millisecond}, now)))
 		require.Nil(t, r.EndApplied(r.BeginWrite(0, Write{Stamp: stamp + 1, TTL: time.Millisecond}, now), ids.Version(stamp), now+1))
 		require.True(t, r.CanBegin(0))
@@ -87,7 +85,7 @@ func TestExpiryBounds(t *testing.T) {
 		"present at limit":  {Record{1, 1}, holdEnd + ttl + MaxExpiryDelay, ""},
 		"present too late ": {Record{1, 1}, holdEnd + ttl + MaxExpiryDelay + 1, LateExpiry},
 	} {
-		r := NewRegisters(1, true, testTimeout)
+		r := NewRegisters(1, true)
 		require.Nil(t, r.EndApplied(r.BeginWrite(0, Write{Stamp: 1, TTL: ttl}, holdStart), 1, holdEnd))
 		violation := r.EndObserved(r.BeginRead(0, test.at), test.seen, test.at)
 		require.Equal(t, test.expected, cmp.Or(violation, &Violation{}).Kind, name)
@@ -95,7 +93,7 @@ func TestExpiryBounds(t *testing.T) {
 }
 
 func TestExpiredHoldDoesNotReturn(t *testing.T) {
-	r := NewRegisters(1, true, testTimeout)
+	r := NewRegisters(1, true)
 	require.Nil(t, r.EndApplied(r.BeginWrite(0, Write{Stamp: 1, TTL: 10}, 1), 1, 2))
 	require.Nil(t, r.EndObserved(r.BeginRead(0, 20), Record{}, 21))
 	requireKind(t, StaleRead, r.EndObserved(r.BeginRead(0, 22), Record{1, 1}, 23))
@@ -112,7 +110,7 @@ type simulatedRequest struct {
 // with probability errorRate, and returns the history and whether Registers
 // found a violation. Puts on an absent key get ttl.
 func simulateHistory(random *rand.Rand, errorRate float64, ttl time.Duration) (history []*simulatedRequest, hasViolation bool) {
-	registers := NewRegisters(1, true, time.Hour)
+	registers := NewRegisters(1, true)
 	states, lastVersion := []Record{{}}, ids.Version(0)
 	var inFlight, delayed []*simulatedRequest
 	now, expiry := time.Duration(1), endOfTime

@@ -5,15 +5,17 @@ import (
 	"math/bits"
 	"slices"
 	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
 const (
 	// maxSegmentEvents bounds the search. A full segment admits no request
 	// until those in flight have ended, so that even the hottest key settles.
 	maxSegmentEvents = 32
-	// deadlineSlack covers the error in a client's estimate of cluster time.
-	deadlineSlack = time.Second
-	endOfTime     = time.Duration(math.MaxInt64)
+	// maxWriteLifetime is the longest time from a write's start to its deadline.
+	maxWriteLifetime = pb.MaxWriteDeadline
+	endOfTime        = time.Duration(math.MaxInt64)
 )
 
 // segment is the history of one key since no request on it was in flight,
@@ -29,7 +31,7 @@ type segment struct {
 
 // settle checks the segment and advances its state. Only unknown writes that
 // may still take effect stay in it.
-func (s *segment) settle(timeout time.Duration) *Violation {
+func (s *segment) settle() *Violation {
 	s.resolveUnknownPuts()
 	search := search{events: s.events, fewestLeft: math.MaxInt}
 	var required, optional uint64
@@ -61,7 +63,7 @@ func (s *segment) settle(timeout time.Duration) *Violation {
 		}
 		// A key can be absent again, but no write applies after one that
 		// began past its deadline.
-		return lastWriteStart > e.start+timeout+deadlineSlack
+		return lastWriteStart > e.start+maxWriteLifetime
 	})
 	s.state, s.hasWrite = next, false
 	return violation

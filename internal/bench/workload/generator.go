@@ -45,7 +45,7 @@ func newGenerator(sale *Sale, id int) *Generator {
 		id:        id,
 		source:    *rand.NewPCG(sale.options.Seed, uint64(id)),
 		lastStamp: initialStamp,
-		carts:     checker.NewRegisters(sectionsPerGenerator*sale.layout.cartsPerSection, false, sale.options.Timeout),
+		carts:     checker.NewRegisters(sectionsPerGenerator*sale.layout.cartsPerSection, false),
 		counters:  make([]checker.Counter, sectionsPerGenerator*countersPerSection),
 	}
 	g.random = rand.New(&g.source)
@@ -55,7 +55,7 @@ func newGenerator(sale *Sale, id int) *Generator {
 	} else if mix.seatRowCount > 0 {
 		seatCount = mix.seatRowCount * seatsPerRow
 	}
-	g.seats = checker.NewRegisters(seatCount, true, sale.options.Timeout)
+	g.seats = checker.NewRegisters(seatCount, true)
 	g.cartSkew = newSkew(g.carts.GetKeyCount(), mix.hasMovingHotSpot, g.random)
 	g.counterSkew = newSkew(len(g.counters), mix.hasMovingHotSpot, g.random)
 	g.seatRowSkew = newSkew(seatCount/seatsPerRow, mix.hasMovingHotSpot, g.random)

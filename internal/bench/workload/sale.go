@@ -30,9 +30,7 @@ type Options struct {
 	Seed   uint64
 	// PreloadBytes is the size of the preloaded keys and values.
 	PreloadBytes int64
-	// Timeout is the time from a write's start to its deadline.
-	Timeout time.Duration
-	Report  *checker.Report
+	Report       *checker.Report
 }
 
 // Sale is the data and traffic of one on-sale. It is preloaded, then its
