@@ -65,6 +65,7 @@ func (l *leader) handleCall(from ids.NodeID, call *directorypb.Call) {
 		return
 	}
 	l.answers.put(call.Id, nil)
+	l.nextRoundTime = 0
 	answer := l.applyChange(call, now)
 	l.store.sync(func() {
 		l.answers.put(call.Id, answer)
@@ -99,6 +100,7 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 		if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
 			return refuse(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
 		}
+		l.nextRoundTime = 0
 		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, l.buildCluster(now), span))}
 	default:
 		return nil

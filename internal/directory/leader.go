@@ -13,6 +13,10 @@ import (
 	"github.com/finchline/splitkv/internal/routing"
 )
 
+// roundInterval is the longest gap between rounds of placement. A round reads
+// every node and shard, so it runs each tick only while something is happening.
+const roundInterval = 2 * time.Second
+
 // leader runs on the system shard's leader for one Raft term. It changes its
 // tables first and stores the change afterwards, so nothing leaves it as a fact
 // (a feed entry, or the answer to a call that changes something) until the
@@ -30,6 +34,8 @@ type leader struct {
 	isFrozen   bool
 	answers    answerCache
 	controller *placement.Controller
+	// nextRoundTime is when placement runs next. Urgent news resets it to zero.
+	nextRoundTime time.Duration
 }
 
 func startLeader(service *Service, term ids.Term) *leader {
@@ -84,9 +90,13 @@ func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, r
 		if !m.isSynchronized {
 			reply.ResendNodeIds = append(reply.ResendNodeIds, m.Id)
 		}
+		isUrgent := report.Node != nil || placement.IsUnderPressure(report.Load)
 		for _, status := range report.Shards {
 			l.splits.record(status.Split)
-			l.shards.recordStatus(report, status)
+			isUrgent = l.shards.recordStatus(report, status) || placement.IsRefusing(status.Load) || isUrgent
+		}
+		if isUrgent {
+			l.nextRoundTime = 0
 		}
 		for _, id := range report.ResignedShardIds {
 			l.shards.recordResignation(ids.NodeID(m.Id), ids.ShardID(id))
@@ -109,9 +119,10 @@ func (l *leader) getLeaderID(record *shardRecord, now time.Duration) ids.NodeID 
 func (l *leader) tick() {
 	now := l.service.getElapsed()
 	l.answers.expire(now)
-	if !l.isReady() || !l.isViewComplete(now) {
+	if !l.isReady() || now < l.nextRoundTime || !l.isViewComplete(now) {
 		return
 	}
+	l.nextRoundTime = now + roundInterval
 	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
 		l.execute(action)
 	}

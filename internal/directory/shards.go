@@ -59,25 +59,27 @@ func (x *shardIndex) addRoute(route *pb.Route) bool {
 	return true
 }
 
-// recordStatus applies one status of a report, unless a newer one is known.
-func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardStatus) {
+// recordStatus applies one status of a report, unless a newer one is known. It
+// returns whether the shard's descriptor or leader changed.
+func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardStatus) (isChanged bool) {
 	shard := status.Route.GetShard()
 	if shard == nil {
-		return
+		return false
 	}
 	route := &pb.Route{Shard: shard, LeaderNodeId: report.NodeId, Term: status.Route.Term}
 	record := x.records.get(shard.ShardID())
 	if record == nil {
-		if !x.addRoute(route) {
-			return
+		if isChanged = x.addRoute(route); !isChanged {
+			return false
 		}
 		record = x.records.getOrCreate(shard.ShardID())
 		x.store.publish(&directorypb.Entry{Route: route})
 	} else {
 		known := record.status.Route
 		if shard.Generation < known.Shard.Generation || shard.Generation == known.Shard.Generation && route.Term < known.Term {
-			return
+			return false
 		}
+		isChanged = shard.Generation > known.Shard.Generation || route.Term > known.Term
 		// Only the end of a move is published, and no change of leader: the old
 		// route still names a member, and forwarding corrects the rest.
 		if shard.Generation > known.Shard.Generation && !shard.IsMoving() {
@@ -85,6 +87,7 @@ func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardSt
 		}
 	}
 	*record = shardRecord{status: status, reporterID: ids.NodeID(report.NodeId), bootID: report.BootId, sequence: report.Sequence}
+	return isChanged
 }
 
 func (x *shardIndex) recordResignation(reporterID ids.NodeID, id ids.ShardID) {

@@ -189,7 +189,9 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 	for _, member := range r.applied.Shard.Replicas {
 		id := member.ReplicaID()
 		status := &pb.ReplicaStatus{NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: f.isCurrent(id)}
-		if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {
+		if id == r.id {
+			status.Current = true
+		} else if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {
 			// A quiescent group sends no heartbeats, so the node's liveness stands in.
 			status.Current = r.shared.Peers.IsLive(member.NodeID()) && f.getApplied(id) == f.leader.group.lastIndex
 		}
