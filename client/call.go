@@ -210,6 +210,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 	defer c.unlock()
 	now := readClock()
 	c.recordContact(connection, batch, now)
+	connection.countResponses(len(batch.Responses))
 	for _, response := range batch.Responses {
 		for _, route := range response.Routes {
 			c.pool.learnAddresses(route)

@@ -3,7 +3,6 @@ package client
 import (
 	"context"
 	"fmt"
-	"runtime"
 	"slices"
 	"time"
 
@@ -23,8 +22,11 @@ const (
 	maxEncodedRequestBytes = rpc.MaxMessageBytes - 1<<10
 	// maxQueuedBatchCount bounds what waits behind a socket that does not drain.
 	maxQueuedBatchCount = 16
-	// maxQuietCallCount is the most calls in flight for which batching is not worth a yield.
-	maxQuietCallCount = 2
+	// While earlier requests are unanswered, new ones gather for up to
+	// maxBatchDelay or eagerBatchBytes. A system call costs both ends more than
+	// several requests do; a request on an idle connection never waits.
+	maxBatchDelay   = 2 * time.Millisecond
+	eagerBatchBytes = 32 << 10
 	// requestsField is the number of RequestBatch.requests.
 	requestsField = 1
 )
@@ -35,10 +37,13 @@ const (
 type connection struct {
 	node  *node
 	close context.CancelFunc
-	wake  chan struct{} // tells the sender that queue is not empty
+	wake  chan struct{} // tells the sender to look at queue
 
-	queue    [][]byte // encoded RequestBatch messages
-	spare    []byte   // the buffer of a sent batch
+	queue [][]byte // encoded RequestBatch messages
+	spare []byte   // the buffer of a sent batch
+	// queuedCount requests are in queue, and unansweredCount have left it.
+	queuedCount, unansweredCount int
+
 	heardAt  time.Duration
 	pingedAt time.Duration // zero unless a ping followed heardAt
 }
@@ -55,10 +60,29 @@ func (c *connection) enqueueRequest(request *pb.Request) {
 	encoded := protowire.AppendVarint(protowire.AppendTag(*batch, requestsField, protowire.BytesType), uint64(size))
 	*batch = slices.Grow(encoded, size)[:len(encoded)+size]
 	_, _ = request.MarshalToSizedBufferVT(*batch) // Fills the last size bytes; these messages cannot fail to encode.
+	c.queuedCount++
+	if len(*batch) >= eagerBatchBytes {
+		c.wakeSender()
+	}
+}
+
+// isGathering reports whether the queue is worth holding back for more requests.
+func (c *connection) isGathering() bool {
+	return c.unansweredCount > 0 && len(c.queue) == 1 && len(c.queue[0]) < eagerBatchBytes
+}
+
+func (c *connection) countResponses(count int) {
+	if c.unansweredCount -= count; c.unansweredCount == 0 && len(c.queue) > 0 {
+		c.wakeSender()
+	}
 }
 
 func (c *connection) beginBatch() {
 	c.queue, c.spare = append(c.queue, c.spare), nil
+	c.wakeSender()
+}
+
+func (c *connection) wakeSender() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -143,20 +167,26 @@ func (c *Client) sendBatches(ctx context.Context, connection *connection, socket
 	var batches [][]byte
 	var spare []byte
 	var message pb.RequestBatch
+	var sentAt time.Duration
+	timer := time.NewTimer(maxBatchDelay)
+	defer timer.Stop()
 	for {
 		select {
 		case <-connection.wake:
+		case <-timer.C:
 		case <-ctx.Done():
 			return
 		}
+		now := readClock()
 		c.mutex.Lock()
-		// On a busy client, yielding lets the goroutines that are about to submit
-		// join this batch. On a quiet one it would only wake another thread.
-		if len(c.inFlight) > maxQuietCallCount {
+		if delay := sentAt + maxBatchDelay - now; delay > 0 && connection.isGathering() {
 			c.unlock()
-			runtime.Gosched()
-			c.mutex.Lock()
+			timer.Reset(delay)
+			continue
 		}
+		timer.Stop()
+		connection.unansweredCount += connection.queuedCount
+		connection.queuedCount, sentAt = 0, now
 		batches, connection.queue = connection.queue, batches[:0]
 		if spare != nil {
 			connection.spare, spare = spare, nil
