@@ -40,7 +40,8 @@ type Base struct {
 type Evaluator struct {
 	keyRange keys.Range
 	retries  *RetryTable
-	overlay  overlay
+	// records is keyed by user key, and idempotency by store key.
+	records, idempotency overlay
 
 	// The entry being built. buffer holds room for its header, then its effects.
 	entry   Entry
@@ -56,41 +57,53 @@ type Evaluator struct {
 // NewEvaluator returns an Evaluator for the leader of term.
 func NewEvaluator(term ids.Term, base Base) *Evaluator {
 	return &Evaluator{
-		keyRange: base.Range,
-		retries:  base.Retries,
-		overlay:  overlay{rows: make(map[string]overlayRow)},
-		entry:    Entry{Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
+		keyRange:    base.Range,
+		retries:     base.Retries,
+		records:     newOverlay(),
+		idempotency: newOverlay(),
+		buffer:      make([]byte, entryHeaderBytes),
+		entry:       Entry{Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 	}
 }
 
-// BeginEntry starts the entry that will have the given index. sizeHint
-// estimates its encoded size.
-func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds, sizeHint int) {
+// BeginEntry starts the entry that will have the given index.
+func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.index = index
 	e.entry.LogTime = max(e.entry.LogTime, now.Earliest)
 	e.entry.Results = e.entry.Results[:0]
 	e.ttlBase = max(e.entry.LogTime, now.Latest).Add(expiryGrace)
-	e.buffer = make([]byte, entryHeaderBytes, entryHeaderBytes+sizeHint)
+	e.buffer = e.buffer[:entryHeaderBytes]
 	e.retries.prune(e.entry.LogTime)
 }
 
 // EntryBytes returns the size of the entry so far.
 func (e *Evaluator) EntryBytes() int { return len(e.buffer) + len(e.entry.Results) }
 
-// FinishEntry returns the entry's encoding. The responses of its writes may be
-// sent once it has committed, which also confirms everything that they read.
+// FinishEntry returns the entry's encoding, which is valid until BeginEntry.
+// The responses of its writes may be sent once it has committed, which also
+// confirms everything that they read.
 // control must be nil unless the entry has no write.
 func (e *Evaluator) FinishEntry(control []byte) []byte {
 	entry := e.entry
 	entry.Effects, entry.Control = e.buffer[entryHeaderBytes:], control
-	data := entry.encodeInPlace(e.buffer)
-	e.buffer = nil
-	return data
+	e.buffer = entry.encodeInPlace(e.buffer)
+	return e.buffer
+}
+
+// Trim frees the buffers that a burst of writes has grown.
+func (e *Evaluator) Trim() {
+	e.buffer, e.entry.Results, e.staged = make([]byte, entryHeaderBytes), nil, nil
+	if len(e.records.rows) == 0 {
+		e.records = newOverlay()
+	}
 }
 
 // Release forgets the effects of entries through index. Every write that is
 // evaluated afterwards must have been fetched at that index or a later one.
-func (e *Evaluator) Release(index ids.Index) { e.overlay.release(index) }
+func (e *Evaluator) Release(index ids.Index) {
+	e.records.release(index)
+	e.idempotency.release(index)
+}
 
 // Evaluate adds write to the entry and fills in the empty response. An error
 // means that a stored result is corrupt.
@@ -163,7 +176,7 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	storeKey := appendIdempotencyKey(nil, txn)
 	_, _, fetched := write.splitRows()
 
-	if stored := e.overlay.get(storeKey, *fetched).asOf(e.entry.LogTime); stored.isPresent() {
+	if stored := e.idempotency.get(storeKey, *fetched).asOf(e.entry.LogTime); stored.isPresent() {
 		encodedResult, matches := bytes.CutPrefix(stored.value, fingerprint)
 		if !matches {
 			response.Outcome = pb.Outcome_OUTCOME_REJECTED
@@ -181,7 +194,7 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 		return first.fillResponse(response)
 	}
 	e.evaluateTxn(write, response)
-	e.putRow(storeKey, record{
+	e.putIdempotencyRow(storeKey, record{
 		version: e.assignVersion(),
 		expiry:  e.ttlBase.Add(pb.IdempotencyWindow),
 		value:   newResult(response).appendTo(fingerprint),
@@ -200,7 +213,7 @@ func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
 	}
 	version := e.assignVersion()
 	for _, loaded := range records {
-		e.putRow(e.encodeKey(loaded.Key), record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
+		e.putRecord(loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
 	}
 	response.Outcome = pb.Outcome_OUTCOME_APPLIED
 	response.Version, response.LoadedCount = uint64(version), uint32(len(records))
@@ -210,8 +223,9 @@ func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
 // FindExpired saw them. Readers cannot tell.
 func (e *Evaluator) Purge(storeKeys [][]byte) {
 	for _, storeKey := range storeKeys {
-		if _, rewritten := e.overlay.rows[string(storeKey)]; !rewritten {
-			e.putRow(storeKey, record{})
+		// Other writes see the row as absent either way, so the overlay needs no deletion.
+		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) {
+			e.appendEffect(storeKey, record{})
 		}
 	}
 }
@@ -221,19 +235,23 @@ func (e *Evaluator) assignVersion() ids.Version {
 	return e.entry.LastVersion
 }
 
-// encodeKey returns a store key that is valid until the next call.
-func (e *Evaluator) encodeKey(userKey []byte) []byte {
+func (e *Evaluator) putRecord(userKey []byte, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
-	return e.storeKey
+	e.appendEffect(e.storeKey, r)
+	e.records.put(e.index, userKey, r)
 }
 
-// putRow adds one effect; an absent record is a deletion.
-func (e *Evaluator) putRow(storeKey []byte, r record) {
+func (e *Evaluator) putIdempotencyRow(storeKey []byte, r record) {
+	e.appendEffect(storeKey, r)
+	e.idempotency.put(e.index, storeKey, r)
+}
+
+// appendEffect logs a deletion if r is absent.
+func (e *Evaluator) appendEffect(storeKey []byte, r record) {
 	var header []byte
 	if r.isPresent() {
 		header = AppendRecordHeader(make([]byte, 0, 20), r.version, r.expiry)
 	}
-	e.buffer, storeKey, _ = storage.AppendEffect(e.buffer, storeKey, header, r.value)
-	e.overlay.put(e.index, storeKey, r)
+	e.buffer, _, _ = storage.AppendEffect(e.buffer, storeKey, header, r.value)
 	e.entry.LatestExpiry = max(e.entry.LatestExpiry, r.expiry)
 }

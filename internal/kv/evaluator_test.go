@@ -80,9 +80,9 @@ func (s *testShard) fetch(txn *pb.TxnRequest) *Write {
 }
 
 func (s *testShard) appendEntry(build func()) {
-	s.evaluator.BeginEntry(ids.Index(len(s.log)+1), TimeBounds{s.now, s.now}, 0)
+	s.evaluator.BeginEntry(ids.Index(len(s.log)+1), TimeBounds{s.now, s.now})
 	build()
-	s.log = append(s.log, s.evaluator.FinishEntry(nil))
+	s.log = append(s.log, slices.Clone(s.evaluator.FinishEntry(nil)))
 }
 
 func (s *testShard) evaluate(write *Write) *pb.Response {
@@ -171,7 +171,7 @@ func TestPipelinedCountersMatchSerialExecution(t *testing.T) {
 			require.Equal(t, strconv.FormatInt(sum, 10), string(s.get(key).Value))
 		}
 		s.evaluator.Release(ids.Index(len(s.log)))
-		require.Empty(t, s.evaluator.overlay.rows)
+		require.Empty(t, s.evaluator.records.rows)
 	})
 }
 

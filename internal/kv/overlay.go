@@ -21,33 +21,40 @@ type overlayRow struct {
 }
 
 type overlayWrite struct {
-	index    ids.Index
-	storeKey string
+	index ids.Index
+	key   string
 }
 
-// put records the effect of the entry at index. storeKey and the record's
-// value must never change, because the overlay keeps them without a copy.
-func (o *overlay) put(index ids.Index, storeKey []byte, r record) {
-	key := unsafe.String(unsafe.SliceData(storeKey), len(storeKey))
-	o.rows[key] = overlayRow{index, r}
-	o.writes = append(o.writes, overlayWrite{index, key})
+func newOverlay() overlay { return overlay{rows: make(map[string]overlayRow)} }
+
+// put records the effect of the entry at index. key and the record's value
+// must never change, because the overlay keeps them without a copy.
+func (o *overlay) put(index ids.Index, key []byte, r record) {
+	text := unsafe.String(unsafe.SliceData(key), len(key))
+	o.rows[text] = overlayRow{index, r}
+	o.writes = append(o.writes, overlayWrite{index, text})
 }
 
-// get returns the newest record of storeKey, given the one that was fetched.
-func (o *overlay) get(storeKey []byte, fetched record) record {
-	if row, exists := o.rows[string(storeKey)]; exists {
+// get returns the newest record of key, given the one that was fetched.
+func (o *overlay) get(key []byte, fetched record) record {
+	if row, exists := o.rows[string(key)]; exists {
 		return row.record
 	}
 	return fetched
 }
 
+func (o *overlay) has(key []byte) bool {
+	_, exists := o.rows[string(key)]
+	return exists
+}
+
 func (o *overlay) release(through ids.Index) {
 	for ; o.head < len(o.writes) && o.writes[o.head].index <= through; o.head++ {
 		write := &o.writes[o.head]
-		if o.rows[write.storeKey].index == write.index {
-			delete(o.rows, write.storeKey)
+		if o.rows[write.key].index == write.index {
+			delete(o.rows, write.key)
 		}
-		write.storeKey = ""
+		write.key = ""
 	}
 	if o.head > len(o.writes)/2 {
 		remaining := copy(o.writes, o.writes[o.head:])

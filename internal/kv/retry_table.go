@@ -151,8 +151,9 @@ func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult)
 	s.deadline = max(s.deadline, stored.deadline)
 	if watermark > s.watermark {
 		s.watermark = watermark
-		if acknowledged, _ := s.search(watermark); acknowledged == len(s.results) {
-			s.results = s.results[:0]
+		// Moving the rest keeps the capacity, but is worth it only while they are few.
+		if acknowledged, _ := s.search(watermark); len(s.results)-acknowledged <= max(acknowledged, 64) {
+			s.results = slices.Delete(s.results, 0, acknowledged)
 		} else {
 			s.results = s.results[acknowledged:]
 		}

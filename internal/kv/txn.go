@@ -49,13 +49,13 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		e.staged = append(e.staged, stagedRecord{mutation.Key, next})
 	}
 	for _, staged := range e.staged {
-		e.putRow(e.encodeKey(staged.key), staged.record)
+		e.putRecord(staged.key, staged.record)
 	}
 	response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, uint64(e.assignVersion())
 }
 
 func (e *Evaluator) getRecord(key []byte, fetched record) record {
-	return e.overlay.get(e.encodeKey(key), fetched).asOf(e.entry.LogTime)
+	return e.records.get(key, fetched).asOf(e.entry.LogTime)
 }
 
 // getStaged returns key's record after the transaction's earlier mutations.

@@ -228,7 +228,7 @@ func (g *group) send(to ids.ReplicaID, message *peerpb.ReplicaMessage) bool {
 	return node != 0 && g.replica.shared.Host.Send(node, message)
 }
 
-// propose appends an entry as leader, and returns its index.
+// propose appends an entry as leader, and returns its index. Raft copies data.
 func (g *group) propose(data []byte, change *raftpb.ConfChangeV2) (ids.Index, error) {
 	var err error
 	if change == nil {

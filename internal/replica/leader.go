@@ -114,9 +114,9 @@ func (l *leader) canPropose() bool {
 }
 
 // beginEntry starts the next entry. ok is false while the time is unknown.
-func (l *leader) beginEntry(sizeHint int) (ok bool) {
+func (l *leader) beginEntry() (ok bool) {
 	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
-	l.evaluator.BeginEntry(l.group.lastIndex+1, kv.TimeBounds{Earliest: earliest, Latest: latest}, sizeHint)
+	l.evaluator.BeginEntry(l.group.lastIndex+1, kv.TimeBounds{Earliest: earliest, Latest: latest})
 	return ok
 }
 
@@ -143,7 +143,7 @@ func (l *leader) proposeControl() {
 	}
 	next := l.controls[0]
 	command, _ := next.command.MarshalVT() // cannot fail
-	l.beginEntry(len(command))             // a control entry needs no time
+	l.beginEntry()                         // a control entry needs no time
 	index := l.propose(command, next.change)
 	if index == 0 {
 		return
@@ -177,6 +177,9 @@ func (l *leader) tick() {
 	l.load.tick()
 	if l.idleTicks++; l.idleTicks >= quiesceTicks && l.isIdle() {
 		l.load.reset()
+		if l.evaluator != nil {
+			l.evaluator.Trim()
+		}
 		l.replica.quiescent.Store(true)
 		l.group.stepLocal(raftpb.MsgBeat, 0)
 	}

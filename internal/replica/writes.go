@@ -169,13 +169,14 @@ func (w *writePipeline) remove(f *fetch) []Call {
 	return f.calls
 }
 
-func (w *writePipeline) listFetched(maxBytes int) (fetched []*fetch, callCount, size int) {
+func (w *writePipeline) listFetched(maxBytes int) (fetched []*fetch, callCount int) {
+	size := 0
 	for _, f := range w.fetches {
 		if f.isDone && size < maxBytes {
 			fetched, callCount, size = append(fetched, f), callCount+len(f.calls), size+f.size
 		}
 	}
-	return fetched, callCount, size
+	return fetched, callCount
 }
 
 func (w *writePipeline) isProposalDue() bool {
@@ -208,9 +209,9 @@ func (w *writePipeline) wakeAfter(delay time.Duration) {
 func (w *writePipeline) proposeEntry() bool {
 	l := w.leader
 	pressure := max(l.replica.applied.store.Pressure(), l.coordinator.pressure)
-	rate := unpacedBytesPerSecond * math.Pow(1-pressure, 3)
-	fetched, callCount, size := w.listFetched(min(maxEntryBytes, 1+int(rate*pacingInterval.Seconds())))
-	if pressure >= 1 || !l.beginEntry(size) {
+	rate := unpacedBytesPerSecond * (1 - pressure) * (1 - pressure) * (1 - pressure)
+	fetched, callCount := w.listFetched(min(maxEntryBytes, 1+int(rate*pacingInterval.Seconds())))
+	if pressure >= 1 || !l.beginEntry() {
 		w.wakeAfter(pacingInterval)
 		return false
 	}
@@ -293,7 +294,7 @@ func (w *writePipeline) expire() {
 }
 
 func (w *writePipeline) removeFetched() (calls []Call) {
-	fetched, _, _ := w.listFetched(math.MaxInt)
+	fetched, _ := w.listFetched(math.MaxInt)
 	for _, f := range fetched {
 		calls = append(calls, w.remove(f)...)
 	}
