@@ -26,6 +26,11 @@ const (
 	minPipelineDepth = 2
 	maxPipelineDepth = 16
 	eagerEntryBytes  = 128 << 10
+	// An entry costs three syncs and a dozen socket calls whatever it holds. So
+	// each write delays the next entry by spacingPerWrite, up to maxSpacing,
+	// which has no effect below 1/spacingPerWrite writes a second.
+	spacingPerWrite = 8 * time.Microsecond
+	maxSpacing      = time.Millisecond
 	// maxUnappliedBytes bounds the overlay, and the wait of a read.
 	maxUnappliedBytes = 16 << 20
 
@@ -47,8 +52,9 @@ type writePipeline struct {
 	// needsEntry asks for an entry, even an empty one, to raise log time.
 	needsEntry bool
 
-	nextProposalTime time.Duration
-	isTimerSet       bool
+	// No entry is proposed before pacedTime, and none but a full one before spacedTime.
+	pacedTime, spacedTime time.Duration
+	isTimerSet            bool
 }
 
 // fetch is one task's reading of rows.
@@ -190,8 +196,12 @@ func (w *writePipeline) isProposalDue() bool {
 	if !hasWork || len(w.proposals) >= maxPipelineDepth || len(w.proposals) >= minPipelineDepth && size < eagerEntryBytes {
 		return false
 	}
-	if l.now < w.nextProposalTime {
-		w.wakeAfter(w.nextProposalTime - l.now)
+	due := w.pacedTime
+	if size < maxEntryBytes {
+		due = max(due, w.spacedTime)
+	}
+	if l.now < due {
+		w.wakeAfter(due - l.now)
 		return false
 	}
 	return l.group.log.BytesAfter(l.replica.applied.Entry.Index) < maxUnappliedBytes
@@ -237,9 +247,10 @@ func (w *writePipeline) proposeEntry() bool {
 	w.proposals = append(w.proposals, next)
 	l.load.window.writeCount += callCount
 	l.load.window.writeBytes += entryBytes
+	w.spacedTime = l.now + min(time.Duration(callCount)*spacingPerWrite, maxSpacing)
 	if pressure > 0 {
 		delay := min(time.Duration(float64(entryBytes)/rate*float64(time.Second)), time.Second)
-		w.nextProposalTime = max(w.nextProposalTime, l.now-pacingInterval) + delay
+		w.pacedTime = max(w.pacedTime, l.now-pacingInterval) + delay
 	}
 	w.needsEntry = false
 	return true
