@@ -105,6 +105,17 @@ func (l *leader) reject(failure *pb.Failure, calls ...Call) {
 	}
 }
 
+// rejectExcess refuses a call that a queue did not admit. The queue of a leader
+// that is cut off fills too, but there "overloaded" would be wrong: clients stay
+// with an overloaded node and shed load, and they must leave this one.
+func (l *leader) rejectExcess(call Call) {
+	if l.followers.hasHeardMajority(burstTolerance) {
+		l.reject(overloaded, call)
+	} else {
+		l.reject(stalled, call)
+	}
+}
+
 func reroute(calls []Call) {
 	for _, call := range calls {
 		call.Reroute()

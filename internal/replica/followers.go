@@ -140,6 +140,21 @@ func (f *followers) isResponsive(id ids.ReplicaID) bool {
 	return id == f.leader.replica.id || state.hasResponded && !state.isRecovering && f.leader.now-state.lastHeard < responsiveTimeout
 }
 
+// hasHeardMajority reports whether most voters have answered within timeout.
+func (f *followers) hasHeardMajority(timeout time.Duration) bool {
+	margin := 0
+	for _, member := range f.leader.replica.applied.Shard.Replicas {
+		switch id := member.ReplicaID(); {
+		case !member.IsVoter():
+		case id == f.leader.replica.id || f.leader.now-f.get(id).lastHeard < timeout:
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
 // isCurrent reports whether the member could take over within a few milliseconds.
 func (f *followers) isCurrent(id ids.ReplicaID) bool {
 	applied := f.getApplied(id)

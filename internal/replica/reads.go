@@ -59,7 +59,7 @@ func (p *readPipeline) admit(call Call) {
 		size += len(key)
 	}
 	if !p.queue.push(call, size, p.leader.now) {
-		p.leader.reject(overloaded, call)
+		p.leader.rejectExcess(call)
 	}
 }
 

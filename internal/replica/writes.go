@@ -83,7 +83,7 @@ func (w *writePipeline) admit(call Call, isDiskFull bool) {
 	if isDiskFull {
 		l.reject(diskFull, call)
 	} else if !w.queue.push(call, estimateEntryBytes(call.Request()), l.now) {
-		l.reject(overloaded, call)
+		l.rejectExcess(call)
 	}
 }
 
