@@ -134,7 +134,9 @@ of the first attempt.`,
 			ctx, cancel := context.WithTimeout(command.Context(), localcluster.InitTimeout)
 			defer cancel()
 			response, err := admin.InitCluster(ctx, &pb.InitClusterRequest{Addresses: options.endpoints, SplitKeys: splitKeys})
-			if err != nil {
+			if adminclient.IsTransient(err) {
+				return fmt.Errorf("%w; it is safe to run this command again", err)
+			} else if err != nil {
 				return err
 			}
 			progress := newProgressPrinter(command)
@@ -217,8 +219,16 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	printRow(output, "NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "CPU", "DISK FREE")
 	for _, status := range cluster.Nodes {
 		node, load := status.Node, status.Load
-		printRow(output, node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), formatEnum(node.State), status.Live,
-			load.GetReplicaCount(), load.GetLeaderCount(), formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()))
+		cells := []any{node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), formatEnum(node.State)}
+		switch {
+		case cluster.SystemLeaderNodeId == 0:
+			cells = append(cells, "unknown", "-", "-", "-", "-")
+		case !status.Live:
+			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-")
+		default:
+			cells = append(cells, "yes", load.GetReplicaCount(), load.GetLeaderCount(), formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()))
+		}
+		printRow(output, cells...)
 	}
 	printUnavailable(output, cluster.UnavailableShards)
 }
