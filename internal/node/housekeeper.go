@@ -86,20 +86,20 @@ func (h *housekeeper) measureDisk() {
 // releaseLog asks the groups that pin the log's old segments to let them go.
 func (h *housekeeper) releaseLog() {
 	config, log := h.shared.Config, h.shared.Log
-	isDiskLow := h.diskFreeBytes.Load() < 2*config.DiskReserveBytes
-	keepBytes := config.LogRetainBytes
-	if isDiskLow {
-		keepBytes /= laggardRetentionFactor
+	keepBytes, retention := config.LogRetainBytes, replica.RetainForAll
+	if h.diskFreeBytes.Load() < 2*config.DiskReserveBytes {
+		keepBytes, retention = keepBytes/laggardRetentionFactor, replica.RetainForNone
+	} else if log.DiskBytes() > laggardRetentionFactor*config.LogRetainBytes {
+		retention = replica.RetainForSnapshots
 	}
-	force := isDiskLow || log.DiskBytes() > laggardRetentionFactor*config.LogRetainBytes
 	for _, blocker := range log.ListBlockers(keepBytes) {
 		if r := h.node.replicas.get(blocker.Shard); r != nil {
-			r.ReleaseLog(blocker.Through, force)
+			r.ReleaseLog(blocker.Through, retention)
 			continue
 		}
 		h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 			// The snapshot that replaces a damaged store resets its log anyway.
-			if batch.Get(blocker.Shard).GetState() == statepb.Catalog_STATE_DAMAGED && force {
+			if batch.Get(blocker.Shard).GetState() == statepb.Catalog_STATE_DAMAGED && retention != replica.RetainForAll {
 				batch.Write(raftlog.Write{Shard: blocker.Shard, TruncateThrough: min(blocker.Through, log.Group(blocker.Shard).LastEntry().Index)})
 			}
 		})

@@ -44,7 +44,7 @@ type follower struct {
 	missingSince time.Duration
 
 	transfer         *snapshot.Transfer
-	snapshotIndex    ids.Index // the last transfer's index is at least this
+	snapshotIndex    ids.Index // bounds the last transfer's index from below; zero once caught up
 	nextSnapshotTime time.Duration
 }
 
@@ -184,14 +184,20 @@ func (f *followers) areSettled() bool {
 }
 
 // getRetainedIndex returns the index through which no follower needs the log.
-func (f *followers) getRetainedIndex() ids.Index {
+func (f *followers) getRetainedIndex(retention Retention) ids.Index {
 	l := f.leader
 	retained := ids.Index(math.MaxUint64)
 	first, _ := l.group.log.FirstIndex()
 	for _, member := range l.replica.applied.Shard.Replicas {
 		state := f.get(member.ReplicaID())
 		needed := max(ids.Index(f.getProgress(member.ReplicaID()).Match), state.snapshotIndex)
-		if uint64(needed)+1 >= first && (state.transfer != nil || l.now-state.lastHeard < retentionTimeout) {
+		if state.transfer == nil && f.isCurrent(member.ReplicaID()) {
+			state.snapshotIndex = 0
+		}
+		// A log larger than the store costs more to send than another snapshot.
+		isRetained := retention == RetainForAll ||
+			state.snapshotIndex != 0 && l.group.log.BytesAfter(needed) <= max(l.replica.applied.store.DiskBytes(), currentLagBytes)
+		if isRetained && uint64(needed)+1 >= first && (state.transfer != nil || l.now-state.lastHeard < retentionTimeout) {
 			retained = min(retained, needed)
 		}
 	}

@@ -32,10 +32,21 @@ func (r *Replica) getDurableIndex() ids.Index {
 	return min(mark.Index, r.applied.Entry.Index)
 }
 
+// Retention says for which followers a leader keeps log.
+type Retention int
+
+// The node chooses by the size of its log and the space on its disk.
+const (
+	RetainForAll Retention = iota
+	// RetainForSnapshots keeps what follows a snapshot until its receiver has
+	// caught up. Otherwise a large, busy shard would send snapshots forever.
+	RetainForSnapshots
+	RetainForNone
+)
+
 // ReleaseLog truncates the log through index, or as far as is safe, and flushes
-// the store so that a later call can go further. Unless force is set, a leader
-// keeps the entries that its followers still need.
-func (r *Replica) ReleaseLog(index ids.Index, force bool) {
+// the store so that a later call can go further.
+func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
 	r.post(func() {
 		// A restart rebuilds a pending child at its cutover, whatever its store holds.
 		if r.applier.isPending() {
@@ -46,8 +57,8 @@ func (r *Replica) ReleaseLog(index ids.Index, force bool) {
 			r.applier.queue.Post(r.applier.flush)
 		}
 		index = min(index, durable)
-		if r.leader != nil && !force {
-			index = min(index, r.leader.followers.getRetainedIndex())
+		if r.leader != nil && retention != RetainForNone {
+			index = min(index, r.leader.followers.getRetainedIndex(retention))
 		}
 		if first, _ := r.group.log.FirstIndex(); uint64(index) >= first {
 			r.shared.Log.Append(nil, raftlog.Write{Shard: r.shardID, TruncateThrough: index})
