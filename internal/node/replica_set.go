@@ -127,6 +127,7 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 	}
 	record := s.shared.Catalog.Get(shard)
 	reply := &peerpb.ReplicaMessage{ShardId: message.ShardId, FromReplicaId: message.ToReplicaId, ToReplicaId: message.FromReplicaId}
+	messageType, isMissing := raftpb.MessageType(message.Raft.GetType()), s.canCreateLocked(shard, ids.ReplicaID(message.ToReplicaId))
 	switch {
 	case record.GetState() == statepb.Catalog_STATE_RETIRED:
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_RETIRED}
@@ -141,14 +142,17 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 		}
 	case message.Raft == nil:
 		return nil
-	case raftpb.MessageType(message.Raft.Type) == raftpb.MsgHeartbeat && s.canCreateLocked(shard, ids.ReplicaID(message.ToReplicaId)):
+	case messageType == raftpb.MsgHeartbeat && isMissing:
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}
 	default:
 		if len(s.parked) < maxParkedMessages && s.parkedBytes < maxParkedBytes {
 			s.parked = append(s.parked, parkedMessage{from, message, s.shared.Runtime.Elapsed()})
 			s.parkedBytes += message.SizeVT()
 		}
-		return nil
+		if messageType != raftpb.MsgPreVote || !isMissing {
+			return nil
+		}
+		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}
 	}
 	s.shared.Host.Send(from, reply)
 	return nil

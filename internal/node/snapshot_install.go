@@ -41,7 +41,7 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if r := s.running[shard]; r != nil && r.ID() == id {
+	if r := s.running[shard]; r != nil && r.ID() == id && offer.LeaderTerm != 0 {
 		return nil
 	}
 	if !s.canCreateLocked(shard, id) {

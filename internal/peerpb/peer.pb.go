@@ -1385,8 +1385,9 @@ type SnapshotOffer struct {
 	Shard         *v1.Shard              `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	FromReplicaId uint64                 `protobuf:"varint,2,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
 	ToReplicaId   uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
-	LeaderTerm    uint64                 `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	Files         []*SnapshotFile        `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// Zero if the sender does not lead. The snapshot can then only create a replica.
+	LeaderTerm    uint64          `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	Files         []*SnapshotFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

@@ -33,7 +33,7 @@ func (r *Replica) Install(installation *Installation, done func(error)) {
 		sender := ids.ReplicaID(installation.Offer.FromReplicaId)
 		message := decodeRaftMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
 		message.Snapshot = installation.State.describeSnapshot()
-		if r.closed || !r.recovery.permit(message) {
+		if r.closed || installation.Offer.LeaderTerm == 0 || !r.recovery.permit(message) {
 			done(errSnapshotIgnored)
 			return
 		}

@@ -49,6 +49,7 @@ type Replica struct {
 	election election
 	recovery recovery
 	reporter splitReporter
+	seeder   seeder
 	leader   *leader // nil unless leading
 	closed   bool
 }
@@ -86,7 +87,7 @@ func Start(shared *Shared, options Options) *Replica {
 	r.view.Store(&View{Shard: r.applied.Shard, Split: r.applied.Split})
 	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
-	r.election.replica, r.recovery.replica, r.reporter.replica = r, r, r
+	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
 	r.group = newGroup(r)
 	r.applier = newApplier(r)
 	r.queue.Post(func() {
@@ -158,6 +159,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		case message.Absence != nil && r.leader != nil:
 			r.wake()
 			r.leader.followers.observeMissing(sender)
+		case message.Absence != nil:
+			r.seeder.observeMissing(sender)
 		}
 	})
 }
@@ -184,6 +187,7 @@ func (r *Replica) Tick() {
 func (r *Replica) tick() {
 	r.recovery.tick()
 	r.reporter.tick()
+	r.seeder.tick()
 	if r.leader != nil {
 		r.leader.tick()
 	} else {
@@ -326,6 +330,7 @@ func (r *Replica) Close(discard bool, done func()) {
 			r.leader.close()
 			r.leader = nil
 		}
+		r.seeder.close()
 		r.applier.close(discard, done)
 	})
 }

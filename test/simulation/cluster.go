@@ -58,7 +58,7 @@ type Cluster struct {
 	monitor  *monitor
 	triggers []*trigger
 	hasEnded bool
-	// isHealed stops the random faults, and isQuiescing the workload and the operator.
+	// isHealed stops the random faults and commands, and isQuiescing the workload.
 	isHealed         bool
 	isQuiescing      bool
 	openRequestCount int

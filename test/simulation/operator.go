@@ -148,9 +148,9 @@ func (c *Cluster) setNodeState(id ids.NodeID, state pb.Node_State) {
 	}
 }
 
-// startOperator issues random commands, valid or not, until Check.
+// startOperator issues random commands, valid or not, until Heal.
 func (c *Cluster) startOperator(maxInterval time.Duration) {
-	c.repeat(maxInterval, &c.isQuiescing, func() {
+	c.repeat(maxInterval, &c.isHealed, func() {
 		gateway, route := c.drawRunningMachine(), drawElement(c, c.listRoutes())
 		if route == nil {
 			return
