@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -143,6 +144,9 @@ func (c *Client) wakeDueCalls() {
 func (c *Client) advanceCall(call *call, now time.Duration) {
 	switch {
 	case now >= call.deadline:
+		if sent := call.connection; sent != nil && sent.unservedSince != 0 && now-sent.unservedSince >= c.config.AttemptTimeout {
+			sent.node.avoidForShard(call.route, now)
+		}
 		c.abortCall(call, "timed out")
 	case call.connection == nil:
 		c.sendAttempt(call, now)
@@ -155,6 +159,9 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	request := call.request
 	call.route = c.routes.Lookup(request.FirstKey())
 	node := c.pool.chooseNode(call.route, now)
+	for node != nil && c.dropIfSilent(node.connection, now) {
+		node = c.pool.chooseNode(call.route, now)
+	}
 	if call.needsConnection = node == nil || node.connection.isFull(); call.needsConnection {
 		c.schedule.wakeCallAt(call, now+connectionPollInterval)
 		return
@@ -177,7 +184,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		id.Sequence, id.Watermark, id.DeadlineMicros, id.InDoubt = call.sequence, c.window.GetWatermark(), call.deadlineMicros, inDoubt
 		setWriteID(request, id)
 	}
-	call.connection.enqueueRequest(request)
+	call.connection.enqueueRequest(request, now)
 	setWriteID(request, nil)
 	c.inFlight[call.attemptID] = call
 	c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)
@@ -188,15 +195,23 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 // no ping, or off a deposed leader, adds no load. Repeating requests that a busy
 // leader still holds does, so that needs budget.
 func (c *Client) checkAttempt(call *call, now time.Duration) {
-	interval := c.config.AttemptTimeout / 2
+	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
 	switch {
-	case !call.connection.checkLiveness(now, interval):
-		c.dropConnection(call.connection, fmt.Errorf("no response for %v", c.config.AttemptTimeout), now)
+	case c.dropIfSilent(call.connection, now):
 	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && (c.hasLeaderChanged(call) || c.budget.Withdraw()):
 		c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
 	default:
-		c.schedule.wakeCallAt(call, now+interval)
+		c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)
 	}
+}
+
+// dropIfSilent drops connection, and returns true, if its node has stopped answering.
+func (c *Client) dropIfSilent(connection *connection, now time.Duration) bool {
+	if connection.checkLiveness(now, c.config.AttemptTimeout/2) {
+		return false
+	}
+	c.dropConnection(connection, fmt.Errorf("no response for %v", c.config.AttemptTimeout), now)
+	return true
 }
 
 // hasLeaderChanged reports whether another leader has become known since the attempt was sent.
@@ -217,6 +232,9 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 			if c.routes.Update(route) {
 				c.stats.RouteUpdateCount++
 			}
+		}
+		if response.Failure == nil {
+			connection.unservedSince = 0
 		}
 		if call := c.inFlight[response.Id]; call != nil {
 			c.endAttempt(call, response, now)

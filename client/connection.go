@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -44,13 +45,17 @@ type connection struct {
 	// queuedCount requests are in queue, and unansweredCount have left it.
 	queuedCount, unansweredCount int
 
-	heardAt  time.Duration
-	pingedAt time.Duration // zero unless a ping followed heardAt
+	// The connection keeps these itself, because its calls may all have timeouts
+	// too short to see them pass. Each instant is zero until it applies.
+	unansweredSince time.Duration // the first attempt after the last batch received
+	unservedSince   time.Duration // the first attempt after the last success or conflict
+	pingedAt        time.Duration // the ping after the last batch received
 }
 
 func (c *connection) isFull() bool { return len(c.queue) >= maxQueuedBatchCount }
 
-func (c *connection) enqueueRequest(request *pb.Request) {
+func (c *connection) enqueueRequest(request *pb.Request, now time.Duration) {
+	c.unansweredSince, c.unservedSince = cmp.Or(c.unansweredSince, now), cmp.Or(c.unservedSince, now)
 	size := request.SizeVT()
 	// A queued batch that is empty is a ping, and must stay empty.
 	if last := len(c.queue) - 1; last < 0 || len(c.queue[last]) == 0 || len(c.queue[last])+size > maxBatchBytes {
@@ -89,13 +94,13 @@ func (c *connection) wakeSender() {
 	}
 }
 
-// checkLiveness pings a node that has been silent for interval, and returns
+// checkLiveness pings a node that has answered nothing for interval, and returns
 // false once the ping has gone unanswered for another.
 func (c *connection) checkLiveness(now, interval time.Duration) bool {
 	if c.pingedAt != 0 {
 		return now-c.pingedAt < interval
 	}
-	if now-c.heardAt >= interval {
+	if c.unansweredSince != 0 && now-c.unansweredSince >= interval {
 		c.pingedAt = now
 		c.beginBatch()
 	}
@@ -221,7 +226,7 @@ func (c *Client) addConnection(connection *connection, greeting *pb.ResponseBatc
 }
 
 func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, now time.Duration) {
-	connection.heardAt, connection.pingedAt = now, 0
+	connection.unansweredSince, connection.pingedAt = 0, 0
 	if batch.ClusterTimeMicros != 0 {
 		c.clusterEpoch = ids.Timestamp(batch.ClusterTimeMicros).Add(-now)
 	}

@@ -95,7 +95,8 @@ func TestEndingEarlyGivesUnknownOnlyForSentWrites(t *testing.T) {
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, waitForValue(t, submitPut(c, "a")).Outcome)
 }
 
-func TestFailoverFailsNoRequest(t *testing.T) {
+// runAfterEachFault runs check on a client whose leader, node 0, has just failed.
+func runAfterEachFault(t *testing.T, check func(*testing.T, *Client)) {
 	const (
 		faultNone int32 = iota
 		faultRejects
@@ -128,10 +129,24 @@ func TestFailoverFailsNoRequest(t *testing.T) {
 			nextRoute.Term++
 			route.Store(nextRoute)
 			injectFault(cluster.nodes[0])
-			// These are far more than the retry budget holds.
-			require.Equal(t, map[pb.Outcome]int{pb.Outcome_OUTCOME_APPLIED: 1000}, submitAll(c, 1000, testTimeout))
+			check(t, c)
 		})
 	}
+}
+
+func TestFailoverFailsNoRequest(t *testing.T) {
+	runAfterEachFault(t, func(t *testing.T, c *Client) {
+		// These are far more than the retry budget holds.
+		require.Equal(t, map[pb.Outcome]int{pb.Outcome_OUTCOME_APPLIED: 1000}, submitAll(c, 1000, testTimeout))
+	})
+}
+
+func TestFailoverWithTimeoutsShorterThanAnAttempt(t *testing.T) {
+	runAfterEachFault(t, func(t *testing.T, c *Client) {
+		require.Eventually(t, func() bool {
+			return submitAll(c, 1, c.config.AttemptTimeout/4)[pb.Outcome_OUTCOME_APPLIED] == 1
+		}, testTimeout, time.Millisecond)
+	})
 }
 
 // submitAll returns how many of count writes ended with each outcome.
