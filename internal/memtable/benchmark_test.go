@@ -46,8 +46,8 @@ func BenchmarkTableLifeCycle(b *testing.B) {
 			}
 		})
 		measure("all", func() {
-			for _, value := range view.All() {
-				output[0] = value[0]
+			for key := range view.AllKeys() {
+				output[0] = key[0]
 			}
 		})
 	}

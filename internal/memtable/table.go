@@ -216,11 +216,16 @@ func (v View) findVersion(entry keyEntry) version {
 	return v.table.versions.load(p)
 }
 
-// All yields each key once, with its value, in order of first insertion.
-func (v View) All() iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
+// AllKeys yields each key once, in order of first insertion. The value is the
+// key's newest if the view has several versions of it, and otherwise nil.
+func (v View) AllKeys() iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, rewrittenValue []byte) bool) {
 		for _, entry := range v.walkKeys(0) {
-			if !yield(getPayload(entry), getPayload(v.findVersion(entry))) {
+			var value []byte
+			if newest := v.findVersion(entry); newest.previous() != 0 {
+				value = getPayload(newest)
+			}
+			if !yield(getPayload(entry), value) {
 				return
 			}
 		}

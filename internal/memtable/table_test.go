@@ -65,7 +65,7 @@ func TestViewsMatchMaps(t *testing.T) {
 }
 
 func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
-	table, rows := New(0), map[string]string{}
+	table, rows, rewritten := New(0), map[string]string{}, map[string]string{}
 	random := rand.New(rand.NewPCG(1, 1))
 	for index := range 5 * RunKeyCount {
 		key, value := fmt.Sprint("key", random.IntN(8*RunKeyCount)), fmt.Sprint(index)
@@ -73,13 +73,16 @@ func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
 			value += string(make([]byte, maxChunkBytes))
 		}
 		table.Put([]byte(key), []byte(value))
+		if rows[key] != "" {
+			rewritten[key] = value
+		}
 		rows[key] = value
 	}
 	view := table.Commit()
 	require.Equal(t, len(rows), table.KeyCount())
 	requireRows(t, []View{view}, rows, "", "l")
-	for key, value := range view.All() {
-		require.Equal(t, rows[string(key)], string(value))
+	for key, value := range view.AllKeys() {
+		require.Equal(t, rewritten[string(key)], string(value))
 		delete(rows, string(key))
 	}
 	require.Empty(t, rows)

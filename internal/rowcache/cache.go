@@ -1,5 +1,4 @@
-// Package rowcache caches the rows, and the absence of rows, that a node's
-// stores have read from disk.
+// Package rowcache caches the rows that a node's stores have read from disk.
 //
 // A store's files change with each flush, while readers may still hold the
 // older files. Each state of the files therefore has a Generation, and each
@@ -100,13 +99,16 @@ func (c *Cache) NewNamespace() *Namespace { return &Namespace{id: c.lastID.Add(1
 // NewGeneration returns a generation greater than all earlier ones.
 func (c *Cache) NewGeneration() Generation { return Generation(c.lastID.Add(1)) }
 
-// Get returns the value of key at generation, which is nil for an absent row.
-// The value is immutable.
+// Get returns the value of key at generation. The value is immutable.
 func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (value []byte, found bool) {
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
-	slot, e := s.findEntry(hash, namespace, key)
-	if e == nil || e.generation() > generation {
+	var e entry
+	slot := s.findSlot(hash)
+	if slot != nil {
+		e = s.loadEntry(slot.position)
+	}
+	if e == nil || e.namespaceID() != namespace.id || !bytes.Equal(e.key(), key) || e.generation() > generation {
 		s.missCount++
 		return nil, false
 	}
@@ -118,7 +120,8 @@ func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (va
 }
 
 // Fill adds the value that key has at generation, if gate admits generation.
-func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, key, value []byte) {
+// It returns the cache's immutable copy of value, or nil if it made none.
+func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, key, value []byte) []byte {
 	if !namespace.IsUsed() {
 		namespace.isUsed.Store(true)
 	}
@@ -127,21 +130,21 @@ func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, ke
 	// The check is under the shard's lock, so a Refresh of key either finds
 	// this entry or has closed the gate already.
 	if generation == 0 || gate.generation.Load() != uint64(generation) {
-		return
+		return nil
 	}
-	slot, e := s.findEntry(hash, namespace, key)
-	if e == nil {
+	slot := s.findSlot(hash)
+	if slot == nil {
 		slot = s.claimSlot(hash)
 	}
-	s.appendEntry(slot, namespace, generation, key, value)
+	return s.appendEntry(slot, namespace, generation, key, value)
 }
 
 // Refresh replaces the entry of key, if there is one, with the value that key
-// has from generation on.
+// has from generation on. An empty value evicts the entry.
 func (c *Cache) Refresh(namespace *Namespace, generation Generation, key, value []byte) {
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
-	if slot, e := s.findEntry(hash, namespace, key); e != nil {
+	if slot := s.findSlot(hash); slot != nil {
 		s.appendEntry(slot, namespace, generation, key, value)
 	}
 }
@@ -179,21 +182,19 @@ func (s *shard) findBucket(hash uint64) *bucket {
 	return &s.buckets[uint64(uint32(hash))*uint64(len(s.buckets))>>32]
 }
 
-func (s *shard) findEntry(hash uint64, namespace *Namespace, key []byte) (*slot, entry) {
+// findSlot returns the only live slot with hash, or nil. Its entry may belong
+// to a colliding key, which a Fill or Refresh simply replaces.
+func (s *shard) findSlot(hash uint64) *slot {
 	if s.buckets == nil {
-		return nil, nil
+		return nil
 	}
 	b := s.findBucket(hash)
 	for index := range b {
-		slot := &b[index]
-		if slot.hash != hash || slot.position/chunkBytes+s.chunkCount <= s.end/chunkBytes {
-			continue
-		}
-		if e := s.loadEntry(slot.position); e.namespaceID() == namespace.id && bytes.Equal(e.key(), key) {
-			return slot, e
+		if b[index].hash == hash && b[index].position/chunkBytes+s.chunkCount > s.end/chunkBytes {
+			return &b[index]
 		}
 	}
-	return nil, nil
+	return nil
 }
 
 // claimSlot takes the oldest slot in the bucket of hash.
@@ -213,12 +214,13 @@ func (s *shard) claimSlot(hash uint64) *slot {
 	return oldest
 }
 
-// appendEntry points slot at a new entry, or frees slot if the row is too large.
-func (s *shard) appendEntry(slot *slot, namespace *Namespace, generation Generation, key, value []byte) {
+// appendEntry points slot at a new entry and returns its value. It frees slot
+// and returns nil if value is empty or too large.
+func (s *shard) appendEntry(slot *slot, namespace *Namespace, generation Generation, key, value []byte) []byte {
 	size := uint64(entryHeaderBytes + len(key) + len(value))
-	if size > maxEntryBytes {
+	if len(value) == 0 || size > maxEntryBytes {
 		slot.position = 0
-		return
+		return nil
 	}
 	if remaining := chunkBytes - s.end%chunkBytes; size > remaining {
 		s.end += remaining
@@ -235,6 +237,7 @@ func (s *shard) appendEntry(slot *slot, namespace *Namespace, generation Generat
 	copy(e[entryHeaderBytes+len(key):], value)
 	slot.position = s.end
 	s.end += size
+	return e.value()
 }
 
 // entry is the part of a chunk that starts at an entry's header.
@@ -251,8 +254,5 @@ func (e entry) key() []byte            { return e[entryHeaderBytes:e.keyEnd()] }
 
 func (e entry) value() []byte {
 	end := e.keyEnd() + int(binary.LittleEndian.Uint16(e[18:]))
-	if end == e.keyEnd() {
-		return nil
-	}
 	return e[e.keyEnd():end:end]
 }

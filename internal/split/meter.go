@@ -19,20 +19,13 @@ type Meter struct {
 
 type reading struct {
 	elapsed time.Duration
-	// arrivedBytes sums the growth of the memory tables, which a flush does not undo.
-	arrivedBytes int64
 	Progress
 }
 
 // Report records progress at the monotonic time elapsed. diskCap is the limit
 // on progress.DiskBytes.
 func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) *pb.SplitProgress {
-	latest := reading{elapsed: elapsed, Progress: progress}
-	if count := len(m.readings); count > 0 {
-		previous := m.readings[count-1]
-		latest.arrivedBytes = previous.arrivedBytes + max(progress.MemoryBytes-previous.MemoryBytes, 0)
-	}
-	m.readings = append(m.readings, latest)
+	m.readings = append(m.readings, reading{elapsed, progress})
 	for len(m.readings) > 2 && elapsed-m.readings[1].elapsed >= meterWindow {
 		m.readings = m.readings[1:]
 	}
@@ -40,7 +33,7 @@ func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) 
 	getRate := func(before, after int64) float64 {
 		return float64(max(after-before, 0)) / max((elapsed-first.elapsed).Seconds(), 0.001)
 	}
-	arrivalRate := getRate(first.arrivedBytes, latest.arrivedBytes)
+	arrivalRate := getRate(first.RecordedBytes, progress.RecordedBytes)
 	replayRate := getRate(first.ReplayedBytes, progress.ReplayedBytes)
 	backlog := max(progress.RecordedBytes-progress.ReplayedBytes, 0)
 
@@ -69,12 +62,10 @@ func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) 
 	switch progress.Stage {
 	case StageCutting:
 		report.Phase = pb.SplitPhase_SPLIT_PHASE_CUT
-		// Until the children exist, the changes in memory wait for them too.
-		report.BacklogBytes += uint64(progress.MemoryBytes)
 		estimate(progress.CutTotalBytes-progress.CutBytes, getRate(first.CutBytes, progress.CutBytes))
 	case StageReplaying:
 		report.Phase = pb.SplitPhase_SPLIT_PHASE_REPLAY
-		estimate(backlog, replayRate-getRate(first.RecordedBytes, progress.RecordedBytes))
+		estimate(backlog, replayRate-arrivalRate)
 	case StageReady:
 		report.Phase, report.SecondsLeft = pb.SplitPhase_SPLIT_PHASE_READY, new(0.0)
 	case StageFailed:

@@ -141,9 +141,9 @@ func TestMeterShowsArrivalAcrossFlush(t *testing.T) {
 	var meter Meter
 	// The table that was sealed when the split began leaves memory after the first reading.
 	for second, memoryBytes := range []int64{5000, 0, 300} {
-		meter.Report(Progress{Stage: StageCutting, MemoryBytes: memoryBytes}, time.Duration(second)*time.Second, 1<<30)
+		meter.Report(Progress{Stage: StageCutting, MemoryBytes: memoryBytes, RecordedBytes: 300 * int64(second/2)}, time.Duration(second)*time.Second, 1<<30)
 	}
-	report := meter.Report(Progress{Stage: StageCutting, MemoryBytes: 600}, 3*time.Second, 1<<30)
+	report := meter.Report(Progress{Stage: StageCutting, MemoryBytes: 600, RecordedBytes: 600}, 3*time.Second, 1<<30)
 	require.EqualValues(t, 200, report.ArrivalBytesPerSecond)
 	require.EqualValues(t, 600, report.BacklogBytes)
 }

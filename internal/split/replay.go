@@ -2,6 +2,7 @@ package split
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -13,22 +14,30 @@ const (
 	// A linked child compacts only above this read amplification, because a
 	// compaction rewrites files that it shares with the parent.
 	pausedReadAmplification = storage.HealthyReadAmplification * 3 / 4
+	// warmingTimeout bounds the wait for the children's table indexes. Without
+	// them, reads after the cutover are correct but slow.
+	warmingTimeout = 2 * time.Second
 )
 
 func (s *Staging) startReplay() error {
 	if err := s.removeDurably(s.makePath(copyName)); err != nil {
 		return err
 	}
+	s.warmingDeadline = s.options.Runtime.Elapsed() + warmingTimeout
 	var cutBytes int64
 	for _, child := range s.children {
 		cutBytes += child.FileBytes()
+		s.warmingCount.Add(1)
+		if err := child.LoadTableIndex(func() { s.warmingCount.Add(-1) }); err != nil {
+			return err
+		}
 	}
 	s.updateProgress(func(p *Progress) { p.Stage, p.CutBytes, p.CutTotalBytes = StageReplaying, cutBytes, cutBytes })
 	return s.replayBacklog()
 }
 
-// replayBacklog repeats until no run is left and the children's reads cost no
-// more than is healthy, or than the parent's do.
+// replayBacklog repeats until no run is left and the children's reads are as
+// cheap as the parent's.
 func (s *Staging) replayBacklog() error {
 	for range min(len(s.backlog), replayBatchRunCount) {
 		if err := s.replayOldestRun(); err != nil {
@@ -39,7 +48,7 @@ func (s *Staging) replayBacklog() error {
 	switch {
 	case len(s.backlog) > 0:
 		s.postStep(s.replayBacklog)
-	case excess > 0:
+	case excess > 0, s.warmingCount.Load() > 0 && s.options.Runtime.Elapsed() < s.warmingDeadline:
 		s.postStepAfter(pollInterval, s.replayBacklog)
 		return nil
 	default:
@@ -71,7 +80,7 @@ func (s *Staging) replayOldestRun() error {
 		s.options.Runtime.Reach("replay.ingest.after")
 	}
 	s.backlog = s.backlog[1:]
-	s.ingestedBytes += r.byteCount
+	s.ingestedBytes += r.appliedBytes
 	s.ingestedCount++
 	s.reviewChildren()
 	// If a crash undoes the removal, loadBacklog repeats it.

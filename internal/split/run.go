@@ -16,22 +16,23 @@ import (
 // It is a directory of hard links, whose name holds these fields. The
 // directory appears atomically, before the parent ingests the flush.
 type run struct {
-	from, to   ids.Index
-	fileCounts [2]int // per child, including its link to the state table
-	byteCount  int64
+	from, to     ids.Index
+	fileCounts   [2]int // per child, including its link to the state table
+	byteCount    int64  // on disk
+	appliedBytes int64  // before rows of the same key were coalesced
 }
 
 const (
-	runNameFormat    = "run-%d-%d-%d-%d-%d"
+	runNameFormat    = "run-%d-%d-%d-%d-%d-%d"
 	temporaryRunName = "run" + temporarySuffix
 )
 
 func (r run) formatName() string {
-	return fmt.Sprintf(runNameFormat, r.from, r.to, r.fileCounts[0], r.fileCounts[1], r.byteCount)
+	return fmt.Sprintf(runNameFormat, r.from, r.to, r.fileCounts[0], r.fileCounts[1], r.byteCount, r.appliedBytes)
 }
 
 func parseRunName(name string) (r run, ok bool) {
-	_, err := fmt.Sscanf(name, runNameFormat, &r.from, &r.to, &r.fileCounts[0], &r.fileCounts[1], &r.byteCount)
+	_, err := fmt.Sscanf(name, runNameFormat, &r.from, &r.to, &r.fileCounts[0], &r.fileCounts[1], &r.byteCount, &r.appliedBytes)
 	return r, err == nil && name == r.formatName()
 }
 
@@ -41,6 +42,22 @@ func formatTableName(childIndex, fileIndex int) string {
 
 // recorder is the Staging's storage.FlushObserver.
 type recorder struct{ staging *Staging }
+
+func (s *Staging) startRecording() {
+	var spans []keys.Span
+	for _, child := range s.options.Children {
+		spans = append(spans, child.Range.Spans()...)
+	}
+	s.options.Parent.SetFlushObserver(recorder{s}, spans)
+
+	appliedBytes, recordedBytes := s.options.Parent.AppliedBytes()
+	for _, r := range s.backlog {
+		recordedBytes += r.appliedBytes
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.isRecording, s.recordedOffset = true, recordedBytes-appliedBytes
+}
 
 func (r recorder) BeforeIngest(flush storage.Flush) {
 	r.staging.runStep(func() error { return r.staging.linkRun(flush) })
@@ -67,7 +84,7 @@ func (s *Staging) linkRun(flush storage.Flush) error {
 	if err := s.options.FS.MkdirAll(s.makePath(temporaryRunName), 0o755); err != nil {
 		return err
 	}
-	r := run{from: flush.From, to: flush.To}
+	r := run{from: flush.From, to: flush.To, appliedBytes: flush.AppliedBytes}
 	for childIndex, child := range s.options.Children {
 		paths := []string{flush.StatePath}
 		for _, table := range flush.RowTables {
@@ -94,9 +111,7 @@ func (s *Staging) appendRun() error {
 	if s.pendingRun == nil {
 		return nil
 	}
-	r := *s.pendingRun
-	s.backlog, s.pendingRun = append(s.backlog, r), nil
-	s.updateProgress(func(p *Progress) { p.RecordedBytes += r.byteCount })
+	s.backlog, s.pendingRun = append(s.backlog, *s.pendingRun), nil
 	// Behind an older run, replayBacklog is pending and reaches this one.
 	if s.children != nil && len(s.backlog) == 1 {
 		if err := s.replayOldestRun(); err != nil {
@@ -108,16 +123,11 @@ func (s *Staging) appendRun() error {
 
 func (s *Staging) updateDiskBytes() error {
 	byteCount, err := s.measureRetainedBytes()
-	byteCount += sumRunBytes(s.backlog)
-	s.updateProgress(func(p *Progress) { p.DiskBytes = byteCount })
-	return err
-}
-
-func sumRunBytes(runs []run) (byteCount int64) {
-	for _, r := range runs {
+	for _, r := range s.backlog {
 		byteCount += r.byteCount
 	}
-	return byteCount
+	s.updateProgress(func(p *Progress) { p.DiskBytes = byteCount })
+	return err
 }
 
 // loadBacklog finds the runs that take each of stores to the parent's durable
@@ -158,6 +168,5 @@ func (s *Staging) loadBacklog(stores ...*storage.Store) error {
 		}
 	}
 	s.backlog = runs
-	s.updateProgress(func(p *Progress) { p.RecordedBytes = sumRunBytes(runs) })
 	return nil
 }

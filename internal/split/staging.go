@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,8 +62,10 @@ type Progress struct {
 	// Err is the cause of StageFailed. Activate still works.
 	Err                     error
 	CutBytes, CutTotalBytes int64
-	// RecordedBytes and ReplayedBytes are cumulative, and their difference is
-	// the backlog. Runs that still slow the children's reads are not replayed.
+	// RecordedBytes and ReplayedBytes are cumulative sizes of applied rows, and
+	// their difference is the backlog. Runs that still slow the children's reads
+	// count as not replayed. Once the cut is complete, rows in the parent's
+	// memory count as replayed, because the children inherit them.
 	RecordedBytes, ReplayedBytes int64
 	// DiskBytes is the size of the runs and of the files that only the cut retains.
 	DiskBytes int64
@@ -81,20 +84,25 @@ type Staging struct {
 
 	// Only the I/O queue's tasks change these fields. Activate reads children
 	// in StageReady, when it is constant.
-	stopped       bool
-	manifest      manifest
-	source        *storage.Store   // the checkpoint that a copy cut reads
-	children      []*storage.Store // set once the cut is complete
-	backlog       []run
-	pendingRun    *run // linked, but not ingested by the parent yet
-	ingestedBytes int64
-	ingestedCount int64
-	released      []bool // per child: its directory belongs to the caller of Activate
+	stopped         bool
+	manifest        manifest
+	source          *storage.Store   // the checkpoint that a copy cut reads
+	children        []*storage.Store // set once the cut is complete
+	backlog         []run
+	pendingRun      *run // linked, but not ingested by the parent yet
+	ingestedBytes   int64
+	ingestedCount   int64
+	warmingDeadline time.Duration
+	released        []bool // per child: its directory belongs to the caller of Activate
 
-	mu         sync.Mutex
-	progress   Progress
-	activating bool // Activate has been called, and decides the children's fate
-	ended      bool // Discard or Close has been called
+	warmingCount atomic.Int32 // children whose table index is loading
+
+	mu             sync.Mutex
+	progress       Progress
+	isRecording    bool
+	recordedOffset int64 // RecordedBytes minus the parent's AppliedBytes
+	activating     bool  // Activate has been called, and decides the children's fate
+	ended          bool  // Discard or Close has been called
 }
 
 // pollInterval is the delay between checks for the parent's flush and the
@@ -118,7 +126,17 @@ func (s *Staging) Progress() Progress {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	progress := s.progress
-	progress.MemoryBytes = s.options.Parent.MemoryBytes()
+	appliedBytes, memoryBytes := s.options.Parent.AppliedBytes()
+	progress.MemoryBytes = memoryBytes
+	if s.isRecording && progress.Stage != StageFailed {
+		progress.RecordedBytes = appliedBytes + s.recordedOffset
+	}
+	switch progress.Stage {
+	case StageReplaying:
+		progress.ReplayedBytes = min(progress.ReplayedBytes+memoryBytes, progress.RecordedBytes)
+	case StageReady:
+		progress.ReplayedBytes = progress.RecordedBytes
+	}
 	return progress
 }
 
@@ -223,11 +241,7 @@ func (s *Staging) begin() error {
 		}
 	}
 
-	var spans []keys.Span
-	for _, child := range s.options.Children {
-		spans = append(spans, child.Range.Spans()...)
-	}
-	s.options.Parent.SetFlushObserver(recorder{s}, spans)
+	s.startRecording()
 	if s.source != nil {
 		return s.copyNextFile()
 	}

@@ -38,13 +38,28 @@ func createSeededStore(b *testing.B, workload *storagetest.Workload) (*storage.E
 }
 
 // writeRows applies rowCount rows, and seals as a replica does.
-func writeRows(b *testing.B, store *storage.Store, workload *storagetest.Workload, rowCount int) (applyTime, generateTime time.Duration) {
+func writeRows(b *testing.B, store *storage.Store, workload *storagetest.Workload, rowCount int, beforeApply ...func(*testing.B, *storage.Store, []byte)) (applyTime, generateTime time.Duration) {
 	return generateEntries(workload, rowCount, func() { storagetest.WaitForAdmission(store) }, func(effects []byte, index ids.Index) {
+		for _, step := range beforeApply {
+			step(b, store, effects)
+		}
 		require.NoError(b, store.Apply(effects, storage.Mark{Index: index}))
 		if store.NeedsSeal() {
 			store.Seal(nil)
 		}
 	})
+}
+
+// readKeys reads every key of effects, as a leader does for conditional writes.
+func readKeys(b *testing.B, store *storage.Store, effects []byte) {
+	snapshot, err := store.Snapshot()
+	require.NoError(b, err)
+	defer snapshot.Close()
+	require.NoError(b, storage.RangeEffects(effects, func(key, _ []byte) {
+		if _, err := snapshot.Get(key); err != nil {
+			b.Fatal(err)
+		}
+	}))
 }
 
 func generateEntries(workload *storagetest.Workload, rowCount int, admit func(), apply func([]byte, ids.Index)) (applyTime, generateTime time.Duration) {
@@ -93,6 +108,13 @@ func BenchmarkWrite(b *testing.B) {
 			measure(b, func() (_, _ time.Duration) { return writeRows(b, store, workload, b.N) },
 				func() uint64 { return engine.Stats().FlushedBytes + engine.Stats().CompactedBytes })
 			b.ReportMetric(float64(store.ReadAmplification()), "sublevels")
+		})
+		b.Run(fmt.Sprintf("new=%d/leader", newKeyPercent), func(b *testing.B) {
+			workload := newWorkload()
+			engine, store := createSeededStore(b, workload)
+			measure(b, func() (_, _ time.Duration) { return writeRows(b, store, workload, b.N, readKeys) },
+				func() uint64 { return engine.Stats().FlushedBytes + engine.Stats().CompactedBytes })
+			b.ReportMetric(float64(engine.Stats().PebbleGetCount)/float64(b.N), "declined/row")
 		})
 		b.Run(fmt.Sprintf("new=%d/pebble", newKeyPercent), func(b *testing.B) {
 			workload := newWorkload()
@@ -158,8 +180,11 @@ func BenchmarkGet(b *testing.B) {
 	}
 
 	workload := storagetest.NewWorkload(1, *seedMebibytes<<20, 0.2)
-	_, store := createSeededStore(b, workload)
+	engine, store := createSeededStore(b, workload)
 	writeRows(b, store, workload, writtenRowCount)
+	loadStart := time.Now()
+	storagetest.WaitForCallback(func(done func()) { require.NoError(b, store.LoadTableIndex(done)) })
+	b.Logf("loaded %d MiB of table index in %s", engine.Stats().TableIndexBytes>>20, time.Since(loadStart))
 	run("store", workload, func(b *testing.B, drawKey func() []byte) {
 		snapshot, err := store.Snapshot()
 		for index := 0; index < 32 && err == nil; index++ {

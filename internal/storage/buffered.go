@@ -9,15 +9,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-const tableSuffix = ".sst"
-
 // bufferedFS batches the writes of compactions. Pebble makes a system call for
 // each block, and blocks are small for the sake of point reads.
 type bufferedFS struct{ vfs.FS }
 
 func (b bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := b.FS.Create(name, category)
-	if err != nil || !strings.HasSuffix(name, tableSuffix) {
+	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
 	return newBufferedFile(file), nil

@@ -119,7 +119,7 @@ func (s *Snapshot) FindKeyOutside(spans []keys.Span) (foundKey []byte, err error
 // tables hold the same rows.
 func (s *Store) IngestFlush(paths []string) error {
 	return s.withDB(func() error {
-		if err := s.db.Ingest(context.Background(), paths); err != nil {
+		if err := s.ingest(paths); err != nil {
 			return err
 		}
 		s.updateDiskStats()
@@ -128,9 +128,13 @@ func (s *Store) IngestFlush(paths []string) error {
 			return err
 		}
 		s.mu.Lock()
-		if !s.inherited && s.onClosed == nil {
-			s.durable, s.mark, s.namespace = record, record.mark, s.engine.rowCache.NewNamespace()
-			defer s.publishFilesLocked(s.engine.rowCache.NewGeneration()).releaseBlocking()
+		generation := s.files.generation
+		if !s.inherited {
+			s.durable, s.mark, generation = record, record.mark, s.engine.rowCache.NewGeneration()
+			s.namespace = s.engine.rowCache.NewNamespace()
+		}
+		if s.onClosed == nil {
+			defer s.publishFilesLocked(generation).releaseBlocking()
 		}
 		s.mu.Unlock()
 		return nil

@@ -8,7 +8,8 @@
 // Pebble, so the files are always exactly the state at one log index.
 //
 // A read consults the memory tables from newest to oldest, then the node's row
-// cache, then Pebble.
+// cache, then the table files: through package tableindex if it can answer,
+// and otherwise through Pebble.
 //
 // A split builds on the same mechanism. The files of each flush are the
 // changes between two log indexes, so a FlushObserver records them with hard

@@ -17,6 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
+	"github.com/finchline/splitkv/internal/tableindex"
 )
 
 // Options configures an Engine. A zero size selects a default for a node with
@@ -28,6 +29,9 @@ type Options struct {
 
 	BlockCacheBytes int64
 	RowCacheBytes   int64
+	// TableIndexBytes bounds the filters and block indexes held in memory.
+	// Reads of the tables that do not fit are several times slower.
+	TableIndexBytes int64
 	// TableBytes is the size at which a memory table needs a Seal.
 	TableBytes int64
 	// MemoryBytes is the size of all the node's memory tables above which
@@ -41,7 +45,8 @@ type Options struct {
 }
 
 const (
-	defaultBlockCacheBytes = 512 << 20
+	defaultBlockCacheBytes = 128 << 20 // serves mostly scans
+	defaultTableIndexBytes = 2 << 30   // covers about 130 GB of tables
 	defaultRowCacheBytes   = 512 << 20
 	defaultTableBytes      = 64 << 20
 	defaultMemoryBytes     = 1 << 30
@@ -58,9 +63,9 @@ type Engine struct {
 	rowCache      *rowcache.Cache
 	compactions   *compactionBudget
 	writerOptions sstable.WriterOptions
-	filterQueue   *env.Queue
+	tableLoader   *tableindex.Loader
 
-	filterBytes    atomic.Int64
+	pebbleGetCount atomic.Uint64
 	memoryBytes    atomic.Int64
 	flushCount     atomic.Uint64
 	flushedBytes   atomic.Uint64
@@ -84,7 +89,7 @@ func NewEngine(options Options) *Engine {
 		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
 		compactions:   &compactionBudget{limit: min(max(coreCount/2, 1), maxCompactionCount)},
 		writerOptions: newWriterOptions(),
-		filterQueue:   env.NewQueue(options.Runtime),
+		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, cmp.Or(options.TableIndexBytes, defaultTableIndexBytes)),
 	}
 }
 
@@ -103,6 +108,8 @@ type EngineStats struct {
 	BlockCacheBytes        int64
 	BlockCacheHitCount     uint64
 	BlockCacheMissCount    uint64
+	TableIndexBytes        int64
+	PebbleGetCount         uint64 // reads that the table index declined
 	FlushCount             uint64
 	FlushedBytes           uint64
 	CompactedBytes         uint64
@@ -120,6 +127,8 @@ func (e *Engine) Stats() EngineStats {
 		BlockCacheBytes:        blocks.Size,
 		BlockCacheHitCount:     uint64(blocks.Hits),
 		BlockCacheMissCount:    uint64(blocks.Misses),
+		TableIndexBytes:        e.tableLoader.ByteCount(),
+		PebbleGetCount:         e.pebbleGetCount.Load(),
 		FlushCount:             e.flushCount.Load(),
 		FlushedBytes:           e.flushedBytes.Load(),
 		CompactedBytes:         e.compactedBytes.Load(),
@@ -184,7 +193,7 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 		active:    memtable.New(0),
 		namespace: e.rowCache.NewNamespace(),
 	}
-	s.compactions = &compactionClient{budget: e.compactions, onDone: s.updateDiskStats, paused: mode.pauseCompactions}
+	s.compactions = &compactionClient{budget: e.compactions, onDone: s.completeCompaction, paused: mode.pauseCompactions}
 	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
 		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)
 	}

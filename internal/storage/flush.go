@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"context"
 	"errors"
 	"slices"
 	"time"
@@ -22,6 +21,8 @@ type Flush struct {
 	From, To  ids.Index
 	RowTables []RowTable // disjoint and in key order
 	StatePath string
+	// AppliedBytes is the part of Store.AppliedBytes that the files hold.
+	AppliedBytes int64
 }
 
 // RowTable is a table file that holds rows and deletions.
@@ -64,6 +65,7 @@ func (s *Store) flushOldest() {
 			return errors.Join(err, s.removeTemporaryFiles())
 		}
 		s.completeFlush(tables, s.refreshCache(tables, spans))
+		s.renewIndex()
 		return nil
 	})
 	switch {
@@ -79,7 +81,7 @@ func (s *Store) flushOldest() {
 }
 
 func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.Span) (err error) {
-	flush := Flush{From: from, To: tables.record.mark.Index}
+	flush := Flush{From: from, To: tables.record.mark.Index, AppliedBytes: tables.byteCount}
 	if flush.RowTables, err = s.writeRowTables(tables.views, spans); err != nil {
 		return err
 	}
@@ -100,7 +102,7 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 		crashPoint = "child.first-flush"
 	}
 	s.engine.options.Runtime.Reach(crashPoint + ".before")
-	if err := s.db.Ingest(context.Background(), paths); err != nil {
+	if err := s.ingest(paths); err != nil {
 		return err
 	}
 	s.engine.options.Runtime.Reach(crashPoint + ".after")
@@ -113,8 +115,9 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 }
 
 // refreshCache updates the row cache for the flushed keys and returns the
-// generation of the new files. A frozen store has passed its cache entries to
-// its children, and gets generation zero.
+// generation of the new files. It only evicts a key that was written once,
+// which is unlikely to be read again soon. A frozen store has passed its cache
+// entries to its children, and gets generation zero.
 func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.Generation {
 	s.mu.Lock()
 	frozen, namespace := s.frozen, s.namespace
@@ -128,7 +131,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 		return generation
 	}
 	for _, view := range slices.Backward(tables.views) {
-		for key, value := range view.All() {
+		for key, value := range view.AllKeys() {
 			if containsKey(spans, key) {
 				s.engine.rowCache.Refresh(namespace, generation, key, value)
 			}

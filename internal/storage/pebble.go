@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/tableindex"
 )
 
 const (
@@ -43,7 +44,7 @@ func newTuningOptions() *pebble.Options {
 		options.Levels[level] = pebble.LevelOptions{
 			BlockSize:      4 << 10,
 			IndexBlockSize: 256 << 10,
-			FilterPolicy:   filterPolicy,
+			FilterPolicy:   tableindex.FilterPolicy{},
 			Compression:    func() *sstable.CompressionProfile { return sstable.NoCompression },
 		}
 	}
@@ -53,7 +54,7 @@ func newTuningOptions() *pebble.Options {
 func newWriterOptions() sstable.WriterOptions {
 	options := newTuningOptions()
 	options.EnsureDefaults()
-	return options.MakeWriterOptions(0, pebbleFormat.MaxTableFormat())
+	return options.MakeWriterOptions(0, tableindex.TableFormat)
 }
 
 func (s *Store) newPebbleOptions(create bool) *pebble.Options {

@@ -41,11 +41,24 @@ func (s *Store) ReadAmplification() int { return int(s.readAmplification.Load())
 // MemoryBytes returns the size of the memory tables that await a flush.
 func (s *Store) MemoryBytes() int64 { return s.memoryBytes.Load() }
 
+// AppliedBytes returns the cumulative size of the applied rows, and the part
+// of it that MemoryBytes counts, at one instant.
+func (s *Store) AppliedBytes() (total, unflushed int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.appliedBytes, s.memoryBytes.Load()
+}
+
 // FileBytes returns the size of the live table files.
 func (s *Store) FileBytes() int64 { return s.diskBytes.Load() }
 
 // DiskBytes estimates the size of the store once its memory tables are flushed.
 func (s *Store) DiskBytes() int64 { return s.FileBytes() + s.MemoryBytes() }
+
+func (s *Store) completeCompaction() {
+	s.updateDiskStats()
+	s.renewIndex()
+}
 
 func (s *Store) updateDiskStats() {
 	if !s.opened.Load() {

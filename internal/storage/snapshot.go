@@ -2,10 +2,7 @@ package storage
 
 import (
 	"bytes"
-	"errors"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -13,46 +10,6 @@ import (
 	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
 )
-
-// fileSet is the content of Pebble between two ingestions.
-type fileSet struct {
-	store          *Store
-	reader         *pebble.Snapshot
-	generation     rowcache.Generation
-	referenceCount atomic.Int64
-	getFilterIndex func() (*filterIndex, error)
-}
-
-// publishFilesLocked shows Pebble's current content to new snapshots. The
-// store must not be closed, and the caller must release previous.
-func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fileSet) {
-	previous = s.files
-	s.referenceCount.Add(1)
-	s.files = &fileSet{store: s, reader: s.db.NewSnapshot(), generation: generation, getFilterIndex: sync.OnceValues(s.buildFilterIndex)}
-	s.files.referenceCount.Store(1)
-	if !s.frozen {
-		s.cacheGate.Open(generation)
-	}
-	return previous
-}
-
-// release does not block. Closing a Pebble snapshot may wait for a manifest sync.
-func (f *fileSet) release() {
-	if f.referenceCount.Add(-1) == 0 {
-		f.store.engine.options.Runtime.Go(f.close)
-	}
-}
-
-func (f *fileSet) releaseBlocking() {
-	if f.referenceCount.Add(-1) == 0 {
-		f.close()
-	}
-}
-
-func (f *fileSet) close() {
-	_ = f.reader.Close() // always nil
-	f.store.release()
-}
 
 // Snapshot is the state of a store at one mark. One task at a time may use it.
 type Snapshot struct {
@@ -90,31 +47,7 @@ func (s *Snapshot) Get(storeKey []byte) ([]byte, error) {
 	if value, found := memtable.Get(s.views, storeKey); found {
 		return nilIfEmpty(value), nil
 	}
-	store := s.files.store
-	cache := store.engine.rowCache
-	if value, found := cache.Get(s.namespace, s.files.generation, storeKey); found {
-		return value, nil
-	}
-	value, err := s.files.get(storeKey)
-	if err == nil {
-		cache.Fill(&store.cacheGate, s.namespace, s.files.generation, storeKey, value)
-	}
-	return value, err
-}
-
-func (f *fileSet) get(storeKey []byte) ([]byte, error) {
-	filters, err := f.getFilterIndex()
-	if err != nil || !filters.mayContain(f.store.engine, storeKey) {
-		return nil, err
-	}
-	value, closer, err := f.reader.Get(storeKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
+	return s.files.get(s.namespace, storeKey)
 }
 
 // Scan calls visit for each row of span in order, until visit returns false.
@@ -133,7 +66,7 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 	if err != nil {
 		return false, err
 	}
-	defer iterator.Close() //nolint:errcheck // Close repeats the iterator's error
+	defer iterator.Close() // Close repeats the iterator's error
 	cursor := memtable.NewCursor(s.views, span.Start, span.End)
 	memoryKey, memoryValue := cursor.Next()
 	for hasFileRow := iterator.First(); ; {

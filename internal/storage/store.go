@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
+	"github.com/finchline/splitkv/internal/tableindex"
 )
 
 // Hooks receive a store's events. They run on any task and must not block.
@@ -44,7 +45,6 @@ type Store struct {
 	memoryBytes       atomic.Int64
 	diskBytes         atomic.Int64
 	readAmplification atomic.Int64
-	lastFilterIndex   atomic.Pointer[filterIndex]
 
 	// Only the writer uses these fields.
 	active         *memtable.Table
@@ -57,21 +57,24 @@ type Store struct {
 	flushRetryCount int
 	flushBounds     [][]byte // in order; where the next flush prefers to end files
 
-	mu         sync.Mutex
-	mark       Mark
-	activeView memtable.View
-	sealed     []*sealedTables // oldest first
-	sealedView []memtable.View // the views in sealed, newest first; immutable
-	files      *fileSet
-	durable    stateRecord
-	namespace  *rowcache.Namespace
-	spans      []keys.Span // if set, rows outside them are inherited and belong to a sibling
-	hooks      Hooks
-	corruption error
-	onClosed   func() // set by Close
-	frozen     bool
-	inheriting *inheritance // set from Inherit until the first flush is durable
-	inherited  bool
+	mu           sync.Mutex
+	mark         Mark
+	activeView   memtable.View
+	sealed       []*sealedTables // oldest first
+	sealedView   []memtable.View // the views in sealed, newest first; immutable
+	files        *fileSet
+	ingestCount  uint64 // ingestions begun
+	lastIndex    *tableindex.Index
+	appliedBytes int64 // cumulative memory table bytes
+	durable      stateRecord
+	namespace    *rowcache.Namespace
+	spans        []keys.Span // if set, rows outside them are inherited and belong to a sibling
+	hooks        Hooks
+	corruption   error
+	onClosed     func() // set by Close
+	frozen       bool
+	inheriting   *inheritance // set from Inherit until the first flush is durable
+	inherited    bool
 }
 
 // sealedTables is the input of one flush.
@@ -136,6 +139,7 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 	view := s.active.Commit()
 	s.mu.Lock()
 	s.mark, s.activeView = mark, view
+	s.appliedBytes += s.active.ByteCount() - previousBytes
 	s.addMemoryLocked(s.active.ByteCount() - previousBytes)
 	s.mu.Unlock()
 
@@ -221,10 +225,11 @@ func (s *Store) beginClose(done func()) *fileSet {
 }
 
 func (s *Store) closeDB() {
+	defer s.onClosed()
+	defer s.replaceLastIndex(nil)
 	if err := s.db.Close(); err != nil {
 		s.engine.options.Logger.Warn("closing a store failed", "directory", s.directory, "error", err)
 	}
-	s.onClosed()
 }
 
 // withDB runs task and keeps the database open meanwhile.

@@ -74,7 +74,9 @@ func (f *fixture) flush() {
 
 func (f *fixture) close() {
 	f.WaitForCallback(f.t, f.store.Close)
+	f.Scheduler.RunFor(time.Second)
 	require.Zero(f.t, f.Engine.Stats().MemoryTableBytes)
+	require.Zero(f.t, f.Engine.Stats().TableIndexBytes)
 	f.Engine.Close()
 }
 
@@ -317,7 +319,7 @@ func readWholeStore(t *testing.T, disk *sim.Disk, log storagetest.Log) error {
 	return nil
 }
 
-func TestNewKeysAreRejectedByFiltersAlone(t *testing.T) {
+func TestLoadedTablesAreReadWithoutPebble(t *testing.T) {
 	node := storagetest.NewNode(10, sim.NewDisk())
 	defer node.Engine.Close()
 	workload := storagetest.NewWorkload(10, 300<<10, 0)
@@ -327,24 +329,22 @@ func TestNewKeysAreRejectedByFiltersAlone(t *testing.T) {
 	snapshot, err := store.Snapshot()
 	require.NoError(t, err)
 	defer snapshot.Close()
-	countBlockReads := func(keyCount int) uint64 {
-		before := node.Engine.Stats()
-		for range keyCount {
+	readAll := func() (pebbleGetCount uint64) {
+		before := node.Engine.Stats().PebbleGetCount
+		for index := range workload.SeedRowCount {
 			value, err := snapshot.Get(workload.DrawNewKey())
 			require.NoError(t, err)
 			require.Nil(t, value)
+			key := storagetest.AppendSeedKey(nil, index)
+			value, err = snapshot.Get(key)
+			require.NoError(t, err)
+			require.Len(t, value, storagetest.RowBytes-len(key))
 		}
-		after := node.Engine.Stats()
-		return after.BlockCacheHitCount + after.BlockCacheMissCount - before.BlockCacheHitCount - before.BlockCacheMissCount
+		return node.Engine.Stats().PebbleGetCount - before
 	}
-	require.Positive(t, countBlockReads(10), "the filter is not loaded yet")
+	require.Positive(t, readAll(), "the table is not loaded yet")
 	node.Scheduler.RunFor(time.Second)
-	require.Less(t, countBlockReads(1000), uint64(50))
-	for index := range workload.SeedRowCount {
-		value, err := snapshot.Get(storagetest.AppendSeedKey(nil, index))
-		require.NoError(t, err)
-		require.NotNil(t, value)
-	}
+	require.Zero(t, readAll())
 }
 
 func TestMiddleKeyDividesTheRows(t *testing.T) {
