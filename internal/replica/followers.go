@@ -108,6 +108,9 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 	state.snapshotIndex = r.getDurableIndex()
 	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
 		r.post(func() {
+			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
+				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes, "total_bytes", totalBytes, "error", err)
+			}
 			state.transfer, state.nextSnapshotTime = nil, l.shared.Runtime.Elapsed()+snapshotBackoff
 			status := raft.SnapshotFinish
 			if err != nil {
@@ -227,6 +230,7 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 func (f *followers) close() {
 	for _, member := range f.leader.replica.applied.Shard.Replicas {
 		if transfer := f.get(member.ReplicaID()).transfer; transfer != nil {
+			f.leader.replica.logger.Info("cancelling a snapshot, as the term has ended", "node", member.NodeId)
 			transfer.Cancel()
 		}
 	}
