@@ -119,7 +119,7 @@ func (l *leader) getLeaderID(record *shardRecord, now time.Duration) ids.NodeID 
 func (l *leader) tick() {
 	now := l.service.getElapsed()
 	l.answers.expire(now)
-	if !l.isReady() || now < l.nextRoundTime || !l.isViewComplete(now) {
+	if !l.isReady() || now < l.nextRoundTime && !l.controller.HasPressure() || !l.isViewComplete(now) {
 		return
 	}
 	l.nextRoundTime = now + roundInterval

@@ -66,8 +66,9 @@ type Node struct {
 	isRefusing bool
 	// hadPressure means that the node is under pressure, or was a moment ago.
 	hadPressure bool
-	// pressureDuration is how long the pressure has lasted. It is zero unless the
-	// latest reading shows pressure and postdates the node's last relief.
+	// isDiskBound means that a recent reading, taken after the node's last relief, showed storage pressure.
+	isDiskBound bool
+	// pressureDuration is how long the pressure has lasted. It is zero while the node's last relief takes effect.
 	pressureDuration time.Duration
 }
 

@@ -20,8 +20,9 @@ const (
 	minMoveBytesPerSecond = 1 << 20
 	// settleDuration is how long load readings take to reflect a finished action.
 	settleDuration = 1500 * time.Millisecond
-	// maxPressureGap joins readings into one period: storage pressure rises and falls with each flush.
-	maxPressureGap = 3 * time.Second
+	// maxPressureGap joins readings into one period. Storage pressure falls with
+	// each flush, and at a cutover, when the children start with empty memory tables.
+	maxPressureGap = 6 * time.Second
 	// returnDelay keeps a shard from returning to a node when its load fluctuates.
 	returnDelay = 30 * time.Second
 	minBackOff  = 500 * time.Millisecond
@@ -39,7 +40,8 @@ type Controller struct {
 }
 
 type nodeHistory struct {
-	pressureStart, pressureEnd, settlingUntil time.Duration
+	pressureStart, pressureEnd    time.Duration
+	diskBoundUntil, settlingUntil time.Duration
 }
 
 type shardHistory struct {
@@ -77,6 +79,9 @@ func (c *Controller) Decide(now time.Duration, cluster *Cluster) []Action {
 	})
 	return actions
 }
+
+// HasPressure reports whether a node was under pressure recently, so that the next round is urgent.
+func (c *Controller) HasPressure() bool { return len(c.nodes) > 0 }
 
 // Fail records that the command of action was refused or timed out.
 func (c *Controller) Fail(now time.Duration, action Action) {
@@ -223,7 +228,7 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 		history.loadUntil = now + settleDuration
 	}
 	if source := c.nodes[action.From]; source != nil {
-		source.settlingUntil = now + settleDuration
+		source.settlingUntil, source.diskBoundUntil = now+settleDuration, 0
 	}
 }
 
@@ -236,16 +241,22 @@ func (h *shardHistory) fail(now time.Duration) {
 func (c *Controller) observeNode(now time.Duration, n *Node) {
 	id := ids.NodeID(n.Id)
 	history := c.nodes[id]
-	if IsUnderPressure(n.Load) || n.isRefusing {
+	switch {
+	case IsUnderPressure(n.Load) || n.isRefusing:
 		if history == nil {
 			history = &nodeHistory{pressureStart: now}
 			c.nodes[id] = history
 		}
-		if history.pressureEnd = now; now >= history.settlingUntil {
-			n.pressureDuration = now - history.pressureStart
-		}
-	} else if history != nil && now-history.pressureEnd > maxPressureGap {
+		history.pressureEnd = now
+	case history == nil || now-history.pressureEnd > maxPressureGap:
 		delete(c.nodes, id)
+		return
 	}
-	n.hadPressure = history != nil
+	if n.hadPressure = true; now < history.settlingUntil {
+		return
+	}
+	if n.Load.GetStoragePressure() >= storagePressureLevel {
+		history.diskBoundUntil = now + maxPressureGap
+	}
+	n.pressureDuration, n.isDiskBound = history.pressureEnd-history.pressureStart, now < history.diskBoundUntil
 }

@@ -181,7 +181,8 @@ func TestEachActionLowersThePotential(t *testing.T) {
 		for previous := m.getPotential(); ; {
 			view := m.observe()
 			for index := range view.Nodes {
-				view.Nodes[index].pressureDuration = time.Hour
+				n := &view.Nodes[index]
+				n.pressureDuration, n.isDiskBound = time.Hour, n.Load.StoragePressure > 0
 			}
 			actions := decide(view)
 			if len(actions) == 0 {
@@ -251,6 +252,17 @@ func TestStoragePressureSeparatesTwoChildren(t *testing.T) {
 	for _, n := range m.observe().Nodes {
 		require.Zero(t, n.Load.StoragePressure)
 	}
+}
+
+func TestStoragePressureOutlastsACutover(t *testing.T) {
+	m := newModel(6)
+	m.diskBytesPerSecond = 256 * 15_000
+	m.addShard(20_000, 1, 2, 3)
+	require.Empty(t, m.run(t, 5*time.Second))
+	m.Shards, m.diskBytesPerSecond = nil, 0
+	m.addShard(10_000, 1, 2, 3)
+	m.addShard(10_000, 2, 1, 3)
+	require.Len(t, m.decide(), 2)
 }
 
 func TestRefusalsAloneSeparateTwoChildren(t *testing.T) {

@@ -124,9 +124,9 @@ func (n *node) getPressure() Reason {
 	switch {
 	case n.pressureDuration < transferDelay || n.reportedWork == 0:
 		return ""
-	case n.Load.StoragePressure >= storagePressureLevel && n.leavingCount == 0:
+	case n.isDiskBound && n.leavingCount == 0:
 		return ReasonStoragePressure
-	case n.Load.CpuUtilization*n.work/n.reportedWork >= cpuPressureLevel:
+	case n.Load.GetCpuUtilization()*n.work/n.reportedWork >= cpuPressureLevel:
 		return ReasonCPUPressure
 	case n.isRefusing && n.leavingCount+n.transferCount == 0:
 		return ReasonRefusals
@@ -139,7 +139,7 @@ func (n *node) getPressure() Reason {
 // than from was. That lowers the sum of squares of work, so the reverse action
 // cannot also pass.
 func isRelief(from, to *node, work float64, reason Reason) bool {
-	if work < minReliefShare*from.work || to.work+work > maxTargetShare*from.work || to.Load.GetStoragePressure() >= storagePressureLevel {
+	if work < minReliefShare*from.work || to.work+work > maxTargetShare*from.work || to.isDiskBound {
 		return false
 	}
 	limit := cpuPressureLevel
