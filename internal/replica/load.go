@@ -14,12 +14,14 @@ const (
 	loadWindow        = 500 * time.Millisecond
 	hotPartitionCount = 5
 
-	// A shard is saturated in a window if it refuses requests while it serves
-	// at least minRefusingRate, or serves at least minBusyRate on a node whose
-	// CPU is nearly used up. A quiet shard is not the cause of either.
-	minRefusingRate = 1000
-	minBusyRate     = 10_000
-	busyUtilization = 0.9
+	// A shard is saturated in a window if it refuses requests, or its flushes
+	// are behind by busyStoragePressure, while it serves at least
+	// minRefusingRate; or if it serves at least minBusyRate on a node whose CPU
+	// is nearly used up. A quiet shard is not the cause of any of these.
+	minRefusingRate     = 1000
+	minBusyRate         = 10_000
+	busyUtilization     = 0.9
+	busyStoragePressure = 0.25
 	// saturatedWindows in a row start a split.
 	saturatedWindows = 3
 	// After a split or an abort, placement has splitCooldown to bring relief.
@@ -65,8 +67,9 @@ func (m *loadMonitor) tick() {
 	m.sampler.Adjust(rate+m.load.RejectionsPerSecond, l.now)
 	l.replica.publishStatus()
 
-	isRefusing := m.load.RejectionsPerSecond > 0 && rate >= minRefusingRate
-	if !isRefusing && (rate < minBusyRate || l.shared.Host.GetCPUUtilization() < busyUtilization) {
+	isBehind := m.load.RejectionsPerSecond > 0 || l.replica.GetStoragePressure() >= busyStoragePressure
+	isOverloaded := isBehind && rate >= minRefusingRate
+	if !isOverloaded && (rate < minBusyRate || l.shared.Host.GetCPUUtilization() < busyUtilization) {
 		m.saturatedCount = 0
 	} else if m.saturatedCount++; m.saturatedCount >= saturatedWindows {
 		m.startSplit()
