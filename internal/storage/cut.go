@@ -25,13 +25,27 @@ func (s *Store) PostIO(task func()) {
 }
 
 // Checkpoint hard-links the durable state into directory, which must not
-// exist, and calls done from the I/O queue.
+// exist, and calls done from the I/O queue. Unless a flush fails, that state
+// includes every table that was sealed before the call.
 func (s *Store) Checkpoint(directory string, done func(mark Mark, state []byte, err error)) {
-	s.PostIO(func() {
+	s.mu.Lock()
+	sealedCount := len(s.sealed)
+	s.mu.Unlock()
+	s.postAfterFlushes(sealedCount, func() {
 		err := s.WriteCheckpoint(directory, nil)
 		mark, state := s.DurableState()
 		done(mark, state, err)
 	})
+}
+
+// postAfterFlushes runs task on the I/O queue after the next flushCount
+// flushes. Each flush queues its successor, so one pass through the queue waits for one.
+func (s *Store) postAfterFlushes(flushCount int, task func()) {
+	if flushCount <= 1 {
+		s.PostIO(task)
+		return
+	}
+	s.PostIO(func() { s.postAfterFlushes(flushCount-1, task) })
 }
 
 // WriteCheckpoint is the blocking form of Checkpoint, for a task on the I/O

@@ -199,8 +199,10 @@ func TestFailedSyncStopsTheNodeAndKeepsTheStoreReadable(t *testing.T) {
 func TestCheckpointOpensAtTheDurableState(t *testing.T) {
 	f := createFixture(t, 4)
 	defer f.close()
-	f.apply(10)
-	f.seal()
+	for _, entryCount := range []int{3, 3, 4} { // a backlog of sealed tables
+		f.apply(entryCount)
+		f.seal()
+	}
 	f.apply(5)
 	f.WaitForCallback(t, func(done func()) {
 		f.store.Checkpoint("/node/checkpoint", func(mark storage.Mark, state []byte, err error) {
