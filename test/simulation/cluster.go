@@ -59,12 +59,14 @@ type Cluster struct {
 	triggers []*trigger
 	hasEnded bool
 	// isHealed stops the random faults and commands, and isQuiescing the workload.
-	isHealed         bool
-	isQuiescing      bool
-	openRequestCount int
-	hasLostStore     bool
-	splitIDs         []uint64 // of the splits that commands began
-	verified         map[verificationKey]bool
+	isHealed    bool
+	isQuiescing bool
+	// Until these times the workload is faster, or stops so that shards quiesce.
+	surgeUntil, idleUntil time.Duration
+	openRequestCount      int
+	hasLostStore          bool
+	splitIDs              []uint64 // of the splits that commands began
+	verified              map[verificationKey]bool
 }
 
 type trigger struct {

@@ -10,7 +10,10 @@ import (
 	"github.com/finchline/splitkv/internal/sim"
 )
 
-const maxFaultDuration = 6 * time.Second
+const (
+	maxFaultDuration = 6 * time.Second
+	logBlockBytes    = 4 << 10
+)
 
 // fault starts a fault on m and returns the function that ends it.
 type fault func(m *Machine) (undo func())
@@ -87,9 +90,21 @@ func (c *Cluster) listTransientFaults() []fault {
 			return func() { wrongClock.SetClockOffset(0) }
 		},
 		func(m *Machine) (undo func()) {
-			return m.Stall(drawElement(c, []string{"", "raftlog.", "flush.", "child.", "checkpoint.", "apply."}))
+			return m.Stall(drawElement(c, []string{"", "raftlog.", "flush.", "child.", "checkpoint.", "apply.", "fetch.", "read.", "destroy.", "snapshot."}))
 		},
 		func(m *Machine) (undo func()) { return m.FillDisk(c.Rand().Int64N(64 << 10)) },
+		func(m *Machine) (undo func()) {
+			n.breakConnections(m)
+			return func() {}
+		},
+		func(*Machine) (undo func()) {
+			c.surgeUntil = c.Elapsed() + c.drawFaultDuration()/20
+			return func() {}
+		},
+		func(*Machine) (undo func()) {
+			c.idleUntil = c.Elapsed() + c.drawFaultDuration()
+			return func() {}
+		},
 		func(m *Machine) (undo func()) {
 			m.FailSync(1 + c.Rand().IntN(100))
 			return func() {}
@@ -126,7 +141,7 @@ func (c *Cluster) startTransientFaults(maxInterval time.Duration) {
 	}
 }
 
-// runDataLossFaults runs the cluster for duration. It wipes or restores a disk
+// runDataLossFaults runs the cluster for duration. It wipes, restores or damages a disk
 // only while every replica works, because no majority survives two such losses.
 func (c *Cluster) runDataLossFaults(duration time.Duration) {
 	for end := c.Elapsed() + duration; c.Elapsed() < end; {
@@ -143,8 +158,12 @@ func (c *Cluster) runDataLossFaults(duration time.Duration) {
 		switch {
 		case err != nil:
 			return
-		case backup == nil:
+		case backup == nil && c.drawChance(0.5):
 			m.WipeDisk()
+		case backup == nil:
+			m.LosePower(c.drawChance(0.5))
+			m.isLogCorrupt = true
+			c.corruptFile(m, catalog.Layout(dataDirectory).Log(), ".log")
 		case c.drawChance(0.5):
 			m.LosePower(false)
 			fallthrough
@@ -163,13 +182,21 @@ func (c *Cluster) startCorruption(m *Machine) {
 	c.repeat(5*time.Second, &c.isHealed, func() {
 		stores := catalog.Layout(dataDirectory).Stores()
 		names, _ := m.Disk.List(stores)
-		directory := path.Join(stores, drawElement(c, names))
-		names, _ = m.Disk.List(directory)
-		names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".sst") })
-		name := path.Join(directory, drawElement(c, names))
-		if info, err := m.Disk.Stat(name); err == nil && info.Size() > 0 {
-			c.Logf("%s: corrupt %s", m.Name, name)
-			c.requireNoError(m.Disk.CorruptByte(name, c.Rand().Int64N(info.Size())), "corrupt a file")
-		}
+		c.corruptFile(m, path.Join(stores, drawElement(c, names)), ".sst")
 	})
+}
+
+// corruptFile inverts a byte of a random file in directory, if one has suffix.
+func (c *Cluster) corruptFile(m *Machine, directory, suffix string) {
+	names, _ := m.Disk.List(directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, suffix) })
+	name := path.Join(directory, drawElement(c, names))
+	if info, err := m.Disk.Stat(name); err == nil && info.Size() > 0 {
+		offset := c.Rand().Int64N(info.Size())
+		if suffix == ".log" { // most of a log block is padding
+			offset -= offset % logBlockBytes * 15 / 16
+		}
+		c.Logf("%s: corrupt %s at %d", m.Name, name, offset)
+		c.requireNoError(m.Disk.CorruptByte(name, offset), "corrupt a file")
+	}
 }

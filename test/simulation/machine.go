@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/raftlog"
 	"github.com/finchline/splitkv/internal/sim"
 )
 
@@ -45,6 +47,7 @@ type Machine struct {
 	stalls      []*string // prefixes of crash points
 	// syncsUntilFailure, if positive, counts down to a failed sync.
 	syncsUntilFailure int
+	isLogCorrupt      bool
 	isDiskFull        bool
 }
 
@@ -112,7 +115,10 @@ func (m *Machine) openNode() *incarnation {
 	options.FS, options.Runtime, options.Witness = m.Disk, i.process, m.witness
 	options.Network, options.OnFailure = i, i.fail
 	var err error
-	if i.node, err = node.Open(options); err != nil {
+	if i.node, err = node.Open(options); errors.Is(err, raftlog.ErrCorrupt) && m.isLogCorrupt {
+		m.WipeDisk() // as the error tells the operator to
+		c.After(restartDelay, m.Start)
+	} else if err != nil {
 		i.fail(err)
 	}
 	if i.isDead {
@@ -233,7 +239,7 @@ func (i *incarnation) closeNode(done func()) {
 func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	m.Kill()
 	m.cluster.Logf("%s: replace disk", m.Name)
-	m.Disk, m.isDiskFull = backup, false
+	m.Disk, m.isDiskFull, m.isLogCorrupt = backup, false, false
 	backup.SetFreeBytes(sim.DiskBytes)
 }
 

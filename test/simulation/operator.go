@@ -165,6 +165,9 @@ func (c *Cluster) startOperator(maxInterval time.Duration) {
 			command.Action = &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: member}
 			gateway.SendCommand(command, ignoreResult)
 		case 7, 8, 9:
+			if c.drawChance(0.1) {
+				member = 0 // adds a voter
+			}
 			command.Action = &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: member, ToNodeId: uint64(other)}}
 			gateway.SendCommand(command, ignoreResult)
 		case 10:

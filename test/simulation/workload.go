@@ -67,6 +67,12 @@ func (w *workload) scheduleOperation(client *Client) {
 	if w.drawChance(0.5) {
 		thinkTime = maxThinkTime/2 - w.Elapsed()%(maxThinkTime/2)
 	}
+	switch {
+	case w.Elapsed() < w.surgeUntil:
+		thinkTime /= 50
+	case w.Elapsed() < w.idleUntil:
+		thinkTime += w.idleUntil - w.Elapsed()
+	}
 	w.After(thinkTime, func() {
 		if !w.isQuiescing {
 			w.runOperation(client)
