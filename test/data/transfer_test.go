@@ -175,9 +175,9 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 	}
 }
 
-// BenchmarkTransfer runs each command once on 1 GB. Use -benchtime 1x.
+// BenchmarkTransfer runs each command once on 510 MB. Use -benchtime 1x.
 func BenchmarkTransfer(b *testing.B) {
-	path, byteCount := writeImportFile(b, 3_300_000)
+	path, byteCount := writeImportFile(b, 1_700_000)
 	for _, splitKeys := range [][]string{nil, {"order/2", "order/4", "order/6", "order/8", "order/a", "order/c", "order/e"}} {
 		b.Run(fmt.Sprintf("shards=%d", len(splitKeys)+1), func(b *testing.B) {
 			for b.Loop() {

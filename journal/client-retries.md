@@ -1,0 +1,90 @@
+# How the client retries, routes and fails over
+
+## The problem
+
+Four goals pull against each other. A retry must never apply a write twice or misreport it. Writes must resume within
+about a second of a leader's failure. Thousands of clients must not turn a cutover or an overload into a storm. And the
+client's own work must stay near 1 us a request.
+
+Every figure below comes from a 32-core machine shared with other builds and tests, at load averages of 50 to over
+1,000. Counts are meaningful; times are upper bounds. Unless noted, the command was
+`splitkv bench onsale --local-nodes 3 --rate 20000 --connections 64 --duration 10s --shard-size 16MiB --faults F`.
+
+## What the caller hears
+
+`internal/retry` is pure, and the simulation runs the same code. Two rules carry exactly-once:
+
+- Once an attempt has no definite answer, the write is in doubt, and can end only as a logged result or as unknown.
+- Only the current attempt's response counts. Hedging (keep both, take the first answer) was rejected on paper: the
+  first attempt is not marked in doubt, so its conflict is not logged, and the second could apply after the caller had
+  heard "conflict".
+
+Requests are encoded when they are queued, under the client's lock, rather than by the sending goroutine. Otherwise a
+canceled `Put` returns while its value is still to be read, and a caller that reuses its buffer gets a torn value applied.
+
+## Routes without look-ups
+
+The plan was a merged look-up for each cache miss. But any node forwards, and responses carry routes, so a miss can just
+send a generation that matches no shard. There is then no look-up to merge. With 5,000 clients at 40,000 writes/s through
+a split: 1.000 attempts per write in the worst second, 0 look-ups, 10,000 route updates and 6,381 dials, of which 5,000
+were the first connections.
+
+A new leader is dialed at a random moment within 2 s, or after 32 forwarded requests. A fixed delay suits only one of the
+two cases: 5,000 quiet clients should spread out, and 64 busy ones should stop forwarding within milliseconds. This rule
+was not measured apart.
+
+## Telling a failed node from a busy one
+
+A plain attempt timeout doubles the load on a shard whose latency passes it. A timeout limited by a budget cannot move a
+second's worth of requests off a paused leader. So the client looks for evidence:
+
+| Evidence | Action | Budget |
+|---|---|---|
+| The connection breaks, or a ping (sent after 500 ms of silence) is unanswered for 500 ms | Move everything | First retry is free |
+| A request is unanswered for 1 s, and the route now names another leader | Move it | Free |
+| A request is unanswered for 1 s, and nothing else | Repeat it elsewhere, or keep waiting | Needed |
+| Rejected as overloaded | Retry after the delay, or return the rejection | Needed |
+| Rejected as unavailable | Retry elsewhere | Only sets the pace |
+
+The budget is 10% of recent requests, decaying over 10 s, plus 10. Against a mock that refuses or holds everything,
+5,000 writes cost under 1.11 attempts each.
+
+With 32 closed-loop writers whose only endpoint was the leader, the slowest write took 32 ms after SIGKILL, 22 ms after
+SIGTERM, and 1.01 s after SIGSTOP or a partition (one run each). That test passed at once, and hid three faults that only
+open-loop load showed:
+
+| Change, each on top of the last | Measure | Before | After |
+|---|---|---|---|
+| Leave a deposed leader without budget; first failover retry is free | Slowest request, partition | 5.96, 6.46, 6.26 s | 2.03, 1.62, 6.88 s |
+| | Failed requests, partition | 12,430, 16,458, 14,880 | 12,870, 11,154, 17,299 |
+| A leader that hears no majority refuses as unavailable | Failed requests, partition | 15,439, 10,773, 11,701 | 0, 0, 0 |
+| | Write pause, partition | 1.03, 1.04, 1.08 s | 0.78, 0.70, 0.75 s |
+| Liveness belongs to the connection, not to its calls | Writes resume after SIGSTOP, 300 ms timeouts, 2,000/s | not in 5 s | 1.05, 1.06 s |
+
+- The wrong guess was that the failures after a partition came from a spent budget. The first change did not move them.
+  The timeline showed 8,373 requests failing in the second of the fault at 1.2 attempts per write: the cut-off leader's
+  queue had filled, it said "overloaded", and the client rightly stayed and shed load. The fix belonged in the server.
+- In the 6.88 s run the machine was starved before the fault (median latency 400 ms).
+- At first only a call older than 500 ms checked its connection, so callers with shorter timeouts never left.
+
+After SIGSTOP, writes resume in 1.06 to 1.16 s, and 0, 735 and 0 requests failed in three runs. A second of backlog
+arrives within milliseconds, and the new leader may shed some of it.
+
+## Known costs
+
+- The fixed 10 retries add up: 5,000 clients hold 50,000. In one starved run at 40,000/s the worst second had 2.97
+  attempts per write. They are kept because they let quiet clients ride out a short stall without a failed request.
+- Bulk loads are exempt from the budget. Their sender has few requests in flight, so waiting slows it down, and a refusal
+  of one shard's part made it repeat every part.
+- `Config.NaiveRetries` turns off delay, jitter and budget, so that the benchmark can provoke a storm.
+
+## CPU
+
+`BenchmarkSubmit` (validate, route, encode 256 bytes, schedule, complete; no socket and no decoding) takes 0.74 to
+0.85 us and one allocation. There is one timer for each client, which is not moved when a call finishes.
+
+With 5,000 clients, a batch holds one request, and the profile was mostly the scheduler (35%) and system calls (23%). The
+sender yielded before each batch to gather more, which there only wakes a thread. Yielding only with more than two calls
+in flight changed the driver's CPU per request from 59.8, 59.7 and 98.1 us to 59.0, 52.8 and 55.2 us (alternating runs, 8
+cores, 40,000/s; the 98.1 was the starved run above). The gain is small and near the noise. Writing from the caller's
+goroutine would remove the wake-up altogether, but `Submit` could then block; it was not tried.
