@@ -53,23 +53,22 @@ func (c *recovery) start(record *statepb.Catalog) {
 
 func (c *recovery) tick() {
 	if c.ticks++; c.isActive() && c.ticks%recoveryQueryTicks == 0 {
-		if c.floor == nil {
-			c.evaluate()
-		}
+		c.evaluate()
 		c.query()
 	}
 }
 
 // query also asks every replica that has sent a message, because all members
-// of an old descriptor may have left. It continues after the floor is known,
-// because a query also makes the leader probe a match index that may be stale.
+// of an old descriptor may have left. It continues after the floor is known:
+// it makes a leader probe a match index that may be stale, and without a leader
+// it finds out if the floor's only holder has lost it.
 func (c *recovery) query() {
 	g := c.replica.group
 	for _, member := range c.shard.Replicas {
 		g.nodes[member.ReplicaID()] = member.NodeID()
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.nodes)) {
-		if id != c.replica.id && (c.floor == nil || id == g.leaderID) {
+		if id != c.replica.id && (c.floor == nil || g.leaderID == 0 || id == g.leaderID) {
 			g.send(id, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce}})
 		}
 	}
@@ -100,14 +99,14 @@ func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 }
 
 func (c *recovery) receive(sender ids.ReplicaID, reply *peerpb.RecoveryReply) {
-	if !c.isActive() || c.floor != nil || reply.Nonce != c.nonce {
+	if !c.isActive() || reply.Nonce != c.nonce {
 		return
 	}
 	c.replies[sender] = reply
 	if reply.Shard.GetGeneration() > c.shard.Generation {
 		c.shard = reply.Shard
 	}
-	if reply.ConfirmedLeader {
+	if reply.ConfirmedLeader && c.floor == nil {
 		c.setFloor()
 	} else {
 		c.evaluate()
@@ -126,17 +125,24 @@ func (c *recovery) evaluate() {
 	}
 	if len(missing) == 0 {
 		c.setFloor()
-		return
+	} else if c.floor == nil {
+		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; if they are gone for good, run 'splitkv node confirm-disk'",
+			c.replica.shared.NodeID, missing)
 	}
-	c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; if they are gone for good, run 'splitkv node confirm-disk'",
-		c.replica.shared.NodeID, missing)
 }
 
+// setFloor can only lower a known floor. A voter may have reported entries that
+// a crash took before it synced them, and so before it acknowledged them.
 func (c *recovery) setFloor() {
+	if c.floor == nil {
+		c.voteFloorTerm = max(c.voteFloorTerm, c.replica.group.term)
+		for _, reply := range c.replies {
+			c.voteFloorTerm = max(c.voteFloorTerm, ids.Term(reply.Term))
+		}
+		c.replica.group.raiseTerm(c.voteFloorTerm)
+	}
 	var floor, reachable ids.EntryID
-	c.voteFloorTerm = max(c.voteFloorTerm, c.replica.group.term)
 	for id, reply := range c.replies {
-		c.voteFloorTerm = max(c.voteFloorTerm, ids.Term(reply.Term))
 		if !c.shard.FindReplica(id).IsVoter() {
 			continue // it can never lead, so no one might deliver its entries
 		}
@@ -148,12 +154,13 @@ func (c *recovery) setFloor() {
 			reachable = last
 		}
 	}
-	c.floor = &floor
-	c.reason = fmt.Sprintf("node %d is catching up to index %d before it votes", c.replica.shared.NodeID, floor.Index)
-	if reachable.Less(floor) {
+	if c.floor == nil || floor.Less(*c.floor) {
+		c.floor = &floor
+	}
+	c.reason = fmt.Sprintf("node %d is catching up to index %d before it votes", c.replica.shared.NodeID, c.floor.Index)
+	if reachable.Less(*c.floor) {
 		c.reason += ", which only a corrupt replica has reported; if no other node has it, run 'splitkv node confirm-disk'"
 	}
-	c.replica.group.raiseTerm(c.voteFloorTerm)
 }
 
 // advance ends recovery once the log has reached the floor. The record that
