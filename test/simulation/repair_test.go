@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/peerpb"
+)
+
+// These tests script failures that random seeds found, because a seed means
+// something else after any change to the code.
+
+func startLoadedCluster(t *testing.T, nodeCount int, configure func(*node.Options)) *Cluster {
+	c := NewCluster(t, Options{Seed: *firstSeed, NodeCount: nodeCount, Configure: configure, Log: getLogWriter()})
+	c.StartWorkload()
+	c.RunFor(3 * time.Second)
+	return c
+}
+
+func getFoundingStore(c *Cluster) string {
+	return catalog.Layout(dataDirectory).Store(catalog.NameStore(c.FindRoute(splitKey).Shard.ShardID(), 0))
+}
+
+// corruptOldestRows damages the first block of the oldest table of rows.
+func corruptOldestRows(t *testing.T, c *Cluster, m *Machine) {
+	c.isQuiescing, c.hasLostStore = true, true
+	c.RunFor(time.Second)
+	directory := getFoundingStore(c)
+	names, err := m.Disk.List(directory)
+	require.NoError(t, err)
+	var oldest string
+	for _, name := range names {
+		const maxStateTableBytes = 2000
+		info, err := m.Disk.Stat(path.Join(directory, name))
+		require.NoError(t, err)
+		if strings.HasSuffix(name, ".sst") && info.Size() > maxStateTableBytes && (oldest == "" || name < oldest) {
+			oldest = name
+		}
+	}
+	require.NoError(t, m.Disk.CorruptByte(path.Join(directory, oldest), 10))
+}
+
+// moveFollowerToSpare returns the machine that receives the replica.
+func moveFollowerToSpare(t *testing.T, c *Cluster) (spare *Machine) {
+	shard := c.FindRoute(splitKey).Shard
+	for _, m := range c.Machines {
+		if shard.FindReplicaOnNode(m.ID) == nil {
+			spare = m
+		}
+	}
+	move := &peerpb.Move{FromNodeId: uint64(c.ListFollowers(splitKey)[0].ID), ToNodeId: uint64(spare.ID)}
+	_, err := c.ExecuteCommand(&peerpb.Command{ShardId: shard.Id, Action: &peerpb.Command_Move{Move: move}})
+	require.NoError(t, err)
+	c.WaitUntil("the spare votes", func() bool {
+		return spare.Node().Routes().Lookup([]byte(splitKey)).Shard.FindReplicaOnNode(spare.ID).IsVoter()
+	})
+	return spare
+}
+
+func TestLinkCutOfCorruptTableLosesNoRow(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, nil)
+	corruptOldestRows(t, c, c.ListFollowers(splitKey)[0])
+	c.Split("p02#", pb.Cut_CUT_LINK)
+	require.Equal(t, 1, c.Check().CompletedSplitCount)
+}
+
+func TestSnapshotDoesNotSpreadCorruption(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 4, nil)
+	leader := c.FindLeader(splitKey)
+	corruptOldestRows(t, c, leader)
+	moveFollowerToSpare(t, c)
+	require.NotEqual(t, leader, c.FindLeader(splitKey), "the sender did not notice its corrupt table")
+	c.Check()
+}
+
+func TestMoveEndsWhenSnapshotOutlastsLogRetention(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 4, func(options *node.Options) {
+		options.Config.SnapshotBytesPerSecond, options.Config.LogRetainBytes, options.Log.SegmentBytes = 16<<10, 2<<10, 32<<10
+	})
+	moveFollowerToSpare(t, c)
+	c.Check()
+}
+
+func TestSplitAbortsWhenItsMajorityNeedsALostReplica(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, nil)
+	followers := c.ListFollowers(splitKey)
+	followers[0].WipeDisk()
+	followers[1].Stall("checkpoint.")
+	followers[1].FillDisk(256 << 20) // below the reserve, so it drops its staging stores
+	c.RunFor(time.Second)
+	c.Split(splitKey, pb.Cut_CUT_LINK)
+	c.RunFor(time.Second)
+	require.Equal(t, 1, c.Check().AbortedSplitCount)
+}
+
+func TestChildElectsLeaderWithOneVoterAbsentAndOneWiped(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, func(options *node.Options) { options.Config.RetireTimeout = time.Second })
+	followers := c.ListFollowers(splitKey)
+	followers[0].Kill()
+	c.Split(splitKey, pb.Cut_CUT_LINK)
+	c.RunFor(5 * time.Second)
+	followers[1].WipeDisk()
+	c.RunFor(2 * time.Second)
+	require.Equal(t, 1, c.Check().CompletedSplitCount)
+}
+
+func TestPowerLossOfAllWithOneStoreMissingNeedsNoOperator(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, nil)
+	c.isQuiescing = true
+	c.RunFor(time.Second)
+	directory := getFoundingStore(c)
+	for _, m := range c.Machines {
+		m.LosePower(false)
+	}
+	require.NoError(t, c.Machines[0].Disk.RemoveAll(directory))
+	c.Check()
+}
+
+func TestRecoveryEndsWhenReportedEntriesWereNeverSynced(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, nil)
+	leader, followers := c.FindLeader(splitKey), c.ListFollowers(splitKey)
+	leader.Stall("raftlog.")
+	for _, m := range followers {
+		m.LosePower(false)
+	}
+	c.Network.Drop(func(p *Packet) bool { return p.From == leader && p.Message.Replica.GetRaft() != nil })
+	c.RunFor(300 * time.Millisecond)
+	for _, m := range followers {
+		m.Start()
+	}
+	c.RunFor(300 * time.Millisecond)
+	leader.LosePower(false)
+	c.Check()
+}
