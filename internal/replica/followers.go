@@ -20,8 +20,10 @@ const (
 	responsiveTimeout = 500 * time.Millisecond
 	// retentionTimeout is how long the leader keeps log for a silent follower.
 	retentionTimeout = time.Minute
-	// currentLagBytes is the most log that a current follower has not applied.
+	// A current follower's applied index lags by a tick, or by at most
+	// currentLagBytes of log and currentLagTicks of time.
 	currentLagBytes = 2 << 20
+	currentLagTicks = 10
 	// missingVoterDelay lets a voter create a child by itself before it is sent a snapshot.
 	missingVoterDelay = 500 * time.Millisecond
 	snapshotBackoff   = 500 * time.Millisecond
@@ -31,8 +33,8 @@ const (
 type followers struct {
 	leader *leader
 	byID   map[ids.ReplicaID]*follower
-	// The commit index at the last tick, and at the one before.
-	tickCommit, previousTickCommit ids.Index
+	// tickCommits holds the commit index at each recent tick, newest first.
+	tickCommits [currentLagTicks]ids.Index
 }
 
 type follower struct {
@@ -135,7 +137,8 @@ func (a *applier) checkpoint(directory string, done func(error)) {
 }
 
 func (f *followers) tick() {
-	f.previousTickCommit, f.tickCommit = f.tickCommit, f.leader.group.commit
+	copy(f.tickCommits[1:], f.tickCommits[:])
+	f.tickCommits[0] = f.leader.group.commit
 }
 
 func (f *followers) isResponsive(id ids.ReplicaID) bool {
@@ -164,7 +167,8 @@ func (f *followers) isCurrent(id ids.ReplicaID) bool {
 	if first, _ := f.leader.group.log.FirstIndex(); !f.isResponsive(id) || uint64(applied)+1 < first {
 		return false
 	}
-	return f.previousTickCommit != 0 && applied >= f.previousTickCommit || f.leader.group.log.BytesAfter(applied) <= currentLagBytes
+	return f.tickCommits[1] != 0 && applied >= f.tickCommits[1] ||
+		applied >= f.tickCommits[currentLagTicks-1] && f.leader.group.log.BytesAfter(applied) <= currentLagBytes
 }
 
 func (f *followers) getApplied(id ids.ReplicaID) ids.Index {
