@@ -1,0 +1,278 @@
+package simulation
+
+import (
+	"path"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+const shortRetireTimeout = 2 * time.Second
+
+var withShortRetireTimeout = withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = shortRetireTimeout })
+
+func (s *scenario) countSnapshots(m *Machine) int { return s.reachCounts[m]["snapshot.install.before"] }
+
+// requireVerified requires that m built the children itself, and found them equal to its parent.
+func (s *scenario) requireVerified(m *Machine, split *pb.Split) {
+	s.WaitUntil(m.Name+" verifies the children", func() bool { return m.Node().GetVerification(split.Id).GetFinished() })
+	result := m.Node().GetVerification(split.Id)
+	s.Empty(result.Error)
+	s.NotZero(result.RowCount)
+}
+
+// waitForTruncation runs the workload until no replica of the parent but
+// laggard's has the entries that laggard lacks.
+func (s *scenario) waitForTruncation(laggard *Machine) {
+	last := s.openLogCopy(laggard).Group(ids.ShardID(s.parentID)).LastEntry().Index
+	for _, m := range []*Machine{s.leader, s.follower, s.other} {
+		for deadline := s.Elapsed() + waitTimeout; m != laggard; s.RunFor(time.Second) {
+			if first, _ := s.openLogCopy(m).Group(ids.ShardID(s.parentID)).FirstIndex(); first > uint64(last)+1 {
+				break
+			}
+			s.Less(s.Elapsed(), deadline, "%s did not truncate its log", m.Name)
+		}
+	}
+}
+
+func TestLaggardBuildsChildrenFromParentLog(t *testing.T) {
+	type absence struct{ missesBegin, missesCutover bool }
+	absences := map[string]absence{"misses begin": {true, false}, "misses cutover": {false, true}, "misses both": {true, true}}
+	runScenarios(t, absences, func(s *scenario, absence absence) {
+		s.StartWorkload()
+		if absence.missesBegin {
+			reboot(s.other)
+		}
+		split, release := s.beginHeldSplit()
+		s.RunFor(time.Second)
+		s.Equal(absence.missesBegin, s.reachCounts[s.other]["begin.apply.before"] == 0)
+		if absence.missesCutover {
+			reboot(s.other)
+			release()
+			s.waitForChildren(split)
+			s.RunFor(3 * time.Second)
+			s.Zero(s.reachCounts[s.other]["cutover.record.before"])
+			s.NotEmpty(s.listStores(s.leader, s.parentID), "the parent retired while a replica needed its log")
+		}
+		s.other.Start()
+		s.waitForReach(s.other, "begin.apply.after")
+		release()
+
+		s.requireVerified(s.other, split)
+		returnTime := s.Elapsed()
+		s.waitForParentDeletion(s.Machines...)
+		s.Less(s.Elapsed()-returnTime, 2*time.Second, "the parent waited for its timeout")
+		s.Zero(s.countSnapshots(s.other))
+	})
+}
+
+func TestLaggardCrossesSplitAfterParentSnapshot(t *testing.T) {
+	catchUp := func(s *scenario) {
+		s.Network.Heal()
+		s.waitForReach(s.other, "snapshot.install.before")
+	}
+	// Each variant starts with other isolated, and returns the split once it may cut over.
+	variants := map[string]func(*scenario) *pb.Split{
+		"taken before begin, installed after cutover": func(s *scenario) *pb.Split {
+			s.waitForTruncation(s.other)
+			resume := s.suspendTask(s.other, "snapshot.install.before", s.Network.Heal)
+			defer resume()
+			return s.completeSplit()
+		},
+		"taken between begin and cutover": func(s *scenario) *pb.Split {
+			split, release := s.beginHeldSplit()
+			defer release()
+			s.waitForTruncation(s.other)
+			catchUp(s)
+			s.waitForPacket("other is ready", matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(s.other))
+			s.Zero(s.reachCounts[s.other]["begin.apply.before"])
+			return split
+		},
+		"replaces ready staging stores": func(s *scenario) *pb.Split {
+			s.Network.Heal()
+			split, release := s.prepareSplit()
+			defer release()
+			s.Network.Isolate(s.other)
+			s.waitForTruncation(s.other)
+			cutCount := s.reachCounts[s.other]["excise.after"]
+			catchUp(s)
+			s.WaitUntil("other cuts again", func() bool { return s.reachCounts[s.other]["excise.after"] > cutCount })
+			return split
+		},
+		"taken after cutover": func(s *scenario) *pb.Split {
+			s.waitForTruncation(s.other)
+			split := s.completeSplit()
+			// Otherwise a child's snapshot could come first.
+			s.Network.Drop(matchChildren(split).and(isSnapshot))
+			catchUp(s)
+			return split
+		},
+	}
+	runScenarios(t, variants, func(s *scenario, run func(*scenario) *pb.Split) {
+		s.StartWorkload()
+		s.Network.Isolate(s.other)
+		s.requireVerified(s.other, run(s))
+	}, withShortLog)
+}
+
+func TestChildSnapshotsReplaceStaleParent(t *testing.T) {
+	runScenarios(t, map[string]bool{"left first": true, "right first": false}, func(s *scenario, isLeftFirst bool) {
+		s.StartWorkload()
+		s.Network.Isolate(s.other)
+		split := s.completeSplit()
+		s.waitForParentDeletion(s.leader, s.follower)
+		s.put(leftKey, "1")
+		s.put(rightKey, "1")
+
+		firstID, secondID := split.LeftId, split.RightId
+		if !isLeftFirst {
+			firstID, secondID = secondID, firstID
+		}
+		parentMessages, secondMessages := s.Network.Drop(matchShards(s.parentID)), s.Network.Drop(matchShards(secondID).to(s.other))
+		s.Network.Heal()
+		s.waitForReach(s.other, "snapshot.install.after")
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.other, firstID))
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.other, s.parentID))
+		for _, key := range []string{leftKey, rightKey} {
+			s.Equal("1", string(s.executeThrough(s.other, NewGet(key)).Records[0].Value))
+		}
+
+		parentMessages.Release()
+		secondMessages.Release()
+		s.waitForParentDeletion(s.other)
+		s.Zero(s.reachCounts[s.other]["cutover.record.before"])
+	}, withShortRetireTimeout)
+}
+
+func TestCutoverDoesNotRecreateChildThatCameBySnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.Network.Isolate(s.other)
+		split := s.completeSplit()
+		parentMessages, rightMessages := s.Network.Drop(matchShards(s.parentID).to(s.other)), s.Network.Drop(matchShards(split.RightId).to(s.other))
+		s.Network.Heal()
+		s.waitForReach(s.other, "snapshot.install.after")
+		stores := s.listStores(s.other, split.LeftId)
+
+		parentMessages.Release()
+		s.requireVerified(s.other, split)
+		rightMessages.Release()
+		s.waitForParentDeletion(s.other)
+		s.Equal(stores, s.listStores(s.other, split.LeftId))
+		s.Equal(1, s.countSnapshots(s.other))
+	})
+}
+
+func TestUnreadyReplicaCutsFrozenParent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(time.Second)
+		release := s.other.Stall("checkpoint.before")
+		split := s.Split(splitKey, pb.Cut_CUT_COPY)
+		s.waitForReach(s.other, "cutover.record.after")
+		s.Nil(s.findPacket(matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(s.other)))
+		s.Zero(s.reachCounts[s.other]["excise.before"])
+
+		release()
+		s.requireVerified(s.other, split)
+		s.NotZero(s.reachCounts[s.other]["excise.before"], "only a link cut excises")
+		s.requireWritePause(maxWritePause)
+	})
+}
+
+func TestParentRetiresOnlyOnceMajorityHasChildren(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split, release := s.prepareSplit()
+		resume := s.suspendTask(s.follower, "apply.before", release)
+		s.Network.Isolate(s.other)
+		s.other.Stall("apply.before")
+		s.other.Stall("cutover.record.before")
+		s.waitForReach(s.leader, "cutover.record.after")
+		s.RunFor(5 * shortRetireTimeout)
+		s.Equal(statepb.Catalog_STATE_FROZEN, s.readCatalogState(s.leader, s.parentID))
+
+		resume()
+		s.waitForChildren(split)
+		s.waitForParentDeletion(s.leader, s.follower)
+	}, withShortRetireTimeout)
+}
+
+func TestParentStaysUntilLocalChildrenAreDurable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		release := s.other.Stall("child.first-flush.before")
+		split := s.completeSplit()
+		s.waitForParentDeletion(s.leader, s.follower)
+		s.RunFor(2 * shortRetireTimeout)
+		s.Equal(statepb.Catalog_STATE_FROZEN, s.readCatalogState(s.other, s.parentID))
+
+		// The parent's files and log rebuild the children, although no other node has the parent.
+		reboot(s.other)
+		release()
+		s.other.Start()
+		s.requireVerified(s.other, split)
+		s.waitUntilHealthy()
+		s.Zero(s.countSnapshots(s.other))
+	}, withShortRetireTimeout)
+}
+
+func TestFrozenParentDoesNotBlockNextSplit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.other.Kill()
+		s.completeSplit()
+		second := s.Split("p12#", pb.Cut_CUT_LINK)
+		s.waitForChildren(second)
+		s.NotEmpty(s.listStores(s.leader, s.parentID))
+		s.other.Start()
+		s.waitForParentDeletion(s.Machines...)
+	})
+}
+
+func TestStartUpDeletesOnlyUnclaimedDirectories(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split, release := s.prepareSplit()
+		s.other.Kill()
+		orphans := []string{
+			scenarioLayout.Store(catalog.NameStore(99, 0)), scenarioLayout.Store(catalog.NameStore(ids.ShardID(s.parentID), 7)),
+			scenarioLayout.Split(99), scenarioLayout.Snapshot(99),
+		}
+		for _, directory := range orphans {
+			s.NoError(s.other.Disk.MkdirAll(directory, 0o700))
+			_, err := s.other.Disk.Create(path.Join(directory, "000001.sst"), vfs.WriteCategoryUnspecified)
+			s.NoError(err)
+		}
+		cutCount := s.reachCounts[s.other]["checkpoint.before"]
+		s.forgetPackets()
+		s.other.Start()
+		for _, directory := range orphans {
+			_, err := s.other.Disk.Stat(directory)
+			s.Error(err, directory)
+		}
+		s.waitForPacket("other is ready again", matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(s.other))
+		s.Equal(cutCount, s.reachCounts[s.other]["checkpoint.before"], "the staging stores were cut again")
+		release()
+		s.requireVerified(s.other, split)
+	})
+}
+
+func TestCrashDuringAbortLeavesNoStagingFiles(t *testing.T) {
+	runScenarios(t, nameVariants("abort.apply.before", "staging.remove.before", "staging.remove.after"), func(s *scenario, crashPoint string) {
+		s.StartWorkload()
+		split, _ := s.prepareSplit()
+		s.leader.SendCommand(s.newAbort(split), func(*peerpb.CommandResult) {})
+		s.crashAt(s.other, crashPoint, reboot)
+		s.NotEmpty(s.listStores(s.other, split.RightId))
+		s.other.Start()
+		s.waitForStatus(s.parentID, "the split aborts", isAborted)
+		s.waitForSuccess("the staging files are deleted", s.checkFiles)
+	})
+}

@@ -1,0 +1,170 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func TestReadsFindEveryKeyDuringCutoverAndCleanUp(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split, release := s.prepareSplit()
+		oldGeneration := s.FindRoute(splitKey).Shard.Generation
+		var reads []*Operation
+		isStopped := false
+		s.repeat(10*time.Millisecond, &isStopped, func() {
+			request := NewGet(drawElement(s.Cluster, []string{leftKey, rightKey}))
+			request.Generation = oldGeneration + uint64(s.Rand().IntN(2))
+			reads = append(reads, s.sendOnce(drawElement(s.Cluster, s.Machines), request))
+		})
+		// For a while, one replica is still the parent while the others are the children.
+		laggard := s.holdFrom(isCommitEntry, matchShards(s.parentID).to(s.other))
+		release()
+		s.waitForChildren(split)
+		s.RunFor(300 * time.Millisecond)
+		s.Zero(s.reachCounts[s.other]["cutover.record.before"])
+		laggard.Release()
+		s.waitForParentDeletion(s.leader, s.follower, s.other)
+		s.RunFor(100 * time.Millisecond)
+
+		isStopped = true
+		for _, read := range reads {
+			s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(read).Outcome, "%v", read)
+			s.Equal("0", string(read.Response.Records[0].Value))
+		}
+	}, withNodeCount(4))
+}
+
+func TestReadSuspendedOverCutoverGoesToChild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.keepParent()
+		split, release := s.prepareSplit()
+		var read *Operation
+		resume := s.suspendTask(s.leader, "read.before", func() { read = s.sendOnce(s.leader, NewGet(rightKey)) })
+		release()
+		s.waitForChildren(split)
+		s.executeOnce(s.leader, NewPut(rightKey, "1"))
+		s.Nil(read.Response)
+
+		resume()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	})
+}
+
+func TestParentThatHasNotAppliedCutoverServesNoStaleRead(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.keepParent()
+		split, release := s.prepareSplit()
+		// The leader learns of the children from nobody.
+		s.Network.Drop(func(p *Packet) bool { return p.To == s.leader && p.Message.Directory != nil })
+		resume := s.suspendTask(s.leader, "apply.before", release)
+		s.waitForChildren(split, s.follower, s.other)
+		s.executeThrough(s.follower, NewPut(rightKey, "1"))
+		s.NotNil(s.getLeaderStatus(s.leader, s.parentID))
+		s.Equal(s.parentID, s.leader.Node().Routes().Lookup([]byte(rightKey)).Shard.Id)
+
+		read := s.sendOnce(s.leader, NewGet(rightKey))
+		s.requireUndecided(read, 100*time.Millisecond)
+		resume()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	})
+}
+
+func TestOldHeartbeatRepliesDoNotConfirmDeposedLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		replies := s.Network.Hold(matchShards(s.parentID).ofType(raftpb.MsgHeartbeatResp).to(s.leader).and(func(p *Packet) bool {
+			return len(p.Message.Replica.Raft.Context) > 0
+		}))
+		early := s.sendOnce(s.leader, NewGet(leftKey))
+		s.WaitUntil("both followers confirm the first read", func() bool { return len(replies.Packets) == 2 })
+		resume := s.leader.Pause()
+		s.Network.Isolate(s.leader)
+		s.executeThrough(s.follower, NewPut(leftKey, "1"))
+
+		resume()
+		late := s.sendOnce(s.leader, NewGet(leftKey))
+		s.RunFor(20 * time.Millisecond)
+		s.NotNil(s.getLeaderStatus(s.leader, s.parentID))
+		replies.Release()
+		// The replies arrived and were believed, for the read that they belong to.
+		s.Equal("0", string(s.waitForResponse(early).Records[0].Value))
+		s.Equal(pb.Outcome_OUTCOME_REJECTED, s.waitForResponse(late).Outcome)
+	})
+}
+
+func TestNewLeaderServesNoReadBeforeItsFirstCommit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// The followers get the write, but never hear that it has committed.
+		s.forgetPackets()
+		write := s.sendOnce(s.leader, NewPut(leftKey, "1"))
+		index := s.waitForPacket("the write is replicated", matchShards(s.parentID).and(hasEntries)).Message.Replica.Raft.Entries[0].Index
+		s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool { return p.Message.Replica.GetRaft().GetCommit() >= index }))
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+		appends := s.Network.Hold(matchShards(s.parentID).ofType(raftpb.MsgApp))
+		s.leader.Kill()
+
+		successor := s.waitForLeader(s.parentID, s.follower, s.other)
+		s.Less(s.getLeaderStatus(successor, s.parentID).AppliedIndex, index)
+		read := s.sendOnce(successor, NewGet(leftKey))
+		s.requireUndecided(read, 300*time.Millisecond)
+		appends.Release()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	})
+}
+
+func TestWrongClockDoesNotMoveExpiry(t *testing.T) {
+	type clockFault struct {
+		isOnLeader bool
+		offset     time.Duration
+	}
+	faults := map[string]clockFault{
+		"fast leader": {true, time.Hour}, "slow leader": {true, -time.Hour},
+		"fast follower": {false, time.Hour}, "slow follower": {false, -time.Hour},
+	}
+	runScenarios(t, faults, func(s *scenario, fault clockFault) {
+		const ttl = 8 * time.Second
+		start, m := s.Elapsed(), s.follower
+		if fault.isOnLeader {
+			m = s.leader
+		}
+		s.executeOnce(s.leader, newPutIfAbsent("p03#before", "1", ttl))
+		m.SetClockOffset(fault.offset)
+		s.executeOnce(s.leader, newPutIfAbsent("p12#after", "1", ttl))
+		lastHold := s.Elapsed()
+		s.StartWorkload()
+		s.completeSplit()
+
+		s.RunFor(start + ttl - 200*time.Millisecond - s.Elapsed())
+		s.requireValue("p03#before", "1")
+		s.requireValue("p12#after", "1")
+		s.RunFor(lastHold + ttl + maxExpiryDelay - s.Elapsed())
+		s.Zero(s.get("p03#before").Version)
+		s.Zero(s.get("p12#after").Version)
+		s.requireWritePause(maxWritePause)
+	})
+}
+
+func TestDueReadLogsExpiryBeforeItAnswers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Second))
+		s.RunFor(time.Second + maxExpiryDelay)
+		appends := s.Network.Hold(matchShards(s.parentID).and(hasEntries))
+		read := s.sendOnce(s.leader, NewGet(seatKey))
+		s.requireUndecided(read, 200*time.Millisecond)
+		s.NotEmpty(appends.Packets)
+		appends.Release()
+		s.Zero(s.waitForResponse(read).Records[0].Version)
+
+		// The hold stays expired in a child, even if every clock goes back.
+		for _, m := range s.Machines {
+			m.SetClockOffset(-time.Minute)
+		}
+		s.completeSplit()
+		s.rebootAll()
+		s.startAll()
+		s.Zero(s.get(seatKey).Version)
+	})
+}

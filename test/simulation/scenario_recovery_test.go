@@ -1,0 +1,192 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/node"
+)
+
+func (s *scenario) waitForRecovery(m *Machine, shardID uint64) {
+	s.RunFor(20 * time.Millisecond) // a replica publishes its state in its first task
+	s.WaitUntil(m.Name+" ends its recovery", func() bool { return s.findUnavailableReason(m, shardID) == "" })
+}
+
+func TestRestoredDiskDoesNotVoteAwayAcknowledgedWrite(t *testing.T) {
+	runScenarios(t, map[string]bool{"witness disagrees": false, "witness is lost": true}, func(s *scenario, isRebooted bool) {
+		backup := s.follower.Disk.Clone()
+		s.Network.Isolate(s.other)
+		s.executeOnce(s.leader, NewPut(leftKey, "1"))
+		s.leader.Kill()
+		if isRebooted {
+			reboot(s.follower)
+		}
+		s.follower.RestoreDisk(backup)
+		s.Network.Heal()
+		s.follower.Start()
+
+		// Neither running replica has the write.
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.requireUndecided(read, 5*time.Second)
+		s.NotNil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgPreVote).from(s.other).to(s.follower)))
+		// A restart that the witness vouches for does not end the recovery.
+		s.follower.Kill()
+		s.follower.Start()
+		s.requireUndecided(read, 5*time.Second)
+
+		s.leader.Start()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	})
+}
+
+func TestRestoredDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		backup := s.follower.Disk.Clone()
+		s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgVote).to(s.leader))
+		s.forgetPackets()
+		s.transferLeader(s.parentID, s.other)
+		request := s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgVote).to(s.follower)).Message.Replica.Raft.CloneVT()
+		s.follower.RestoreDisk(backup)
+		s.follower.Start()
+		s.waitForRecovery(s.follower, s.parentID)
+
+		// The vote is forgotten, and after this restart so is the leader.
+		s.Network.Isolate(s.follower)
+		s.RunFor(200 * time.Millisecond)
+		s.follower.Kill()
+		s.follower.Start()
+		s.Zero(s.openLogCopy(s.follower).Group(ids.ShardID(s.parentID)).HardState().Vote)
+		grants := matchShards(s.parentID).ofType(raftpb.MsgVoteResp).and(isGranted).from(s.follower).to(s.leader)
+		request.LogTerm, request.Index = request.Term, request.Index+100
+		s.injectMessage(s.leader, s.follower, s.parentID, request)
+		s.RunFor(200 * time.Millisecond)
+		s.Nil(s.findPacket(grants))
+
+		next := request.CloneVT()
+		next.Term++
+		s.injectMessage(s.leader, s.follower, s.parentID, next)
+		s.Equal(next.Term, s.waitForPacket("follower votes in the next term", grants).Message.Replica.Raft.Term)
+	})
+}
+
+func TestRestartedProcessVotesAtOnce(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.leader.Kill()
+		s.follower.Kill()
+		s.follower.Start()
+		start := s.Elapsed()
+		s.put(leftKey, "1")
+		s.Less(s.Elapsed()-start, 3*time.Second)
+		s.Nil(s.findPacket(func(p *Packet) bool { return p.Message.Replica.RecoveryQuery != nil }))
+	})
+}
+
+func TestChildrenOfRestoredDiskInheritRecovery(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		backup := s.follower.Disk.Clone()
+		s.Network.Isolate(s.other)
+		split := s.completeSplit()
+		s.executeThrough(s.leader, NewPut(rightKey, "1"))
+		s.follower.RestoreDisk(backup)
+
+		// follower and other cut over from the parent's log, and hear nothing of the children from leader.
+		s.keepParent()
+		leaderMessages := s.Network.Drop(matchChildren(split).from(s.leader))
+		s.Network.Drop(func(p *Packet) bool { return p.To == s.leader && p.Message.Forward != nil })
+		s.Network.Heal()
+		s.follower.Start()
+		s.requireVerified(s.follower, split)
+		s.requireVerified(s.other, split)
+		s.waitForRecovery(s.follower, s.parentID)
+
+		client := s.NewClient()
+		client.Gateway = s.other
+		s.requireUndecided(client.Submit(NewGet(rightKey)), 5*time.Second)
+		s.NotEmpty(s.findUnavailableReason(s.follower, split.LeftId))
+		s.NotEmpty(s.findUnavailableReason(s.follower, split.RightId))
+		leaderMessages.Release()
+		s.waitForRecovery(s.follower, split.RightId)
+	})
+}
+
+func TestStaleMatchIndexDoesNotCrashRestoredFollower(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		backup := s.follower.Disk.Clone()
+		s.StartWorkload()
+		s.RunFor(time.Second)
+		s.follower.RestoreDisk(backup)
+		lastIndex := uint64(s.openLogCopy(s.follower).Group(ids.ShardID(s.parentID)).LastEntry().Index)
+		// The heartbeats arrive both before and after the replica has learned the others' logs.
+		replies := s.Network.Hold(func(p *Packet) bool { return p.Message.Replica.GetRecoveryReply() != nil })
+		s.forgetPackets()
+		s.follower.Start()
+		heartbeat := s.waitForPacket("a heartbeat is sent", matchShards(s.parentID).ofType(raftpb.MsgHeartbeat).to(s.follower))
+		s.Greater(heartbeat.Message.Replica.Raft.Commit, lastIndex)
+		s.RunFor(100 * time.Millisecond)
+		replies.Release()
+		s.Network.Deliver(heartbeat)
+		s.waitForRecovery(s.follower, s.parentID)
+		s.requireWritePause(maxWritePause)
+	})
+}
+
+func TestClusterRecoversUnaidedFromPowerLossOfAllMachines(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(time.Second)
+		s.put(leftKey, "1")
+		s.rebootAll()
+		s.follower.Start()
+		s.other.Start()
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.requireUndecided(read, 3*time.Second)
+
+		s.leader.Start()
+		start := s.Elapsed()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+		s.Less(s.Elapsed()-start, 5*time.Second)
+	})
+}
+
+func TestConfirmDiskEndsWaitForVoterThatIsGone(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.put(leftKey, "1")
+		s.rebootAll()
+		s.leader.WipeDisk()
+		s.follower.Start()
+		s.other.Start()
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.requireUndecided(read, 10*time.Second)
+		for _, m := range []*Machine{s.follower, s.other} {
+			s.Contains(s.findUnavailableReason(m, s.parentID), "confirm-disk")
+			m.Call(func(n *node.Node) { n.ConfirmDisk() })
+		}
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+		s.put(leftKey, "2")
+	})
+}
+
+func TestRestartWithStoreAheadOfCommitIndex(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// The value fills a memory table. follower syncs its entry, but not the news that it has committed.
+		news := s.Network.Hold(matchShards(s.parentID).to(s.follower).and(func(p *Packet) bool { return !hasEntries(p) }))
+		s.forgetPackets()
+		s.executeOnce(s.leader, NewPut(leftKey, string(make([]byte, 16<<10))))
+		index := s.findPacket(matchShards(s.parentID).and(hasEntries)).Message.Replica.Raft.Entries[0].Index
+		s.waitForPacket("follower has synced the entry", matchShards(s.parentID).ofType(raftpb.MsgAppResp).from(s.follower))
+		news.Release()
+		s.crashAt(s.follower, "flush.ingest.after", (*Machine).Kill)
+		s.Less(uint64(s.openLogCopy(s.follower).Group(ids.ShardID(s.parentID)).HardState().Commit), index)
+
+		s.Network.Isolate(s.follower)
+		s.follower.Start()
+		s.RunFor(time.Second)
+		s.Network.Heal()
+		s.transferLeader(s.parentID, s.follower)
+		s.Len(s.get(leftKey).Value, 16<<10)
+		s.Zero(s.countSnapshots(s.follower))
+	})
+}
