@@ -54,6 +54,7 @@ type writePipeline struct {
 
 	// No entry is proposed before pacedTime, and none but a full one before spacedTime.
 	pacedTime, spacedTime time.Duration
+	pacedRate             float64 // the bytes per second from which pacedTime follows
 	isTimerSet            bool
 }
 
@@ -196,15 +197,24 @@ func (w *writePipeline) isProposalDue() bool {
 	if !hasWork || len(w.proposals) >= maxPipelineDepth || len(w.proposals) >= minPipelineDepth && size < eagerEntryBytes {
 		return false
 	}
+	// A delay that a brief peak of pressure set must end with the peak.
+	if _, rate := w.getPacing(); l.now < w.pacedTime && rate > w.pacedRate {
+		w.pacedTime, w.pacedRate = l.now+time.Duration(float64(w.pacedTime-l.now)*w.pacedRate/rate), rate
+	}
 	due := w.pacedTime
 	if size < maxEntryBytes {
 		due = max(due, w.spacedTime)
 	}
 	if l.now < due {
-		w.wakeAfter(due - l.now)
+		w.wakeAfter(min(due-l.now, pacingInterval))
 		return false
 	}
 	return l.group.log.BytesAfter(l.replica.applied.Entry.Index) < maxUnappliedBytes
+}
+
+func (w *writePipeline) getPacing() (pressure, bytesPerSecond float64) {
+	pressure = max(w.leader.replica.applied.store.Pressure(), w.leader.coordinator.pressure)
+	return pressure, unpacedBytesPerSecond * (1 - pressure) * (1 - pressure) * (1 - pressure)
 }
 
 func (w *writePipeline) wakeAfter(delay time.Duration) {
@@ -218,8 +228,7 @@ func (w *writePipeline) wakeAfter(delay time.Duration) {
 // its commit confirms both the leadership and the effects that they saw.
 func (w *writePipeline) proposeEntry() bool {
 	l := w.leader
-	pressure := max(l.replica.applied.store.Pressure(), l.coordinator.pressure)
-	rate := unpacedBytesPerSecond * (1 - pressure) * (1 - pressure) * (1 - pressure)
+	pressure, rate := w.getPacing()
 	fetched, callCount := w.listFetched(min(maxEntryBytes, 1+int(rate*pacingInterval.Seconds())))
 	if pressure >= 1 || !l.beginEntry() {
 		w.wakeAfter(pacingInterval)
@@ -250,7 +259,7 @@ func (w *writePipeline) proposeEntry() bool {
 	w.spacedTime = l.now + min(time.Duration(callCount)*spacingPerWrite, maxSpacing)
 	if pressure > 0 {
 		delay := min(time.Duration(float64(entryBytes)/rate*float64(time.Second)), time.Second)
-		w.pacedTime = max(w.pacedTime, l.now-pacingInterval) + delay
+		w.pacedTime, w.pacedRate = max(w.pacedTime, l.now-pacingInterval)+delay, rate
 	}
 	w.needsEntry = false
 	return true
