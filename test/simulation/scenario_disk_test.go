@@ -305,3 +305,20 @@ func TestOnlyPressureOfMajoritySlowsAdmission(t *testing.T) {
 		s.put(leftKey, "1")
 	})
 }
+
+func TestPacingDelayEndsWithStoragePressure(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		release := s.leader.Stall("flush.ingest.before")
+		for s.leader.Node().GetLoad().StoragePressure < 0.98 {
+			s.executeOnce(s.leader, NewPut(fmt.Sprint(leftKey, s.Rand().Uint32()), "1"))
+			s.RunFor(5 * time.Millisecond) // the write applies
+		}
+		s.Less(s.leader.Node().GetLoad().StoragePressure, 1.0)
+		s.executeOnce(s.leader, NewPut(leftKey, string(make([]byte, 4<<10))))
+		release()
+		s.WaitUntil("the flushes end", func() bool { return s.leader.Node().GetLoad().StoragePressure == 0 })
+		start := s.Elapsed()
+		s.executeOnce(s.leader, NewPut(leftKey, "2"))
+		s.Less(s.Elapsed()-start, 200*time.Millisecond)
+	})
+}

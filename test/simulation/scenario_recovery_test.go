@@ -46,12 +46,16 @@ func TestRestoredDiskDoesNotVoteTwiceInOneTerm(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		backup := s.follower.Disk.Clone()
 		s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgVote).to(s.leader))
+		// An acknowledgement that follower then lost would make the leader start another term.
+		appends := s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgApp).to(s.follower))
 		s.forgetPackets()
 		s.transferLeader(s.parentID, s.other)
 		request := s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgVote).to(s.follower)).Message.Replica.Raft.CloneVT()
 		s.follower.RestoreDisk(backup)
+		appends.Release()
 		s.follower.Start()
 		s.waitForRecovery(s.follower, s.parentID)
+		s.Equal(request.Term, s.FindRoute(splitKey).Term)
 
 		// The vote is forgotten, and after this restart so is the leader.
 		s.Network.Isolate(s.follower)
