@@ -179,15 +179,15 @@ func (f *forwarder) expire() {
 		if now-pending.time > suspectDelay {
 			f.suspects[pending.node] = now + suspectDuration
 		}
-		return now-pending.time > forwardTimeout || now-pending.time > deposedDelay && f.isDeposed(pending)
+		return now-pending.time > forwardTimeout || f.isDeposed(pending, now)
 	})
 }
 
-// isDeposed reports whether pending went to a node that has since been silent
+// isDeposed reports whether pending went to a node that has fallen silent
 // and lost the shard. After a power loss, no broken connection says so.
-func (f *forwarder) isDeposed(pending *forward) bool {
+func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 	index := slices.IndexFunc(pending.calls, func(c replica.Call) bool { return c != nil })
-	if index < 0 || f.lastReplies[pending.node] > pending.time {
+	if index < 0 || now-max(pending.time, f.lastReplies[pending.node]) <= deposedDelay {
 		return false
 	}
 	route := pending.calls[index].(*call).findRoute()
