@@ -49,7 +49,8 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 				if applied {
 					finish(nil)
 				} else {
-					finish(errNotLeader)
+					// A retry could log the ID twice, and replicas would answer for different indexes.
+					finish(status.Error(codes.Aborted, "leadership changed during the checksum; run it again"))
 				}
 			})
 		default:
