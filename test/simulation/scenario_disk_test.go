@@ -320,5 +320,5 @@ func TestPacingDelayEndsWithStoragePressure(t *testing.T) {
 		start := s.Elapsed()
 		s.executeOnce(s.leader, NewPut(leftKey, "2"))
 		s.Less(s.Elapsed()-start, 200*time.Millisecond)
-	})
+	}, withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = 32 << 10 }))
 }
