@@ -115,6 +115,9 @@ func (h *housekeeper) removeStaleReplicas() {
 		if r == nil && record.State != statepb.Catalog_STATE_DAMAGED {
 			continue
 		}
+		if r == nil {
+			h.node.replicas.announceDamage(record)
+		}
 		state, delay := statepb.Catalog_STATE_REMOVED, removalDelay
 		if route := h.node.routes.Get(shard); route == nil && h.hasEstablishedSuccessors(record.Shard) {
 			state, delay = statepb.Catalog_STATE_RETIRED, h.shared.Config.RetireTimeout+removalDelay

@@ -86,8 +86,7 @@ func (s *replicaSet) Retire(parent *replica.Replica) {
 
 // Damage implements replica.LifeCycle.
 func (s *replicaSet) Damage(r *replica.Replica, err error) {
-	members := r.View().Shard.Replicas
-	if len(members) == 1 {
+	if len(r.View().Shard.Replicas) == 1 {
 		s.node.options.OnFailure(fmt.Errorf("the only replica of shard %d is corrupt: %w", r.ShardID(), err))
 		return
 	}
@@ -95,11 +94,16 @@ func (s *replicaSet) Damage(r *replica.Replica, err error) {
 		return
 	}
 	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
-	// A quiescent leader would not notice.
-	for _, member := range members {
-		if member.ReplicaID() != r.ID() {
+	s.announceDamage(s.shared.Catalog.Get(r.ShardID()))
+}
+
+// announceDamage tells a damaged replica's peers, which do not notice while
+// they are quiescent. The housekeeper repeats it.
+func (s *replicaSet) announceDamage(record *statepb.Catalog) {
+	for _, member := range record.Shard.Replicas {
+		if member.ReplicaId != record.ReplicaId {
 			s.shared.Host.Send(member.NodeID(), &peerpb.ReplicaMessage{
-				ShardId: uint64(r.ShardID()), FromReplicaId: uint64(r.ID()), ToReplicaId: member.ReplicaId,
+				ShardId: record.Shard.Id, FromReplicaId: record.ReplicaId, ToReplicaId: member.ReplicaId,
 				Absence: &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING},
 			})
 		}

@@ -159,6 +159,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		case message.Absence != nil && r.leader != nil:
 			r.wake()
 			r.leader.followers.observeMissing(sender)
+		case message.Absence != nil && sender == r.group.leaderID:
+			r.election.suspectLeader(false)
 		case message.Absence != nil:
 			r.seeder.observeMissing(sender)
 		}

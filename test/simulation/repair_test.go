@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/kv"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
@@ -144,5 +145,29 @@ func TestRecoveryEndsWhenReportedEntriesWereNeverSynced(t *testing.T) {
 	}
 	c.RunFor(300 * time.Millisecond)
 	leader.LosePower(false)
+	c.Check()
+}
+
+func TestQuiescentShardReplacesLeaderWithCorruptStore(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, func(options *node.Options) { options.Storage.BlockCacheBytes = 1 })
+	leader := c.FindLeader(splitKey)
+	corruptOldestRows(t, c, leader)
+	c.RunFor(3 * time.Second)
+	// The scan finds the damage once the shard is quiescent again, and the first announcement is lost.
+	leader.Call(func(n *node.Node) {
+		n.ReadShard(nil, func(reader *kv.ShardReader, err error) {
+			c.requireNoError(err, "read the shard")
+			c.After(3*time.Second, func() {
+				c.Network.Isolate(leader)
+				c.After(100*time.Millisecond, c.Network.Heal)
+				if reader.Scan(nil, func(*pb.Record) bool { return true }) == nil {
+					c.Failf("the scan missed the corrupt block")
+				}
+				reader.Close()
+			})
+		})
+	})
+	c.RunFor(4 * time.Second)
 	c.Check()
 }
