@@ -14,8 +14,9 @@ import (
 )
 
 const (
-	// maxSpareCount covers the segments that one truncation of a hot shard frees.
-	maxSpareCount = 8
+	// maxSpareCount covers the segments that a retiring parent frees. Deleting
+	// them in the busy second after a cutover would delay the log's syncs.
+	maxSpareCount = 40
 	// spareTimeout is how long spares are kept while the log needs no new segment.
 	spareTimeout = 30 * time.Second
 
