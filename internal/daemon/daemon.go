@@ -58,6 +58,7 @@ type daemon struct {
 // Run runs a node until ctx ends, then stops it gracefully. config must be
 // complete. If the node can no longer trust its disk, Run ends the process.
 func Run(ctx context.Context, config Config) (err error) {
+	growFileTable()
 	d := &daemon{config: config}
 	if config.CertsDirectory != "" {
 		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {
