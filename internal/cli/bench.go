@@ -112,7 +112,7 @@ func (f *onSaleFlags) addLocalFlags(flags *pflag.FlagSet) {
 }
 
 func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) (err error) {
-	hugepage.AdviseHeap()
+	hugepage.ManageHeap(command.Context())
 	if f.Cut, err = parseCut(f.cut, byteSize(f.CopyBytesPerSecond)); err != nil {
 		return err
 	}

@@ -37,7 +37,7 @@ leaderships, finishes its requests and exits.`,
 			if err := errors.Join(validateAddresses("--join", config.JoinAddresses...), config.Complete()); err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			hugepage.AdviseHeap()
+			hugepage.ManageHeap(command.Context())
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
 			}

@@ -63,6 +63,8 @@ func (m *usageMonitor) run(ctx context.Context) {
 	pacer := gcPacer{percent: defaultGCPercent}
 	isPaced := os.Getenv("GOGC") == ""
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	metrics.Read(heap)
+	pacer.allocatedBytes = heap[0].Value.Uint64()
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {

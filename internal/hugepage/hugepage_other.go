@@ -2,5 +2,7 @@
 
 package hugepage
 
-// AdviseHeap does nothing outside Linux.
-func AdviseHeap() {}
+import "context"
+
+// ManageHeap does nothing outside Linux.
+func ManageHeap(context.Context) {}
