@@ -107,7 +107,7 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		return state.transfer != nil
 	}
 	offer := &peerpb.SnapshotOffer{Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term)}
-	state.snapshotIndex = r.getDurableIndex()
+	state.snapshotIndex = r.applied.Entry.Index // the checkpoint flushes at least this far
 	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
 		r.post(func() {
 			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {

@@ -26,6 +26,8 @@ const (
 	saturatedWindows = 3
 	// After a split or an abort, placement has splitCooldown to bring relief.
 	splitCooldown = time.Minute
+	// moveCooldown lets a move show its effect, and lets the next one start.
+	moveCooldown = 15 * time.Second
 	// declineCooldown follows a split that was declined.
 	declineCooldown = 5 * time.Second
 )
@@ -67,6 +69,9 @@ func (m *loadMonitor) tick() {
 	m.sampler.Adjust(rate+m.load.RejectionsPerSecond, l.now)
 	l.replica.publishStatus()
 
+	if l.replica.applied.Shard.IsMoving() {
+		m.nextSplitTime = l.now + moveCooldown
+	}
 	isBehind := m.load.RejectionsPerSecond > 0 || l.replica.GetStoragePressure() >= busyStoragePressure
 	isOverloaded := isBehind && rate >= minRefusingRate
 	if !isOverloaded && (rate < minBusyRate || l.shared.Host.GetCPUUtilization() < busyUtilization) {

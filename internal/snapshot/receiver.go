@@ -119,7 +119,9 @@ func (r *receiver) writeChunks() error {
 			return err
 		}
 	}
-	r.runBusy(func(done func(error)) { r.Install(r.peer, r.offer, r.getName(), done) }, func(err error) {
+	// Install opens a store. It runs off the queue, which keeps telling the sender that this end is alive.
+	install := func(done func(error)) { r.Runtime.Go(func() { r.Install(r.peer, r.offer, r.getName(), done) }) }
+	r.runBusy(install, func(err error) {
 		r.isInstalled = err == nil
 		r.finish(err)
 	})
