@@ -24,6 +24,7 @@ var (
 	parentMebibytes = flag.Int64("seed-mib", 2048, "size of the parent store")
 	diskMebibytes   = flag.Int64("disk-mib-per-second", 64, "write throughput of the disk")
 	copyMebibytes   = flag.Float64("copy-mib-per-second", 0, "pacing of the copy cut; 0 is the default")
+	isCopyCut       = flag.Bool("copy", true, "false makes run-ingest cut by link")
 	arrivalRate     = flag.Int("rows-per-second", 60_000, "rate of the parent's writes")
 	replayTimeout   = flag.Duration("replay-timeout", time.Minute, "how long to observe replay")
 )
@@ -59,7 +60,7 @@ func startBusyParent(b *testing.B) *busyParent {
 		Runtime:            runtime,
 		Directory:          directory + "/split",
 		Children:           makeChildren(directory, keys.Range{}, splitKey),
-		Copy:               true,
+		Copy:               *isCopyCut,
 		CopyBytesPerSecond: int64(*copyMebibytes * (1 << 20)),
 	}}
 	p.Engine = newEngine(p.FS)

@@ -1,9 +1,11 @@
 package storage_test
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/hugepage"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/storage"
@@ -26,7 +29,15 @@ var (
 
 const entryRowCount = 250
 
+// adviseHugePages gives the heap huge pages, as in a node, but does not populate them.
+var adviseHugePages = sync.OnceFunc(func() {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	hugepage.ManageHeap(ctx)
+})
+
 func createSeededStore(b *testing.B, workload *storagetest.Workload) (*storage.Engine, *storage.Store) {
+	adviseHugePages()
 	runtime, directory := env.NewSystem(), b.TempDir()
 	b.Cleanup(runtime.Close)
 	engine := storage.NewEngine(storage.Options{FS: vfs.Default, Runtime: runtime, OnFailure: func(err error) { b.Error(err) }})
@@ -129,6 +140,7 @@ func BenchmarkWrite(b *testing.B) {
 }
 
 func openPlainPebble(b *testing.B, workload *storagetest.Workload) *pebble.DB {
+	adviseHugePages()
 	engine, directory := storage.NewEngine(storage.Options{FS: vfs.Default}), b.TempDir()
 	defer engine.Close()
 	options := storage.NewTuningOptions()
