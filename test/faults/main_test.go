@@ -1,0 +1,106 @@
+package faults
+
+import (
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+var (
+	hitCount        = flag.Int("hits", 2, "splits that each fault of TestEachFault must hit")
+	splitCount      = flag.Int("splits", 12, "splits in TestConsecutiveSplits")
+	faultInterval   = flag.Int("fault-interval", 6, "splits for each fault in TestConsecutiveSplits")
+	pauseTrialCount = flag.Int("pause-trials", 0, "kills of each role in TestCutoverPause")
+	keepsLogs       = flag.Bool("keep-logs", false, "keep the node logs of a run that passes")
+)
+
+const (
+	maxWritePause = 2 * time.Second
+	// maxMissCount bounds the consecutive faults that may miss their split.
+	maxMissCount = 10
+)
+
+func TestMain(m *testing.M) { harness.Main(m) }
+
+// runUntilHit repeats plan until its fault hits the split, and returns the longest pause of all repeats.
+func (a *audit) runUntilHit(plan splitPlan) (longestPause time.Duration) {
+	for range maxMissCount {
+		result := a.runSplit(plan)
+		if longestPause = max(longestPause, result.longestPause); result.isHit {
+			return longestPause
+		}
+	}
+	require.FailNow(a.t, "the faults miss the splits", "fault %s missed %d in a row", plan.fault.name, maxMissCount)
+	return 0
+}
+
+// TestEachFault injects each fault in turn into a running split and into a cutover.
+func TestEachFault(t *testing.T) {
+	for _, f := range allFaults {
+		t.Run(f.name, func(t *testing.T) {
+			t.Parallel()
+			a := startAudit(t)
+			a.runSplit(splitPlan{})
+			for index := range *hitCount {
+				plan := newRandomPlan(&f)
+				plan.isAtEnd = index%2 == 1
+				a.runUntilHit(plan)
+			}
+			a.finish()
+		})
+	}
+}
+
+// TestConsecutiveSplits races splits against aborts, moves and random faults.
+func TestConsecutiveSplits(t *testing.T) {
+	t.Parallel()
+	a := startAudit(t)
+	for index := 1; a.splitCount < *splitCount; index++ {
+		if rand.IntN(10) == 0 {
+			a.startMove()
+		}
+		if index%*faultInterval != 0 {
+			a.runSplit(newRandomPlan(nil))
+			continue
+		}
+		// A fault that loses data is drawn less often, because its repair verifies every shard twice.
+		f := chooseOne(allFaults...)
+		if f.losesData {
+			f = chooseOne(allFaults...)
+		}
+		a.runUntilHit(newRandomPlan(&f))
+	}
+	a.finish()
+}
+
+// TestCutoverPause measures how long writes stop when one node dies at the cutover, and stays down.
+func TestCutoverPause(t *testing.T) {
+	if *pauseTrialCount == 0 {
+		t.Skip("it asserts a duration, so it runs only with -pause-trials")
+	}
+	for _, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			a := startAudit(t)
+			var pauses []time.Duration
+			for index := range *pauseTrialCount {
+				a.waitForRepair()
+				pauses = append(pauses, a.runUntilHit(splitPlan{
+					cut:   []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index%2],
+					fault: &killFault, targetsLeader: role == "leader", isAtEnd: true, downtime: maxWritePause + time.Second/2,
+				}).Round(time.Millisecond))
+			}
+			slices.Sort(pauses)
+			t.Logf("longest write pause of each trial: %v", pauses)
+			assert.LessOrEqual(t, slices.Max(pauses), maxWritePause)
+			a.finish()
+		})
+	}
+}
