@@ -168,3 +168,24 @@ func TestDueReadLogsExpiryBeforeItAnswers(t *testing.T) {
 		s.Zero(s.get(seatKey).Version)
 	})
 }
+
+func TestExpiredRecordIsNotServedWhileClocksAreUnknown(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Second))
+		// The leader's readings of the other clocks go out of date during a pause of all machines.
+		var resumes []func()
+		for _, m := range s.Machines {
+			resumes = append(resumes, m.Pause())
+		}
+		s.RunFor(time.Minute)
+		pings := s.Network.Drop(func(p *Packet) bool { return p.Message.Ping != nil })
+		for _, resume := range resumes {
+			resume()
+		}
+		var read *Operation
+		s.suspendTask(s.leader, "read.before", func() { read = s.sendOnce(s.leader, NewGet(seatKey)) })()
+		s.RunFor(100 * time.Millisecond)
+		pings.Release()
+		s.Zero(s.waitForResponse(read).Records[0].Version)
+	})
+}

@@ -157,6 +157,21 @@ func TestOverlayDiesWithTerm(t *testing.T) {
 	})
 }
 
+// Raft drops proposals during a transfer. The leader proposes nothing during
+// its own transfers, so the test injects one.
+func TestOverlayDiesWithDroppedProposal(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		term := s.FindRoute(splitKey).Term
+		transfer := s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgTimeoutNow))
+		s.injectMessage(s.follower, s.leader, s.parentID, &peerpb.Raft{Type: int32(raftpb.MsgTransferLeader)})
+		s.waitForInterception(transfer)
+		s.Equal(pb.Outcome_OUTCOME_REJECTED, s.waitForResponse(s.sendOnce(s.leader, newPutIfAbsent(seatKey, "dropped", 0))).Outcome)
+
+		s.executeThrough(s.leader, newPutIfAbsent(seatKey, "second", 0))
+		s.Equal(term, s.FindRoute(splitKey).Term)
+	})
+}
+
 // No replica forwards a proposal, so the test injects one.
 func TestEntryEvaluatedInAnotherTermHasNoEffect(t *testing.T) {
 	runScenario(t, func(s *scenario) {
