@@ -117,7 +117,10 @@ func (m *mover) enterJoint(incoming, outgoing *pb.Replica, done func(error)) boo
 	}
 	voters, liveCount := describeConfiguration(next).Voters, 0
 	for _, voter := range voters {
-		if m.leader.shared.Peers.IsLive(next.FindReplica(ids.ReplicaID(voter)).NodeID()) {
+		// A node that has just started takes every peer for live.
+		id := ids.ReplicaID(voter)
+		hasResponded := id == m.leader.replica.id || m.leader.followers.get(id).hasResponded
+		if hasResponded && m.leader.shared.Peers.IsLive(next.FindReplica(id).NodeID()) {
 			liveCount++
 		}
 	}

@@ -171,3 +171,19 @@ func TestQuiescentShardReplacesLeaderWithCorruptStore(t *testing.T) {
 	c.RunFor(4 * time.Second)
 	c.Check()
 }
+
+func TestRestartedLeaderKeepsVoterThatItsMajorityNeeds(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, nil)
+	survivors := c.Machines[:2]
+	c.Machines[2].Kill()
+	for _, m := range survivors {
+		m.Kill()
+		m.Start()
+	}
+	c.RunFor(time.Second)
+	move := &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: uint64(survivors[0].ID)}}
+	_, err := c.ExecuteCommand(&peerpb.Command{ShardId: c.FindRoute(splitKey).Shard.Id, Action: move})
+	require.ErrorContains(t, err, "no live majority")
+	c.Check()
+}
