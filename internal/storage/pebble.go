@@ -83,6 +83,7 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 		},
 	}
 	if e.options.Deterministic {
+		options.Experimental.FileCacheShards = 1 // the core count would change the size of the OPTIONS file
 		options.DisableAutomaticCompactions, options.DisableTableStats = true, true
 		options.Cleaner = newRetainingCleaner(pebble.DeleteCleaner{}.Clean)
 	}

@@ -209,6 +209,9 @@ func (c *Cluster) compareReplicas() error {
 		var first *pb.Verification
 		for _, replica := range route.Shard.Replicas {
 			m := c.FindMachine(replica.NodeID())
+			if m == nil {
+				return fmt.Errorf("shard {%v} has a replica on a wiped node", route.Shard)
+			}
 			var result *pb.Verification
 			c.RunUntil(func() bool {
 				if m.IsRunning() {

@@ -152,12 +152,13 @@ func (c *Cluster) setNodeState(id ids.NodeID, state pb.Node_State) {
 func (c *Cluster) startOperator(maxInterval time.Duration) {
 	c.repeat(maxInterval, &c.isHealed, func() {
 		gateway, route := c.drawRunningMachine(), drawElement(c, c.listRoutes())
-		if route == nil {
+		other := drawElement(c, c.Machines).ID
+		if route == nil || other == 0 { // a move to no node would leave too few voters for the faults
 			return
 		}
 		ignoreResult := func(*peerpb.CommandResult) {}
 		command := &peerpb.Command{ShardId: route.Shard.Id}
-		member, other := drawElement(c, route.Shard.Replicas).NodeId, drawElement(c, c.Machines).ID
+		member := drawElement(c, route.Shard.Replicas).NodeId
 		switch c.Rand().IntN(12) {
 		case 0, 1, 2, 3, 4:
 			c.splitAtRandom(gateway)
