@@ -31,7 +31,7 @@ func TestScaleLosingAZone(t *testing.T) {
 				backgroundRate: 200, sharesMemory: true,
 			})
 			c.scheduler.RunFor(contactWindow + stableInterval)
-			steady := measure(c, func() { c.scheduler.RunFor(10 * time.Second) })
+			steady := measure(c, func() { c.scheduler.RunFor(30 * time.Second) })
 			t.Logf("steady: %v", steady)
 			require.Zero(t, c.moveCount)
 			require.Zero(t, steady.txnsPerSecond, "liveness and load stay out of the log")
