@@ -1,0 +1,54 @@
+# Placement
+
+## Problem
+
+After a split both children sit on the parent's three nodes. Placement has to spread them within seconds, rebuild lost replicas, and otherwise do nothing: a needless move copies 25 GB, and an oscillating balancer does so forever.
+
+## Decisions
+
+### Termination by construction
+
+Thresholds and cool-downs alone only slow an oscillation. Here each rule must lower its own measure and leave those of higher rules no worse: missing voters, shared failure domains, then the sums of squares of each node's work, replica count and leader count. `TestEachActionLowersThePotential` checks this on single actions with every delay removed. Two more properties check that random clusters come to rest when true CPU costs differ from the estimate by up to 2x, and that readings with 5% noise repeat no action. Each passed 1,200 random cases.
+
+Three choices follow from that argument:
+
+- **Decide on work, trigger on pressure.** CPU readings lag by a second, and saturate. Work is computed from shard rates and the projected layout, so it changes as soon as an action is decided. Pressure only says where to look.
+- **Never move the leader's replica.** Where the leadership lands would be outside the plan. A drain transfers first.
+- **Balance may not worsen work**, or it would undo relief.
+
+The rule "the target ends below 85% of the source" also means that a single hot shard is never moved. That matters, because a move would block the split that it needs.
+
+### Finding a target
+
+Repairing a zone by comparing each shard with each node is 10,000 x 3,300 comparisons a round. Nodes are kept sorted within each zone, so a choice costs about one comparison for each zone. If the best node has no free slot, the shard waits, because a worse one would need a second move. The simulated loss of a zone takes exactly one move for each lost replica at every size (10,001 at 5,000 nodes), and 26 s after the timeout, whatever the size.
+
+Ties among equally loaded nodes are broken by a hash of ID and count. By ID alone, shards would fall into a few disjoint triples, and a dead node would have only two sources of snapshots.
+
+## What real clusters showed
+
+Runs of `bench onsale --local-nodes 6 --no-split --shard-size 2GiB --share-preload --disk-throttle 50MB --request-timeout 1s` at 70,000 to 90,000 writes/s. The machine was shared, with a load average of 50 to 130 on 32 cores, and p99 often exceeded 25 ms even at 2,000 writes/s. The order of events is reliable; latencies are not. Every run passed the checker.
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| Overload with low CPU and no storage pressure | neither reading shows a slow log or a serial bottleneck | refusing 1% of requests counts as pressure | the first moves of three runs had this reason |
+| Moves began 6.6 s after the cutover | children start with empty memory tables, so storage pressure vanishes for a while | pressure is remembered for 6 s | 0.7 to 1.2 s |
+| The split began 28 s after the surge | refusals come in bursts between flushes, never for three windows in a row | storage pressure also starts a split | 15 to 33 s: no clear gain, as the pressure fluctuates too |
+| A move never finished | with several tables waiting, the checkpoint waited for only one flush. The snapshot predated the learner, which refused it after receiving 1.3 GB | the checkpoint waits for every sealed table | snapshots are accepted |
+| A second snapshot followed the first | a new child has no durable index yet, so no log was kept for its learner | keep the log from the applied index | one snapshot |
+| A child split 0.1 s after its move, and blocked the next move for 15 s | the split's cool-down had expired during the move | 15 s of cool-down after a move | not measured |
+
+Wrong guess: the unfinished move was first blamed on leaders that step down when their apply stalls. Logging the end of each transfer showed the real error in the next failing run. The modelled shards could have found none of the last three.
+
+## Time to relief: not met
+
+Disk-bound, last run (85,000/s, 50 MB/s): the split began 15 s after the surge and took 6 s; the moves began 1 s later. Each waited 6 s for its checkpoint, copied 1.3 GB in 30 s, and replayed the backlog for 26 s. They ended 86 s after the surge, against a target of 60 s, and p99 did not stay under 25 ms afterwards. The offered rate was probably above 1.5 times the sustained capacity, which could not be measured on this machine.
+
+The copy and the replay are bound by the target's disk, which must write the child and all that arrives meanwhile. For a child of S bytes whose load takes a share u of a disk of B bytes/s, that is about S / (B (1 - u)). At 1.5 times the capacity u is 0.75, so 1 GB needs about 80 s at 50 MB/s and 40 s at 100 MB/s, less whatever compaction is put off. A faster decision cannot gain more than the first 15 s.
+
+CPU-bound (one core a node, 90,000/s, 128 MiB): the split began 5 to 6 s after the surge and took 2.4 s, the two moves began 1.1 and 3.1 s later and took 3 to 4 s, and no request failed from 10 s after the surge. The pinned cores were shared with other processes, p99 never returned under 25 ms, and a run at 120,000/s never recovered. This needs separate machines. In the model, two hot leaders are apart within 2 s, and three actions in all end the pressure.
+
+## Not done
+
+- A shard moves one replica at a time, so the third node of a split waits for a second round of moves. It is a follower of both children and in neither's quorum by then.
+- Relief assumes equal nodes.
+- An operator's pins are in the leader's memory, and are lost with it.
