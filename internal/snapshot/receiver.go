@@ -70,7 +70,7 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 
 func (r *receiver) start(offer *peerpb.SnapshotOffer) error {
 	for _, file := range offer.Files {
-		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) {
+		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) || file.Name == "." {
 			return fmt.Errorf("snapshot file name %q is not a base name", file.Name)
 		}
 	}
