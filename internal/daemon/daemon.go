@@ -45,8 +45,9 @@ const shutdownTimeout = 5 * time.Second
 var ErrWrongCluster = errors.New("refusing to start")
 
 type daemon struct {
-	config      Config
-	credentials *security.NodeCredentials
+	config       Config
+	credentials  *security.NodeCredentials
+	maxOpenFiles uint64
 
 	transport *transport.Transport
 	node      *node.Node
@@ -58,8 +59,12 @@ type daemon struct {
 // Run runs a node until ctx ends, then stops it gracefully. config must be
 // complete. If the node can no longer trust its disk, Run ends the process.
 func Run(ctx context.Context, config Config) (err error) {
-	growFileTable()
-	d := &daemon{config: config}
+	var openFiles syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
+		return err
+	}
+	growFileTable(openFiles.Cur)
+	d := &daemon{config: config, maxOpenFiles: openFiles.Cur}
 	if config.CertsDirectory != "" {
 		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {
 			return err
@@ -118,6 +123,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usa
 		Network: d.transport, Witness: witness,
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetCPUUtilization: usage.getCPUUtilization,
+		MaxOpenFiles:      d.maxOpenFiles,
 		OnFailure:         d.exit,
 		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes / 2, RowCacheBytes: config.CacheBytes / 2},
 		Config: replica.Config{
@@ -160,14 +166,10 @@ func (d *daemon) serve(ctx context.Context) error {
 			return d.formation.Init(ctx, request)
 		},
 	})
-	var openFiles syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
-		return err
-	}
 	wasMember := d.GetID() != 0
 	d.formation, err = formation.Open(formation.Options{
 		Member: d, Dial: d.dial, Logger: config.Logger, DataDirectory: config.DataDirectory,
-		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, MaxOpenFiles: openFiles.Cur,
+		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, MaxOpenFiles: d.maxOpenFiles,
 	})
 	if err != nil {
 		return err
@@ -210,6 +212,9 @@ func (d *daemon) serve(ctx context.Context) error {
 
 // start starts the parts that need the node's identity.
 func (d *daemon) start() error {
+	if err := waitForCallback(d.node.PrepareStores); err != nil {
+		return err
+	}
 	if err := d.node.Start(); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/directory"
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/formationpb"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/localcluster"
@@ -194,7 +195,7 @@ func TestConcurrentInitsFoundOneCluster(t *testing.T) {
 }
 
 func TestInitRefusesMoreReplicasThanOpenFilesAllow(t *testing.T) {
-	descriptions := []*formationpb.Description{{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * openFilesPerReplica}}
+	descriptions := []*formationpb.Description{{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * diskio.OpenFilesPerReplica}}
 	_, err := selectFounding(descriptions, nil)
 	require.NoError(t, err)
 	_, err = selectFounding(descriptions, [][]byte{[]byte("m")})

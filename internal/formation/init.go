@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/directory"
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/formationpb"
 )
 
@@ -22,8 +23,6 @@ const (
 	startTimeout     = 10 * time.Second
 	maxParallelCalls = 64
 	clusterIDLength  = 16
-	// openFilesPerReplica covers the 8 files that an empty store keeps open, one table, and connections.
-	openFilesPerReplica = 10
 )
 
 // Init founds a cluster on request.Addresses, this node and its join
@@ -142,10 +141,8 @@ func checkCapacity(plan *directory.Plan, descriptions []*formationpb.Description
 		}
 	}
 	for index, node := range plan.GetNodes() {
-		replicaCount, limit := replicaCounts[node.Id], descriptions[index].MaxOpenFiles
-		if limit != 0 && replicaCount*openFilesPerReplica > limit {
-			return status.Errorf(codes.FailedPrecondition, "node %s would hold %d replicas, which need %d open files, but its limit is %d; use more nodes or fewer shards, or raise the hard limit (ulimit -Hn)",
-				node.Address, replicaCount, replicaCount*openFilesPerReplica, limit)
+		if err := diskio.CheckOpenFileLimit(replicaCounts[node.Id], descriptions[index].MaxOpenFiles); err != nil {
+			return status.Errorf(codes.FailedPrecondition, "node %s %v", node.Address, err)
 		}
 	}
 	return nil

@@ -1,12 +1,16 @@
 package node
 
 import (
+	"fmt"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/gateway"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/split"
 	"github.com/finchline/splitkv/internal/statepb"
 )
 
@@ -20,6 +24,22 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool {
 func (h replicaHost) GetDiskFreeBytes() int64    { return h.housekeeper.diskFreeBytes.Load() }
 func (h replicaHost) GetCPUUtilization() float64 { return h.options.GetCPUUtilization() }
 func (h replicaHost) Fail(err error)             { h.options.OnFailure(err) }
+
+func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
+	storeCount := addedCount
+	for _, r := range h.replicas.list() {
+		if storeCount++; split.IsRunning(r.View().Split) {
+			storeCount += 2 // the staging children
+		}
+	}
+	// The reserve is for stores that the node cannot refuse: the children of
+	// splits that other nodes lead, and snapshots that are already arriving.
+	reserve := h.options.MaxOpenFiles / 10
+	if err := diskio.CheckOpenFileLimit(uint64(storeCount), h.options.MaxOpenFiles-reserve); err != nil {
+		return fmt.Errorf("node %d %w", h.shared.NodeID, err)
+	}
+	return nil
+}
 
 func (h replicaHost) AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error)) {
 	h.directory.AllocateSplit(parent, automatic, done)

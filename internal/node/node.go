@@ -54,6 +54,8 @@ type Options struct {
 	Address, Machine, Zone string
 	// GetCPUUtilization returns the fraction of the process's cores in recent use.
 	GetCPUUtilization func() float64
+	// MaxOpenFiles is the process's limit, or zero if it has none.
+	MaxOpenFiles uint64
 	// OnFailure reports an error after which the process must exit.
 	OnFailure func(error)
 
@@ -72,8 +74,8 @@ type Node struct {
 	routes  *routing.Table
 	// diskEpoch is what the witness stores beside the log's position.
 	diskEpoch atomic.Uint64
-	// foundingStores are open from Initialize until Start.
-	foundingStores map[ids.ShardID]*storage.Store
+	// preparedStores are open from Initialize or PrepareStores until Start.
+	preparedStores map[ids.ShardID]replica.Options
 
 	// Start sets the rest.
 	replicas      *replicaSet
@@ -86,7 +88,7 @@ type Node struct {
 // Open locks the data directory, creating it if needed, and reads the log.
 func Open(options Options) (_ *Node, err error) {
 	layout := catalog.Layout(options.Directory)
-	n := &Node{options: options, routes: routing.NewTable(), foundingStores: make(map[ids.ShardID]*storage.Store)}
+	n := &Node{options: options, routes: routing.NewTable(), preparedStores: make(map[ids.ShardID]replica.Options)}
 	if err := createDirectories(options.FS, layout); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
 	}

@@ -39,6 +39,13 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	if free := s.shared.Host.GetDiskFreeBytes(); free < needed {
 		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", needed, s.shared.NodeID, free)
 	}
+	// Repairing a replica that the node already holds adds no lasting store.
+	if record := s.shared.Catalog.Get(shard); record == nil || isTombstone(record) {
+		if err := s.shared.Host.CheckOpenFileLimit(1); err != nil {
+			s.shared.Logger.Warn("refusing a replica", "shard", shard, "error", err)
+			return err
+		}
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if r := s.running[shard]; r != nil && r.ID() == id && offer.LeaderTerm != 0 {

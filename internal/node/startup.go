@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -29,7 +30,8 @@ var foundingEntry = ids.EntryID{Term: 1, Index: 1}
 // seedVersion is the version of the rows in seed tables.
 const seedVersion ids.Version = 1
 
-const maxParallelCreations = 32
+// maxParallelStores are created or opened at a time, because each waits for a series of fsyncs.
+const maxParallelStores = 32
 
 func createDirectories(fs vfs.FS, layout catalog.Layout) error {
 	for _, path := range []string{layout.Log(), layout.Stores(), layout.Splits(), layout.Snapshots()} {
@@ -104,7 +106,6 @@ func (n *Node) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan,
 	}, func(batch *catalog.Batch) { batch.EditIdentity(func(*statepb.Identity) {}) })
 }
 
-// createFoundingStores creates several stores at a time, because each waits for a series of fsyncs.
 func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTables []string, done func([]*statepb.Catalog, error)) {
 	var records []*statepb.Catalog
 	for _, shard := range plan.GetShards() {
@@ -131,17 +132,56 @@ func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTab
 			done(nil, err)
 			return
 		}
-		env.ForEach(n.options.Runtime, len(records), maxParallelCreations, create, func(err error) {
+		env.ForEach(n.options.Runtime, len(records), maxParallelStores, create, func(err error) {
 			for index, record := range records {
-				n.foundingStores[record.Shard.ShardID()] = stores[index]
+				n.preparedStores[record.Shard.ShardID()] = replica.Options{Store: stores[index], FirstLeader: record.Shard.Replicas[0].ReplicaID()}
 			}
 			done(records, err)
 		})
 	})
 }
 
+// PrepareStores shortens the Start that must follow it, by opening the stores
+// in parallel. A store that fails to open is left for Start to diagnose.
+func (n *Node) PrepareStores(done func(error)) {
+	records := slices.DeleteFunc(n.listUsableRecords(), func(record *statepb.Catalog) bool {
+		return n.preparedStores[record.Shard.ShardID()].Store != nil
+	})
+	stores := make([]*storage.Store, len(records))
+	env.ForEach(n.options.Runtime, len(records), maxParallelStores, func(index int) error {
+		stores[index], _ = n.shared.Engine.Open(n.shared.Layout.Store(records[index].Directory))
+		return nil
+	}, func(err error) {
+		for index, record := range records {
+			n.preparedStores[record.Shard.ShardID()] = replica.Options{Store: stores[index]}
+		}
+		done(err)
+	})
+}
+
+// listUsableRecords returns, in shard order, the records that claim a complete store.
+func (n *Node) listUsableRecords() (usable []*statepb.Catalog) {
+	for _, shard := range n.shared.Catalog.Shards() {
+		if record := n.shared.Catalog.Get(shard); record.State == statepb.Catalog_STATE_ACTIVE || record.State == statepb.Catalog_STATE_FROZEN {
+			usable = append(usable, record)
+		}
+	}
+	return usable
+}
+
+// closePreparedStores closes the stores that no replica has taken.
+func (n *Node) closePreparedStores() {
+	for _, shard := range slices.Sorted(maps.Keys(n.preparedStores)) {
+		if store := n.preparedStores[shard].Store; store != nil {
+			store.Close(func() {})
+		}
+	}
+	clear(n.preparedStores)
+}
+
 // Start opens the stores of an initialized node and starts its replicas.
 func (n *Node) Start() (err error) {
+	defer n.closePreparedStores()
 	identity, shared, options := n.shared.Catalog.Identity(), n.shared, n.options
 	shared.NodeID = ids.NodeID(identity.NodeId)
 	n.replicas = newReplicaSet(n)
@@ -194,11 +234,8 @@ func (n *Node) Start() (err error) {
 // corrupt, or does not fit its log, is left for a snapshot to replace.
 func (n *Node) openStores() (opened []replica.Options, _ error) {
 	records := n.shared.Catalog
-	for _, shard := range records.Shards() {
-		record := records.Get(shard)
-		if record.State != statepb.Catalog_STATE_ACTIVE && record.State != statepb.Catalog_STATE_FROZEN {
-			continue
-		}
+	for _, record := range n.listUsableRecords() {
+		shard := record.Shard.ShardID()
 		options, err := n.openStore(shard, record)
 		switch {
 		case err == nil:
@@ -219,9 +256,8 @@ var errStoreMismatch = errors.New("the store does not fit the log")
 func isDamage(err error) bool { return storage.IsCorruption(err) || errors.Is(err, errStoreMismatch) }
 
 func (n *Node) openStore(shard ids.ShardID, record *statepb.Catalog) (options replica.Options, err error) {
-	if options.Store = n.foundingStores[shard]; options.Store != nil {
-		delete(n.foundingStores, shard)
-		options.FirstLeader = record.Shard.Replicas[0].ReplicaID()
+	if options = n.preparedStores[shard]; options.Store != nil {
+		delete(n.preparedStores, shard)
 	} else if options.Store, err = n.shared.Engine.Open(n.shared.Layout.Store(record.Directory)); err != nil {
 		return options, err
 	}

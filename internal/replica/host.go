@@ -77,6 +77,8 @@ type Host interface {
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool
 	GetDiskFreeBytes() int64
 	GetCPUUtilization() float64
+	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
+	CheckOpenFileLimit(addedCount int) error
 	AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error))
 	RecordVerification(id uint64, verification *pb.Verification)
 	// NotifyChange reports that a replica's View has changed.

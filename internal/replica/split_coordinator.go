@@ -101,6 +101,10 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	if liveCount <= len(applied.Shard.Replicas)/2 {
 		return status.Errorf(codes.FailedPrecondition, "only %d of shard %d's %d replicas are live", liveCount, applied.Shard.Id, len(applied.Shard.Replicas))
 	}
+	const childCount = 2
+	if err := l.shared.Host.CheckOpenFileLimit(childCount); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
+	}
 	needed := l.shared.Config.DiskReserveBytes
 	if request.Cut == pb.Cut_CUT_COPY {
 		needed += applied.store.DiskBytes()
