@@ -1,0 +1,245 @@
+package snapshot
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"path"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/sim"
+)
+
+const (
+	senderID   ids.NodeID     = 1
+	receiverID ids.NodeID     = 2
+	layout     catalog.Layout = "/node"
+)
+
+// files has the sizes at which chunk numbering can go wrong, and exceeds the window.
+var files = func() map[string][]byte {
+	random, contents := rand.NewChaCha8([32]byte{}), map[string][]byte{}
+	for name, size := range map[string]int{"a": 0, "b": 1, "c": chunkBytes, "d": 0, "e": windowChunks*chunkBytes + 1} {
+		contents[name] = make([]byte, size)
+		_, _ = random.Read(contents[name]) // cannot fail
+	}
+	return contents
+}()
+
+// fixture is two nodes and the network between them.
+type fixture struct {
+	*sim.Scheduler
+	t                *testing.T
+	sender, receiver *Manager
+	// intercept may change a message, and returns how many copies arrive.
+	intercept func(*peerpb.SnapshotMessage) (copyCount int)
+	maxDelay  time.Duration
+
+	checkpointErr, installErr error
+	checkpointCount           int
+	installedNames            []string
+	results                   []error
+}
+
+func newFixture(t *testing.T, seed uint64) *fixture {
+	f := &fixture{Scheduler: sim.NewScheduler(seed), t: t, maxDelay: time.Millisecond}
+	f.intercept = func(*peerpb.SnapshotMessage) int { return 1 }
+	f.sender, f.receiver = f.newManager(senderID), f.newManager(receiverID)
+	return f
+}
+
+func (f *fixture) newManager(self ids.NodeID) *Manager {
+	disk := sim.NewDisk()
+	require.NoError(f.t, errors.Join(disk.MkdirAll(layout.Stores(), 0o700), disk.MkdirAll(layout.Snapshots(), 0o700),
+		diskio.SyncDirectory(disk, string(layout)), diskio.SyncDirectory(disk, "/")))
+	return NewManager(Options{
+		Runtime: f.NewProcess("node"), Logger: slog.New(slog.DiscardHandler), FS: disk, Layout: layout, BytesPerSecond: 64 << 20,
+		Send:       func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
+		VerifyFile: func(string) error { return nil },
+		CheckOffer: func(*peerpb.SnapshotOffer) error { return nil },
+		Install: func(_ ids.NodeID, _ *peerpb.SnapshotOffer, name string, done func(error)) {
+			if f.installErr == nil {
+				f.installedNames = append(f.installedNames, name)
+			}
+			f.After(time.Second, func() { done(f.installErr) })
+		},
+	})
+}
+
+func (f *fixture) deliver(from, to ids.NodeID, message *peerpb.SnapshotMessage) {
+	target := map[ids.NodeID]*Manager{senderID: f.sender, receiverID: f.receiver}[to]
+	for range f.intercept(message) {
+		f.After(f.DrawDuration(0, f.maxDelay), func() { target.Receive(from, message) })
+	}
+}
+
+// writeCheckpoint writes its files only after a delay, during which the transfer may end.
+func (f *fixture) writeCheckpoint(directory string, done func(error)) {
+	f.checkpointCount++
+	f.After(50*time.Millisecond, func() {
+		err := f.sender.options.FS.MkdirAll(directory, 0o700)
+		for name, content := range files {
+			file, createErr := f.sender.options.FS.Create(path.Join(directory, name), vfs.WriteCategoryUnspecified)
+			require.NoError(f.t, createErr)
+			_, writeErr := file.Write(content)
+			err = errors.Join(err, writeErr, file.Close())
+		}
+		done(errors.Join(err, f.checkpointErr))
+	})
+}
+
+func (f *fixture) send() *Transfer {
+	offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}}
+	return f.sender.Send(receiverID, offer, f.writeCheckpoint, func(err error) { f.results = append(f.results, err) })
+}
+
+// finish runs past every timeout. Only installed stores may remain, and each must survive a power loss whole.
+func (f *fixture) finish() {
+	f.t.Helper()
+	f.RunFor(time.Minute)
+	require.Empty(f.t, f.sender.transfers)
+	require.Empty(f.t, f.receiver.transfers)
+	require.Zero(f.t, f.receiver.incomingCount)
+	checkpoints, err := f.sender.options.FS.List(layout.Snapshots())
+	require.NoError(f.t, err)
+	require.Empty(f.t, checkpoints)
+	stores, err := f.receiver.options.FS.List(layout.Stores())
+	require.NoError(f.t, err)
+	require.ElementsMatch(f.t, f.installedNames, stores)
+
+	disk := f.receiver.options.FS.(*sim.Disk).CloneAfterPowerLoss(f.Rand())
+	for _, store := range stores {
+		for name, expected := range files {
+			actual, err := diskio.ReadFile(disk, path.Join(layout.Store(store), name))
+			require.NoError(f.t, err)
+			require.True(f.t, string(expected) == string(actual), "file %s differs", name)
+		}
+	}
+}
+
+func TestTransferSurvivesLossDuplicationAndReordering(t *testing.T) {
+	for seed := range uint64(30) {
+		f := newFixture(t, seed)
+		f.maxDelay = 2 * repeatInterval
+		f.intercept = func(message *peerpb.SnapshotMessage) int {
+			if message.End != nil {
+				return 2
+			}
+			return f.Rand().IntN(3)
+		}
+		f.send()
+		f.finish()
+		require.Len(t, f.results, 1, "seed %d", seed)
+		require.Len(t, f.installedNames, 1, "seed %d: %v", seed, f.results)
+		require.Equal(t, 1, f.checkpointCount, "seed %d", seed)
+	}
+}
+
+func TestSlowTransferIsPacedAndDoesNotTimeOut(t *testing.T) {
+	f := newFixture(t, 1)
+	f.receiver.options.BytesPerSecond = chunkBytes / 2
+	transfer := f.send()
+	require.True(t, f.RunUntil(func() bool { return len(f.results) > 0 }, time.Minute))
+	require.Equal(t, []error{nil}, f.results)
+	require.Greater(t, f.Elapsed(), 2*(windowChunks+1)*time.Second)
+	byteCount, totalBytes := transfer.GetProgress()
+	require.EqualValues(t, (windowChunks+1)*chunkBytes+2, totalBytes)
+	require.Equal(t, totalBytes, byteCount)
+	f.finish()
+}
+
+func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
+	injected := errors.New("injected failure")
+	changeMessages := func(change func(*peerpb.SnapshotMessage)) func(*fixture) {
+		return func(f *fixture) {
+			f.intercept = func(message *peerpb.SnapshotMessage) int { change(message); return 1 }
+		}
+	}
+	changeChunk := func(change func(*peerpb.SnapshotChunk)) func(*fixture) {
+		return changeMessages(func(message *peerpb.SnapshotMessage) {
+			if message.Chunk.GetIndex() == 5 {
+				change(message.Chunk)
+			}
+		})
+	}
+	renameFile := func(name string) func(*fixture) {
+		return changeMessages(func(message *peerpb.SnapshotMessage) {
+			if offered := message.Offer.GetFiles(); len(offered) > 0 {
+				offered[1].Name = name
+			}
+		})
+	}
+	for name, test := range map[string]struct {
+		prepare func(*fixture)
+		message string
+	}{
+		"flipped bit":       {changeChunk(func(chunk *peerpb.SnapshotChunk) { chunk.Data[9] ^= 1 }), "chunk 5 has the wrong size or checksum"},
+		"empty chunk":       {changeChunk(func(chunk *peerpb.SnapshotChunk) { chunk.Data, chunk.Checksum = nil, 0 }), "chunk 5 has the wrong size or checksum"},
+		"parent directory":  {renameFile("../b"), "is not a base name"},
+		"absolute name":     {renameFile("/b"), "is not a base name"},
+		"subdirectory":      {renameFile("a/b"), "is not a base name"},
+		"empty name":        {renameFile(""), "is not a base name"},
+		"current directory": {renameFile("."), "is not a base name"},
+		"refused offer": {func(f *fixture) {
+			f.receiver.options.CheckOffer = func(*peerpb.SnapshotOffer) error { return injected }
+		}, injected.Error()},
+		"corrupt source":   {func(f *fixture) { f.sender.options.VerifyFile = func(string) error { return injected } }, injected.Error()},
+		"checkpoint fails": {func(f *fixture) { f.checkpointErr = injected }, injected.Error()},
+		"install fails":    {func(f *fixture) { f.installErr = injected }, injected.Error()},
+		"full disk":        {func(f *fixture) { f.receiver.options.FS.(*sim.Disk).SetFreeBytes(3 * chunkBytes) }, "no space left"},
+		"partition": {func(f *fixture) {
+			f.After(60*time.Millisecond, func() { f.intercept = func(*peerpb.SnapshotMessage) int { return 0 } })
+		}, errTimeout.Error()},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			test.prepare(f)
+			f.send()
+			f.finish()
+			require.Len(t, f.results, 1)
+			require.ErrorContains(t, f.results[0], test.message)
+			require.Empty(t, f.installedNames)
+		})
+	}
+}
+
+func TestCancelOrCloseAtAnyMomentEndsTheTransferOnce(t *testing.T) {
+	for seed := range uint64(60) {
+		f := newFixture(t, seed)
+		transfer, doneCount := f.send(), 0
+		f.RunFor(f.DrawDuration(0, 120*time.Millisecond))
+		switch countDone := func() { doneCount++ }; seed % 3 {
+		case 0:
+			transfer.Cancel()
+			countDone()
+		case 1:
+			f.sender.Close(countDone)
+		case 2:
+			f.receiver.Close(countDone)
+		}
+		f.finish()
+		require.Equal(t, 1, doneCount, "seed %d", seed)
+		require.Len(t, f.results, 1, "seed %d", seed)
+		require.ErrorContains(t, f.results[0], errClosed.Error(), "seed %d", seed)
+	}
+}
+
+func TestReceiverRefusesTransfersBeyondItsLimit(t *testing.T) {
+	f := newFixture(t, 1)
+	for range maxIncoming + 1 {
+		f.send()
+	}
+	f.finish()
+	require.Len(t, f.installedNames, maxIncoming)
+	require.Equal(t, maxIncoming, f.checkpointCount, "a refused offer must cost no checkpoint")
+	require.EqualError(t, errors.Join(f.results...), errBusy.Error())
+}
