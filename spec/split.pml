@@ -28,7 +28,7 @@ mtype = {
 	ACTIVATE, FREEZE_PARENT, CREATE_CHILD, MARK_DURABLE, CHILD_ENTRY, DELETE_PARENT
 };
 
-/* The data: one counter in the left child's range, and the retry table of one increment. */
+/* The rows: one counter in the left child's range, and the retry table of one increment. */
 typedef Store { byte counter; bit hasResult };
 
 /* The result of replaying a node's shared log. */

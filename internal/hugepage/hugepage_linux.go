@@ -35,7 +35,7 @@ func ManageHeap(ctx context.Context) {
 	if unix.Sysinfo(&system) != nil {
 		return
 	}
-	size := min(uint64(runtime.GOMAXPROCS(0))*bytesPerCore, maxBytes, uint64(system.Totalram)*uint64(system.Unit)/4)
+	size := min(uint64(runtime.GOMAXPROCS(0))*bytesPerCore, maxBytes, uint64(system.Totalram)*uint64(system.Unit)/4) //nolint:unconvert // Totalram is a uint32 on 32-bit systems
 	go populateAhead(ctx, adviseHeap(size), size)
 }
 
