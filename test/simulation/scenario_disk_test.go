@@ -33,11 +33,15 @@ func (s *scenario) putRows(rowCount int) {
 	}
 }
 
+// beginSlowCopy returns once every replica has fixed the rows that it will copy.
 func (s *scenario) beginSlowCopy(bytesPerSecond uint64) *pb.Split {
 	command := s.NewSplitCommand(splitKey, pb.Cut_CUT_COPY)
 	command.GetSplit().CopyBytesPerSecond = bytesPerSecond
 	result, err := s.ExecuteCommand(command)
 	s.NoError(err)
+	for _, m := range s.Machines {
+		s.waitForReach(m, "checkpoint.after")
+	}
 	return result.Split.Split
 }
 
@@ -117,7 +121,8 @@ func TestCopyCutResumesFromLastFinishedFile(t *testing.T) {
 			s.waitForPacket(m.Name+" is ready", matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(m))
 		}
 		s.Equal(1, s.reachCounts[s.other]["checkpoint.before"])
-		s.LessOrEqual(s.reachCounts[s.other]["copy.file.after"], s.reachCounts[s.follower]["copy.file.after"]+2, "each crash may repeat one file")
+		const fileRecorded = "staging.manifest.before"
+		s.LessOrEqual(s.reachCounts[s.other][fileRecorded], s.reachCounts[s.follower][fileRecorded]+2, "each crash may repeat one file")
 		readyReports.Release()
 		s.requireVerified(s.other, split)
 		s.Zero(s.reachCounts[s.other]["excise.before"])
