@@ -45,10 +45,10 @@ Disk-bound, last run (85,000/s, 50 MB/s): the split began 15 s after the surge a
 
 The copy and the replay are bound by the target's disk, which must write the child and all that arrives meanwhile. For a child of S bytes whose load takes a share u of a disk of B bytes/s, that is about S / (B (1 - u)). At 1.5 times the capacity u is 0.75, so 1 GB needs about 80 s at 50 MB/s and 40 s at 100 MB/s, less whatever compaction is put off. A faster decision cannot gain more than the first 15 s.
 
-CPU-bound (one core a node, 90,000/s, 128 MiB): the split began 5 to 6 s after the surge and took 2.4 s, the two moves began 1.1 and 3.1 s later and took 3 to 4 s, and no request failed from 10 s after the surge. The pinned cores were shared with other processes, p99 never returned under 25 ms, and a run at 120,000/s never recovered. This needs separate machines. In the model, two hot leaders are apart within 2 s, and three actions in all end the pressure.
+CPU-bound (one core a node, 90,000/s, 128 MiB): the split began 4 s after the surge and took 2.4 s, the two moves began 1.1 and 3.1 s later and took 3 to 4 s, and no request failed from 10 s after the surge. The pinned cores were shared with other processes, p99 never returned under 25 ms, and a run at 120,000/s never recovered. This needs separate machines. In the model, two hot leaders are apart within 2 s, and three actions in all end the pressure.
 
 ## Not done
 
-- A shard moves one replica at a time, so the third node of a split waits for a second round of moves. It is a follower of both children and in neither's quorum by then.
+- A shard moves one replica at a time, so the third node of a split waits for a second round of moves. By then neither child needs it for a quorum.
 - Relief assumes equal nodes.
 - An operator's pins are in the leader's memory, and are lost with it.
