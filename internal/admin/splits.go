@@ -78,7 +78,9 @@ func (s *Service) ListSplits(ctx context.Context, _ *pb.ListSplitsRequest) (*pb.
 	defer cancel()
 	splits, err := awaitNode(directoryCtx, s, func(n *node.Node, done func([]*pb.Split, error)) { n.Directory().ListSplits(done) })
 	if err != nil {
-		splits, err = s.listLeaderSplits(ctx)
+		if splits, err = s.listLeaderSplits(ctx); err == nil && len(splits) == 0 {
+			err = status.Error(codes.Unavailable, "the system shard does not answer, and no shard's leader knows a split")
+		}
 	}
 	// The directory hears of a change a moment after this node may have.
 	splits = slices.Clone(splits)

@@ -216,3 +216,11 @@ func TestBegunSplitCompletesWhileSystemShardIsDown(t *testing.T) {
 	})
 	load.stop()
 }
+
+func TestSplitStatusWithoutAnyLeaderIsUnavailable(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{})
+	require.NoError(t, cluster.Kill(1))
+	require.NoError(t, cluster.Kill(2))
+	cluster.runOnNode(0, "split", "status", "--command-timeout", "1m").RequireFailure(t, exitUnavailable, "the system shard does not answer")
+}
