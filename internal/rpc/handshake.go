@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,6 +36,12 @@ const (
 	wireVersion = 1
 )
 
+// handshakeKeepAlive ends a handshake whose node lost power after its kernel had
+// acknowledged the Hello. Nothing else is retransmitted then, so without probes
+// the dialer would miss the restarted node until its own timeout. A busy node's
+// kernel answers the probes.
+var handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
+
 // getReadBufferBytes returns a small size for client connections, of which a
 // node holds thousands. Larger payloads bypass the buffer.
 func (p Protocol) getReadBufferBytes() int {
@@ -53,9 +60,10 @@ func DialKV(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, 
 // bounds only that. It sets hello.WireVersion. A nil tlsConfig selects
 // plaintext. The node's refusal is a gRPC status error.
 func DialFrames(ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello) (*Conn, error) {
-	dial := new(net.Dialer).DialContext
+	dialer := &net.Dialer{KeepAliveConfig: handshakeKeepAlive}
+	dial := dialer.DialContext
 	if tlsConfig != nil {
-		dial = (&tls.Dialer{Config: tlsConfig}).DialContext
+		dial = (&tls.Dialer{NetDialer: dialer, Config: tlsConfig}).DialContext
 	}
 	connection, err := dial(ctx, "tcp", address)
 	if err != nil {
@@ -67,11 +75,22 @@ func DialFrames(ctx context.Context, address string, tlsConfig *tls.Config, prot
 	if !stop() {
 		err = ctx.Err()
 	}
+	if err == nil {
+		err = restoreKeepAlive(connection)
+	}
 	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
+}
+
+// restoreKeepAlive sets Go's default intervals, which suit thousands of idle connections.
+func restoreKeepAlive(connection net.Conn) error {
+	if secured, ok := connection.(*tls.Conn); ok {
+		connection = secured.NetConn()
+	}
+	return connection.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 }
 
 func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
