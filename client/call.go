@@ -198,7 +198,7 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
 	switch {
 	case c.dropIfSilent(call.connection, now):
-	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && (c.hasLeaderChanged(call) || c.budget.Withdraw()):
+	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && (c.hasLeaderChanged(call) || c.budget.Withdraw(retry.CauseFailover)):
 		c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
 	default:
 		c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)

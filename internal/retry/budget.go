@@ -13,27 +13,43 @@ const (
 	idleBudget = 10
 )
 
-// Budget limits a client's retries to a fraction of its recent requests. The
-// zero Budget is a new client's.
+// Cause selects the part of a Budget that pays for a retry. The parts are
+// separate because a failover ends in a moment of overload: the new leader gets
+// the whole backlog at once, and refuses some of it.
+type Cause int
+
+const (
+	// CauseOverload is a refusal by a busy leader.
+	CauseOverload Cause = iota
+	// CauseFailover is an unavailable shard or an unanswered attempt.
+	CauseFailover
+	causeCount
+)
+
+// Budget limits a client's retries of each Cause to a fraction of its recent
+// requests. The zero Budget is a new client's.
 type Budget struct {
-	surplus   float64 // retries held, minus idleBudget
+	surpluses [causeCount]float64 // retries held, minus idleBudget
 	updatedAt time.Duration
 }
 
 // Deposit records a new request. now is read from a monotonic clock.
 func (b *Budget) Deposit(now time.Duration) {
+	retained := 1.0
 	if now > b.updatedAt {
-		b.surplus *= 1 - min(1, float64(now-b.updatedAt)/float64(budgetLifetime))
+		retained -= min(1, float64(now-b.updatedAt)/float64(budgetLifetime))
 		b.updatedAt = now
 	}
-	b.surplus += retriesPerRequest
+	for cause, surplus := range b.surpluses {
+		b.surpluses[cause] = surplus*retained + retriesPerRequest
+	}
 }
 
-// Withdraw spends one retry, and reports whether the budget held one.
-func (b *Budget) Withdraw() bool {
-	if b.surplus+idleBudget < 1 {
+// Withdraw spends one retry, and reports whether the budget held one for cause.
+func (b *Budget) Withdraw(cause Cause) bool {
+	if b.surpluses[cause]+idleBudget < 1 {
 		return false
 	}
-	b.surplus--
+	b.surpluses[cause]--
 	return true
 }

@@ -88,7 +88,7 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 	case pb.Failure_REASON_INVALID, pb.Failure_REASON_DEADLINE_PASSED, pb.Failure_REASON_PERMISSION_DENIED:
 		return Decision{Result: s.newResult(response.Failure)}
 	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
-		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw() {
+		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw(CauseOverload) {
 			// A prompt refusal sheds the load, but only a write that is not in doubt can be refused.
 			if !s.inDoubt {
 				return Decision{Result: s.newResult(response.Failure)}
@@ -97,8 +97,8 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 		}
 	default:
 		// A failover must fail no request, so here the budget only sets the pace. The
-		// first retry is free, which keeps the budget for the new leader's busy start.
-		if s.attemptCount > 1 && !budget.Withdraw() {
+		// first retry is free, so a short failover is never paced.
+		if s.attemptCount > 1 && !budget.Withdraw(CauseFailover) {
 			backoff = overBudgetBackoff
 		}
 	}

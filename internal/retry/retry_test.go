@@ -17,10 +17,14 @@ func newRejection(reason pb.Failure_Reason) *pb.Response {
 	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: reason}}
 }
 
+func newSpentBudget(retryCount int) Budget {
+	return Budget{surpluses: [causeCount]float64{-float64(retryCount), -float64(retryCount)}}
+}
+
 func TestCallerNeverHearsRejectedOnceInDoubt(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		state := State{IsWrite: rapid.Bool().Draw(t, "is_write")}
-		budget := Budget{surplus: -float64(rapid.IntRange(0, idleBudget).Draw(t, "spent"))}
+		budget := newSpentBudget(rapid.IntRange(0, idleBudget).Draw(t, "spent"))
 		mayApply := false
 		var result *pb.Response
 		for result == nil {
@@ -75,14 +79,14 @@ func TestIdleClientDoesNotSaveRetries(t *testing.T) {
 	}
 	budget.Deposit(time.Minute)
 	retryCount := 0
-	for budget.Withdraw() {
+	for budget.Withdraw(CauseOverload) {
 		retryCount++
 	}
 	require.Equal(t, idleBudget, retryCount)
 }
 
 func TestEmptyBudgetSlowsFailoverButDoesNotFailIt(t *testing.T) {
-	budget := Budget{surplus: -idleBudget}
+	budget := newSpentBudget(idleBudget)
 	state := State{IsWrite: true}
 	for _, expectedDelay := range []time.Duration{minBackoff / 2, overBudgetBackoff / 2} {
 		state.BeginAttempt()
@@ -91,8 +95,19 @@ func TestEmptyBudgetSlowsFailoverButDoesNotFailIt(t *testing.T) {
 	}
 }
 
+func TestFailoverLeavesBudgetForOverload(t *testing.T) {
+	var budget Budget
+	state := State{IsWrite: true}
+	for range 2 * idleBudget {
+		state.BeginAttempt()
+		state.Decide(newRejection(pb.Failure_REASON_UNAVAILABLE), &budget, returnHalf)
+	}
+	state.BeginAttempt()
+	require.Nil(t, state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf).Result)
+}
+
 func TestBulkRequestWaitsOutOverloadButNotFullDisk(t *testing.T) {
-	budget := Budget{surplus: -idleBudget}
+	budget := newSpentBudget(idleBudget)
 	state := State{IsWrite: true, IsBulk: true}
 	state.BeginAttempt()
 	require.Nil(t, state.Decide(newRejection(pb.Failure_REASON_OVERLOADED), &budget, returnHalf).Result)
