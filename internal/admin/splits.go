@@ -135,6 +135,12 @@ func (s *Service) GetSplit(ctx context.Context, request *pb.GetSplitRequest) (*p
 	split = response.Split
 	s.splits.put(split)
 	if split.Verify && split.State == pb.Split_STATE_COMPLETED {
+		// A silent replica must not use up the deadline of a caller that polls.
+		if deadline, ok := ctx.Deadline(); ok {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
+			defer cancel()
+		}
 		age := s.node.Load().ClusterTime().Sub(ids.Timestamp(split.EndTimeMicros))
 		response.Verifications = s.collectVerifications(ctx, split.Id, split.NodeIds, age)
 	}
