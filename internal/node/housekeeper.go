@@ -120,7 +120,10 @@ func (h *housekeeper) removeStaleReplicas() {
 		}
 		state, delay := statepb.Catalog_STATE_REMOVED, removalDelay
 		if route := h.node.routes.Get(shard); route == nil && h.hasEstablishedSuccessors(record.Shard) {
-			state, delay = statepb.Catalog_STATE_RETIRED, h.shared.Config.RetireTimeout+removalDelay
+			state = statepb.Catalog_STATE_RETIRED
+			if r != nil { // A damaged parent can neither reach the cutover nor help another member to.
+				delay += h.shared.Config.RetireTimeout
+			}
 		} else if route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil || record.ReplicaId >= route.Shard.NextReplicaId {
 			continue
 		}
