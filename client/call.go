@@ -45,6 +45,9 @@ type call struct {
 	route      *pb.Route
 	sentAt     time.Duration
 
+	// failedNode could not serve the last attempt.
+	failedNode *node
+
 	needsConnection bool
 	wakeAt          time.Duration
 	scheduleIndex   int
@@ -158,6 +161,11 @@ func (c *Client) advanceCall(call *call, now time.Duration) {
 func (c *Client) sendAttempt(call *call, now time.Duration) {
 	request := call.request
 	call.route = c.routes.Lookup(request.FirstKey())
+	if call.failedNode != nil {
+		// The key may belong to a child of the shard that the node failed.
+		call.failedNode.avoidForShard(call.route, now)
+		call.failedNode = nil
+	}
 	node := c.pool.chooseNode(call.route, now)
 	for node != nil && c.dropIfSilent(node.connection, now) {
 		node = c.pool.chooseNode(call.route, now)
@@ -252,7 +260,8 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
 	if decision.AvoidNode {
-		call.connection.node.avoidForShard(call.route, now)
+		call.failedNode = call.connection.node
+		call.failedNode.avoidForShard(call.route, now)
 	}
 	delete(c.inFlight, call.attemptID)
 	call.connection = nil

@@ -249,3 +249,22 @@ func BenchmarkSubmit(b *testing.B) {
 		}
 	}
 }
+
+// A node that is cut off from its peers at a cutover fails the children's requests too.
+func TestRetryAvoidsFailedNodeAcrossSplit(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{})
+	// Connect to node 1 as well, and make it the parent's leader.
+	for nodeIndex := 0; nodeIndex != 1; {
+		result, attempt := submitPut(c, "z"), receive()
+		attempt.respond(newApplied(cluster.newRoute(2, 1, "", "", 1)))
+		waitForValue(t, result)
+		nodeIndex = attempt.nodeIndex
+	}
+
+	submitPut(c, "z")
+	failure := newRejection(ReasonUnavailable, "no leader")
+	failure.Routes = []*pb.Route{cluster.newRoute(4, 2, "m", "", 1)}
+	receive().respond(failure)
+	require.NotEqual(t, 1, receive().nodeIndex)
+}
