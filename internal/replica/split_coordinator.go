@@ -238,6 +238,7 @@ func (c *splitCoordinator) tick() {
 	case decision.AbortReason != "":
 		c.abort(applied.Split.Id, decision.AbortReason, func(error) {})
 	case decision.Commit:
+		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
 		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: c.nameLeaders(ready)}}, nil, func(bool) {})
 	}
 }

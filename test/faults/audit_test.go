@@ -62,7 +62,7 @@ type audit struct {
 
 func startAudit(t *testing.T) *audit {
 	a := &audit{t: t, history: newHistory()}
-	a.logs = &logWatcher{t: t, history: a.history, splitEnds: map[uint64]chan struct{}{}}
+	a.logs = &logWatcher{t: t, history: a.history}
 	var err error
 	a.artifactDirectory, err = os.MkdirTemp("", "splitkv-faults-")
 	require.NoError(t, err)
@@ -123,15 +123,14 @@ type splitPlan struct {
 	fault             *fault
 	// targetsLeader selects the parent's leader, or else one of its followers.
 	targetsLeader bool
-	// isAtEnd delays the fault until the first replica has applied the split's commit or abort.
-	isAtEnd  bool
-	downtime time.Duration
+	trigger       trigger
+	downtime      time.Duration
 }
 
 func newRandomPlan(f *fault) splitPlan {
 	return splitPlan{
 		cut: chooseOne(pb.Cut_CUT_LINK, pb.Cut_CUT_COPY), isSlow: rand.IntN(4) == 0, isAborted: rand.IntN(12) == 0,
-		fault: f, targetsLeader: rand.IntN(3) > 0, isAtEnd: rand.IntN(2) == 0, downtime: rand.N(2 * time.Second),
+		fault: f, targetsLeader: rand.IntN(3) > 0, trigger: rand.N(triggerCount), downtime: rand.N(2 * time.Second),
 	}
 }
 
@@ -259,12 +258,12 @@ func (a *audit) beginSplit(plan splitPlan, key []byte) {
 
 // runFault returns the time at which it injected the fault.
 func (a *audit) runFault(plan splitPlan, target int) time.Duration {
-	timeout := rand.N(chooseMilliseconds(20, 100, 400))
-	if plan.isAtEnd {
-		timeout = harness.Timeout
+	event, timeout := splitEvent{a.split.Id, plan.trigger}, harness.Timeout
+	if plan.trigger == afterDelay {
+		event.trigger, timeout = atEnd, rand.N(chooseMilliseconds(20, 100, 400))
 	}
 	select {
-	case <-a.logs.getSplitEnd(a.split.Id):
+	case <-a.logs.getSignal(event):
 	case <-time.After(timeout):
 	}
 	faultTime := getTime()

@@ -26,13 +26,9 @@ type fault struct {
 	losesData bool
 }
 
-var killFault = fault{name: "kill", inject: (*audit).kill, heal: (*audit).restart}
-
-var allFaults = []fault{
-	killFault,
-	{name: "reboot", inject: (*audit).kill, heal: (*audit).reboot},
-	{name: "kill-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(false) }},
-	{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }},
+// singleFaults leave a majority running, so they may pause writes only briefly.
+var singleFaults = []fault{
+	{name: "kill", inject: (*audit).kill, heal: (*audit).restart},
 	{
 		name:   "pause",
 		inject: func(a *audit, index int) { require.NoError(a.t, a.cluster.Pause(index)) },
@@ -40,10 +36,16 @@ var allFaults = []fault{
 	},
 	newPartitionFault("partition", false),
 	newPartitionFault("one-way-partition", true),
+}
+
+var allFaults = append([]fault{
+	{name: "reboot", inject: (*audit).kill, heal: (*audit).reboot},
+	{name: "kill-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(false) }},
+	{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }},
 	{name: "wipe", inject: (*audit).kill, heal: (*audit).replaceDisk, losesData: true},
 	{name: "old-disk", prepare: (*audit).copyDisk, inject: (*audit).kill, heal: (*audit).restoreDisk, losesData: true},
 	{name: "corrupt-table", inject: (*audit).kill, heal: (*audit).corruptTable, losesData: true},
-}
+}, singleFaults...)
 
 func newPartitionFault(name string, isOneWay bool) fault {
 	return fault{

@@ -8,29 +8,51 @@ import (
 	"testing"
 )
 
+// trigger is the point of a split at which a fault is injected.
+type trigger int
+
+const (
+	// afterDelay is a random time after the split has begun.
+	afterDelay trigger = iota
+	// atProposal races the replication of the commit entry.
+	atProposal
+	// atEnd is when the first replica has applied the commit or abort entry.
+	atEnd
+	triggerCount
+)
+
+const eventCorruption = "corrupt store detected"
+
 var (
-	splitEndPattern = regexp.MustCompile(`msg="split (?:cut over|aborted)".* split=(\d+)`)
+	triggerPatterns = map[trigger]*regexp.Regexp{
+		atProposal: regexp.MustCompile(`msg="(?:proposing the cutover|split aborted)".* split=(\d+)`),
+		atEnd:      regexp.MustCompile(`msg="split (?:cut over|aborted)".* split=(\d+)`),
+	}
 	mismatchPattern = regexp.MustCompile(`msg="verification failed".*(the parent|outside the range)`)
 )
+
+type splitEvent struct {
+	splitID uint64
+	trigger trigger
+}
 
 // logWatcher reads the nodes' logs, which reveal a cutover sooner than polling can.
 type logWatcher struct {
 	t       *testing.T
 	history *history
-
-	mu        sync.Mutex
-	splitEnds map[uint64]chan struct{}
+	// signals maps a splitEvent to its channel.
+	signals sync.Map
 }
-
-const eventCorruption = "corrupt store detected"
 
 // Write receives one line.
 func (w *logWatcher) Write(line []byte) (int, error) {
-	if match := splitEndPattern.FindSubmatch(line); match != nil {
-		id, _ := strconv.ParseUint(string(match[1]), 10, 64)
-		select {
-		case w.getSplitEnd(id) <- struct{}{}:
-		default:
+	for trigger, pattern := range triggerPatterns {
+		if match := pattern.FindSubmatch(line); match != nil {
+			id, _ := strconv.ParseUint(string(match[1]), 10, 64)
+			select {
+			case w.getSignal(splitEvent{id, trigger}) <- struct{}{}:
+			default:
+			}
 		}
 	}
 	if mismatchPattern.Match(line) {
@@ -42,12 +64,8 @@ func (w *logWatcher) Write(line []byte) (int, error) {
 	return len(line), nil
 }
 
-// getSplitEnd returns a channel that is ready once any replica has applied the split's commit or abort.
-func (w *logWatcher) getSplitEnd(id uint64) chan struct{} {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if w.splitEnds[id] == nil {
-		w.splitEnds[id] = make(chan struct{}, 1)
-	}
-	return w.splitEnds[id]
+// getSignal returns a channel that is ready once any node has logged event.
+func (w *logWatcher) getSignal(event splitEvent) chan struct{} {
+	signal, _ := w.signals.LoadOrStore(event, make(chan struct{}, 1))
+	return signal.(chan struct{})
 }

@@ -15,10 +15,10 @@ import (
 )
 
 var (
-	hitCount        = flag.Int("hits", 2, "splits that each fault of TestEachFault must hit")
+	hitCount        = flag.Int("hits", int(triggerCount), "splits that each fault of TestEachFault must hit")
 	splitCount      = flag.Int("splits", 12, "splits in TestConsecutiveSplits")
 	faultInterval   = flag.Int("fault-interval", 6, "splits for each fault in TestConsecutiveSplits")
-	pauseTrialCount = flag.Int("pause-trials", 0, "kills of each role in TestCutoverPause")
+	pauseTrialCount = flag.Int("pause-trials", 0, "trials of each fault and role in TestCutoverPause")
 	keepsLogs       = flag.Bool("keep-logs", false, "keep the node logs of a run that passes")
 )
 
@@ -42,7 +42,7 @@ func (a *audit) runUntilHit(plan splitPlan) (longestPause time.Duration) {
 	return 0
 }
 
-// TestEachFault injects each fault in turn into a running split and into a cutover.
+// TestEachFault injects each fault at each trigger in turn.
 func TestEachFault(t *testing.T) {
 	for _, f := range allFaults {
 		t.Run(f.name, func(t *testing.T) {
@@ -51,7 +51,7 @@ func TestEachFault(t *testing.T) {
 			a.runSplit(splitPlan{})
 			for index := range *hitCount {
 				plan := newRandomPlan(&f)
-				plan.isAtEnd = index%2 == 1
+				plan.trigger = trigger(index) % triggerCount
 				a.runUntilHit(plan)
 			}
 			a.finish()
@@ -81,26 +81,30 @@ func TestConsecutiveSplits(t *testing.T) {
 	a.finish()
 }
 
-// TestCutoverPause measures how long writes stop when one node dies at the cutover, and stays down.
+// TestCutoverPause measures how long writes stop when one node fails at the
+// cutover, and does not return within the limit.
 func TestCutoverPause(t *testing.T) {
 	if *pauseTrialCount == 0 {
 		t.Skip("it asserts a duration, so it runs only with -pause-trials")
 	}
-	for _, role := range []string{"leader", "follower"} {
-		t.Run(role, func(t *testing.T) {
-			a := startAudit(t)
-			var pauses []time.Duration
-			for index := range *pauseTrialCount {
-				a.waitForRepair()
-				pauses = append(pauses, a.runUntilHit(splitPlan{
-					cut:   []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index%2],
-					fault: &killFault, targetsLeader: role == "leader", isAtEnd: true, downtime: maxWritePause + time.Second/2,
-				}).Round(time.Millisecond))
-			}
-			slices.Sort(pauses)
-			t.Logf("longest write pause of each trial: %v", pauses)
-			assert.LessOrEqual(t, slices.Max(pauses), maxWritePause)
-			a.finish()
-		})
+	for _, f := range singleFaults {
+		for _, role := range []string{"leader", "follower"} {
+			t.Run(f.name+"/"+role, func(t *testing.T) {
+				t.Parallel()
+				a := startAudit(t)
+				var pauses []time.Duration
+				for index := range *pauseTrialCount {
+					a.waitForRepair()
+					pauses = append(pauses, a.runUntilHit(splitPlan{
+						cut: []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index/2%2], trigger: []trigger{atProposal, atEnd}[index%2],
+						fault: &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second/2,
+					}).Round(time.Millisecond))
+				}
+				slices.Sort(pauses)
+				t.Logf("longest write pause of each trial: %v", pauses)
+				assert.LessOrEqual(t, slices.Max(pauses), maxWritePause)
+				a.finish()
+			})
+		}
 	}
 }
