@@ -15,7 +15,7 @@ version=$(go version -m "$staging/splitkv" | awk '$1 == "mod" { print $3 }')
 name=splitkv-$version-$(go env GOOS)-$(go env GOARCH)
 mkdir "$staging/$name"
 mv "$staging/splitkv" "$staging/$name"
-git ls-files -z README.md 'LICENSE*' docs deploy 'api/*.proto' | xargs -0 cp --parents -t "$staging/$name"
+git ls-files -z README.md CHANGELOG.md 'LICENSE*' docs deploy 'api/*.proto' | xargs -0 cp --parents -t "$staging/$name"
 
 # Fixed order, owners and times make the archive reproducible.
 tar -C "$staging" --sort=name --owner=0 --group=0 --numeric-owner --mtime="@$(git log -1 --format=%ct)" -c "$name" |

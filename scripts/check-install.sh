@@ -10,12 +10,14 @@ trap 'rm -rf "$work_directory"' EXIT
 cd "$work_directory"
 
 echo "==> go install"
-# The copy gives even a detached HEAD a branch, which `go install` needs to find it.
-git init -q --bare --initial-branch main remote.git
-git -C "$repository" push -q "$work_directory/remote.git" HEAD:refs/heads/main
+# `go install` needs a branch with its whole history, which a detached or shallow checkout lacks.
+git init -q --initial-branch main remote
+git -C "$repository" archive HEAD | tar -x -C remote
+git -C remote add --all --force
+git -C remote -c user.name=check-install -c user.email= commit -q --no-gpg-sign --no-verify -m "Copy the last commit"
 GOBIN=$work_directory/bin GOPRIVATE=$module GIT_ALLOW_PROTOCOL=file \
-	GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0="url.file://$work_directory/remote.git.insteadOf" GIT_CONFIG_VALUE_0="https://$module" \
-	go install "$module/cmd/splitkv@$(git -C "$repository" rev-parse HEAD)"
+	GIT_CONFIG_COUNT=1 GIT_CONFIG_KEY_0="url.file://$work_directory/remote.insteadOf" GIT_CONFIG_VALUE_0="https://$module" \
+	go install "$module/cmd/splitkv@$(git -C remote rev-parse HEAD)"
 bin/splitkv --version
 bin/splitkv demo
 
