@@ -114,7 +114,7 @@ func (d *daemon) dial(address string) (*grpc.ClientConn, error) {
 
 func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usage *usageMonitor) node.Options {
 	config := d.config
-	fs := vfs.Default
+	fs := diskio.ReclaimGradually(vfs.Default)
 	if config.DiskBytesPerSecond > 0 {
 		fs = diskio.Throttle(fs, config.DiskBytesPerSecond)
 	}
