@@ -9,8 +9,11 @@ import (
 
 // compactionBudget limits the compactions that run on a node at once. Stores
 // that wait for it are served round-robin.
+//
+// One steady compaction disturbs requests less than a burst of several, so a
+// store may start more than baseLimit, up to limit, only as it falls behind.
 type compactionBudget struct {
-	limit int
+	baseLimit, limit int
 
 	mu           sync.Mutex // ordered after Pebble's locks
 	runningCount int
@@ -27,8 +30,8 @@ func (b *compactionBudget) getRunningCount() int {
 func (b *compactionBudget) grant() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	for b.runningCount < b.limit {
-		index := slices.IndexFunc(b.waiting, func(c *compactionClient) bool { return !c.paused })
+	for {
+		index := slices.IndexFunc(b.waiting, (*compactionClient).canStartLocked)
 		if index < 0 {
 			return
 		}
@@ -50,12 +53,18 @@ func (b *compactionBudget) grant() {
 // compactionClient is one store's pebble.CompactionScheduler, and the
 // pebble.CompactionGrantHandle of each of its compactions.
 type compactionClient struct {
-	budget *compactionBudget
-	onDone func() // called after each compaction, while the database is open
-	paused bool   // guarded by budget.mu
+	budget               *compactionBudget
+	getReadAmplification func() int
+	onDone               func() // called after each compaction, while the database is open
+	paused               bool   // guarded by budget.mu
 
 	dbMu sync.RWMutex // ordered before Pebble's locks
 	db   pebble.DBForCompaction
+}
+
+func (c *compactionClient) canStartLocked() bool {
+	extraCount := max(c.getReadAmplification()-urgentReadAmplification+sublevelsPerCompaction, 0) / sublevelsPerCompaction
+	return !c.paused && c.budget.runningCount < min(c.budget.baseLimit+extraCount, c.budget.limit)
 }
 
 func (c *compactionClient) setPaused(paused bool) {
@@ -93,7 +102,7 @@ func (c *compactionClient) Unregister() {
 func (c *compactionClient) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
-	if c.paused || c.budget.runningCount >= c.budget.limit {
+	if !c.canStartLocked() {
 		c.enqueueLocked()
 		return false, nil
 	}

@@ -87,7 +87,7 @@ func NewEngine(options Options) *Engine {
 		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
 		fileCache:     pebble.NewFileCache(coreCount, maxOpenFileCount),
 		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
-		compactions:   &compactionBudget{limit: min(max(coreCount/2, 1), maxCompactionCount)},
+		compactions:   &compactionBudget{baseLimit: max(coreCount/8, 1), limit: min(max(coreCount/2, 1), maxCompactionCount)},
 		writerOptions: newWriterOptions(),
 		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, cmp.Or(options.TableIndexBytes, defaultTableIndexBytes)),
 	}
@@ -193,7 +193,7 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 		active:    memtable.New(0),
 		namespace: e.rowCache.NewNamespace(),
 	}
-	s.compactions = &compactionClient{budget: e.compactions, onDone: s.completeCompaction, paused: mode.pauseCompactions}
+	s.compactions = &compactionClient{budget: e.compactions, getReadAmplification: s.ReadAmplification, onDone: s.completeCompaction, paused: mode.pauseCompactions}
 	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
 		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)
 	}

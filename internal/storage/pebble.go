@@ -20,7 +20,7 @@ const (
 	pebbleFormat = pebble.FormatFlushableIngestExcises
 	// bytesPerSync spreads a file's write-back, so that the Raft log's fsync
 	// never queues behind a whole file.
-	bytesPerSync = 1 << 20
+	bytesPerSync = 512 << 10
 	// compactionRetryDelay keeps a full disk from causing a busy loop.
 	compactionRetryDelay = time.Second
 )

@@ -13,8 +13,11 @@ const (
 // Limits on read amplification, in level-0 sublevels.
 const (
 	// HealthyReadAmplification is the most that causes no Pressure.
-	HealthyReadAmplification = 16
-	maxReadAmplification     = 36
+	HealthyReadAmplification = 28
+	maxReadAmplification     = 48
+	// From urgentReadAmplification on, each sublevelsPerCompaction allow one more compaction.
+	urgentReadAmplification = 20
+	sublevelsPerCompaction  = 3
 )
 
 // IsBacklogged reports whether the caller must stop applying until OnDurable.
