@@ -27,7 +27,7 @@ const (
 	neighborMix          = "single-key"
 	neighborPreloadBytes = 16 << 20
 	// gcHeadroomBytes of garbage may accumulate in the driver between collections.
-	gcHeadroomBytes = 1 << 30
+	gcHeadroomBytes = 2 << 30
 )
 
 // traffic is a set of sales that share connections and statistics.
@@ -300,5 +300,5 @@ func relaxGarbageCollector() (previousPercent int) {
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	return debug.SetGCPercent(min(max(int(100*gcHeadroomBytes/stats.HeapAlloc), 50), 400))
+	return debug.SetGCPercent(max(int(100*min(gcHeadroomBytes, uint64(runtime.GOMAXPROCS(0))*gcHeadroomBytes/8)/stats.HeapAlloc), 50))
 }

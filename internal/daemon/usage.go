@@ -20,8 +20,8 @@ const (
 
 	// The collector gets enough headroom to run once per gcInterval at the
 	// recent allocation rate, within a cap that grows with the cores.
-	gcInterval           = time.Second
-	headroomBytesPerCore = 64 << 20
+	gcInterval           = 8 * time.Second
+	headroomBytesPerCore = 128 << 20
 	maxHeadroomBytes     = 1 << 30
 	// allocationDecay makes the headroom outlast a lull of a few seconds.
 	allocationDecay  = 0.95
