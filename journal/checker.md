@@ -35,7 +35,19 @@ Linearizability is local to a key, and a segment with no request in flight at ei
 
 **The write pause was measured too short.** It was the time from the previous acknowledgement, or the write's own start if later, to its acknowledgement. After a stall, the first write answered is often not the oldest, and it reset the clock: a stall of 1,000 ms measured 817 ms in a test under fake time. Later answers are now also credited with the gap that they waited through. Pauses are measured in 16 key ranges, since otherwise a serving child hides its stalled sibling.
 
-**The preload split the shard.** Loading 2 GiB saturates a node, and in one of three runs an automatic split halved the shard before the measured split. A local cluster's automation is now frozen during the preload, and each split reports its parent's size.
+**An automatic split came before the measured one.** In three of six 2 GiB runs the command split half a shard, which flatters its duration. The preload saturates a node and is the likely trigger, though on a starved machine the surge does too. A local cluster's automation is now frozen during the preload (four runs since had no such split), and each split reports its parent's size.
+
+## What the driver costs
+
+Measured against a throwaway in-memory server, with the real client, on 8 cores of a machine that other work kept 50 to 100% busy.
+
+| Load | Result |
+|---|---|
+| 500,000 writes/s and 50,000 reads/s, 64 connections | Offered in full in 3 of 8 runs; in the others the driver fell behind while using under 5 of its 8 cores. 7 to 13 us of CPU for each request. |
+| 120,000 writes/s, 5,000 connections | Offered in full; 38 us for each request, 38% of it in system calls |
+| 60,000 writes/s for 10 minutes, 4 cores | RSS of 0.50 GB at 30 s and 0.65 GB at 570 s |
+
+In the first profile at 500,000/s, system calls took 25% and the checker about 15%, nearly all of it in cache misses. Three changes followed: ending a request no longer reads the key's cell, the generators' random sources and checkers no longer share cache lines, and lanes no longer lock two shared channels on each turn. Three alternating runs gave 8.3 to 9.9 us before and 8.5 to 10.0 us after, so any gain is below this machine's noise.
 
 ## How the checker is checked
 
