@@ -105,7 +105,7 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 		case code == codes.FailedPrecondition && !needsKey:
 			// With one hot partition no key divides the load, so divide the data.
 			needsKey, split.Reason = true, status.Convert(err).Message()
-		case code == codes.FailedPrecondition, code == codes.NotFound, adminclient.IsTransient(err):
+		case code == codes.FailedPrecondition, code == codes.NotFound, code == codes.Aborted, adminclient.IsTransient(err):
 			split.Reason = status.Convert(err).Message()
 			if err := sleepFor(ctx, splitRetryInterval); err != nil {
 				return nil, err
