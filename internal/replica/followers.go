@@ -27,6 +27,8 @@ const (
 	// missingVoterDelay lets a voter create a child by itself before it is sent a snapshot.
 	missingVoterDelay = 500 * time.Millisecond
 	snapshotBackoff   = 500 * time.Millisecond
+	// probeInterval separates the probes that heartbeat responses cause.
+	probeInterval = 200 * time.Millisecond
 )
 
 // followers is what a leader knows of the other members, beyond Raft's progress.
@@ -44,6 +46,8 @@ type follower struct {
 	applied      ids.Index
 	isRecovering bool
 	missingSince time.Duration
+	// nextProbeTime is when a heartbeat response may next cause a probe.
+	nextProbeTime time.Duration
 
 	transfer         *snapshot.Transfer
 	snapshotIndex    ids.Index // bounds the last transfer's index from below; zero once caught up
@@ -85,6 +89,23 @@ func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	}
 }
 
+// permit reports whether Raft may see a member's message. While Raft looks for
+// the end of a follower's log, it answers every heartbeat response with up to
+// maxMessageBytes of entries. Reads send hundreds of heartbeats a second, so
+// those copies would fill the connection and keep the follower from catching up.
+func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgHeartbeatResp || ids.Term(message.GetTerm()) != f.leader.term ||
+		f.getProgress(sender).State != tracker.StateProbe {
+		return true
+	}
+	state, now := f.get(sender), f.leader.shared.Runtime.Elapsed()
+	if now < state.nextProbeTime {
+		return false
+	}
+	state.nextProbeTime = now + probeInterval
+	return true
+}
+
 // observeMissing handles a node's answer that the member does not run there.
 func (f *followers) observeMissing(id ids.ReplicaID) {
 	l := f.leader
@@ -107,7 +128,8 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		return state.transfer != nil
 	}
 	offer := &peerpb.SnapshotOffer{Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term)}
-	state.snapshotIndex = r.applied.Entry.Index // the checkpoint flushes at least this far
+	index := r.applied.Entry.Index // the checkpoint flushes at least this far
+	state.snapshotIndex = index
 	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
 		r.post(func() {
 			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
@@ -120,12 +142,25 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 				r.handleStoreError(err)
 				status = raft.SnapshotFailure
 			}
-			if !l.closed {
-				l.group.raft.ReportSnapshot(uint64(id), status)
+			if l.closed {
+				return
+			}
+			l.group.raft.ReportSnapshot(uint64(id), status)
+			if err == nil {
+				f.acknowledgeSnapshot(id, index)
 			}
 		})
 	})
 	return true
+}
+
+// acknowledgeSnapshot tells Raft that the member holds the committed log through
+// index. Raft did not ask for the snapshot of a missing replica, and would
+// otherwise send another.
+func (f *followers) acknowledgeSnapshot(id ids.ReplicaID, index ids.Index) {
+	f.leader.group.step(&raftpb.Message{
+		Type: new(raftpb.MsgAppResp), From: new(uint64(id)), Term: new(uint64(f.leader.term)), Index: new(uint64(index)),
+	})
 }
 
 // checkpoint flushes first, so that the snapshot lists its receiver as a member.

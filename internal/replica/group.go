@@ -216,16 +216,17 @@ func (g *group) sendRaft(message *raftpb.Message) {
 	envelope.Applied = uint64(r.applied.Entry.Index)
 	envelope.Recovering = r.recovery.isActive()
 	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.quiescent.Load()
-	if !g.send(ids.ReplicaID(message.GetTo()), &peerpb.ReplicaMessage{Raft: envelope}) && len(message.Entries) > 0 {
-		g.raft.ReportUnreachable(message.GetTo())
-	}
+	// A full queue is not reported to Raft, which would reopen the follower's window
+	// and keep the queue full of copies. The follower rejects the gap instead.
+	g.send(ids.ReplicaID(message.GetTo()), &peerpb.ReplicaMessage{Raft: envelope})
 }
 
-// send addresses message, and returns false if it was certainly not sent.
-func (g *group) send(to ids.ReplicaID, message *peerpb.ReplicaMessage) bool {
+// send addresses message, which may be lost.
+func (g *group) send(to ids.ReplicaID, message *peerpb.ReplicaMessage) {
 	message.ShardId, message.FromReplicaId, message.ToReplicaId = uint64(g.replica.shardID), uint64(g.replica.id), uint64(to)
-	node := g.findNode(to)
-	return node != 0 && g.replica.shared.Host.Send(node, message)
+	if node := g.findNode(to); node != 0 {
+		g.replica.shared.Host.Send(node, message)
+	}
 }
 
 // propose appends an entry as leader, and returns its index. Raft copies data.

@@ -89,7 +89,11 @@ func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 	// The descriptor must include every membership change known to be committed.
 	r.afterApplied(r.group.commit, func() { reply(false) })
 	if l := r.leader; l != nil {
-		r.group.raft.ReportUnreachable(uint64(sender))
+		// Raft sends nothing to a follower that it believes to be current. Any other
+		// rejects its next append, and a probe would only repeat those in flight.
+		if ids.Index(l.followers.getProgress(sender).Match) == r.group.lastIndex {
+			r.group.raft.ReportUnreachable(uint64(sender))
+		}
 		l.reads.addBarrier(func(confirmed bool) {
 			if confirmed {
 				reply(true)

@@ -174,6 +174,9 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	}
 	if r.leader != nil {
 		r.leader.followers.observe(sender, envelope)
+		if !r.leader.followers.permit(sender, message) {
+			return
+		}
 	}
 	r.group.step(message)
 	r.election.observe(message, envelope.Quiesce)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/ids"
@@ -150,6 +152,47 @@ func TestChildSnapshotsReplaceStaleParent(t *testing.T) {
 		s.waitForParentDeletion(s.other)
 		s.Zero(s.reachCounts[s.other]["cutover.record.before"])
 	}, withShortRetireTimeout)
+}
+
+func TestReadsDoNotMultiplyProbesOfLaggard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		appends := matchShards(s.parentID).ofType(raftpb.MsgApp).to(s.other)
+		lost := s.Network.Drop(appends)
+		s.put(leftKey, "1")
+		lost.Release()
+		probes := s.Network.Hold(appends.and(func(*Packet) bool {
+			return s.findPacket(matchShards(s.parentID).from(s.other).and(func(p *Packet) bool { return p.Message.Replica.Raft.GetReject() })) != nil
+		}))
+		s.waitForInterception(probes)
+
+		start := s.Elapsed()
+		for range 100 {
+			s.executeOnce(s.leader, NewGet(leftKey))
+		}
+		s.LessOrEqual(len(probes.Packets), 3+int((s.Elapsed()-start)/(200*time.Millisecond)))
+		probes.Release()
+	})
+}
+
+func TestMissingReplicaNeedsOneSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.Network.Isolate(s.other)
+		split := s.completeSplit()
+		s.waitForParentDeletion(s.leader, s.follower)
+		s.RunFor(10 * time.Second) // the children truncate their logs
+		transferIDs := map[uint64]bool{}
+		s.Network.Drop(func(p *Packet) bool {
+			if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 && offer.Shard.Id == split.LeftId {
+				transferIDs[p.Message.Snapshot.TransferId] = true
+			}
+			return false
+		})
+		s.Network.Heal()
+		s.waitForParentDeletion(s.other)
+		s.RunFor(5 * time.Second)
+		s.Len(transferIDs, 1)
+	}, withShortRetireTimeout, withShortLog)
 }
 
 func TestCutoverDoesNotRecreateChildThatCameBySnapshot(t *testing.T) {
