@@ -39,6 +39,13 @@ func (g *Group) Term(index uint64) (uint64, error) {
 	return uint64(g.getEntryID(ids.Index(index)).Term), nil
 }
 
+// IsEvicted reports whether the log has the entry at index on disk only.
+func (g *Group) IsEvicted(index ids.Index) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return index > g.truncated.Index && index <= g.lastIndex() && g.slots[index-g.truncated.Index-1].cached == nil
+}
+
 // Entries implements raft.Storage. The caller owns the returned slice. Entries
 // that left the cache are read from disk; if that fails, the log fails and
 // Entries returns the cause.

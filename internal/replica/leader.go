@@ -39,6 +39,7 @@ type leader struct {
 	writes      writePipeline
 	reads       readPipeline
 	followers   followers
+	catchUp     catchUpReader
 	coordinator splitCoordinator
 	mover       mover
 	transfer    leaderTransfer
@@ -59,7 +60,7 @@ func newLeader(r *Replica) *leader {
 	l := &leader{replica: r, shared: r.shared, group: r.group, term: r.group.term, start: r.shared.Runtime.Elapsed()}
 	l.now = l.start
 	l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l
-	l.mover.leader, l.transfer.leader, l.sweeper.leader = l, l, l
+	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
 	l.load = loadMonitor{leader: l, sampler: split.NewSampler(r.shared.Runtime), windowStart: l.start}
 	r.shared.Counters.TermsLed.Add(1)
