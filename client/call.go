@@ -44,8 +44,9 @@ type call struct {
 	attemptID  uint64
 	route      *pb.Route
 	sentAt     time.Duration
+	timeout    time.Duration
 
-	// failedNode could not serve the last attempt.
+	// failedNode could not serve the previous attempt.
 	failedNode *node
 
 	needsConnection bool
@@ -164,7 +165,6 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	if call.failedNode != nil {
 		// The key may belong to a child of the shard that the node failed.
 		call.failedNode.avoidForShard(call.route, now)
-		call.failedNode = nil
 	}
 	node := c.pool.chooseNode(call.route, now)
 	for node != nil && c.dropIfSilent(node.connection, now) {
@@ -182,6 +182,11 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		request.Generation = call.route.Shard.Generation
 	}
 	inDoubt := call.retry.BeginAttempt()
+	call.timeout = call.retry.GetAttemptTimeout(c.config.AttemptTimeout)
+	if call.failedNode != nil && node != c.pool.getLeader(call.route) {
+		// The failed node may only have been forwarding to this one, which may be cut off.
+		call.timeout = c.config.AttemptTimeout / 2
+	}
 	if call.retry.IsWrite {
 		c.stats.WriteAttemptCount++
 		if call.sequence == 0 {
@@ -204,9 +209,10 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 // leader still holds does, so that needs budget.
 func (c *Client) checkAttempt(call *call, now time.Duration) {
 	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
-	switch {
+	switch age := now - call.sentAt; {
 	case c.dropIfSilent(call.connection, now):
-	case now-call.sentAt >= call.retry.GetAttemptTimeout(c.config.AttemptTimeout) && (c.hasLeaderChanged(call) || c.budget.Withdraw(retry.CauseFailover)):
+	case (age >= c.config.AttemptTimeout || call.failedNode != nil) && c.hasLeaderChanged(call),
+		age >= call.timeout && c.budget.Withdraw(retry.CauseFailover):
 		c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
 	default:
 		c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)
@@ -259,6 +265,7 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 	if c.config.NaiveRetries {
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
+	call.failedNode = nil
 	if decision.AvoidNode {
 		call.failedNode = call.connection.node
 		call.failedNode.avoidForShard(call.route, now)

@@ -97,11 +97,14 @@ func (p *pool) learnAddresses(route *pb.Route) {
 	}
 }
 
+// getLeader returns nil if the route's leader is unknown.
+func (p *pool) getLeader(route *pb.Route) *node { return p.byID[ids.NodeID(route.GetLeaderNodeId())] }
+
 // chooseNode returns a connected node for route, which may be nil, or nil if
 // the caller should wait for a dial.
 func (p *pool) chooseNode(route *pb.Route, now time.Duration) *node {
 	shard := route.GetShard().ShardID()
-	leader := p.byID[ids.NodeID(route.GetLeaderNodeId())]
+	leader := p.getLeader(route)
 	if leader.isUsable(shard, now) {
 		return leader
 	}

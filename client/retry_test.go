@@ -250,21 +250,39 @@ func BenchmarkSubmit(b *testing.B) {
 	}
 }
 
-// A node that is cut off from its peers at a cutover fails the children's requests too.
-func TestRetryAvoidsFailedNodeAcrossSplit(t *testing.T) {
+// connectToLeader returns a client of nodes 0 and 1, whose only shard node 1 leads.
+func connectToLeader(t *testing.T) (*Client, *mockCluster, func() exchange) {
 	cluster, receive := startManualMock(t)
 	c := cluster.connect(Config{})
-	// Connect to node 1 as well, and make it the parent's leader.
 	for nodeIndex := 0; nodeIndex != 1; {
 		result, attempt := submitPut(c, "z"), receive()
 		attempt.respond(newApplied(cluster.newRoute(2, 1, "", "", 1)))
 		waitForValue(t, result)
 		nodeIndex = attempt.nodeIndex
 	}
+	return c, cluster, receive
+}
 
+// A node that is cut off from its peers at a cutover fails the children's requests too.
+func TestRetryAvoidsFailedNodeAcrossSplit(t *testing.T) {
+	c, cluster, receive := connectToLeader(t)
 	submitPut(c, "z")
-	failure := newRejection(ReasonUnavailable, "no leader")
-	failure.Routes = []*pb.Route{cluster.newRoute(4, 2, "m", "", 1)}
-	receive().respond(failure)
+	failing := receive()
+	result := submitPut(c, "z")
+	receive().respond(newApplied(cluster.newRoute(4, 2, "m", "", 1)))
+	waitForValue(t, result)
+
+	failing.respond(newRejection(ReasonUnavailable, "no leader"))
 	require.NotEqual(t, 1, receive().nodeIndex)
+}
+
+// The leader of a parent fails a request whose forward to a child's cut-off leader was lost.
+func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
+	c, _, receive := connectToLeader(t)
+	submitPut(c, "z")
+	receive().respond(newRejection(ReasonUnavailable, "the leader did not answer"))
+	second := receive()
+	c.mutex.Lock()
+	defer c.unlock()
+	require.Equal(t, c.config.AttemptTimeout/2, c.inFlight[second.Id].timeout)
 }
