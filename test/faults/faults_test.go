@@ -24,6 +24,8 @@ type fault struct {
 	// losesData makes the audit repair the cluster before and after the fault,
 	// because a shard tolerates the loss of only one disk at a time.
 	losesData bool
+	// evidence, if set, is a log message that shows that a node noticed the fault.
+	evidence string
 }
 
 // singleFaults leave a majority running, so they may pause writes only briefly.
@@ -39,12 +41,12 @@ var singleFaults = []fault{
 }
 
 var allFaults = append([]fault{
-	{name: "reboot", inject: (*audit).kill, heal: (*audit).reboot},
+	{name: "reboot", inject: (*audit).kill, heal: (*audit).reboot, evidence: oldDiskMessage},
 	{name: "kill-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(false) }},
-	{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }},
+	{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }, evidence: oldDiskMessage},
 	{name: "wipe", inject: (*audit).kill, heal: (*audit).replaceDisk, losesData: true},
-	{name: "old-disk", prepare: (*audit).copyDisk, inject: (*audit).kill, heal: (*audit).restoreDisk, losesData: true},
-	{name: "corrupt-table", inject: (*audit).kill, heal: (*audit).corruptTable, losesData: true},
+	{name: "old-disk", prepare: (*audit).copyDisk, inject: (*audit).kill, heal: (*audit).restoreDisk, losesData: true, evidence: oldDiskMessage},
+	{name: "corrupt-table", inject: (*audit).kill, heal: (*audit).corruptTable, losesData: true, evidence: corruptionMessage},
 }, singleFaults...)
 
 func newPartitionFault(name string, isOneWay bool) fault {

@@ -21,7 +21,11 @@ const (
 	triggerCount
 )
 
-const eventCorruption = "corrupt store detected"
+// The history counts these log messages.
+const (
+	corruptionMessage = "store is corrupt"
+	oldDiskMessage    = "the machine restarted or the disk is an old copy"
+)
 
 var (
 	triggerPatterns = map[trigger]*regexp.Regexp{
@@ -58,8 +62,10 @@ func (w *logWatcher) Write(line []byte) (int, error) {
 	if mismatchPattern.Match(line) {
 		w.t.Errorf("children differ from their parent: %s", line)
 	}
-	if bytes.Contains(line, []byte("store is corrupt")) {
-		w.history.count(eventCorruption)
+	for _, message := range []string{corruptionMessage, oldDiskMessage} {
+		if bytes.Contains(line, []byte(message)) {
+			w.history.count(message)
+		}
 	}
 	return len(line), nil
 }

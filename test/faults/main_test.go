@@ -54,6 +54,11 @@ func TestEachFault(t *testing.T) {
 				plan.trigger = trigger(index) % triggerCount
 				a.runUntilHit(plan)
 			}
+			// A corrupt byte, for one, may lie where no replica reads.
+			for extraCount := 0; f.evidence != "" && a.history.getCount(f.evidence) == 0; extraCount++ {
+				require.Less(t, extraCount, maxMissCount, "no node logged %q", f.evidence)
+				a.runUntilHit(newRandomPlan(&f))
+			}
 			a.finish()
 		})
 	}
