@@ -168,15 +168,27 @@ func (c *Cluster) runDataLossFaults(duration time.Duration) {
 			m.LosePower(c.drawChance(0.5))
 			m.isLogCorrupt = true
 			c.corruptFile(m, catalog.Layout(dataDirectory).Log(), ".log")
-		case c.drawChance(0.5):
-			m.LosePower(false)
-			fallthrough
 		default:
-			m.RestoreDisk(backup)
+			c.restoreAfterPartition(m, backup)
 		}
 		c.RunFor(c.drawFaultDuration())
 		m.Start()
 	}
+}
+
+// restoreAfterPartition makes m forget acknowledgements that a majority needed,
+// and then cuts off another machine, which may be the only one that knows them.
+func (c *Cluster) restoreAfterPartition(m *Machine, backup *sim.Disk) {
+	others := slices.DeleteFunc(slices.Clone(c.Machines), func(other *Machine) bool { return other == m })
+	c.Network.Isolate(drawElement(c, others))
+	c.RunFor(c.drawFaultDuration() / 2)
+	if c.drawChance(0.5) {
+		m.LosePower(false)
+	}
+	m.RestoreDisk(backup)
+	c.Network.Heal()
+	c.Network.Isolate(drawElement(c, others))
+	c.After(c.DrawDuration(0, maxFaultDuration), c.Network.Heal)
 }
 
 // startCorruption damages the table files of one machine. Damage can stay
