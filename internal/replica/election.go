@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/ids"
@@ -27,6 +28,9 @@ const (
 	maxElectionBackoff = 8
 	// candidateStagger separates candidates that would all campaign at once.
 	candidateStagger = 30 * time.Millisecond
+	// splitVoteDelay lets a third voter decide between two candidates. It grows
+	// with each failed campaign, so that slow disks still finish an election.
+	splitVoteDelay = 75 * time.Millisecond
 	// foundingTicks lets the planned leaders of a new cluster win.
 	foundingTicks = 40
 )
@@ -137,6 +141,8 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 		if r.leader == nil && ids.Term(r.group.raft.BasicStatus().GetTerm()) > r.group.term {
 			e.reset()
 			e.failedCount++
+		} else if message.GetType() == raftpb.MsgVote && r.group.raft.BasicStatus().RaftState == raft.StateCandidate {
+			e.retrySplitVote()
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
 		if ids.Term(message.GetTerm()) == r.group.term {
@@ -144,6 +150,14 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 		}
 	}
 	r.wake()
+}
+
+// retrySplitVote follows a rival's request in the candidate's own term. With a
+// voter down neither can win, and a second full timeout would pass two seconds.
+func (e *election) retrySplitVote() {
+	g := e.replica.group
+	term, delay := ids.Term(g.raft.BasicStatus().GetTerm()), splitVoteDelay*time.Duration(1+e.failedCount)
+	e.campaignAfter(delay*time.Duration(1+e.getRank(0)), func() bool { return g.term == term })
 }
 
 // suspectLeader acts on news of the leader's node. A pre-vote does no harm if
