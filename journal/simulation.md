@@ -71,6 +71,46 @@ harness changes what a seed does.
 | 546, 679 | A child had no leader for good, though one node had all its data | One voter missed the split and another's store was corrupt. Only a store votes, and only a leader sent stores | A leaderless member sends a snapshot to a missing voter |
 | 638, 685 | Moves never ended | The log's size cap overrode a running snapshot, so each was obsolete on arrival. With the defaults that needs 4 GiB of log during one transfer | The log stays until the receiver has caught up, up to the store's size |
 | crash points | Writes waited for a second timeout after a leader's power loss | No connection breaks, so forwards to the old leader waited 4 s | They end 300 ms after they were sent, once another node leads |
+| 495 | Two recovering replicas waited forever for index 53 | The only voter with that entry reported it and then lost its store. A power loss before its sync does the same | Queries continue while there is no leader, and later replies may lower the floor |
+| 1349, 1929 | The system shard had no leader for good | Its quiescent leader found its store corrupt, and the followers saw only a live node | A damaged replica says so every second, and followers campaign |
+| 2768 | A removal left a shard without a majority | A leader that had just restarted took a wiped voter for live | Only voters that have answered in the term count |
+| crash points, seed 3 | A write waited 2.03 s | A child's named leader lost power, the other two tied, and each waited a longer timeout | Tied candidates retry in rank order, after about 150 ms |
+
+Only the first could have given a wrong answer. The others cost availability or
+redundancy. `repair_test.go` scripts nine of them, and each of those tests
+failed with its fix removed.
+
+## Results
+
+The machine was shared. A seed takes about 0.6 s of one core with `GOMAXPROCS=1
+GOGC=500`, and simulates 15 s of faults and then the recovery.
+
+| Run | Result |
+|---|---|
+| Seeds 1 to 10,000, before the fix for 2768 | 4 failed: 2768, and three faults of the harness |
+| Seeds 10,001 to 20,000 at e43d262 | All passed: 5.4 million writes, 3.1 million reads, 41,069 completed and 8,832 aborted splits, 73,960 comparisons of children with their parent |
+| Seeds 20,001 to 24,400, with harsher restores | All passed |
+| 100 seeds, each run twice | Equal trace hashes |
+| Power loss at the first and last occurrence of 36 crash points, on leader and follower, with both cuts, under 12 seeds | All 2,676 runs passed. The slowest write took 1.77 s, which includes the client's 1 s attempt timeout |
+
+100 seeds execute 94% of the statements in `replica`, `node`, `gateway`,
+`snapshot` and `split`. To see what random seeds notice, we applied ten of the
+patches in `test/mutations`:
+
+| Patch | Failing seeds of 100 |
+|---|---|
+| `overlay-released-before-fetch` | 61 |
+| `no-leader-fence`, `retry-table-not-inherited` | 27 each |
+| `dropped-buffer-run` | 13 |
+| `leader-clock-trusted` | 10 |
+| `acknowledgement-before-fsync` | 2 |
+| `restored-disk-votes-at-once` | 0, then 7 of 200 |
+| `child-created-twice`, `no-ownership-check-after-read-wait`, `parent-retires-without-majority` | 0 |
+
+The restored disk escaped because it was restored only while every replica was
+current, so it forgot nothing that a majority needed. A partition now precedes
+each restore. The last three are caught by scripted tests, so random seeds do not
+replace those.
 
 ## Wrong guesses
 
@@ -84,7 +124,14 @@ harness changes what a seed does.
   client's: it picked the dead machine for three attempts in a row, which the
   Go client does not do. The forwarding bug above was underneath.
 - Replay first failed for every seed, because the trace hashed snapshot chunks,
-  and Pebble's manifest holds real creation times.
+  and Pebble's manifest holds real creation times. Later one seed
+  replayed on 8 cores but not on 32: Pebble writes the core count into its
+  OPTIONS file, and one more digit moved a snapshot's pacing.
+- Seed 2577 showed a hold that expired early. A machine with a fast clock had
+  been wiped and had rejoined, so its old and new node were two of a shard's
+  three voters, and the old node's clock sample lives for 10 s. That is a wrong
+  majority, outside the guarantee. The harness now keeps a wiped machine's clock
+  right; the product is unchanged.
 
 ## What it does not cover
 
