@@ -90,6 +90,7 @@ GOGC=500`, and simulates 15 s of faults and then the recovery.
 | Seeds 1 to 10,000, before the fix for 2768 | 4 failed: 2768, and three faults of the harness |
 | Seeds 10,001 to 20,000 at e43d262 | All passed: 5.4 million writes, 3.1 million reads, 41,069 completed and 8,832 aborted splits, 73,960 comparisons of children with their parent |
 | Seeds 20,001 to 24,400, with harsher restores | All passed |
+| Seeds 30,001 to 32,400, after the last fix above | All passed |
 | 100 seeds, each run twice | Equal trace hashes |
 | Power loss at the first and last occurrence of 36 crash points, on leader and follower, with both cuts, under 12 seeds | All 2,676 runs passed. The slowest write took 1.77 s, which includes the client's 1 s attempt timeout |
 
