@@ -12,6 +12,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/bench"
 	"github.com/finchline/splitkv/internal/bench/workload"
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/hugepage"
 )
 
@@ -113,6 +114,7 @@ func (f *onSaleFlags) addLocalFlags(flags *pflag.FlagSet) {
 
 func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) (err error) {
 	hugepage.ManageHeap(command.Context())
+	diskio.GrowFileTable()
 	if f.Cut, err = parseCut(f.cut, byteSize(f.CopyBytesPerSecond)); err != nil {
 		return err
 	}

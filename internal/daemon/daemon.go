@@ -63,7 +63,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
 		return err
 	}
-	growFileTable(openFiles.Cur)
+	diskio.GrowFileTable()
 	d := &daemon{config: config, maxOpenFiles: openFiles.Cur}
 	if config.CertsDirectory != "" {
 		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {

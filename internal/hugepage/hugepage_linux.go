@@ -25,7 +25,7 @@ const (
 	maxMarginBytes        = 512 << 20
 	minBusyBytesPerSecond = 4 << 20
 	// stepBytes bounds how long one call holds the address space's lock.
-	stepBytes = 4 << 20
+	stepBytes = 2 << 20
 )
 
 // ManageHeap backs the heap with huge pages, and populates them ahead of its

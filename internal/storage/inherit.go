@@ -2,11 +2,17 @@ package storage
 
 import (
 	"bytes"
+	"time"
 
+	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
 )
+
+// firstFlushDelay, with as much jitter, keeps the children's first flushes out
+// of the moment in which their leaders work off the cutover's backlog.
+const firstFlushDelay = 200 * time.Millisecond
 
 // Handover is what a frozen parent holds in memory, for its children to inherit.
 type Handover struct {
@@ -42,7 +48,7 @@ func (s *Store) Freeze() *Handover {
 // Inherit makes s the owner of the parent's rows in spans, at the parent's
 // final mark, with no I/O. The files of s must hold those rows as of an index
 // at which the parent's files stood at or after Freeze. The first flush starts
-// as soon as the parent's running flush ends, and makes state durable.
+// shortly, after the parent's running flush, and makes state durable.
 func (s *Store) Inherit(handover *Handover, spans []keys.Span, state []byte) {
 	s.mu.Lock()
 	s.inherited, s.inheriting = true, &inheritance{}
@@ -59,9 +65,12 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, state []byte) {
 	s.mu.Unlock()
 
 	// The parent's running flush may still write to s and to the row cache.
-	handover.parent.PostIO(func() {
-		s.queue.Post(s.flushOldest)
-		s.PostIO(s.ResumeCompactions)
+	runtime := s.engine.options.Runtime
+	runtime.After(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), func() {
+		handover.parent.PostIO(func() {
+			s.queue.Post(s.flushOldest)
+			s.PostIO(s.ResumeCompactions)
+		})
 	})
 }
 
