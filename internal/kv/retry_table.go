@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -109,12 +108,11 @@ func (t *RetryTable) Apply(results []byte, logTime ids.Timestamp) error {
 }
 
 // Encode returns results that rebuild the table when applied to an empty one.
+// The order of clients is arbitrary, and has no effect.
 func (t *RetryTable) Encode() []byte {
-	var data []byte
-	for _, client := range slices.SortedFunc(maps.Keys(t.sessions), func(a, b clientID) int {
-		return cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low))
-	}) {
-		s := t.sessions[client]
+	const typicalSessionBytes = 80
+	data := make([]byte, 0, typicalSessionBytes*len(t.sessions))
+	for client, s := range t.sessions {
 		// Sequence 0 is no write. It carries the session's watermark and deadline.
 		data = appendResult(data, client, s.watermark, storedResult{deadline: s.deadline})
 		for _, stored := range s.results {
@@ -133,11 +131,19 @@ func appendResult(buffer []byte, client clientID, watermark uint64, stored store
 	return stored.appendTo(buffer)
 }
 
-// Clone returns an independent copy.
+// Clone returns an independent copy. It runs inside a cutover's pause, so it
+// allocates for all clients at once.
 func (t *RetryTable) Clone() *RetryTable {
 	clone := &RetryTable{sessions: make(map[clientID]*session, len(t.sessions)), nextPrune: t.nextPrune}
+	sessions := make([]session, 0, len(t.sessions))
+	var results []storedResult
 	for client, s := range t.sessions {
-		clone.sessions[client] = &session{s.watermark, s.deadline, slices.Clone(s.results)}
+		if len(results) < len(s.results) {
+			results = make([]storedResult, max(len(s.results), len(t.sessions)))
+		}
+		count := copy(results, s.results)
+		sessions = append(sessions, session{s.watermark, s.deadline, results[:count:count]})
+		clone.sessions[client], results = &sessions[len(sessions)-1], results[count:]
 	}
 	return clone
 }
