@@ -66,9 +66,22 @@ func (s *Store) WriteCheckpoint(directory string, spans []keys.Span) error {
 }
 
 // CutByLink creates a store in directory with the durable rows in spans, which
-// must be in order, and the durable state. It shares its files with s, and its
-// compactions are paused. CutByLink must run on the I/O queue.
+// must be in order, and the durable state. It shares its files and their loaded
+// table index with s, and its compactions are paused. CutByLink must run on the
+// I/O queue.
 func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
+	// A later index could list a file whose number the child gives to another.
+	index := s.shareLoadedTables()
+	child, err := s.openExcisedCheckpoint(directory, spans)
+	if err == nil {
+		child.replaceLastIndex(index)
+	} else if index != nil {
+		index.Release()
+	}
+	return child, err
+}
+
+func (s *Store) openExcisedCheckpoint(directory string, spans []keys.Span) (*Store, error) {
 	if err := s.WriteCheckpoint(directory, spans); err != nil {
 		return nil, err
 	}

@@ -110,6 +110,16 @@ func (s *Store) replaceLastIndex(index *tableindex.Index) {
 	}
 }
 
+// shareLoadedTables returns nil if the store has no table index.
+func (s *Store) shareLoadedTables() *tableindex.Index {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastIndex == nil {
+		return nil
+	}
+	return s.lastIndex.ShareLoaded()
+}
+
 var blockReaderPool = sync.Pool{New: func() any { return new(tableindex.BlockReader) }}
 
 // get returns an immutable value. An absent row is not cached, because the

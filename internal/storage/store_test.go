@@ -349,6 +349,30 @@ func TestLoadedTablesAreReadWithoutPebble(t *testing.T) {
 	require.Zero(t, readAll())
 }
 
+func TestLinkCutSharesTheLoadedTables(t *testing.T) {
+	f := createFixture(t, 11)
+	f.apply(50)
+	f.flush()
+	f.WaitForCallback(t, func(done func()) { require.NoError(t, f.store.LoadTableIndex(done)) })
+	before := f.Engine.Stats()
+	require.Positive(t, before.TableIndexBytes)
+
+	parent := f.store
+	f.WaitForCallback(t, func(done func()) {
+		parent.PostIO(func() {
+			var err error
+			f.store, err = parent.CutByLink("/node/child", keys.Range{}.Spans())
+			require.NoError(t, err)
+			done()
+		})
+	})
+	f.WaitForCallback(t, parent.Close)
+	f.requireRows()
+	require.Equal(t, before.PebbleGetCount, f.Engine.Stats().PebbleGetCount)
+	require.Equal(t, before.TableIndexBytes, f.Engine.Stats().TableIndexBytes)
+	f.close()
+}
+
 func TestMiddleKeyDividesTheRows(t *testing.T) {
 	for _, seedBytes := range []int64{100 << 10, 20 << 20} {
 		node := storagetest.NewNode(9, sim.NewDisk())

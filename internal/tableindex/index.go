@@ -40,7 +40,8 @@ type boundedTable struct {
 
 // NewIndex returns an index, with one reference, of the tables that
 // DB.SSTables listed for the database in directory. It shares loaded tables
-// with previous, which is nil or an index of the same open database.
+// with previous, which is nil, an index of the same open database, or the
+// result of ShareLoaded.
 func (l *Loader) NewIndex(directory string, levels [][]pebble.SSTableInfo, previous *Index) *Index {
 	x := &Index{loader: l, tables: map[string]*table{}}
 	x.referenceCount.Store(1)
@@ -102,6 +103,22 @@ func searchRun(run []boundedTable, key []byte) int {
 		}
 	}
 	return low
+}
+
+// ShareLoaded returns an index, with one reference, that serves only as the
+// previous index of a later checkpoint of the database. A checkpoint keeps the
+// files' names, and gives none of them to a new file. Unloaded tables are
+// omitted, because their directory may be deleted before they are loaded.
+func (x *Index) ShareLoaded() *Index {
+	shared := &Index{loader: x.loader, tables: map[string]*table{}}
+	shared.referenceCount.Store(1)
+	for name, t := range x.tables {
+		if t.loaded.Load() != nil {
+			t.referenceCount.Add(1)
+			shared.tables[name] = t
+		}
+	}
+	return shared
 }
 
 // LoadAll starts to load every table, and calls done from the loader's task
