@@ -93,7 +93,7 @@ func TestDecide(t *testing.T) {
 }
 
 func TestMeterRaisesPressure(t *testing.T) {
-	var nearCap, growing, shrinking Meter
+	var nearCap, growing, shrinking, empty Meter
 	require.Zero(t, nearCap.Report(Progress{Stage: StageCutting, DiskBytes: 50}, 0, 100).Pressure)
 	require.InDelta(t, maxPressure/2, nearCap.Report(Progress{Stage: StageCutting, DiskBytes: 75}, time.Second, 100).Pressure, 1e-9)
 
@@ -102,6 +102,7 @@ func TestMeterRaisesPressure(t *testing.T) {
 		elapsed := time.Duration(second) * time.Second
 		grown = growing.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 5 * second}, elapsed, 100)
 		shrunk = shrinking.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 20 * second}, elapsed, 100)
+		require.Zero(t, empty.Report(Progress{Stage: StageReplaying, RecordedBytes: second, ReplayedBytes: second}, elapsed, 100).Pressure)
 	}
 	require.InDelta(t, maxPressure, grown.Pressure, 1e-9)
 	require.Nil(t, grown.SecondsLeft)

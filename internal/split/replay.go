@@ -2,7 +2,6 @@ package split
 
 import (
 	"fmt"
-	"time"
 
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -14,16 +13,12 @@ const (
 	// A linked child compacts only above this read amplification, because a
 	// compaction rewrites files that it shares with the parent.
 	pausedReadAmplification = storage.HealthyReadAmplification * 3 / 4
-	// warmingTimeout bounds the wait for the children's table indexes. Without
-	// them, reads after the cutover are correct but slow.
-	warmingTimeout = 2 * time.Second
 )
 
 func (s *Staging) startReplay() error {
 	if err := s.removeDurably(s.makePath(copyName)); err != nil {
 		return err
 	}
-	s.warmingDeadline = s.options.Runtime.Elapsed() + warmingTimeout
 	var cutBytes int64
 	for _, child := range s.children {
 		cutBytes += child.FileBytes()
@@ -48,7 +43,7 @@ func (s *Staging) replayBacklog() error {
 	switch {
 	case len(s.backlog) > 0:
 		s.postStep(s.replayBacklog)
-	case excess > 0, s.warmingCount.Load() > 0 && s.options.Runtime.Elapsed() < s.warmingDeadline:
+	case excess > 0, s.warmingCount.Load() > 0:
 		s.postStepAfter(pollInterval, s.replayBacklog)
 		return nil
 	default:

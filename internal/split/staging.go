@@ -84,16 +84,15 @@ type Staging struct {
 
 	// Only the I/O queue's tasks change these fields. Activate reads children
 	// in StageReady, when it is constant.
-	stopped         bool
-	manifest        manifest
-	source          *storage.Store   // the checkpoint that a copy cut reads
-	children        []*storage.Store // set once the cut is complete
-	backlog         []run
-	pendingRun      *run // linked, but not ingested by the parent yet
-	ingestedBytes   int64
-	ingestedCount   int64
-	warmingDeadline time.Duration
-	released        []bool // per child: its directory belongs to the caller of Activate
+	stopped       bool
+	manifest      manifest
+	source        *storage.Store   // the checkpoint that a copy cut reads
+	children      []*storage.Store // set once the cut is complete
+	backlog       []run
+	pendingRun    *run // linked, but not ingested by the parent yet
+	ingestedBytes int64
+	ingestedCount int64
+	released      []bool // per child: its directory belongs to the caller of Activate
 
 	warmingCount atomic.Int32 // children whose table index is loading
 
