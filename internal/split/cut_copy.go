@@ -17,6 +17,8 @@ const (
 	// I/O queue, and how much work a crash loses.
 	copyFilesPerSecond = 4
 	maxCopyFileBytes   = 16 << 20
+	// maxCopyLag bounds the delay, mostly behind flushes, that later steps make up.
+	maxCopyLag = time.Second
 )
 
 func (s *Staging) makeSourcePath() string { return s.makePath(copyName, "source") }
@@ -50,7 +52,7 @@ func (s *Staging) copyNextFile() error {
 	if !found {
 		return s.completeCopy()
 	}
-	start := s.options.Runtime.Elapsed()
+	start := max(s.nextCopyTime, s.options.Runtime.Elapsed()-maxCopyLag)
 	s.options.Runtime.Reach("copy.file.before")
 	byteCount, nextKey, err := s.writeCopyFile(s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex]), span)
 	if err != nil {
@@ -68,8 +70,8 @@ func (s *Staging) copyNextFile() error {
 			return err
 		}
 	}
-	interval := time.Duration(byteCount) * time.Second / time.Duration(s.options.CopyBytesPerSecond)
-	s.postStepAfter(max(0, interval-(s.options.Runtime.Elapsed()-start)), s.copyNextFile)
+	s.nextCopyTime = start + time.Duration(byteCount)*time.Second/time.Duration(s.options.CopyBytesPerSecond)
+	s.postStepAfter(max(0, s.nextCopyTime-s.options.Runtime.Elapsed()), s.copyNextFile)
 	return nil
 }
 

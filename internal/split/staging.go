@@ -88,6 +88,7 @@ type Staging struct {
 	manifest      manifest
 	source        *storage.Store   // the checkpoint that a copy cut reads
 	children      []*storage.Store // set once the cut is complete
+	nextCopyTime  time.Duration
 	backlog       []run
 	pendingRun    *run // linked, but not ingested by the parent yet
 	ingestedBytes int64
@@ -242,6 +243,7 @@ func (s *Staging) begin() error {
 
 	s.startRecording()
 	if s.source != nil {
+		s.nextCopyTime = s.options.Runtime.Elapsed()
 		return s.copyNextFile()
 	}
 	return s.startReplay()
