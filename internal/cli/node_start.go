@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/directory"
 	"github.com/finchline/splitkv/internal/hugepage"
 	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/storage"
 )
 
 func newNodeStartCommand() *cobra.Command {
@@ -47,6 +48,7 @@ leaderships, finishes its requests and exits.`,
 	defaults := replica.Config{}.WithDefaults()
 	config.SplitBufferDiskBytes, config.AutoSplitBytes = defaults.SplitBufferDiskBytes, defaults.AutoSplitBytes
 	config.SnapshotBytesPerSecond = defaults.SnapshotBytesPerSecond
+	config.CacheBytes, config.TableIndexBytes = storage.DefaultBlockCacheBytes+storage.DefaultRowCacheBytes, storage.DefaultTableIndexBytes
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the node's data")
 	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "host:port for clients and other nodes")
@@ -58,7 +60,8 @@ leaderships, finishes its requests and exits.`,
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
 	flags.StringVar(&config.Machine, "machine", "", "label of nodes that fail together (default: the host name)")
 	flags.StringVar(&config.Zone, "zone", "", "label of machines that fail together")
-	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached blocks and rows, half each (default 1GiB)")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached rows and blocks")
+	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size", "memory for the filters and indexes of table files, about 1.5% of the data that is read")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle", "cap on the bytes written per second, to model a slow disk")
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")
 	flags.Var((*byteSize)(&config.AutoSplitBytes), "auto-split-size", "size at which a shard splits by itself")

@@ -29,6 +29,7 @@ type Config struct {
 	Machine, Zone string
 
 	CacheBytes             int64
+	TableIndexBytes        int64
 	DiskBytesPerSecond     int64
 	SplitBufferDiskBytes   int64
 	AutoSplitBytes         int64

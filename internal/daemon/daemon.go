@@ -125,7 +125,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usa
 		GetCPUUtilization: usage.getCPUUtilization,
 		MaxOpenFiles:      d.maxOpenFiles,
 		OnFailure:         d.exit,
-		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes / 2, RowCacheBytes: config.CacheBytes / 2},
+		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4, TableIndexBytes: config.TableIndexBytes},
 		Config: replica.Config{
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
 			AutoSplitBytes:         config.AutoSplitBytes,

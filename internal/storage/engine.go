@@ -44,14 +44,18 @@ type Options struct {
 	OnFailure func(error)
 }
 
+// Defaults of the Options that an operator can set.
 const (
-	defaultBlockCacheBytes = 128 << 20 // serves mostly scans
-	defaultTableIndexBytes = 2 << 30   // covers about 130 GB of tables
-	defaultRowCacheBytes   = 512 << 20
-	defaultTableBytes      = 64 << 20
-	defaultMemoryBytes     = 1 << 30
-	maxOpenFileCount       = 8192
-	maxCompactionCount     = 4
+	DefaultBlockCacheBytes = 128 << 20 // serves mostly scans
+	DefaultRowCacheBytes   = 512 << 20
+	DefaultTableIndexBytes = 2 << 30 // covers about 130 GB of tables
+)
+
+const (
+	defaultTableBytes  = 64 << 20
+	defaultMemoryBytes = 1 << 30
+	maxOpenFileCount   = 8192
+	maxCompactionCount = 4
 )
 
 // Engine holds the caches and budgets that a node's stores share.
@@ -84,12 +88,12 @@ func NewEngine(options Options) *Engine {
 	return &Engine{
 		options:       options,
 		fs:            &haltingFS{FS: options.FS, onFailure: options.OnFailure},
-		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
+		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, DefaultBlockCacheBytes)),
 		fileCache:     pebble.NewFileCache(coreCount, maxOpenFileCount),
-		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
+		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, DefaultRowCacheBytes)),
 		compactions:   &compactionBudget{baseLimit: max(coreCount/8, 1), limit: min(max(coreCount/2, 1), maxCompactionCount)},
 		writerOptions: newWriterOptions(),
-		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, cmp.Or(options.TableIndexBytes, defaultTableIndexBytes)),
+		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, cmp.Or(options.TableIndexBytes, DefaultTableIndexBytes)),
 	}
 }
 
