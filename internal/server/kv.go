@@ -109,7 +109,8 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request) (*pb.Respo
 		return nil, status.FromContextError(ctx.Err()).Err()
 	case response := <-responses:
 		k.server.counters.requestDurations.Observe(time.Since(start), 1)
-		if response.Failure.GetReason() == pb.Failure_REASON_INVALID {
+		// An unknown outcome stays a response: INVALID_ARGUMENT would say that nothing was written.
+		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_INVALID {
 			return nil, status.Error(codes.InvalidArgument, response.Failure.Message)
 		}
 		return response, nil

@@ -62,6 +62,15 @@ func TestInvalidRequestsAreInvalidArgument(t *testing.T) {
 	}
 }
 
+// A leader answers so to a write whose sequence is below its client's watermark.
+func TestInvalidRetryOfWriteThatMayHaveAppliedStaysUnknown(t *testing.T) {
+	node := newFakeNode()
+	node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID}}
+	response, err := startKV(t, node).Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
+	require.NoError(t, err)
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, response.Outcome)
+}
+
 func TestReadsCrossShards(t *testing.T) {
 	server := startServer(t, nil, nil)
 	kv := pb.NewKVClient(dialGRPC(t, server.address, nil))
