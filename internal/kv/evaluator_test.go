@@ -329,7 +329,7 @@ func FuzzDecoders(f *testing.F) {
 		if table, err := DecodeRetryTable(data); err == nil {
 			again, err := DecodeRetryTable(table.Encode())
 			require.NoError(t, err)
-			require.ElementsMatch(t, table.Encode(), again.Clone().Encode())
+			require.Equal(t, table.Encode(), again.Clone().Encode())
 		}
 	})
 }

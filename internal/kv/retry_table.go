@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"time"
 
@@ -108,11 +109,19 @@ func (t *RetryTable) Apply(results []byte, logTime ids.Timestamp) error {
 }
 
 // Encode returns results that rebuild the table when applied to an empty one.
-// The order of clients is arbitrary, and has no effect.
+// Equal tables have equal encodings, so that a simulation repeats exactly.
 func (t *RetryTable) Encode() []byte {
 	const typicalSessionBytes = 80
 	data := make([]byte, 0, typicalSessionBytes*len(t.sessions))
-	for client, s := range t.sessions {
+	clients := slices.AppendSeq(make([]clientID, 0, len(t.sessions)), maps.Keys(t.sessions))
+	slices.SortFunc(clients, func(a, b clientID) int {
+		if a.high != b.high {
+			return cmp.Compare(a.high, b.high)
+		}
+		return cmp.Compare(a.low, b.low)
+	})
+	for _, client := range clients {
+		s := t.sessions[client]
 		// Sequence 0 is no write. It carries the session's watermark and deadline.
 		data = appendResult(data, client, s.watermark, storedResult{deadline: s.deadline})
 		for _, stored := range s.results {
