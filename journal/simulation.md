@@ -130,9 +130,10 @@ replace those.
   OPTIONS file, and one more digit moved a snapshot's pacing.
 - Seed 2577 showed a hold that expired early. A machine with a fast clock had
   been wiped and had rejoined, so its old and new node were two of a shard's
-  three voters, and the old node's clock sample lives for 10 s. That is a wrong
-  majority, outside the guarantee. The harness now keeps a wiped machine's clock
-  right; the product is unchanged.
+  three voters, and the old node's clock sample lives for 10 s. We first
+  called that a wrong majority and kept a wiped machine's clock right in the
+  harness. But it is one wrong clock, so the harness is strict again, and a
+  sample counts only while its node is live (`log-time.md`).
 
 ## What it does not cover
 

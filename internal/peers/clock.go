@@ -47,7 +47,8 @@ func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok
 		if replica.NodeID() == t.Self {
 			now := t.Runtime.Now()
 			lows, highs = append(lows, now), append(highs, now)
-		} else if p := t.peers[replica.NodeID()]; p != nil && p.clock.isValid(elapsed) {
+		} else if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.isValid(elapsed) {
+			// A dead node's clock has no vote: its machine may be back as another node.
 			lows, highs = append(lows, p.clock.low.Add(elapsed)), append(highs, p.clock.high.Add(elapsed))
 		}
 	}

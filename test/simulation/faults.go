@@ -22,10 +22,8 @@ type fault func(m *Machine) (undo func())
 // number of them may overlap.
 func (c *Cluster) listTransientFaults() []fault {
 	n := c.Network
-	// Only a minority of clocks may be wrong, so after a wipe the machine's
-	// clock is right: its old and its new node may be voters of one shard.
+	// Only a minority of clocks may be wrong.
 	wrongClock := drawElement(c, c.Machines)
-	wrongClockID := wrongClock.ID
 	crash := func(m *Machine) (undo func()) {
 		if c.drawChance(0.4) {
 			m.Kill()
@@ -88,9 +86,7 @@ func (c *Cluster) listTransientFaults() []fault {
 		setRate(&n.LossRate, 0.3), setRate(&n.DuplicationRate, 0.5), setRate(&n.ReorderRate, 0.3),
 		func(*Machine) (undo func()) {
 			offset := time.Hour >> c.Rand().IntN(14)
-			if wrongClock.ID == wrongClockID {
-				wrongClock.SetClockOffset(c.DrawDuration(-offset, offset))
-			}
+			wrongClock.SetClockOffset(c.DrawDuration(-offset, offset))
 			return func() { wrongClock.SetClockOffset(0) }
 		},
 		func(m *Machine) (undo func()) {
