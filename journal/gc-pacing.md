@@ -23,3 +23,7 @@ Four times a second the node reads its allocation rate, and sets `GOGC` so that 
 Pacing used 18 to 33% less CPU than the default in each round, for about 270 MiB more memory. `GOGC=800` saved no more CPU and took another 500 MiB.
 
 The expected gain in latency did not appear: p99 was worse than the default's in two rounds of three, and worse still with `GOGC=800`. That may be the other load, or page faults while the heap grows during so short a run. It needs a longer run on a quiet machine.
+
+## Later
+
+On a quiet machine with 5,000 connections, each collection delayed requests by 12 to 20 ms, once a second. The headroom now holds eight seconds of allocation, up to 128 MiB a core and 1 GiB; `write-path.md` has the figures.

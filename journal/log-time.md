@@ -1,0 +1,47 @@
+# Time and expiry
+
+## Problem
+
+A hold must never expire early and at most a second late, every replica must agree
+on it, and one clock may be wrong by hours. Log time cannot go back, so one
+timestamp from a fast clock would expire every hold for good.
+
+## Bounding time by a majority
+
+The first idea was a timestamp on every message, and the median of the three. It is
+wrong after a pause: a message that sat in a socket for five seconds makes its
+sender's clock look five seconds slow. With two such readings the median is slow, a
+TTL starts in the past, and the hold expires early once time catches up.
+
+A ping and its reply give an interval instead, measured on the local monotonic
+clock. Two values come out of the voters' intervals:
+
+- the latest time that a majority has certainly reached, to which log time advances;
+- the earliest time that a majority has certainly not passed, from which a TTL counts.
+
+A delay or one wrong clock widens the gap between them, so it can only make an
+expiry late. Each TTL also gets 100 ms for the ordinary offset between correct
+clocks. A leader without a majority of readings proposes no write.
+
+With one replica down and another's clock wrong, the two remaining clocks cannot
+outvote each other, and expiry may be late by their difference.
+
+## Expiry does no work
+
+An index of expiries would add a row to every hold and a burst of deletions to
+every mass expiry. There is none: a row is absent once log time passes its expiry.
+A read that finds a row due by the clock but not by log time has an empty entry
+proposed, and reads again without that check, so it cannot loop.
+
+A paced sweep reclaims the space later. Each replica could purge by itself, since
+readers cannot tell, but deletions through the log keep replicas identical byte for
+byte, which `shard verify` and `--verify` rely on. The cost is that expired rows
+stay on disk for minutes on a small shard, and hours on a 25 GB one.
+
+## What went wrong
+
+- "While the time is unknown, no row is due" let a leader with out-of-date readings
+  serve a hold 59 s after its expiry. A scripted test found it.
+- A machine with a fast clock was wiped and joined again. The old node's last
+  reading stayed valid for ten seconds, so that one clock had two of three votes
+  (`simulation.md`, seed 2577). A reading now counts only while its node is live.

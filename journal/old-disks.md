@@ -1,0 +1,51 @@
+# Old and empty disks
+
+## Problem
+
+A disk restored from a copy has forgotten votes and acknowledgements, and looks
+healthy. If its replica votes, a leader without an acknowledged write can win.
+
+## Knowing
+
+A witness in `/dev/shm` holds the log's synced position. A position alone is not
+enough: restore an old copy, run for a while, then restore a newer copy from the
+first history, and the position is high enough. So each start that the witness does
+not vouch for begins a random epoch, stored in both places. The record that marks
+every replica as recovering is the first of that epoch, so it precedes every vote.
+
+Every reboot thus looks like an old disk. The cost is one round trip when the other
+voters are up, and a wait when one of them is down.
+
+## Recovering
+
+The replica asks for a term and a last entry, from every other voter or from a
+leader that the others confirm after the question arrived. A majority of answers is
+not enough in a group of five: the candidate that holds the forgotten vote may be
+among the silent.
+
+Three consequences were not obvious:
+
+- **Children.** Inheriting the parent's flag is not enough. A parent can finish
+  recovering and only then apply a cutover that happened in the forgotten past. It
+  stores the index that it recovered through, and children born at or before it
+  start as recovering.
+- **Snapshots.** A replica that a snapshot creates may have existed before, so it
+  always starts as recovering. The rule about a confirmed leader lets a new learner
+  finish while a voter is dead, which is exactly when learners are needed.
+- **The match index.** Raft never lowers it within a term and ignores rejections
+  below it, so the follower could never catch up. Removing and adding the member in
+  the leader's tracker would reset it, but not in joint consensus. The leader starts
+  a new term instead, which costs one election.
+
+A corrupt store uses the same path: the replica stops, keeps its files and its log,
+and a snapshot creates it again. A corrupt log stops the node. Treating it as an old
+disk would be automatic, but the catalog is in that log, and start-up deletes what
+the catalog does not claim; one bug on three nodes could then delete everything.
+
+## What went wrong
+
+Safety held in the simulation from the first run. Liveness did not: a replica could
+wait forever in four different ways, because the voter that it needed had a corrupt
+store, had left the shard, had an old tombstone, or lost the entry that it had
+reported. They are in `simulation.md`. "Ask every voter" turns each unusual state of
+another node into a case that must be answered.

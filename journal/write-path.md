@@ -1,0 +1,92 @@
+# The write path
+
+Unless stated, figures are from one 32-vCPU virtual machine (AMD EPYC, one disk,
+loopback), with three nodes and the driver pinned to 8 cores each, the default mix
+and a 1 GiB shard. CPU is the three nodes' sum for each applied write. The host has
+other tenants; runs in which they took over 5 s of CPU are marked *.
+
+## Roofline
+
+This estimate was made from the first profiles, not before them. A write of the
+default mix is a request of about 0.4 KB that yields about 0.4 KB of log.
+
+| Resource | Least for one write | At 300,000/s |
+|---|---|---|
+| Network | 0.4 KB in, 0.8 KB to followers | 360 MB/s through the leader |
+| Log | 0.4 KB on each node | 120 MB/s on each |
+| Tables | 0.3 KB flushed, and 2 to 3 times that compacted at 1 GiB | 300 MB/s on each |
+| Syncs | 3 for each entry, about 100 us of CPU each | 1 us at 1,000 entries/s |
+| Socket calls | 10 to 25 us each in this machine, 3 for each client batch | 5 us at 10 requests a batch |
+| Decoding | about 9 allocations | 1 us |
+| Row fetch | 0.75 cache misses, half of them a `pread` | 3 us |
+| Evaluation | a hash probe and a copy for each row | 1 us |
+| Apply, flush, compaction | 2 us a row on each node (`memory-table.md`) | 8 us |
+| Replication | 5 copies and 4 checksums | 3 us |
+| **Sum** | | **22 us** |
+
+So the target of 25 us is near the floor of this design on this machine. We reach 35
+at 300,000/s, and 30 under overload, when batches are larger. All three nodes share
+one disk here, which then carries over 1 GB/s; its queue, not CPU, sets the tail.
+
+With 5,000 connections a batch is one request, and the kernel's 20 us or so for each
+cannot be shared.
+
+## CPU
+
+At 200,000 writes/s offered over 64 connections, three runs each unless stated:
+
+| Change | Before, us | After, us | Notes |
+|---|---|---|---|
+| Huge pages for the heap (`6566352`) | 64.6, 73.5*, 79.5 | 60.5, 63.7, 65.3 | Alternated. A first touch of 4 KiB took 4 to 22 us in these machines |
+| The client gathers requests while some are unanswered (`f802e04`) | 60.5 to 65.3 | 53.2, 54.0, 59.8* | Not alternated, and includes the first in-memory filters. The leader's socket calls fell from 14 s to 10 s of its profile |
+| Reused entry buffer and 1 ms between a busy leader's entries (`0a6b1a2`, `bab3061`) | 53.2, 54.0, 59.8* | 51.9, 52.6, 55.8 | Alternated, measured together. The ranges overlap, so the gain is not established |
+| Direct reads from table files (`point-reads.md`) | 51.9 to 55.8 | 46.9, 56.1 | Two runs, not alternated. The leader's fetch fell from 18.5 s to 8 s |
+
+The leader's profile at 300,000/s is then flat: fetch 19%, compaction 19%, socket
+writes 13%, reading and decoding requests 12%, the Raft queue 10%, flush 5%, the
+scheduler 5%. Compaction is the largest part of the three nodes' sum, and it grows
+with the shard.
+
+## The tail
+
+Profiles did not explain the slow seconds. What did was a throwaway build that
+printed, with a timestamp, each log sync, fetch, commit or scheduler delay over 10 ms,
+and each collection, on all four processes. These are single runs.
+
+| Seen | Cause | Change | After |
+|---|---|---|---|
+| One fetch of 190 to 350 ms | A reader closed the last descriptors of deleted tables, and so freed 500 MB, while other readers waited for it | Deleted files are held open and truncated 2 MiB at a time (`ab5c73b`) | Not seen again |
+| Syncs of 10 to 50 ms on all nodes as each compaction ended | The disk is mounted with `discard` | The same | Rare, 10 to 21 ms |
+| Worst second 43, 45, 100, 124 and 831* ms with four compactions, 64* and 94* with two, 38 and 73 with one | Bursts take the leader's cores and the disk's queue | One at a time until a store falls behind (`03bbddb`) | 30 and 120* ms, with the other changes |
+| `open` took 16 to 32 ms on every node as a split began | Linux doubles the descriptor table, and waits for an RCU grace period | Size it at start-up (`f3ba56f`) | Not measured alone |
+| 32 unlinks of 8 ms after a cutover | The parent's log was freed | Recycle the segments (`20e98e0`) | Not measured alone |
+| Random goroutines stalled 8 ms | The first touch of a huge page: our own cure's side effect | Populate ahead (`f1e7c56`) | Inconclusive: of four pairs, one better and three worse in the worst second |
+| 12 to 20 ms every second with 5,000 connections | Each collection scans 10,000 stacks | Headroom for 8 s of allocation, up to 1 GiB (`ede6d83`) | p99 23 to 34 ms before; 9, 11 and 23 after, with the other changes. RSS 1.4 to 2.0 GiB |
+| 290 ms when a killed node returned | The Raft queue read its missing entries from disk | Read them in a task (`5d11f2d`) | 14 ms |
+| The cutover's second | Six first flushes began while the new leaders worked off their backlog | Delay them 200 to 400 ms (`cb0a17c`) | 35 and 37 ms before, 26 after |
+
+## What did not work
+
+- `runtime.Gosched` every 32 KiB of compaction output: no visible change in three runs.
+- `GOMAXPROCS=12` on 8 cores, so that the kernel could preempt compactions: worse
+  (94* ms).
+- The first version of populating ahead followed the collector's goal. That goal
+  overshoots while the live heap grows, and the node touched 4 GiB.
+- Tuning on separate virtual machines. Their network was a user-space tunnel that
+  saturated near 110,000 writes/s, and added more jitter than we were looking for.
+
+The first three were never on main.
+
+## Wrong guesses
+
+- We blamed the slow syncs on write-back from compactions, and halved the bytes
+  between its flushes. The timestamps showed them at each compaction's end instead:
+  it was the deletes.
+- We expected the ordered step and the apply queue to be the limits, and designed
+  for that. They use half a core and a seventh of one. Fetching rows was a third of the leader.
+
+## Not tried
+
+Reading a batch's rows in key order, decoding requests into one slab, and separating
+values from keys in the tables. The last is the only one that could close the gap to
+25 us.
