@@ -34,7 +34,7 @@ func (r *Replica) runVerification(id uint64, index ids.Index, stores []*storage.
 			snapshot.Close()
 		}
 		if err != nil {
-			r.logger.Error("verification failed", "id", id, "error", err)
+			r.logger.Error("verification failed", "id", id, "error", err.Error())
 			result.Error = err.Error()
 			if isDamage(err) || errors.Is(err, storage.ErrClosed) {
 				result.Index = 0 // not a mismatch: the check could not run
@@ -62,10 +62,15 @@ func (r *Replica) startSplitVerification(record *pb.Split, parent *storage.Store
 	})
 }
 
-// startChecksum hashes every row at the applied index.
+// startChecksum hashes every row at the applied index. It also finds all the
+// damage that would later stop the replica from sending a snapshot.
 func (a *applier) startChecksum(id uint64) {
-	spans := a.Shard.Range().Spans()
-	a.replica.runVerification(id, a.Entry.Index, []*storage.Store{a.store}, func(snapshots []*storage.Snapshot, result *pb.Verification) error {
+	spans, store := a.Shard.Range().Spans(), a.store
+	a.replica.runVerification(id, a.Entry.Index, []*storage.Store{store}, func(snapshots []*storage.Snapshot, result *pb.Verification) error {
+		if err := store.VerifyFiles(); err != nil {
+			a.replica.handleStoreError(err)
+			return err
+		}
 		digest := sha256.New()
 		var buffer []byte
 		for _, span := range spans {

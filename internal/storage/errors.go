@@ -51,3 +51,19 @@ func (e *Engine) VerifyFile(path string) error {
 	}
 	return nil
 }
+
+// VerifyFiles checks every block of the store's tables. After a link cut, that
+// includes blocks outside its range, which no read visits but a snapshot sends.
+func (s *Store) VerifyFiles() error {
+	names, err := s.engine.fs.List(s.directory)
+	for _, name := range names {
+		// A compaction may have deleted the file.
+		if err := s.engine.VerifyFile(s.engine.fs.PathJoin(s.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		return ErrClosed
+	}
+	return err
+}
