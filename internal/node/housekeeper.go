@@ -119,12 +119,15 @@ func (h *housekeeper) removeStaleReplicas() {
 			h.node.replicas.announceDamage(record)
 		}
 		state, delay := statepb.Catalog_STATE_REMOVED, removalDelay
-		if route := h.node.routes.Get(shard); route == nil && h.hasEstablishedSuccessors(record.Shard) {
+		switch route := h.node.routes.Get(shard); {
+		case r != nil && r.View().Shard.FindReplica(r.ID()) == nil:
+			// It has applied its removal. No route says so once the shard has split.
+		case route == nil && h.hasEstablishedSuccessors(record.Shard):
 			state = statepb.Catalog_STATE_RETIRED
 			if r != nil { // A damaged parent can neither reach the cutover nor help another member to.
 				delay += h.shared.Config.RetireTimeout
 			}
-		} else if route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil || record.ReplicaId >= route.Shard.NextReplicaId {
+		case route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil || record.ReplicaId >= route.Shard.NextReplicaId:
 			continue
 		}
 		since, wasStale := h.staleSince[shard]
