@@ -1,0 +1,58 @@
+# The promise audit
+
+The benchmark's checker and the simulation were written beside the product, and can share its assumptions. `test/faults` was written from the design and the manual, with its own recorder and model, and runs real processes. All runs shared a 32-core machine with other work (load average 45 to 95), on 2 to 6 of its cores.
+
+## The promises
+
+| Promise | Check |
+|---|---|
+| P1: an acknowledged write survives crashes, restarts, splits and moves | porcupine, with a final scan in the history; counters; 1,000 static rows that every split passes on |
+| P2: one writable owner; reads and conditional writes are linearizable | porcupine for each partition, with all four conditions and the record that a conflict returns |
+| P3: the children hold exactly the parent's data | a single-writer counter on each side of each split key, and one in the parent of every split, each write conditional on the last version; `--verify` on every split |
+| P4: a split completes or aborts, and leaves no file | every split is followed to its end; afterwards each node has one store for each of its replicas and no scratch directory |
+| P4: writes pause at most 2 s with one fault | the longest gap of the two counters beside the split key |
+| A transaction is all or nothing; an increment keeps its bounds | the model, over three keys a partition |
+| A TTL never fires early, at most 1 s late, and a record never returns | the model carries a lower bound of time, and branches at each possible expiry |
+| Versions increase, across delete, expiry and split | the model keeps each key's highest version |
+| *Rejected* and *conflict* never apply | values are unique, and the model gives such writes no effect |
+| A retry applies once; an idempotency key returns the first result to any client | all calls with one key are one operation; replays, up to 7 minutes later and from new clients, must equal the first response |
+| A scan page is ordered, complete and linearizable; a batch get is linearizable by key | a page is an atomic read of each partition that it covers, omitted keys included |
+| Old, empty and corrupt disks are repaired, and replicas end equal | `VerifyShard` of every shard before and after each disk fault, and at the end |
+
+Not checked here: loss of unsynced writes (SIGKILL keeps the page cache), wrong clocks, full disks, failed fsyncs, the buffer's caps, and a system shard that is down by itself. The simulation covers those. The shard is small (under 1 MB) and the load light (about 1,500 requests/s), so the change buffer and admission are barely exercised.
+
+## Method
+
+Four nodes, 16 workers on three Go clients and on plain unary gRPC, with timeouts from 50 ms to 3 s. The workers use a window of eight key ranges. Each split divides the window, which then moves on, so the load is always on the shard being split; 5% of requests go to older shards. A partition is replaced after three unknown outcomes, which keeps porcupine fast.
+
+Polling is too slow to hit a cutover, so faults are triggered by the nodes' log lines: at a random time after the begin, at the proposal of the commit, or when the first replica has applied it. A fault counts as a hit if it struck one of the parent's nodes no later than 100 ms after the split's recorded end. A miss is repeated, and ten in a row fail the run, as does thin traffic.
+
+## Results
+
+**1,000 consecutive splits** (commit cb83824, before the fixes below; 22 minutes): 920 completed, 80 aborted (about one in twelve was raced by an abort command), no violation, no orphan. 124 of 125 faults hit their split: 25 kills, 13 reboots, 14 kills and 14 reboots of all nodes, 12 pauses, 18 partitions, 15 one-way partitions, 6 wiped disks, 7 old disks, 1 corrupt table. 108 moves raced them, besides those of placement. The history held 637,110 applied writes, 764,883 key reads, 211,560 scan pages and 54,564 replays; 29,306 calls ended unknown and 2,344 rejected.
+
+**Longest write pause at the cutover**, 50 trials each, the node down for 2.5 s, after fixes 1 and 2:
+
+| Fault | Leader: median, worst | Follower: median, worst |
+|---|---|---|
+| SIGKILL | 0.22 s, 0.89 s | 0.09 s, 0.99 s |
+| SIGSTOP | 1.04 s, 1.44 s | 0.12 s, 1.53 s |
+| Partition | 1.04 s, 1.57 s | 0.11 s, 1.55 s |
+| One-way partition | 1.03 s, 1.10 s | 0.10 s, 1.62 s |
+
+**Each fault, 30 hits** (commit af51370): nine passed, and the corrupt table failed at its 12th (finding 3). With the fix, it passed 24 hits.
+
+## Findings
+
+No run gave a wrong answer or lost an acknowledged write.
+
+1. **A one-way partition of the leader paused writes for 3 s**, in 5 of 20 trials. The client avoided the failed node only for the parent's ID, so the retry went to it again under the child's route, with a doubled timeout. The avoidance now follows the request: 0 of 30.
+2. **A partition of a follower did the same**, in 3 of 60 trials. The likely path: the follower was a child's first leader, the healthy parent leader forwarded to it and was avoided for that, and the retry went to the cut-off node. A retry through a node that is not the leader now gets half the timeout: 0 of 100. Two wrong attempts came first. Not avoiding a node that sends a newer route failed 3 of 50 leader trials, because a node that can only receive learns routes too. Sparing only a node that names itself as leader failed 2 of 150, because a deposed one does that. A trace of the attempts found both; guessing from the logs had not.
+3. **A shard whose rows were all intact was lost.** A child of a link cut keeps its parent's tables, including blocks outside its range. `shard verify` read only the rows, but a snapshot checks every block. Three corruptions, each on another node and each followed by a clean verify, left one bad block outside the range on every replica of an idle shard. One move then declared all three corrupt in turn. `shard verify` now checks every block. Still open: damage in a shared file does not trigger a check of the other stores that link it, and the last replica stops itself even if the damage is outside its range.
+4. **An orphan replica.** A replica was moved away, and its shard split within the 5 s removal delay. The clean-up then waited to learn a term for every successor, which a restarted node of an idle cluster never does. A replica that has applied its own removal is now destroyed, whatever the routes say. A learner that misses its removal and the split may still wait in that way; that was not observed.
+5. **A corrupt parent that had already split** was reported as waiting for a snapshot for 35 s. It now retires after 5 s.
+6. Not fixed: after a kill of all nodes, writes resume later as shards accumulate: the pause was the downtime plus about 1 s with 16 shards, and plus 6 to 12 s with 800 to 900 shards on four nodes that share four cores.
+
+## Can the audit fail?
+
+`TestModelDetectsViolations` and `TestScanCheckDetectsViolations` give the model 16 illegal histories. Real processes rarely hit a narrow race, though: one run of 16 splits and 8 faults caught none of `dropped-buffer-run`, `retry-table-not-inherited` and `no-ownership-check-of-read-snapshot` from `test/mutations`. Thirty kills did catch the second, as an illegal history. Narrow races need the scripted simulation.
