@@ -19,6 +19,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/buildinfo"
+	"github.com/finchline/splitkv/internal/cputime"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/node"
@@ -141,7 +142,7 @@ func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.Ge
 		Version:     buildinfo.GetVersion(),
 		ProcessId:   int64(os.Getpid()),
 		HttpAddress: s.options.HTTPAddress,
-		CpuSeconds:  GetCPUTime().Seconds(),
+		CpuSeconds:  cputime.Read().Seconds(),
 	}
 	// Without /proc, the memory figures stay zero.
 	if process, err := procfs.Self(); err == nil {

@@ -2,11 +2,11 @@ package bench
 
 import (
 	"context"
-	"syscall"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/cputime"
 )
 
 // resourceSample is taken at each whole second of the load. Totals count from
@@ -27,7 +27,7 @@ func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error 
 		if err := sleepFor(ctx, time.Duration(second)*time.Second-r.getTime()); err != nil {
 			return err
 		}
-		sample.clients, sample.driverCPUSeconds = r.traffic[0].connections.sumStats(), getProcessCPUSeconds()
+		sample.clients, sample.driverCPUSeconds = r.traffic[0].connections.sumStats(), cputime.Read().Seconds()
 		sample.rssBytes, sample.backlogBytes = 0, 0
 		for index, node := range r.target.SampleNodes(ctx) {
 			if node != nil {
@@ -63,10 +63,4 @@ func (s *resourceSample) addNode(node, previous *pb.GetNodeResponse) {
 	s.peakRSSBytes = max(s.peakRSSBytes, node.PeakRssBytes)
 	s.peakBufferMemoryBytes = max(s.peakBufferMemoryBytes, node.PeakBufferMemoryBytes)
 	s.peakBufferDiskBytes = max(s.peakBufferDiskBytes, node.PeakBufferDiskBytes)
-}
-
-func getProcessCPUSeconds() float64 {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // fails only on bad arguments
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano()).Seconds()
 }

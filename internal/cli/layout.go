@@ -9,7 +9,6 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/keys"
 )
 
 const (
@@ -45,11 +44,8 @@ func parseSplitKeys(texts []string) ([][]byte, error) {
 	splitKeys := make([][]byte, len(texts))
 	for index, text := range texts {
 		key := []byte(text)
-		if err := pb.ValidateRecord(key, nil); err != nil {
-			return nil, newUsageError("split %w", err)
-		}
-		if !keys.IsPartitionBoundary(key) {
-			return nil, newUsageError("split key %q is inside partition %q, which cannot be divided", key, keys.Partition(key))
+		if err := pb.ValidateSplitKey(key); err != nil {
+			return nil, withExitCode(exitUsage, err)
 		}
 		splitKeys[index] = key
 	}

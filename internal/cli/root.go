@@ -80,7 +80,6 @@ func newRootCommand() *cobra.Command {
 		},
 	}
 	options.addFlags(root)
-	// One line for each group of commands.
 	root.AddCommand(newDataCommands(options)...)
 	root.AddCommand(newClusterCommand(options), newNodeCommand(options), newShardCommand(options), newSplitCommand(options))
 	root.AddCommand(newCertCommand(options))

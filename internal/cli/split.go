@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -55,7 +56,7 @@ func selectSplit(ctx context.Context, admin *adminclient.Client, arguments []str
 		return 0, err
 	}
 	if len(listing.Splits) == 0 {
-		return 0, withExitCode(exitNotFound, fmt.Errorf("the cluster has recorded no split"))
+		return 0, withExitCode(exitNotFound, errors.New("the cluster has recorded no split"))
 	}
 	return listing.Splits[0].Id, nil
 }

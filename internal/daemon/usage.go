@@ -10,7 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/finchline/splitkv/internal/admin"
+	"github.com/finchline/splitkv/internal/cputime"
 )
 
 const (
@@ -59,7 +59,7 @@ func (m *usageMonitor) run(ctx context.Context) {
 		time    time.Time
 		cpuTime time.Duration
 	}
-	window := []cpuSample{{time.Now(), admin.GetCPUTime()}}
+	window := []cpuSample{{time.Now(), cputime.Read()}}
 	pacer := gcPacer{percent: defaultGCPercent}
 	isPaced := os.Getenv("GOGC") == ""
 	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
@@ -74,7 +74,7 @@ func (m *usageMonitor) run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		coreCount := runtime.GOMAXPROCS(0)
-		latest := cpuSample{time.Now(), admin.GetCPUTime()}
+		latest := cpuSample{time.Now(), cputime.Read()}
 		window = append(window[max(0, len(window)-samplesPerSecond):], latest)
 		utilization := float64(latest.cpuTime-window[0].cpuTime) / float64(latest.time.Sub(window[0].time)) / float64(coreCount)
 		m.cpuUtilization.Store(math.Float64bits(min(utilization, 1)))

@@ -15,7 +15,7 @@ import (
 const (
 	// callTimeout outlasts an election of the system shard.
 	callTimeout = 4 * time.Second
-	// cachedCallTimeout applies to the calls that can fall back on the cache.
+	// cachedCallTimeout applies to GetCluster, which can fall back on the cache.
 	cachedCallTimeout = 2 * time.Second
 )
 
@@ -88,29 +88,6 @@ func (s *Service) GetCluster(done func(*pb.GetClusterResponse, error)) {
 			response.Nodes = append(response.Nodes, &pb.NodeStatus{Node: node, Live: node.Id == s.options.Self.Id})
 		}
 		done(response, nil)
-	})
-}
-
-// ListShards returns the last reported status of each user shard that overlaps
-// span, in key order. If the leader does not answer, the statuses hold only
-// cached routes. The caller owns the slice but must not modify the statuses.
-func (s *Service) ListShards(span keys.Range, done func([]*pb.ShardStatus, error)) {
-	s.listShardsAfter(nil, span, done)
-}
-
-func (s *Service) listShardsAfter(listed []*pb.ShardStatus, span keys.Range, done func([]*pb.ShardStatus, error)) {
-	request := &pb.ListShardsRequest{Start: span.Start, End: span.End}
-	s.call(&directorypb.Call{Request: &directorypb.Call_ListShards{ListShards: request}}, cachedCallTimeout, func(answer *directorypb.Answer, err error) {
-		if err != nil {
-			for _, route := range s.options.Routes.List(span) {
-				listed = append(listed, &pb.ShardStatus{Route: route})
-			}
-		}
-		if listed = append(listed, answer.GetShards()...); len(answer.GetNextStart()) > 0 {
-			s.listShardsAfter(listed, keys.Range{Start: answer.NextStart, End: span.End}, done)
-			return
-		}
-		done(listed, nil)
 	})
 }
 

@@ -83,8 +83,6 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 	switch request := call.Request.(type) {
 	case *directorypb.Call_GetCluster:
 		return &directorypb.Answer{Cluster: l.describeCluster(now)}
-	case *directorypb.Call_ListShards:
-		return l.listShards(keys.Range{Start: request.ListShards.GetStart(), End: request.ListShards.GetEnd()}, now)
 	case *directorypb.Call_ListSplits:
 		return &directorypb.Answer{Splits: l.splits.list()}
 	case *directorypb.Call_GetSplitId:
@@ -205,19 +203,6 @@ func (l *leader) describeNodes(now time.Duration) []*pb.NodeStatus {
 		}
 	}
 	return statuses
-}
-
-func (l *leader) listShards(span keys.Range, now time.Duration) *directorypb.Answer {
-	records, nextStart := l.shards.list(span)
-	answer := &directorypb.Answer{NextStart: nextStart}
-	for _, record := range records {
-		status := record.status
-		if l.getLeaderID(record, now) == 0 {
-			status = &pb.ShardStatus{Route: &pb.Route{Shard: status.Route.Shard}, Split: status.Split, UnavailableReason: "no live leader has reported"}
-		}
-		answer.Shards = append(answer.Shards, status)
-	}
-	return answer
 }
 
 func refuse(code codes.Code, template string, arguments ...any) *directorypb.Answer {

@@ -11,7 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/placement"
 	"github.com/finchline/splitkv/internal/routing"
 	"github.com/finchline/splitkv/internal/sim"
 )
@@ -231,10 +231,10 @@ func (c *testCluster) getCluster(n *testNode) *pb.GetClusterResponse {
 	return response
 }
 
-func (c *testCluster) listShards(n *testNode) []*pb.ShardStatus {
-	statuses, err := await(c, func(done func([]*pb.ShardStatus, error)) { n.service.ListShards(keys.Range{}, done) })
-	require.NoError(c.t, err)
-	return statuses
+// listIndexedShards returns the user shards as the directory's leader knows them, in ID order.
+func (c *testCluster) listIndexedShards() []placement.Shard {
+	service := c.getSystemLeader().service
+	return service.leader.buildCluster(service.getElapsed()).Shards[1:]
 }
 
 func (c *testCluster) countReplicas(n *testNode) int {

@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"slices"
@@ -85,7 +84,11 @@ func TestSplitReachesEveryNodeAndTheHistory(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, splits, 1)
 	require.Equal(t, pb.Split_STATE_COMPLETED, splits[0].State)
-	require.Equal(t, split.LeftId, c.listShards(observer)[0].Route.Shard.Id)
+	var indexedIDs []uint64
+	for _, shard := range c.listIndexedShards() {
+		indexedIDs = append(indexedIDs, shard.Id)
+	}
+	require.Equal(t, []uint64{3, split.LeftId, split.RightId}, indexedIDs)
 	require.EqualValues(t, 3, c.getCluster(observer).ShardCount)
 	require.NotContains(t, c.system.values, string(recordID{routeRecord, 2}.encodeKey()))
 }
@@ -133,13 +136,6 @@ func TestAutomaticSplitsAreLimitedAndFrozen(t *testing.T) {
 	}
 }
 
-func TestListShardsPages(t *testing.T) {
-	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 12_000})
-	statuses := c.listShards(c.nodes[0])
-	require.Len(t, statuses, 12_000)
-	require.True(t, slices.IsSortedFunc(statuses, func(a, b *pb.ShardStatus) int { return bytes.Compare(a.Route.Shard.Start, b.Route.Shard.Start) }))
-}
-
 func TestNodeWithoutRoutesCopiesTheFeedInPages(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 12_000})
 	c.setFrozen(true)
@@ -164,7 +160,7 @@ func TestRestartServesFromSavedStateWhileSystemShardIsDown(t *testing.T) {
 	c.kill(append(systemNodes, n)...)
 	c.start(n)
 	require.True(t, c.isCurrent(n))
-	require.Len(t, c.listShards(n), 2)
+	require.Len(t, n.routes.List(keys.Range{}), 2)
 	cluster := c.getCluster(n)
 	require.Zero(t, cluster.SystemLeaderNodeId)
 	require.Len(t, cluster.Nodes, 6)
@@ -432,8 +428,8 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	c.waitUntilCurrent(time.Second)
 	observer := c.nodes[0]
 	require.Len(t, observer.routes.List(keys.Range{}), len(c.shards.keys)-1)
-	for _, status := range c.listShards(observer) {
-		require.Equal(t, c.shards.get(status.Route.Shard.ShardID()).leader.record.Id, status.Route.LeaderNodeId)
+	for _, shard := range c.listIndexedShards() {
+		require.Equal(t, c.shards.get(shard.ShardID()).leader.getID(), shard.Leader)
 	}
 	splits, err := await(c, observer.service.ListSplits)
 	require.NoError(t, err)

@@ -7,7 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-// maxPageBytes bounds a page of the feed, and of a shard listing.
+// maxPageBytes bounds a page of the feed.
 const maxPageBytes = 512 << 10
 
 // downstream serves the nodes that report to this one, as leader or as relay.

@@ -8,7 +8,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/directory/directorypb"
 	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/placement"
 )
 
@@ -32,11 +31,8 @@ func NewPlan(nodes []*pb.Node, splitKeys [][]byte) (*Plan, error) {
 		plan.Nodes = append(plan.Nodes, newNodeRecord(ids.NodeID(index+1), node, pb.Node_STATE_ACTIVE))
 	}
 	for index, key := range splitKeys {
-		if err := pb.ValidateRecord(key, nil); err != nil {
-			return nil, fmt.Errorf("split key %d: %w", index+1, err)
-		}
-		if !keys.IsPartitionBoundary(key) {
-			return nil, fmt.Errorf("split key %.100q is inside partition %.100q", key, keys.Partition(key))
+		if err := pb.ValidateSplitKey(key); err != nil {
+			return nil, err
 		}
 		if index > 0 && bytes.Compare(splitKeys[index-1], key) >= 0 {
 			return nil, fmt.Errorf("split keys must ascend, but %.100q follows %.100q", key, splitKeys[index-1])

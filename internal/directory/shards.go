@@ -1,12 +1,9 @@
 package directory
 
 import (
-	"bytes"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/directory/directorypb"
 	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/routing"
 )
 
@@ -94,19 +91,4 @@ func (x *shardIndex) recordResignation(reporterID ids.NodeID, id ids.ShardID) {
 	if record := x.records.get(id); record != nil && record.reporterID == reporterID {
 		record.reporterID = 0
 	}
-}
-
-// list returns the records of the user shards that overlap span, in key order,
-// up to about maxPageBytes, and the start of the next page.
-func (x *shardIndex) list(span keys.Range) (records []*shardRecord, nextStart []byte) {
-	size := 0
-	for _, route := range x.routes.List(span) {
-		if size >= maxPageBytes && bytes.Compare(route.Shard.Start, records[len(records)-1].status.Route.Shard.Start) > 0 {
-			return records, route.Shard.Start
-		}
-		record := x.records.get(route.Shard.ShardID())
-		records = append(records, record)
-		size += record.status.SizeVT()
-	}
-	return records, nil
 }

@@ -13,9 +13,6 @@ type (
 	ReplicaID uint64
 	// SplitID identifies one attempt to split a shard.
 	SplitID uint64
-	// Generation grows with each split and membership change. Of two
-	// descriptors whose ranges overlap, the higher generation is the newer.
-	Generation uint64
 	// Index is a position in a shard's Raft log.
 	Index uint64
 	// Term is a Raft term.

@@ -252,6 +252,6 @@ func (e *Evaluator) appendEffect(storeKey []byte, r record) {
 	if r.isPresent() {
 		header = AppendRecordHeader(make([]byte, 0, 20), r.version, r.expiry)
 	}
-	e.buffer, _, _ = storage.AppendEffect(e.buffer, storeKey, header, r.value)
+	e.buffer = storage.AppendEffect(e.buffer, storeKey, header, r.value)
 	e.entry.LatestExpiry = max(e.entry.LatestExpiry, r.expiry)
 }

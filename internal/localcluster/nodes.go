@@ -81,9 +81,6 @@ func (c *Cluster) AddNode(ctx context.Context) (int, error) {
 	return index, c.Restart(ctx, index)
 }
 
-// IsRunning reports whether the node's process exists, even if it is paused.
-func (c *Cluster) IsRunning(index int) bool { return !c.getMember(index).process.hasExited() }
-
 // Kill ends the node with SIGKILL, if it runs, and waits for its exit.
 func (c *Cluster) Kill(index int) error {
 	process := c.getMember(index).process

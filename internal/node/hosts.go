@@ -17,8 +17,8 @@ import (
 // replicaHost implements replica.Host.
 type replicaHost struct{ *Node }
 
-func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool {
-	return h.options.Network.Send(to, &peerpb.Message{Replica: message})
+func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
+	h.options.Network.Send(to, &peerpb.Message{Replica: message})
 }
 
 func (h replicaHost) GetDiskFreeBytes() int64    { return h.housekeeper.diskFreeBytes.Load() }

@@ -6,8 +6,6 @@ import (
 	"io/fs"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/finchline/splitkv/internal/diskio"
 )
 
@@ -53,7 +51,7 @@ func (s *segmentSet) readOrCreateFormat() (logID uint64, err error) {
 // format file without a segment is known to be damage.
 func (s *segmentSet) createLog(formatPath string, logID uint64) error {
 	directory := s.log.options.Directory
-	if err := createDirectory(s.fs, directory); err != nil {
+	if err := diskio.CreateDirectory(s.fs, directory); err != nil {
 		return err
 	}
 	numbers, err := s.listSegments()
@@ -76,12 +74,7 @@ func (s *segmentSet) createLog(formatPath string, logID uint64) error {
 		return err
 	}
 	temporaryPath := formatPath + ".tmp"
-	file, err := s.fs.Create(temporaryPath, diskio.LogCategory)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(encodeFormat(logID))
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := diskio.WriteFile(s.fs, temporaryPath, encodeFormat(logID), diskio.LogCategory); err != nil {
 		return err
 	}
 	return s.fs.Rename(temporaryPath, formatPath)
@@ -99,18 +92,4 @@ func (s *segmentSet) listSegments() ([]segmentNumber, error) {
 	}
 	slices.Sort(numbers)
 	return numbers, err
-}
-
-// createDirectory durably creates directory and its missing ancestors.
-func createDirectory(fileSystem vfs.FS, directory string) error {
-	parent := fileSystem.PathDir(directory)
-	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != directory {
-		if err := createDirectory(fileSystem, parent); err != nil {
-			return err
-		}
-	}
-	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	return diskio.SyncDirectory(fileSystem, parent)
 }

@@ -213,7 +213,7 @@ func (a *applier) seal() {
 
 // flush seals the store if it has applied entries that are not durable.
 func (a *applier) flush() {
-	if mark, _ := a.store.DurableState(); mark.Index < a.Entry.Index {
+	if a.store.DurableIndex() < a.Entry.Index {
 		a.seal()
 	}
 }

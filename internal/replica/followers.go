@@ -12,7 +12,6 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/snapshot"
-	"github.com/finchline/splitkv/internal/storage"
 )
 
 const (
@@ -167,7 +166,7 @@ func (f *followers) acknowledgeSnapshot(id ids.ReplicaID, index ids.Index) {
 func (a *applier) checkpoint(directory string, done func(error)) {
 	a.queue.Post(func() {
 		a.flush()
-		a.store.Checkpoint(directory, func(_ storage.Mark, _ []byte, err error) { done(err) })
+		a.store.Checkpoint(directory, done)
 	})
 }
 

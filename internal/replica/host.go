@@ -73,8 +73,8 @@ type Shared struct {
 
 // Host is a replica's view of its node. No method blocks.
 type Host interface {
-	// Send returns false if message was certainly not sent.
-	Send(to ids.NodeID, message *peerpb.ReplicaMessage) bool
+	// Send may lose message.
+	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
 	GetDiskFreeBytes() int64
 	GetCPUUtilization() float64
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.

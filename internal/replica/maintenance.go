@@ -28,8 +28,7 @@ func (r *Replica) Maintain() {
 
 // getDurableIndex returns the index through which a restart needs no log.
 func (r *Replica) getDurableIndex() ids.Index {
-	mark, _ := r.applied.store.DurableState()
-	return min(mark.Index, r.applied.Entry.Index)
+	return min(r.applied.store.DurableIndex(), r.applied.Entry.Index)
 }
 
 // Retention says for which followers a leader keeps log.

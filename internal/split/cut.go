@@ -3,6 +3,7 @@ package split
 import (
 	"fmt"
 
+	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -13,7 +14,7 @@ func (s *Staging) cut() (err error) {
 	if err := s.removeFiles(); err != nil {
 		return err
 	}
-	if err := s.createDurably(s.options.Directory); err != nil {
+	if err := diskio.CreateDirectory(s.options.FS, s.options.Directory); err != nil {
 		return err
 	}
 	if !s.options.Copy {

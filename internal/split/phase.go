@@ -78,14 +78,11 @@ func CheckBegin(shard *pb.Shard, current *pb.Split) error {
 
 // CheckKey returns why key cannot be the first key of parent's right child.
 func CheckKey(parent keys.Range, key []byte) error {
-	if err := pb.ValidateRecord(key, nil); err != nil {
-		return fmt.Errorf("split %w", err)
+	if err := pb.ValidateSplitKey(key); err != nil {
+		return err
 	}
 	if !parent.Contains(key) || bytes.Equal(key, parent.Start) {
 		return fmt.Errorf("split key %q is not strictly inside the shard's range %v", key, parent)
-	}
-	if !keys.IsPartitionBoundary(key) {
-		return fmt.Errorf("split key %q would divide partition %q; end the key at its first '#'", key, keys.Partition(key))
 	}
 	return nil
 }

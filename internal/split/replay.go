@@ -57,7 +57,7 @@ func (s *Staging) replayOldestRun() error {
 	r := s.backlog[0]
 	directory := r.formatName()
 	for childIndex, child := range s.children {
-		index := getDurableIndex(child)
+		index := child.DurableIndex()
 		if index >= r.to {
 			continue // replayed before a restart
 		}

@@ -133,10 +133,10 @@ func (s *Staging) updateDiskBytes() error {
 // loadBacklog finds the runs that take each of stores to the parent's durable
 // index, and deletes the others.
 func (s *Staging) loadBacklog(stores ...*storage.Store) error {
-	parentIndex := getDurableIndex(s.options.Parent)
+	parentIndex := s.options.Parent.DurableIndex()
 	oldestIndex := parentIndex
 	for _, store := range stores {
-		oldestIndex = min(oldestIndex, getDurableIndex(store))
+		oldestIndex = min(oldestIndex, store.DurableIndex())
 	}
 	names, err := s.options.FS.List(s.options.Directory)
 	slices.Sort(names)
@@ -155,7 +155,7 @@ func (s *Staging) loadBacklog(stores ...*storage.Store) error {
 	slices.SortFunc(runs, func(a, b run) int { return cmp.Compare(a.to, b.to) })
 
 	for _, store := range stores {
-		startIndex := getDurableIndex(store)
+		startIndex := store.DurableIndex()
 		index := startIndex
 		for _, r := range runs {
 			if r.from == index {

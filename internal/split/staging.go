@@ -227,7 +227,7 @@ func (s *Staging) stopAndRemove() {
 
 // begin resumes or cuts, once the parent's files include the split's first entry.
 func (s *Staging) begin() error {
-	if getDurableIndex(s.options.Parent) < s.options.BeginIndex {
+	if s.options.Parent.DurableIndex() < s.options.BeginIndex {
 		s.postStepAfter(pollInterval, s.begin)
 		return nil
 	}
@@ -247,9 +247,4 @@ func (s *Staging) begin() error {
 		return s.copyNextFile()
 	}
 	return s.startReplay()
-}
-
-func getDurableIndex(store *storage.Store) ids.Index {
-	mark, _ := store.DurableState()
-	return mark.Index
 }

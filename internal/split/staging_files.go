@@ -82,12 +82,7 @@ func (s *Staging) writeManifest() error {
 	s.options.Runtime.Reach("staging.manifest.before")
 	defer s.options.Runtime.Reach("staging.manifest.after")
 	path := s.makePath(manifestName)
-	file, err := s.options.FS.Create(path+temporarySuffix, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(s.manifest.encode())
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := diskio.WriteFile(s.options.FS, path+temporarySuffix, s.manifest.encode(), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	return s.renameDurably(path+temporarySuffix, path)
@@ -98,20 +93,6 @@ func (s *Staging) renameDurably(oldPath, newPath string) error {
 		return err
 	}
 	return diskio.SyncDirectory(s.options.FS, s.options.FS.PathDir(newPath))
-}
-
-func (s *Staging) createDurably(directory string) error {
-	if _, err := s.options.FS.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	parent := s.options.FS.PathDir(directory)
-	if err := s.createDurably(parent); err != nil {
-		return err
-	}
-	if err := s.options.FS.MkdirAll(directory, 0o755); err != nil {
-		return err
-	}
-	return diskio.SyncDirectory(s.options.FS, parent)
 }
 
 func (s *Staging) removeDurably(path string) error {

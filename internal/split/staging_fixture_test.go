@@ -58,7 +58,7 @@ func (f *stagingFixture) restart(disk *sim.Disk) *stagingFixture {
 	var err error
 	next.parent, err = next.Engine.Open("/parent")
 	require.NoError(f.t, err)
-	if next.applied = storagetest.GetDurableIndex(next.parent); next.applied < stagingBeginIndex {
+	if next.applied = next.parent.DurableIndex(); next.applied < stagingBeginIndex {
 		next.applyThrough(stagingBeginIndex, 0)
 		next.parent.Seal(nil)
 	}
@@ -122,7 +122,7 @@ func (f *stagingFixture) finish() {
 	}
 	f.WaitForCallback(f.t, f.staging.Discard)
 	f.requireEmpty("/splits")
-	require.Less(f.t, storagetest.GetDurableIndex(f.parent), f.applied)
+	require.Less(f.t, f.parent.DurableIndex(), f.applied)
 
 	node := storagetest.NewNode(0, f.Disk.CloneAfterPowerLoss(f.Scheduler.Rand()))
 	defer node.Engine.Close()

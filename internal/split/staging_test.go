@@ -256,7 +256,7 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 		require.NoError(t, err)
 		var effects []byte
 		for index := 0; index < len(rows); index += 2 {
-			effects, _, _ = storage.AppendEffect(effects, keys.AppendRecordKey(nil, []byte(rows[index])), nil, []byte(rows[index+1]))
+			effects = storage.AppendEffect(effects, keys.AppendRecordKey(nil, []byte(rows[index])), nil, []byte(rows[index+1]))
 		}
 		require.NoError(t, store.Apply(effects, storage.Mark{}))
 		snapshot, err := store.Snapshot()

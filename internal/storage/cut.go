@@ -27,15 +27,11 @@ func (s *Store) PostIO(task func()) {
 // Checkpoint hard-links the durable state into directory, which must not
 // exist, and calls done from the I/O queue. Unless a flush fails, that state
 // includes every table that was sealed before the call.
-func (s *Store) Checkpoint(directory string, done func(mark Mark, state []byte, err error)) {
+func (s *Store) Checkpoint(directory string, done func(error)) {
 	s.mu.Lock()
 	sealedCount := len(s.sealed)
 	s.mu.Unlock()
-	s.postAfterFlushes(sealedCount, func() {
-		err := s.WriteCheckpoint(directory, nil)
-		mark, state := s.DurableState()
-		done(mark, state, err)
-	})
+	s.postAfterFlushes(sealedCount, func() { done(s.WriteCheckpoint(directory, nil)) })
 }
 
 // postAfterFlushes runs task on the I/O queue after the next flushCount

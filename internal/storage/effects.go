@@ -15,14 +15,11 @@ import (
 var rowSpan = keys.Span{Start: []byte{0}, End: keys.StateKey()}
 
 // AppendEffect appends a write of key to effects. The value is valueHeader
-// followed by valueBody, and an empty value deletes the key. storedKey and
-// storedValue alias extended.
-func AppendEffect(effects, key, valueHeader, valueBody []byte) (extended, storedKey, storedValue []byte) {
+// followed by valueBody, and an empty value deletes the key.
+func AppendEffect(effects, key, valueHeader, valueBody []byte) []byte {
 	effects = binary.AppendUvarint(effects, uint64(len(key)))
 	effects = binary.AppendUvarint(effects, uint64(len(valueHeader)+len(valueBody)))
-	keyStart, keyEnd := len(effects), len(effects)+len(key)
-	effects = append(append(append(effects, key...), valueHeader...), valueBody...)
-	return effects, effects[keyStart:keyEnd:keyEnd], nilIfEmpty(effects[keyEnd:len(effects):len(effects)])
+	return append(append(append(effects, key...), valueHeader...), valueBody...)
 }
 
 // RangeEffects calls visit for each write in order, with a nil value for a

@@ -71,7 +71,6 @@ type Engine struct {
 
 	pebbleGetCount atomic.Uint64
 	memoryBytes    atomic.Int64
-	flushCount     atomic.Uint64
 	flushedBytes   atomic.Uint64
 	compactedBytes atomic.Uint64
 }
@@ -114,7 +113,6 @@ type EngineStats struct {
 	BlockCacheMissCount    uint64
 	TableIndexBytes        int64
 	PebbleGetCount         uint64 // reads that the table index declined
-	FlushCount             uint64
 	FlushedBytes           uint64
 	CompactedBytes         uint64
 	RunningCompactionCount int
@@ -133,7 +131,6 @@ func (e *Engine) Stats() EngineStats {
 		BlockCacheMissCount:    uint64(blocks.Misses),
 		TableIndexBytes:        e.tableLoader.ByteCount(),
 		PebbleGetCount:         e.pebbleGetCount.Load(),
-		FlushCount:             e.flushCount.Load(),
 		FlushedBytes:           e.flushedBytes.Load(),
 		CompactedBytes:         e.compactedBytes.Load(),
 		RunningCompactionCount: e.compactions.getRunningCount(),

@@ -106,7 +106,6 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 		return err
 	}
 	s.engine.options.Runtime.Reach(crashPoint + ".after")
-	s.engine.flushCount.Add(1)
 	s.updateDiskStats()
 	if s.observer != nil {
 		s.observer.AfterIngest()

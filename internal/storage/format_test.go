@@ -11,8 +11,8 @@ import (
 )
 
 func FuzzRangeEffects(f *testing.F) {
-	effects, _, _ := AppendEffect(nil, []byte("dkey"), []byte("header"), []byte("body"))
-	effects, _, _ = AppendEffect(effects, []byte("ddeleted"), nil, nil)
+	effects := AppendEffect(nil, []byte("dkey"), []byte("header"), []byte("body"))
+	effects = AppendEffect(effects, []byte("ddeleted"), nil, nil)
 	f.Add(effects)
 	f.Add(effects[:len(effects)-1])
 	f.Add([]byte("\x01\xff\xff\xff\xff\xff\xff\xff\xff\xff\x01k"))
@@ -20,9 +20,7 @@ func FuzzRangeEffects(f *testing.F) {
 		var encoded []byte
 		var visited, decoded [][]byte
 		_ = RangeEffects(effects, func(key, value []byte) {
-			var storedKey, storedValue []byte
-			encoded, storedKey, storedValue = AppendEffect(encoded, key, value[:len(value)/2], value[len(value)/2:])
-			require.Equal(t, [][]byte{key, value}, [][]byte{storedKey, storedValue})
+			encoded = AppendEffect(encoded, key, value[:len(value)/2], value[len(value)/2:])
 			visited = append(visited, key, value)
 		})
 		require.NoError(t, RangeEffects(encoded, func(key, value []byte) { decoded = append(decoded, key, value) }))

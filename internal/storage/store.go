@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/finchline/splitkv/internal/env"
+	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
@@ -116,6 +117,12 @@ func (s *Store) DurableState() (Mark, []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.durable.mark, s.durable.state
+}
+
+// DurableIndex returns the index of DurableState's mark.
+func (s *Store) DurableIndex() ids.Index {
+	mark, _ := s.DurableState()
+	return mark.Index
 }
 
 // Apply copies effects into the store and advances it to mark. Snapshots see

@@ -111,7 +111,7 @@ func TestStoreMatchesModel(t *testing.T) {
 				f.log.RequireRows(t, snapshots[rapid.IntRange(0, len(snapshots)-1).Draw(t, "snapshot")], keys.Range{})
 			},
 			"lose power": func(t *rapid.T) {
-				durable := storagetest.GetDurableIndex(f.store)
+				durable := f.store.DurableIndex()
 				disk := f.Disk.CloneAfterPowerLoss(f.Scheduler.Rand())
 				closeAll()
 				f = f.open(disk, storeDirectory)
@@ -190,7 +190,7 @@ func TestFailedSyncStopsTheNodeAndKeepsTheStoreReadable(t *testing.T) {
 			f.seal()
 			f.Scheduler.RunFor(time.Second)
 			require.ErrorContains(t, f.Failure, syscall.EIO.Error())
-			require.Equal(t, ids.Index(10), storagetest.GetDurableIndex(f.store))
+			require.Equal(t, ids.Index(10), f.store.DurableIndex())
 			f.open(f.Disk.Clone(), storeDirectory).close()
 		})
 	}
@@ -205,10 +205,8 @@ func TestCheckpointOpensAtTheDurableState(t *testing.T) {
 	}
 	f.apply(5)
 	f.WaitForCallback(t, func(done func()) {
-		f.store.Checkpoint("/node/checkpoint", func(mark storage.Mark, state []byte, err error) {
+		f.store.Checkpoint("/node/checkpoint", func(err error) {
 			require.NoError(t, err)
-			require.Equal(t, storagetest.MakeMark(10), mark)
-			require.Equal(t, formatState(10), state)
 			done()
 		})
 	})
@@ -241,7 +239,7 @@ func TestApplyRejectsBadEffectsWhole(t *testing.T) {
 	f.apply(3)
 	valid := slices.Clip(f.log.MakeEffects(100, keys.Range{}))
 	require.NotEmpty(t, valid)
-	reserved, _, _ := storage.AppendEffect(valid, keys.StateKey(), nil, []byte("x"))
+	reserved := storage.AppendEffect(valid, keys.StateKey(), nil, []byte("x"))
 	for _, effects := range [][]byte{append(valid, 5, 5, 'd'), reserved} {
 		require.Error(t, f.store.Apply(effects, storagetest.MakeMark(4)))
 		f.requireRows()

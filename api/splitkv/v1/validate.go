@@ -168,3 +168,14 @@ func validateSize(size int) error {
 	}
 	return nil
 }
+
+// ValidateSplitKey checks that key can be the first key of a shard.
+func ValidateSplitKey(key []byte) error {
+	if err := ValidateRecord(key, nil); err != nil {
+		return fmt.Errorf("split %w", err)
+	}
+	if !keys.IsPartitionBoundary(key) {
+		return fmt.Errorf("split key %.100q is inside partition %.100q; end the key at its first '#'", key, keys.Partition(key))
+	}
+	return nil
+}

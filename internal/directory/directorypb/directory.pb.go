@@ -830,7 +830,6 @@ type Call struct {
 	//	*Call_Scatter
 	//	*Call_PinShardId
 	//	*Call_GetCluster
-	//	*Call_ListShards
 	//	*Call_ListSplits
 	//	*Call_GetSplitId
 	Request       isCall_Request `protobuf_oneof:"request"`
@@ -945,15 +944,6 @@ func (x *Call) GetGetCluster() *v1.GetClusterRequest {
 	return nil
 }
 
-func (x *Call) GetListShards() *v1.ListShardsRequest {
-	if x != nil {
-		if x, ok := x.Request.(*Call_ListShards); ok {
-			return x.ListShards
-		}
-	}
-	return nil
-}
-
 func (x *Call) GetListSplits() *v1.ListSplitsRequest {
 	if x != nil {
 		if x, ok := x.Request.(*Call_ListSplits); ok {
@@ -1004,16 +994,12 @@ type Call_GetCluster struct {
 	GetCluster *v1.GetClusterRequest `protobuf:"bytes,8,opt,name=get_cluster,json=getCluster,proto3,oneof"`
 }
 
-type Call_ListShards struct {
-	ListShards *v1.ListShardsRequest `protobuf:"bytes,9,opt,name=list_shards,json=listShards,proto3,oneof"`
-}
-
 type Call_ListSplits struct {
-	ListSplits *v1.ListSplitsRequest `protobuf:"bytes,10,opt,name=list_splits,json=listSplits,proto3,oneof"`
+	ListSplits *v1.ListSplitsRequest `protobuf:"bytes,9,opt,name=list_splits,json=listSplits,proto3,oneof"`
 }
 
 type Call_GetSplitId struct {
-	GetSplitId uint64 `protobuf:"varint,11,opt,name=get_split_id,json=getSplitId,proto3,oneof"`
+	GetSplitId uint64 `protobuf:"varint,10,opt,name=get_split_id,json=getSplitId,proto3,oneof"`
 }
 
 func (*Call_Join) isCall_Request() {}
@@ -1029,8 +1015,6 @@ func (*Call_Scatter) isCall_Request() {}
 func (*Call_PinShardId) isCall_Request() {}
 
 func (*Call_GetCluster) isCall_Request() {}
-
-func (*Call_ListShards) isCall_Request() {}
 
 func (*Call_ListSplits) isCall_Request() {}
 
@@ -1144,16 +1128,13 @@ type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A gRPC status code; zero on success.
-	Code    uint32                 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
-	Message string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Node    *v1.NodeStatus         `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	Cluster *v1.GetClusterResponse `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Shards  []*v1.ShardStatus      `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
-	// With shards: the start of the next page; empty after the last.
-	NextStart     []byte      `protobuf:"bytes,7,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	Splits        []*v1.Split `protobuf:"bytes,8,rep,name=splits,proto3" json:"splits,omitempty"`
-	PendingCount  uint32      `protobuf:"varint,9,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
-	Split         *v1.Split   `protobuf:"bytes,10,opt,name=split,proto3" json:"split,omitempty"`
+	Code          uint32                 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Node          *v1.NodeStatus         `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Cluster       *v1.GetClusterResponse `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Splits        []*v1.Split            `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
+	PendingCount  uint32                 `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	Split         *v1.Split              `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1219,20 +1200,6 @@ func (x *Answer) GetNode() *v1.NodeStatus {
 func (x *Answer) GetCluster() *v1.GetClusterResponse {
 	if x != nil {
 		return x.Cluster
-	}
-	return nil
-}
-
-func (x *Answer) GetShards() []*v1.ShardStatus {
-	if x != nil {
-		return x.Shards
-	}
-	return nil
-}
-
-func (x *Answer) GetNextStart() []byte {
-	if x != nil {
-		return x.NextStart
 	}
 	return nil
 }
@@ -1323,7 +1290,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03\"\xfb\x04\n" +
+	"\x0fVERDICT_RELAYED\x10\x03\"\xb9\x04\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
@@ -1335,12 +1302,10 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"pinShardId\x12@\n" +
 	"\vget_cluster\x18\b \x01(\v2\x1d.splitkv.v1.GetClusterRequestH\x00R\n" +
 	"getCluster\x12@\n" +
-	"\vlist_shards\x18\t \x01(\v2\x1d.splitkv.v1.ListShardsRequestH\x00R\n" +
-	"listShards\x12@\n" +
-	"\vlist_splits\x18\n" +
-	" \x01(\v2\x1d.splitkv.v1.ListSplitsRequestH\x00R\n" +
+	"\vlist_splits\x18\t \x01(\v2\x1d.splitkv.v1.ListSplitsRequestH\x00R\n" +
 	"listSplits\x12\"\n" +
-	"\fget_split_id\x18\v \x01(\x04H\x00R\n" +
+	"\fget_split_id\x18\n" +
+	" \x01(\x04H\x00R\n" +
 	"getSplitIdB\t\n" +
 	"\arequest\"B\n" +
 	"\x04Join\x12$\n" +
@@ -1348,20 +1313,16 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"J\n" +
 	"\rAllocateSplit\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x1c\n" +
-	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"\xf5\x02\n" +
+	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"\xa5\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x03 \x01(\tR\amessage\x12*\n" +
 	"\x04node\x18\x04 \x01(\v2\x16.splitkv.v1.NodeStatusR\x04node\x128\n" +
-	"\acluster\x18\x05 \x01(\v2\x1e.splitkv.v1.GetClusterResponseR\acluster\x12/\n" +
-	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12\x1d\n" +
-	"\n" +
-	"next_start\x18\a \x01(\fR\tnextStart\x12)\n" +
-	"\x06splits\x18\b \x03(\v2\x11.splitkv.v1.SplitR\x06splits\x12#\n" +
-	"\rpending_count\x18\t \x01(\rR\fpendingCount\x12'\n" +
-	"\x05split\x18\n" +
-	" \x01(\v2\x11.splitkv.v1.SplitR\x05splitB=Z;github.com/finchline/splitkv/internal/directory/directorypbb\x06proto3"
+	"\acluster\x18\x05 \x01(\v2\x1e.splitkv.v1.GetClusterResponseR\acluster\x12)\n" +
+	"\x06splits\x18\x06 \x03(\v2\x11.splitkv.v1.SplitR\x06splits\x12#\n" +
+	"\rpending_count\x18\a \x01(\rR\fpendingCount\x12'\n" +
+	"\x05split\x18\b \x01(\v2\x11.splitkv.v1.SplitR\x05splitB=Z;github.com/finchline/splitkv/internal/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -1402,11 +1363,10 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*v1.SetAutomationRequest)(nil), // 21: splitkv.v1.SetAutomationRequest
 	(*v1.ScatterRequest)(nil),       // 22: splitkv.v1.ScatterRequest
 	(*v1.GetClusterRequest)(nil),    // 23: splitkv.v1.GetClusterRequest
-	(*v1.ListShardsRequest)(nil),    // 24: splitkv.v1.ListShardsRequest
-	(*v1.ListSplitsRequest)(nil),    // 25: splitkv.v1.ListSplitsRequest
-	(*v1.NodeStatus)(nil),           // 26: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 27: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 28: splitkv.v1.Split
+	(*v1.ListSplitsRequest)(nil),    // 24: splitkv.v1.ListSplitsRequest
+	(*v1.NodeStatus)(nil),           // 25: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 26: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 27: splitkv.v1.Split
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	15, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
@@ -1435,19 +1395,17 @@ var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
 	21, // 23: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
 	22, // 24: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
 	23, // 25: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	24, // 26: splitkv.directory.v1.Call.list_shards:type_name -> splitkv.v1.ListShardsRequest
-	25, // 27: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	15, // 28: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	26, // 29: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	27, // 30: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	19, // 31: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	28, // 32: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	28, // 33: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	24, // 26: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	15, // 27: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	25, // 28: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	26, // 29: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	27, // 30: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	27, // 31: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1463,7 +1421,6 @@ func file_internal_directory_directorypb_directory_proto_init() {
 		(*Call_Scatter)(nil),
 		(*Call_PinShardId)(nil),
 		(*Call_GetCluster)(nil),
-		(*Call_ListShards)(nil),
 		(*Call_ListSplits)(nil),
 		(*Call_GetSplitId)(nil),
 	}

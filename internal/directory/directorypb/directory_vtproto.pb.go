@@ -433,21 +433,6 @@ func (m *Call_GetCluster) CloneVT() isCall_Request {
 	return r
 }
 
-func (m *Call_ListShards) CloneVT() isCall_Request {
-	if m == nil {
-		return (*Call_ListShards)(nil)
-	}
-	r := new(Call_ListShards)
-	if rhs := m.ListShards; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.ListShardsRequest }); ok {
-			r.ListShards = vtpb.CloneVT()
-		} else {
-			r.ListShards = proto.Clone(rhs).(*v1.ListShardsRequest)
-		}
-	}
-	return r
-}
-
 func (m *Call_ListSplits) CloneVT() isCall_Request {
 	if m == nil {
 		return (*Call_ListSplits)(nil)
@@ -536,22 +521,6 @@ func (m *Answer) CloneVT() *Answer {
 		} else {
 			r.Cluster = proto.Clone(rhs).(*v1.GetClusterResponse)
 		}
-	}
-	if rhs := m.Shards; rhs != nil {
-		tmpContainer := make([]*v1.ShardStatus, len(rhs))
-		for k, v := range rhs {
-			if vtpb, ok := interface{}(v).(interface{ CloneVT() *v1.ShardStatus }); ok {
-				tmpContainer[k] = vtpb.CloneVT()
-			} else {
-				tmpContainer[k] = proto.Clone(v).(*v1.ShardStatus)
-			}
-		}
-		r.Shards = tmpContainer
-	}
-	if rhs := m.NextStart; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.NextStart = tmpBytes
 	}
 	if rhs := m.Splits; rhs != nil {
 		tmpContainer := make([]*v1.Split, len(rhs))
@@ -1228,37 +1197,6 @@ func (this *Call_GetCluster) EqualVT(thatIface isCall_Request) bool {
 	return true
 }
 
-func (this *Call_ListShards) EqualVT(thatIface isCall_Request) bool {
-	that, ok := thatIface.(*Call_ListShards)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.ListShards, that.ListShards; p != q {
-		if p == nil {
-			p = &v1.ListShardsRequest{}
-		}
-		if q == nil {
-			q = &v1.ListShardsRequest{}
-		}
-		if equal, ok := interface{}(p).(interface {
-			EqualVT(*v1.ListShardsRequest) bool
-		}); ok {
-			if !equal.EqualVT(q) {
-				return false
-			}
-		} else if !proto.Equal(p, q) {
-			return false
-		}
-	}
-	return true
-}
-
 func (this *Call_ListSplits) EqualVT(thatIface isCall_Request) bool {
 	that, ok := thatIface.(*Call_ListSplits)
 	if !ok {
@@ -1384,30 +1322,6 @@ func (this *Answer) EqualVT(that *Answer) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Cluster, that.Cluster) {
-		return false
-	}
-	if len(this.Shards) != len(that.Shards) {
-		return false
-	}
-	for i, vx := range this.Shards {
-		vy := that.Shards[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &v1.ShardStatus{}
-			}
-			if q == nil {
-				q = &v1.ShardStatus{}
-			}
-			if equal, ok := interface{}(p).(interface{ EqualVT(*v1.ShardStatus) bool }); ok {
-				if !equal.EqualVT(q) {
-					return false
-				}
-			} else if !proto.Equal(p, q) {
-				return false
-			}
-		}
-	}
-	if string(this.NextStart) != string(that.NextStart) {
 		return false
 	}
 	if len(this.Splits) != len(that.Splits) {
@@ -2497,37 +2411,6 @@ func (m *Call_GetCluster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
-func (m *Call_ListShards) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Call_ListShards) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.ListShards != nil {
-		if vtmsg, ok := interface{}(m.ListShards).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.ListShards)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x4a
-	}
-	return len(dAtA) - i, nil
-}
 func (m *Call_ListSplits) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -2555,7 +2438,7 @@ func (m *Call_ListSplits) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x4a
 	}
 	return len(dAtA) - i, nil
 }
@@ -2568,7 +2451,7 @@ func (m *Call_GetSplitId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	i := len(dAtA)
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GetSplitId))
 	i--
-	dAtA[i] = 0x58
+	dAtA[i] = 0x50
 	return len(dAtA) - i, nil
 }
 func (m *Join) MarshalVT() (dAtA []byte, err error) {
@@ -2730,12 +2613,12 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
 		}
 		i--
-		dAtA[i] = 0x52
+		dAtA[i] = 0x42
 	}
 	if m.PendingCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PendingCount))
 		i--
-		dAtA[i] = 0x48
+		dAtA[i] = 0x38
 	}
 	if len(m.Splits) > 0 {
 		for iNdEx := len(m.Splits) - 1; iNdEx >= 0; iNdEx-- {
@@ -2750,37 +2633,6 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 			} else {
 				encoded, err := proto.Marshal(m.Splits[iNdEx])
-				if err != nil {
-					return 0, err
-				}
-				i -= len(encoded)
-				copy(dAtA[i:], encoded)
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-			}
-			i--
-			dAtA[i] = 0x42
-		}
-	}
-	if len(m.NextStart) > 0 {
-		i -= len(m.NextStart)
-		copy(dAtA[i:], m.NextStart)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextStart)))
-		i--
-		dAtA[i] = 0x3a
-	}
-	if len(m.Shards) > 0 {
-		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
-			if vtmsg, ok := interface{}(m.Shards[iNdEx]).(interface {
-				MarshalToSizedBufferVT([]byte) (int, error)
-			}); ok {
-				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-				if err != nil {
-					return 0, err
-				}
-				i -= size
-				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			} else {
-				encoded, err := proto.Marshal(m.Shards[iNdEx])
 				if err != nil {
 					return 0, err
 				}
@@ -3309,24 +3161,6 @@ func (m *Call_GetCluster) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Call_ListShards) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.ListShards != nil {
-		if size, ok := interface{}(m.ListShards).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.ListShards)
-		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	return n
-}
 func (m *Call_ListSplits) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3427,22 +3261,6 @@ func (m *Answer) SizeVT() (n int) {
 		} else {
 			l = proto.Size(m.Cluster)
 		}
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.Shards) > 0 {
-		for _, e := range m.Shards {
-			if size, ok := interface{}(e).(interface {
-				SizeVT() int
-			}); ok {
-				l = size.SizeVT()
-			} else {
-				l = proto.Size(e)
-			}
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	l = len(m.NextStart)
-	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if len(m.Splits) > 0 {
@@ -5681,63 +5499,6 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ListShards", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Request.(*Call_ListShards); ok {
-				if unmarshal, ok := interface{}(oneof.ListShards).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ListShards); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &v1.ListShardsRequest{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVT([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Request = &Call_ListShards{ListShards: v}
-			}
-			iNdEx = postIndex
-		case 10:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListSplits", wireType)
 			}
 			var msglen int
@@ -5793,7 +5554,7 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				m.Request = &Call_ListSplits{ListSplits: v}
 			}
 			iNdEx = postIndex
-		case 11:
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetSplitId", wireType)
 			}
@@ -6210,82 +5971,6 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Shards = append(m.Shards, &v1.ShardStatus{})
-			if unmarshal, ok := interface{}(m.Shards[len(m.Shards)-1]).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Shards[len(m.Shards)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextStart", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NextStart = append(m.NextStart[:0], dAtA[iNdEx:postIndex]...)
-			if m.NextStart == nil {
-				m.NextStart = []byte{}
-			}
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
 			}
 			var msglen int
@@ -6326,7 +6011,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingCount", wireType)
 			}
@@ -6345,7 +6030,7 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Split", wireType)
 			}
@@ -8618,63 +8303,6 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 9:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ListShards", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Request.(*Call_ListShards); ok {
-				if unmarshal, ok := interface{}(oneof.ListShards).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.ListShards); err != nil {
-						return err
-					}
-				}
-			} else {
-				v := &v1.ListShardsRequest{}
-				if unmarshal, ok := interface{}(v).(interface {
-					UnmarshalVTUnsafe([]byte) error
-				}); ok {
-					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-						return err
-					}
-				} else {
-					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
-						return err
-					}
-				}
-				m.Request = &Call_ListShards{ListShards: v}
-			}
-			iNdEx = postIndex
-		case 10:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ListSplits", wireType)
 			}
 			var msglen int
@@ -8730,7 +8358,7 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Request = &Call_ListSplits{ListSplits: v}
 			}
 			iNdEx = postIndex
-		case 11:
+		case 10:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field GetSplitId", wireType)
 			}
@@ -9151,79 +8779,6 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 6:
 			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Shards", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Shards = append(m.Shards, &v1.ShardStatus{})
-			if unmarshal, ok := interface{}(m.Shards[len(m.Shards)-1]).(interface {
-				UnmarshalVTUnsafe([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Shards[len(m.Shards)-1]); err != nil {
-					return err
-				}
-			}
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field NextStart", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.NextStart = dAtA[iNdEx:postIndex]
-			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Splits", wireType)
 			}
 			var msglen int
@@ -9264,7 +8819,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 9:
+		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PendingCount", wireType)
 			}
@@ -9283,7 +8838,7 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 10:
+		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Split", wireType)
 			}

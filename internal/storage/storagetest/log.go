@@ -51,7 +51,7 @@ func (l Log) MakeEffects(index ids.Index, r keys.Range) (effects []byte) {
 			value = fmt.Appendf(nil, "%d.%d%*s", index, position, random.IntN(40), "")
 		}
 		if isInRange(r, key) {
-			effects, _, _ = storage.AppendEffect(effects, key, nil, value)
+			effects = storage.AppendEffect(effects, key, nil, value)
 		}
 	}
 	return effects

@@ -59,11 +59,5 @@ func (n *Node) WaitForCallback(t require.TestingT, start func(done func())) {
 
 // WaitForDurable runs tasks until store is durable through index.
 func (n *Node) WaitForDurable(t require.TestingT, store *storage.Store, index ids.Index) {
-	n.WaitUntil(t, func() bool { return GetDurableIndex(store) >= index })
-}
-
-// GetDurableIndex returns the index of store's last durable Seal.
-func GetDurableIndex(store *storage.Store) ids.Index {
-	mark, _ := store.DurableState()
-	return mark.Index
+	n.WaitUntil(t, func() bool { return store.DurableIndex() >= index })
 }

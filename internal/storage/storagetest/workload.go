@@ -67,7 +67,7 @@ func (w *Workload) AppendEffects(effects []byte, rowCount int) []byte {
 			drawKey = w.DrawNewKey
 		}
 		key := drawKey()
-		effects, _, _ = storage.AppendEffect(effects, key, nil, w.drawValue(key))
+		effects = storage.AppendEffect(effects, key, nil, w.drawValue(key))
 	}
 	return effects
 }
