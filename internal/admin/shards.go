@@ -12,7 +12,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/kv"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
@@ -28,7 +27,6 @@ const (
 	// routeTimeout is how long a listing waits for the children of a shard that has split.
 	routeTimeout      = 2 * time.Second
 	routePollInterval = 20 * time.Millisecond
-	readBatchBytes    = 1 << 20
 )
 
 func newStatusCommand(shardID ids.ShardID) *peerpb.Command {
@@ -164,32 +162,4 @@ func describeUnavailable(n *node.Node, route *pb.Route, reason string, localReas
 		reason += "; replica on the answering node: " + local
 	}
 	return &pb.ShardStatus{Route: n.WithAddresses(route), UnavailableReason: reason}
-}
-
-// ReadShard implements pb.AdminServer.
-func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
-	// The wait ignores the caller's cancellation, so that the reader is always closed.
-	reader, err := awaitNode(context.Background(), s, func(n *node.Node, done func(*kv.ShardReader, error)) { n.ReadShard(request.Start, done) })
-	if err != nil {
-		return err
-	}
-	defer reader.Close()
-	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
-	batchBytes := 0
-	var sendErr error
-	err = reader.Scan(request.Start, func(record *pb.Record) bool {
-		batch.Records = append(batch.Records, record)
-		if batchBytes += record.SizeVT(); batchBytes >= readBatchBytes {
-			sendErr = stream.Send(batch)
-			batch, batchBytes = &pb.ReadShardResponse{}, 0
-		}
-		return sendErr == nil
-	})
-	switch {
-	case sendErr != nil:
-		return sendErr
-	case err != nil:
-		return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, err)
-	}
-	return stream.Send(batch)
 }

@@ -4,11 +4,9 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
@@ -41,33 +39,4 @@ func printRow(output io.Writer, cells ...any) {
 		texts[index] = fmt.Sprint(cell)
 	}
 	fmt.Fprintln(output, strings.Join(texts, "\t"))
-}
-
-// byteSize is a flag value such as 512MiB or 2GB.
-type byteSize int64
-
-func (s *byteSize) Type() string { return "bytes" }
-
-func (s *byteSize) String() string {
-	if *s == 0 {
-		return "0"
-	}
-	if text := humanize.IBytes(uint64(*s)); s.equals(text) {
-		return text
-	}
-	return strconv.FormatInt(int64(*s), 10)
-}
-
-func (s *byteSize) equals(text string) bool {
-	var parsed byteSize
-	return parsed.Set(text) == nil && parsed == *s
-}
-
-func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	if err != nil || int64(size) < 0 {
-		return fmt.Errorf("expected a size such as 512MiB, got %q", text)
-	}
-	*s = byteSize(size)
-	return nil
 }

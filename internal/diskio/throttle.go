@@ -1,6 +1,3 @@
-// Package diskio holds the two places where a node reasons about its disk as a
-// device: Throttle models a disk with capped bandwidth, and a Witness detects
-// a disk that was replaced by an older copy of itself.
 package diskio
 
 import (

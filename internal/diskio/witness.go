@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"syscall"
 	"unsafe"
@@ -123,26 +122,4 @@ func (w *FileWitness) Store(epoch, position uint64) {
 func (w *FileWitness) Close() error {
 	w.record = nil
 	return unix.Munmap(w.mapping)
-}
-
-// MemoryWitness is a Witness for simulations. Its zero value is the state
-// after a reboot.
-type MemoryWitness struct {
-	mu              sync.Mutex
-	epoch, position uint64
-	isStored        bool
-}
-
-// Load implements Witness.
-func (w *MemoryWitness) Load() (epoch, position uint64, ok bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.epoch, w.position, w.isStored
-}
-
-// Store implements Witness.
-func (w *MemoryWitness) Store(epoch, position uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.epoch, w.position, w.isStored = epoch, position, true
 }

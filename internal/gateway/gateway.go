@@ -10,7 +10,6 @@
 package gateway
 
 import (
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -66,50 +65,6 @@ func New(options Options) *Gateway {
 		lastReplies: make(map[ids.NodeID]time.Duration),
 	}
 	return g
-}
-
-// origin is what the calls of one batch have in common.
-type origin struct {
-	gateway   *Gateway
-	responder Responder
-	arrival   time.Duration
-	isSystem  bool
-	// isRemote is set if another node forwarded the batch.
-	isRemote bool
-}
-
-// call implements replica.Call.
-type call struct {
-	*origin
-	request *pb.Request
-	// routes go out with the response.
-	routes []*pb.Route
-	// bounceCount is how often another node has sent the call back.
-	bounceCount int
-}
-
-func (c *call) Request() *pb.Request { return c.request }
-
-func (c *call) Respond(response *pb.Response) {
-	response.Id, response.Routes = c.request.Id, c.routes
-	c.responder.Respond(response)
-}
-
-func (c *call) Reroute() { c.gateway.waiting.add([]replica.Call{c}, true) }
-
-// fail ends a call that no leader answered, with the best known routes.
-func (c *call) fail(outcome pb.Outcome, failure *pb.Failure) {
-	if route := c.findRoute(); route != nil && c.request.Generation != 0 {
-		c.routes = c.gateway.listRoutes(route)
-	}
-	c.Respond(&pb.Response{Outcome: outcome, Failure: failure})
-}
-
-func (c *call) findRoute() *pb.Route {
-	if c.isSystem {
-		return c.gateway.Routes.Get(ids.SystemShard)
-	}
-	return c.gateway.Routes.Lookup(c.request.FirstKey())
 }
 
 // Execute answers each of requests exactly once, within a few seconds.
@@ -171,25 +126,3 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 
 // ReceiveReply handles the answer to a forward.
 func (g *Gateway) ReceiveReply(reply *peerpb.ForwardReply) { g.forwarder.receive(reply) }
-
-// replyCollector sends a forward's responses in as few messages as their size allows.
-type replyCollector struct {
-	gateway *Gateway
-	to      ids.NodeID
-	id      uint64
-
-	mu        sync.Mutex
-	remaining int
-	responses []*pb.Response
-	size      int
-}
-
-func (c *replyCollector) Respond(response *pb.Response) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
-	if c.remaining--; c.remaining == 0 || c.size >= maxForwardBytes {
-		c.gateway.Send(c.to, &peerpb.Message{ForwardReply: &peerpb.ForwardReply{Id: c.id, Responses: c.responses}})
-		c.responses, c.size = nil, 0
-	}
-}

@@ -10,14 +10,10 @@ package kv
 
 import (
 	"encoding/binary"
-	"errors"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
 )
-
-// ErrMalformed marks stored or logged bytes that do not decode.
-var ErrMalformed = errors.New("malformed encoding")
 
 // record is a decoded row. The zero record is an absent key.
 type record struct {
@@ -56,39 +52,4 @@ func (r record) asOf(logTime ids.Timestamp) record {
 
 func (r record) toProto(key []byte) *pb.Record {
 	return &pb.Record{Key: key, Value: r.value, Version: uint64(r.version), ExpiresAtMicros: int64(r.expiry)}
-}
-
-// decoder reads fields in sequence. After the first error it returns zeros.
-type decoder struct {
-	data []byte
-	err  error
-}
-
-func (d *decoder) fail() { d.data, d.err = nil, ErrMalformed }
-
-func (d *decoder) readUvarint() uint64 {
-	value, size := binary.Uvarint(d.data)
-	if size <= 0 {
-		d.fail()
-		return 0
-	}
-	d.data = d.data[size:]
-	return value
-}
-
-func (d *decoder) readUint64() uint64 {
-	if field := d.readBytes(8); field != nil {
-		return binary.LittleEndian.Uint64(field)
-	}
-	return 0
-}
-
-func (d *decoder) readBytes(size uint64) []byte {
-	if size > uint64(len(d.data)) {
-		d.fail()
-		return nil
-	}
-	field := d.data[:size:size]
-	d.data = d.data[size:]
-	return field
 }

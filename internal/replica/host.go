@@ -1,17 +1,13 @@
 package replica
 
 import (
-	"cmp"
 	"log/slog"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/histogram"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/peers"
@@ -19,39 +15,6 @@ import (
 	"github.com/finchline/splitkv/internal/snapshot"
 	"github.com/finchline/splitkv/internal/storage"
 )
-
-// Config holds the limits that an operator or a test may set. A zero field
-// means its default.
-type Config struct {
-	// SplitBufferDiskBytes caps one replica's change buffer on disk.
-	SplitBufferDiskBytes int64
-	// AutoSplitBytes is the size at which a shard splits by itself.
-	AutoSplitBytes int64
-	// DiskReserveBytes is the free space below which a node refuses writes.
-	DiskReserveBytes int64
-	// LogRetainBytes is how much of the node's log stays for lagging followers.
-	LogRetainBytes int64
-	// SnapshotBytesPerSecond paces each incoming snapshot.
-	SnapshotBytesPerSecond int64
-	// RetireTimeout is how long a frozen parent waits for its last replica.
-	RetireTimeout time.Duration
-	// SweepInterval is the least time between two purges of expired rows.
-	SweepInterval time.Duration
-}
-
-// WithDefaults fills in the zero fields.
-func (c Config) WithDefaults() Config {
-	return Config{
-		// An eight-minute cut at 60,000 writes/s records about 10 GiB.
-		SplitBufferDiskBytes:   cmp.Or(c.SplitBufferDiskBytes, 32<<30),
-		AutoSplitBytes:         cmp.Or(c.AutoSplitBytes, 50<<30),
-		DiskReserveBytes:       cmp.Or(c.DiskReserveBytes, 512<<20),
-		LogRetainBytes:         cmp.Or(c.LogRetainBytes, 512<<20),
-		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
-		RetireTimeout:          cmp.Or(c.RetireTimeout, 30*time.Second),
-		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
-	}
-}
 
 // Shared is what all replicas of one node have in common.
 type Shared struct {
@@ -102,22 +65,6 @@ type LifeCycle interface {
 	Damage(replica *Replica, err error)
 	// RemoveDirectory deletes, in the background, a store that no record claims.
 	RemoveDirectory(path string)
-}
-
-// Counters are cumulative over a node's replicas.
-type Counters struct {
-	AppliedWrites, Conflicts, Reads, Rejections atomic.Int64
-	Proposals, Campaigns, TermsLed              atomic.Int64
-	CompletedSplits, AbortedSplits              atomic.Int64
-	PeakBufferMemoryBytes, PeakBufferDiskBytes  atomic.Int64
-	// CutoverPauses run from a parent's commit entry until a child's first leader evaluates.
-	CutoverPauses histogram.Durations
-}
-
-func raiseTo(peak *atomic.Int64, value int64) {
-	for current := peak.Load(); value > current && !peak.CompareAndSwap(current, value); {
-		current = peak.Load()
-	}
 }
 
 // isDiskFull reports whether the node must refuse client writes.

@@ -250,28 +250,6 @@ func (r *Replica) updateLeader() {
 	}
 }
 
-func (r *Replica) publishView() {
-	next := View{
-		Shard:          r.applied.Shard,
-		Split:          r.applied.Split,
-		Leader:         r.group.findNode(r.group.leaderID),
-		Term:           r.group.term,
-		IsLeader:       r.leader != nil,
-		IsFrozen:       r.applied.isFrozen(),
-		RecoveryReason: r.recovery.reason,
-	}
-	if previous := r.View(); next != *previous {
-		published := next
-		r.view.Store(&published)
-		r.shared.Peers.Replace(previous.Shard, next.Shard)
-		if next.Shard != previous.Shard {
-			r.recordDescriptor()
-		}
-		r.publishStatus()
-		r.shared.Host.NotifyChange(previous, &published)
-	}
-}
-
 // recordDescriptor keeps the members in the catalog, which outlives a corrupt store.
 func (r *Replica) recordDescriptor() {
 	r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {

@@ -1,0 +1,44 @@
+package kv
+
+import (
+	"encoding/binary"
+	"errors"
+)
+
+// ErrMalformed marks stored or logged bytes that do not decode.
+var ErrMalformed = errors.New("malformed encoding")
+
+// decoder reads fields in sequence. After the first error it returns zeros.
+type decoder struct {
+	data []byte
+	err  error
+}
+
+func (d *decoder) fail() { d.data, d.err = nil, ErrMalformed }
+
+func (d *decoder) readUvarint() uint64 {
+	value, size := binary.Uvarint(d.data)
+	if size <= 0 {
+		d.fail()
+		return 0
+	}
+	d.data = d.data[size:]
+	return value
+}
+
+func (d *decoder) readUint64() uint64 {
+	if field := d.readBytes(8); field != nil {
+		return binary.LittleEndian.Uint64(field)
+	}
+	return 0
+}
+
+func (d *decoder) readBytes(size uint64) []byte {
+	if size > uint64(len(d.data)) {
+		d.fail()
+		return nil
+	}
+	field := d.data[:size:size]
+	d.data = d.data[size:]
+	return field
+}

@@ -1,0 +1,48 @@
+package node
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/split"
+)
+
+// removeOrphans deletes every directory that neither the catalog nor a running
+// split claims.
+func (n *Node) removeOrphans(opened []replica.Options) error {
+	layout, records := n.shared.Layout, n.shared.Catalog
+	claimed := make(map[string]bool)
+	for _, shard := range records.Shards() {
+		if record := records.Get(shard); !isTombstone(record) {
+			claimed[layout.Store(record.Directory)] = true
+		}
+	}
+	for _, options := range opened {
+		record := options.State.Split
+		children := []ids.ShardID{ids.ShardID(record.GetLeftId()), ids.ShardID(record.GetRightId())}
+		// Once a child has a record, the parent resumes no staging.
+		if split.IsRunning(record) && !slices.ContainsFunc(children, func(child ids.ShardID) bool { return records.Get(child) != nil }) {
+			claimed[layout.Split(ids.SplitID(record.Id))] = true
+			for _, child := range children {
+				claimed[layout.Store(catalog.NameStore(child, 0))] = true
+			}
+		}
+	}
+	return errors.Join(n.removeUnclaimed(layout.Stores(), claimed), n.removeUnclaimed(layout.Splits(), claimed), n.removeUnclaimed(layout.Snapshots(), nil))
+}
+
+func (n *Node) removeUnclaimed(parent string, claimed map[string]bool) error {
+	fs := n.options.FS
+	names, err := fs.List(parent)
+	slices.Sort(names)
+	for _, name := range names {
+		if path := fs.PathJoin(parent, name); !claimed[path] {
+			n.options.Logger.Info("deleting unclaimed directory", "directory", path)
+			err = errors.Join(err, fs.RemoveAll(path))
+		}
+	}
+	return err
+}

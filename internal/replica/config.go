@@ -1,0 +1,39 @@
+package replica
+
+import (
+	"cmp"
+	"time"
+)
+
+// Config holds the limits that an operator or a test may set. A zero field
+// means its default.
+type Config struct {
+	// SplitBufferDiskBytes caps one replica's change buffer on disk.
+	SplitBufferDiskBytes int64
+	// AutoSplitBytes is the size at which a shard splits by itself.
+	AutoSplitBytes int64
+	// DiskReserveBytes is the free space below which a node refuses writes.
+	DiskReserveBytes int64
+	// LogRetainBytes is how much of the node's log stays for lagging followers.
+	LogRetainBytes int64
+	// SnapshotBytesPerSecond paces each incoming snapshot.
+	SnapshotBytesPerSecond int64
+	// RetireTimeout is how long a frozen parent waits for its last replica.
+	RetireTimeout time.Duration
+	// SweepInterval is the least time between two purges of expired rows.
+	SweepInterval time.Duration
+}
+
+// WithDefaults fills in the zero fields.
+func (c Config) WithDefaults() Config {
+	return Config{
+		// An eight-minute cut at 60,000 writes/s records about 10 GiB.
+		SplitBufferDiskBytes:   cmp.Or(c.SplitBufferDiskBytes, 32<<30),
+		AutoSplitBytes:         cmp.Or(c.AutoSplitBytes, 50<<30),
+		DiskReserveBytes:       cmp.Or(c.DiskReserveBytes, 512<<20),
+		LogRetainBytes:         cmp.Or(c.LogRetainBytes, 512<<20),
+		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
+		RetireTimeout:          cmp.Or(c.RetireTimeout, 30*time.Second),
+		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
+	}
+}
