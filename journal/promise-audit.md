@@ -42,6 +42,8 @@ Polling is too slow to hit a cutover, so faults are triggered by the nodes' log 
 
 **Each fault, 30 hits** (commit af51370): nine passed, and the corrupt table failed at its 12th (finding 3). With the fix, it passed 24 hits.
 
+**After all five fixes** (commit 43b7fc2): 150 consecutive splits, 36 of them hit by a fault, passed. The default `go test ./test/faults` took 145 s on two cores.
+
 ## Findings
 
 No run gave a wrong answer or lost an acknowledged write.
