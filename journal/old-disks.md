@@ -49,3 +49,10 @@ wait forever in four different ways, because the voter that it needed had a corr
 store, had left the shard, had an old tombstone, or lost the entry that it had
 reported. They are in `simulation.md`. "Ask every voter" turns each unusual state of
 another node into a case that must be answered.
+
+One of those fixes then lost data. With a leaderless member allowed to send snapshots,
+two replicas whose stores were both lost took one from a laggard, and creating a
+replica reset its log, which held the only copies of acknowledged writes. Random
+seeds corrupt one machine only, so it was found by reading the change. A log that
+contains the snapshot's entry is now kept, and a snapshot from before the log's start
+is taken only from a leader.

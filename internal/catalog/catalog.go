@@ -111,17 +111,23 @@ func (b *Batch) Edit(shard ids.ShardID, edit func(*statepb.Catalog)) {
 }
 
 // Create replaces the record of a shard, and starts the shard's log after the
-// committed entry start. A term and vote that the log already holds are kept.
+// committed entry start. A term and vote that the log already holds are kept,
+// and so are the entries that follow start, which may be acknowledged writes.
 func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 	shard := record.Shard.ShardID()
-	hardState := b.catalog.log.Group(shard).HardState()
+	group := b.catalog.log.Group(shard)
+	hardState := group.HardState()
 	if hardState.Term < start.Term {
 		hardState = raftlog.HardState{Term: start.Term}
 	}
 	hardState.Commit = start.Index
 	b.catalog.records[shard] = record
 	b.Edit(shard, func(*statepb.Catalog) {})
-	b.Write(raftlog.Write{Shard: shard, Reset: &start, HardState: &hardState})
+	write := raftlog.Write{Shard: shard, HardState: &hardState}
+	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term {
+		write.Reset = &start
+	}
+	b.Write(write)
 }
 
 // EditIdentity changes the node's identity.

@@ -106,7 +106,10 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	shard := state.Shard.ShardID()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.canCreateLocked(shard, id) {
+	// A store older than the start of the local log would replace writes that
+	// this node acknowledged. Only a leader is sure to have them too.
+	first, _ := s.shared.Log.Group(shard).FirstIndex()
+	if isFromLeader := installation.Offer.LeaderTerm != 0; !s.canCreateLocked(shard, id) || !isFromLeader && uint64(state.Entry.Index)+1 < first {
 		return false
 	}
 	s.shared.Logger.Info("creating replica from a snapshot", "shard", shard, "index", state.Entry.Index)

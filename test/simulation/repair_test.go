@@ -187,3 +187,41 @@ func TestRestartedLeaderKeepsVoterThatItsMajorityNeeds(t *testing.T) {
 	require.ErrorContains(t, err, "no live majority")
 	c.Check()
 }
+
+// loseCurrentStores lets one follower fall behind, and then takes the stores,
+// but not the logs, of the two replicas that acknowledged the writes since.
+func loseCurrentStores(t *testing.T, logRetainBytes int64) *Cluster {
+	c := startLoadedCluster(t, 3, func(options *node.Options) { options.Config.LogRetainBytes = logRetainBytes })
+	laggard, directory := c.ListFollowers(splitKey)[0], getFoundingStore(c)
+	laggard.Kill()
+	c.RunFor(10 * time.Second)
+	c.isQuiescing = true
+	c.RunFor(time.Second)
+	for _, m := range c.Machines {
+		if m != laggard {
+			m.Kill()
+			require.NoError(t, m.Disk.RemoveAll(directory))
+		}
+	}
+	return c
+}
+
+func TestLaggardsSnapshotKeepsNewerLogOfCorruptReplicas(t *testing.T) {
+	t.Parallel()
+	loseCurrentStores(t, 1<<30).Check()
+}
+
+func TestShardWaitsIfOnlyALaggardsStoreIsLeft(t *testing.T) {
+	t.Parallel()
+	c := loseCurrentStores(t, 1)
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	c.RunFor(30 * time.Second)
+	for _, m := range c.Machines {
+		var response *pb.Response
+		m.Send(&pb.Request{Scan: &pb.ScanRequest{}}, func(r *pb.Response) { response = r })
+		c.WaitUntil("the scan is answered", func() bool { return response != nil })
+		require.Equal(t, pb.Outcome_OUTCOME_REJECTED, response.Outcome, "any leader would lack acknowledged writes")
+	}
+}
