@@ -28,7 +28,7 @@ schedules. Each ends with the full check of a random run.
 | 9 | cockroach 16749 | The split overwrote a child's vote | `TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart` |
 | 10 | cockroach 20939 | A child's Raft state was not atomic with the split | `TestPowerLossOfAllMachinesAtEachCutoverStep`, `TestCrashAtEachStepOfSplit` |
 | 11 | cockroach 2944 | A child's snapshot met the unsplit parent | `TestChildSnapshotsReplaceStaleParent`, `TestCutoverDoesNotRecreateChildThatCameBySnapshot` |
-| 12 | yugabyte-db 10301 | A parent's snapshot skipped the split | `TestLaggardCrossesSplitAfterParentSnapshot` |
+| 12 | yugabyte-db 10301 | A parent's snapshot skipped the split | `TestLaggingReplicaCrossesSplitAfterParentSnapshot` |
 | 13 | yugabyte-db 20904 | Replay used a half-deleted child | `TestCrashWhileHalfBuiltChildrenAreDeleted` |
 | 14 | yugabyte-db 8148 | A new coordinator chose another key | `TestNewLeaderContinuesSplitAtSameKey` |
 | 15 | yugabyte-db 27056 | A move around a split left orphans | `TestMoveIsRefusedUntilCutoverAndThenAppliesToOneChild`, `TestOnlyFirstOfConcurrentSplitAndMoveTakesEffect`, `TestRemovedReplicaThatMissedSplitLeavesNoOrphan` |

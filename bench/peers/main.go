@@ -58,7 +58,7 @@ func main() {
 	pflag.Int64Var(&c.options.ShardBytes, "preload-bytes", c.options.ShardBytes, "keys and values preloaded for each trial")
 	pflag.DurationVar(&c.options.Duration, "duration", 10*time.Second, "length of each trial")
 	pflag.DurationVar(&c.options.LatencyLimit, "p99-limit", c.options.LatencyLimit, "limit on every second's p99")
-	pflag.BoolVar(&c.options.AllowSlowSeconds, "allow-slow-seconds", false, "limit only each trial's overall p99, which forgives etcd's periodic stalls")
+	pflag.BoolVar(&c.options.AllowSlowSeconds, "allow-slow-seconds", false, "limit only each trial's overall p99, which ignores etcd's periodic stalls")
 	pflag.Float64Var(&c.etcdRate, "etcd-rate", 12_000, "first rate tried on etcd")
 	pflag.Float64Var(&c.splitkvRate, "splitkv-rate", 120_000, "first rate tried on splitkv")
 	pflag.IntVar(&c.repeatCount, "repeats", 3, "searches of each store, in alternation")

@@ -156,7 +156,7 @@ func listLocalReasons(n *node.Node) map[ids.ShardID]string {
 	return reasons
 }
 
-// describeUnavailable stands in for a leader's answer. A local replica may know the cause.
+// describeUnavailable replaces a leader's answer. A local replica may know the cause.
 func describeUnavailable(n *node.Node, route *pb.Route, reason string, localReasons map[ids.ShardID]string) *pb.ShardStatus {
 	if local := localReasons[route.Shard.ShardID()]; local != "" {
 		reason += "; replica on the answering node: " + local

@@ -201,7 +201,7 @@ func (s *Service) AbortSplit(ctx context.Context, request *pb.AbortSplitRequest)
 	}
 	var abortErr error
 	if split := response.Split; !hasEnded(split) {
-		// The log decides between this abort and a commit, so the record has the last word.
+		// The log decides between this abort and a commit, so the record is authoritative.
 		_, abortErr = s.execute(ctx, &peerpb.Command{ShardId: split.ParentId, Action: &peerpb.Command_AbortSplitId{AbortSplitId: split.Id}})
 		if response, err = s.GetSplit(ctx, query); err != nil {
 			return nil, err

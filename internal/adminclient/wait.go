@@ -42,27 +42,27 @@ func Poll(ctx context.Context, check func() (done bool, err error)) error {
 }
 
 // WaitUntilServing waits until the system shard and every user shard has a
-// leader that answers. It passes the current obstacle to report after each poll.
-func (c *Client) WaitUntilServing(ctx context.Context, report func(obstacle string)) error {
-	obstacle := "no node has answered"
+// leader that answers. It passes the current reason for waiting to report after each poll.
+func (c *Client) WaitUntilServing(ctx context.Context, report func(reason string)) error {
+	reason := "no node has answered"
 	err := Poll(ctx, func() (bool, error) {
 		cluster, err := c.GetCluster(ctx, &pb.GetClusterRequest{CheckShards: true})
 		if err != nil {
 			return false, err
 		}
-		if obstacle = FindObstacle(cluster); obstacle != "" {
-			report(obstacle)
+		if reason = DescribeUnavailability(cluster); reason != "" {
+			report(reason)
 		}
-		return obstacle == "", nil
+		return reason == "", nil
 	})
 	if err != nil {
-		return fmt.Errorf("wait for the cluster to serve: %s: %w", obstacle, err)
+		return fmt.Errorf("wait for the cluster to serve: %s: %w", reason, err)
 	}
 	return nil
 }
 
-// FindObstacle says why not every shard of the cluster serves, or returns "".
-func FindObstacle(cluster *pb.GetClusterResponse) string {
+// DescribeUnavailability says why not every shard of the cluster serves, or returns "".
+func DescribeUnavailability(cluster *pb.GetClusterResponse) string {
 	if cluster.SystemLeaderNodeId == 0 {
 		return "the system shard has no leader"
 	}

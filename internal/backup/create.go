@@ -164,15 +164,15 @@ func listAddresses(routes []*pb.Route) []string {
 
 // copyShard writes one snapshot to output, and describes it in piece as it goes.
 func (w spanWriter) copyShard(ctx context.Context, address string, piece *Piece, output io.Writer) error {
-	var tally *pieceTally
+	var checker *pieceChecker
 	err := w.source.ReadShard(ctx, address, piece.Start, func(message *pb.ReadShardResponse) error {
-		if tally == nil {
+		if checker == nil {
 			if message.Shard == nil || !message.Shard.Range().Contains(piece.Start) {
 				return fmt.Errorf("%s answered with a shard that does not own the key", address)
 			}
 			piece.End, piece.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
 			piece.Index, piece.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
-			tally = newPieceTally(piece)
+			checker = newPieceChecker(piece)
 		}
 		if len(message.Records) == 0 {
 			return nil
@@ -181,10 +181,10 @@ func (w spanWriter) copyShard(ctx context.Context, address string, piece *Piece,
 		if err != nil {
 			return err
 		}
-		if err := tally.addBlock(block, message.Records); err != nil {
+		if err := checker.addBlock(block, message.Records); err != nil {
 			return err
 		}
-		piece.RecordCount, piece.ByteCount = tally.recordCount, tally.byteCount
+		piece.RecordCount, piece.ByteCount = checker.recordCount, checker.byteCount
 		w.progress.add(len(message.Records), len(block))
 		_, err = output.Write(block)
 		return err
@@ -192,9 +192,9 @@ func (w spanWriter) copyShard(ctx context.Context, address string, piece *Piece,
 	if err != nil {
 		return err
 	}
-	if tally == nil {
+	if checker == nil {
 		return errors.New(address + " ended the stream without describing a shard")
 	}
-	piece.SHA256 = tally.getDigest()
+	piece.SHA256 = checker.getDigest()
 	return nil
 }

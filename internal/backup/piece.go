@@ -19,38 +19,38 @@ import (
 // then a pb.LoadRequest of that length. Keys ascend through the whole piece.
 const blockHeaderBytes = 4
 
-// pieceTally checks the records of one piece and sums them up, in the same way
+// pieceChecker checks the records of one piece and sums them up, in the same way
 // when it is written and when it is read.
-type pieceTally struct {
+type pieceChecker struct {
 	remaining   keys.Range // where the next key must lie
 	digest      hash.Hash
 	recordCount int
 	byteCount   int
 }
 
-func newPieceTally(piece *Piece) *pieceTally {
-	return &pieceTally{remaining: piece.getRange(), digest: sha256.New()}
+func newPieceChecker(piece *Piece) *pieceChecker {
+	return &pieceChecker{remaining: piece.getRange(), digest: sha256.New()}
 }
 
-func (t *pieceTally) addBlock(block []byte, records []*pb.Record) error {
+func (c *pieceChecker) addBlock(block []byte, records []*pb.Record) error {
 	for index, record := range records {
 		if err := pb.ValidateRecord(record.Key, record.Value); err != nil {
 			return err
 		}
-		if !t.remaining.Contains(record.Key) || index > 0 && bytes.Compare(records[index-1].Key, record.Key) >= 0 {
+		if !c.remaining.Contains(record.Key) || index > 0 && bytes.Compare(records[index-1].Key, record.Key) >= 0 {
 			return fmt.Errorf("key %.100q is out of order or outside the piece's range", record.Key)
 		}
 	}
 	if len(records) > 0 {
-		t.remaining.Start = keys.Successor(records[len(records)-1].Key)
+		c.remaining.Start = keys.Successor(records[len(records)-1].Key)
 	}
-	t.digest.Write(block)
-	t.recordCount += len(records)
-	t.byteCount += len(block)
+	c.digest.Write(block)
+	c.recordCount += len(records)
+	c.byteCount += len(block)
 	return nil
 }
 
-func (t *pieceTally) getDigest() string { return hex.EncodeToString(t.digest.Sum(nil)) }
+func (c *pieceChecker) getDigest() string { return hex.EncodeToString(c.digest.Sum(nil)) }
 
 func encodeBlock(records []*pb.Record) ([]byte, error) {
 	message := &pb.LoadRequest{Records: records}
@@ -84,24 +84,24 @@ func readBlock(input io.Reader) (block []byte, records []*pb.Record, err error) 
 // readPiece passes each block's records and size to visit. Only a nil result
 // shows that they matched the manifest.
 func readPiece(input io.Reader, piece *Piece, visit func(records []*pb.Record, byteCount int) error) error {
-	tally := newPieceTally(piece)
+	checker := newPieceChecker(piece)
 	for {
 		block, records, err := readBlock(input)
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err == nil {
-			err = tally.addBlock(block, records)
+			err = checker.addBlock(block, records)
 		}
 		if err != nil {
-			return fmt.Errorf("%w: %s at byte %d: %w", ErrCorrupt, piece.File, tally.byteCount, err)
+			return fmt.Errorf("%w: %s at byte %d: %w", ErrCorrupt, piece.File, checker.byteCount, err)
 		}
 		if err := visit(records, len(block)); err != nil {
 			return err
 		}
 	}
-	if tally.getDigest() != piece.SHA256 {
-		return fmt.Errorf("%w: %s: checksum mismatch (read %d of %d bytes)", ErrCorrupt, piece.File, tally.byteCount, piece.ByteCount)
+	if checker.getDigest() != piece.SHA256 {
+		return fmt.Errorf("%w: %s: checksum mismatch (read %d of %d bytes)", ErrCorrupt, piece.File, checker.byteCount, piece.ByteCount)
 	}
 	return nil
 }

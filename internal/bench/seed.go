@@ -40,13 +40,13 @@ type seedWriter struct {
 	engine        *storage.Engine
 	pathPrefix    string
 	tableCount    int
-	table         *storage.SeedWriter
+	table         *storage.TableWriter
 	storeKey, row []byte
 }
 
 func (w *seedWriter) WriteRow(key, value []byte) (err error) {
 	if w.table == nil {
-		if w.table, err = w.engine.NewSeedWriter(fmt.Sprintf("%s-%04d.sst", w.pathPrefix, w.tableCount)); err != nil {
+		if w.table, err = w.engine.NewTableWriter(fmt.Sprintf("%s-%04d.sst", w.pathPrefix, w.tableCount)); err != nil {
 			return err
 		}
 		w.tableCount++

@@ -30,7 +30,7 @@ func (s *byteSize) equals(text string) bool {
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
 	if err != nil || int64(size) < 0 {
-		return fmt.Errorf("expected a size such as 512MiB, got %q", text)
+		return fmt.Errorf("size is %q; expected one such as 512MiB", text)
 	}
 	*s = byteSize(size)
 	return nil

@@ -77,11 +77,11 @@ func runLocalCluster(command *cobra.Command, options *globalOptions, config loca
 		for _, node := range nodes {
 			printRow(output, node.ID, node.Address, node.HTTPAddress, node.LogFile)
 		}
-		dataFate := "stays in " + config.DataDirectory
+		dataRetention := "stays in " + config.DataDirectory
 		if config.DataDirectory == "" {
-			dataFate = "is deleted; --data-dir keeps it"
+			dataRetention = "is deleted; --data-dir keeps it"
 		}
-		fmt.Fprintf(output, "\nThe cluster is ready. On Ctrl-C it stops, and its data %s.\n", dataFate)
+		fmt.Fprintf(output, "\nThe cluster is ready. On Ctrl-C it stops, and its data %s.\n", dataRetention)
 		fmt.Fprintf(output, "  export SPLITKV_ENDPOINTS=%s\n", strings.Join(cluster.Endpoints(), ","))
 	})
 	if err == nil {

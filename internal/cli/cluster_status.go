@@ -30,8 +30,8 @@ func newClusterStatusCommand(options *globalOptions) *cobra.Command {
 			if err := options.printResult(command, cluster, func(output io.Writer) { printCluster(output, cluster) }); err != nil {
 				return err
 			}
-			if obstacle := adminclient.FindObstacle(cluster); check && obstacle != "" {
-				return withExitCode(exitUnavailable, errors.New(obstacle))
+			if reason := adminclient.DescribeUnavailability(cluster); check && reason != "" {
+				return withExitCode(exitUnavailable, errors.New(reason))
 			}
 			return nil
 		}),
@@ -52,14 +52,14 @@ func getClusterStatus(command *cobra.Command, admin *adminclient.Client, waitsFo
 		if cluster, err = admin.GetCluster(command.Context(), request); err != nil {
 			return false, err
 		}
-		obstacle := adminclient.FindObstacle(cluster)
-		if obstacle == "" && cluster.DegradedShardCount > 0 {
-			obstacle = fmt.Sprintf("shards with a voter that is down or catching up: %d", cluster.DegradedShardCount)
+		reason := adminclient.DescribeUnavailability(cluster)
+		if reason == "" && cluster.DegradedShardCount > 0 {
+			reason = fmt.Sprintf("shards with a voter that is down or catching up: %d", cluster.DegradedShardCount)
 		}
-		if obstacle != "" {
-			progress.print(obstacle)
+		if reason != "" {
+			progress.print(reason)
 		}
-		return obstacle == "", nil
+		return reason == "", nil
 	})
 	return cluster, err
 }

@@ -22,7 +22,7 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 		newNodeStatusCommand(options),
 		newNodeStateCommand(options, "drain", "Move every replica off a node", pb.Node_STATE_DRAINING),
 		newNodeStateCommand(options, "undrain", "Let a drained node hold replicas again", pb.Node_STATE_ACTIVE),
-		newNodeStateCommand(options, "remove", "Drain a node, live or dead, and retire its ID for good", pb.Node_STATE_REMOVED),
+		newNodeStateCommand(options, "remove", "Drain a node, live or dead, and retire its ID permanently", pb.Node_STATE_REMOVED),
 		newConfirmDiskCommand(options),
 	)
 	return command
@@ -179,7 +179,7 @@ func newConfirmDiskCommand(options *globalOptions) *cobra.Command {
 		Long: `Let a node's recovering replicas vote without hearing from every other voter.
 
 After a reboot a node cannot tell its own disk from an older copy, so it asks
-the other voters what it may have forgotten. If one of them is gone for good,
+the other voters what it may have forgotten. If one of them is permanently lost,
 the shard waits. Confirm the disk only if it was not restored from a copy:
 otherwise acknowledged writes can be lost.`,
 		Args: cobra.MaximumNArgs(1),

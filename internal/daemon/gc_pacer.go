@@ -10,7 +10,7 @@ const (
 	gcInterval           = 8 * time.Second
 	headroomBytesPerCore = 128 << 20
 	maxHeadroomBytes     = 1 << 30
-	// allocationDecay makes the headroom outlast a lull of a few seconds.
+	// allocationDecay makes the headroom outlast a few idle seconds.
 	allocationDecay  = 0.95
 	defaultGCPercent = 100
 	// minHeapBytes is the live heap that the Go runtime assumes at the least.

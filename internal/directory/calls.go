@@ -59,14 +59,14 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 		if state := l.splits.records.get(ids.SplitID(request.GetSplitId)); state != nil {
 			return &directorypb.Answer{Split: state.split}
 		}
-		return refuse(codes.NotFound, "split %d is not among the last %d splits", request.GetSplitId, maxSplitHistory)
+		return newRefusal(codes.NotFound, "split %d is not among the last %d splits", request.GetSplitId, maxSplitHistory)
 	case *directorypb.Call_PinShardId:
 		l.controller.Pin(now, ids.ShardID(request.PinShardId))
 		return &directorypb.Answer{}
 	case *directorypb.Call_Scatter:
 		span := keys.Range{Start: request.Scatter.GetStart(), End: request.Scatter.GetEnd()}
 		if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
-			return refuse(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
+			return newRefusal(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
 		}
 		l.nextRoundTime = 0
 		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, l.buildCluster(now), span))}
@@ -79,7 +79,7 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 	switch request := call.Request.(type) {
 	case *directorypb.Call_Join:
 		if request.Join.GetNode().GetAddress() == "" {
-			return refuse(codes.InvalidArgument, "the joining node has no address")
+			return newRefusal(codes.InvalidArgument, "the joining node has no address")
 		}
 		return &directorypb.Answer{Node: &pb.NodeStatus{Node: l.registry.join(request.Join.Node, request.Join.Token, now).Node}}
 	case *directorypb.Call_AllocateSplit:
@@ -91,16 +91,16 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		l.store.publish(&directorypb.Entry{Settings: &directorypb.Settings{AutomationFrozen: l.isFrozen}})
 		return &directorypb.Answer{}
 	default:
-		return refuse(codes.Unimplemented, "the system shard's leader does not know this directory call")
+		return newRefusal(codes.Unimplemented, "the system shard's leader does not know this directory call")
 	}
 }
 
 func (l *leader) allocateSplit(parent ids.ShardID, automatic bool, now time.Duration) *directorypb.Answer {
 	switch limit := l.service.options.Config.MaxAutomaticSplits; {
 	case automatic && l.isFrozen:
-		return refuse(codes.FailedPrecondition, "automation is frozen")
+		return newRefusal(codes.FailedPrecondition, "automation is frozen")
 	case automatic && l.splits.countAutomatic(parent, now) >= limit:
-		return refuse(codes.ResourceExhausted, "the cluster is at its limit of %d running automatic splits", limit)
+		return newRefusal(codes.ResourceExhausted, "the cluster is at its limit of %d running automatic splits", limit)
 	default:
 		return &directorypb.Answer{Split: l.splits.allocate(parent, automatic, now)}
 	}
@@ -109,7 +109,7 @@ func (l *leader) allocateSplit(parent ids.ShardID, automatic bool, now time.Dura
 func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Duration) *directorypb.Answer {
 	m := l.registry.find(id)
 	if m == nil {
-		return refuse(codes.NotFound, "node %d does not exist", id)
+		return newRefusal(codes.NotFound, "node %d does not exist", id)
 	}
 	activeCount := 0
 	for _, other := range l.registry.members {
@@ -120,14 +120,14 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 	status := l.describeNodes(now)[id-1]
 	switch replicaCount := status.Load.ReplicaCount; {
 	case state < pb.Node_STATE_ACTIVE || state > pb.Node_STATE_REMOVED:
-		return refuse(codes.InvalidArgument, "node state %v is not active, draining or removed", state)
+		return newRefusal(codes.InvalidArgument, "node state %v is not active, draining or removed", state)
 	case state == m.State:
 	case m.State == pb.Node_STATE_REMOVED:
-		return refuse(codes.FailedPrecondition, "node %d was removed; empty its data directory to join under a new ID", id)
+		return newRefusal(codes.FailedPrecondition, "node %d was removed; empty its data directory to join under a new ID", id)
 	case state == pb.Node_STATE_REMOVED && status.Live && replicaCount > 0:
-		return refuse(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
+		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
 	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < placement.ReplicationFactor:
-		return refuse(codes.FailedPrecondition, "draining node %d would leave %d active nodes, and shards need %d; add a node first", id, activeCount, placement.ReplicationFactor)
+		return newRefusal(codes.FailedPrecondition, "draining node %d would leave %d active nodes, and shards need %d; add a node first", id, activeCount, placement.ReplicationFactor)
 	}
 	l.registry.setNode(m, newNodeRecord(id, m.Node, state))
 	status.Node = m.Node
@@ -175,6 +175,6 @@ func (l *leader) describeNodes(now time.Duration) []*pb.NodeStatus {
 	return statuses
 }
 
-func refuse(code codes.Code, template string, arguments ...any) *directorypb.Answer {
+func newRefusal(code codes.Code, template string, arguments ...any) *directorypb.Answer {
 	return &directorypb.Answer{Code: uint32(code), Message: fmt.Sprintf(template, arguments...)}
 }

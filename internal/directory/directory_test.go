@@ -371,27 +371,27 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	for range 150 {
 		nodes := c.listUpNodes()
 		n, s := nodes[random.IntN(len(nodes))], c.shards.values[1+random.IntN(len(c.shards.values)-1)]
-		victim := n
+		target := n
 		if leader := c.getSystemLeader(); leader != nil && leader.isUp() && c.draw(0.5) {
-			victim = leader
+			target = leader
 		}
 		switch choice := random.IntN(12); {
 		case choice == 0 && len(nodes) > 2:
-			c.kill(victim)
+			c.kill(target)
 			c.scheduler.RunFor(c.scheduler.DrawDuration(0, 2*DefaultDeadNodeTimeout))
-			if !slices.Contains(c.shards.get(ids.SystemShard).listVoters(), victim) {
-				victim.record = victim.record.CloneVT()
-				victim.record.Address += "0"
+			if !slices.Contains(c.shards.get(ids.SystemShard).listVoters(), target) {
+				target.record = target.record.CloneVT()
+				target.record.Address += "0"
 			}
-			c.start(victim)
+			c.start(target)
 		case choice == 1:
-			victim.process.Pause()
+			target.process.Pause()
 			c.scheduleElections()
 			c.scheduler.RunFor(c.scheduler.DrawDuration(0, 2*DefaultDeadNodeTimeout))
-			victim.process.Resume()
+			target.process.Resume()
 			c.scheduleElections()
 		case choice == 2:
-			c.partition([]*testNode{victim, n}[:random.IntN(3)]...)
+			c.partition([]*testNode{target, n}[:random.IntN(3)]...)
 		case choice == 3 && c.draw(0.3):
 			record := c.newRecord(1000 + random.IntN(1<<20))
 			if joined, err := c.join(n, record, random.Uint64()); err == nil {

@@ -34,7 +34,7 @@ type leader struct {
 	isFrozen   bool
 	answers    answerCache
 	controller *placement.Controller
-	// nextRoundTime is when placement runs next. Urgent news resets it to zero.
+	// nextRoundTime is when placement runs next. An urgent report resets it to zero.
 	nextRoundTime time.Duration
 }
 

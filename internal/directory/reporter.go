@@ -84,7 +84,7 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 		old.Split.GetId() != current.Split.GetId() || old.Split.GetState() != current.Split.GetState() ||
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
 		placement.IsRefusing(old.Load) != placement.IsRefusing(current.Load) ||
-		differs(getRequestRate(old.Load), getRequestRate(current.Load), urgentRateChange)
+		hasValueChanged(getRequestRate(old.Load), getRequestRate(current.Load), urgentRateChange)
 }
 
 func getRequestRate(load *pb.ShardLoad) float64 {
@@ -93,13 +93,13 @@ func getRequestRate(load *pb.ShardLoad) float64 {
 
 func hasLoadChanged(old, current *pb.ShardLoad) bool {
 	return (getRequestRate(old) == 0) != (getRequestRate(current) == 0) ||
-		differs(old.GetWritesPerSecond(), current.GetWritesPerSecond(), minRateChange) ||
-		differs(old.GetReadsPerSecond(), current.GetReadsPerSecond(), minRateChange) ||
-		differs(old.GetRejectionsPerSecond(), current.GetRejectionsPerSecond(), minRateChange) ||
-		differs(old.GetWriteBytesPerSecond(), current.GetWriteBytesPerSecond(), minByteChange) ||
-		differs(float64(old.GetDiskBytes()), float64(current.GetDiskBytes()), minByteChange)
+		hasValueChanged(old.GetWritesPerSecond(), current.GetWritesPerSecond(), minRateChange) ||
+		hasValueChanged(old.GetReadsPerSecond(), current.GetReadsPerSecond(), minRateChange) ||
+		hasValueChanged(old.GetRejectionsPerSecond(), current.GetRejectionsPerSecond(), minRateChange) ||
+		hasValueChanged(old.GetWriteBytesPerSecond(), current.GetWriteBytesPerSecond(), minByteChange) ||
+		hasValueChanged(float64(old.GetDiskBytes()), float64(current.GetDiskBytes()), minByteChange)
 }
 
-func differs(old, current, threshold float64) bool {
+func hasValueChanged(old, current, threshold float64) bool {
 	return math.Abs(current-old) > max(threshold, loadChangeShare*old)
 }

@@ -5,11 +5,11 @@
 // cutover waits for it. It is the authority on three things: the node registry,
 // the ID counters and the automation freeze.
 //
-// Every node runs an agent. The node that leads the system shard also runs the
+// Every node runs a Service. The node that leads the system shard also runs the
 // leader, which keeps its durable records in that shard like any other client.
 //
-//	agent --Report--> relay --ReportBatch--> leader --Txn--> system shard
-//	agent <--Update-- relay <----Update----- leader --Command--> shard leaders
+//	node --Report--> relay --ReportBatch--> leader --Txn--> system shard
+//	node <--Update-- relay <----Update----- leader --Command--> shard leaders
 //
 // Reports go up. Each is a heartbeat and lists only what changed; a gap in its
 // sequence makes the leader ask for a full one. Liveness, load and leadership
@@ -21,7 +21,7 @@
 // the repair of a gap, or a full copy, and any node can answer it. Revisions
 // are durable, so a new leader resends nothing.
 //
-// In a large cluster one agent of each group relays for the others, so the
+// In a large cluster one node of each group relays for the others, so the
 // leader's connections and fan-out grow with the number of groups.
 //
 // All state belongs to one env.Queue, except where a field says otherwise.

@@ -9,7 +9,7 @@ import (
 
 // shardIndex is the leader's table of shards. Unlike the node's own route
 // cache, it holds only descriptors that a shard's leader has reported. A node
-// deletes a replica on the directory's word, so a child must not appear here
+// deletes a replica because the directory says so, so a child must not appear here
 // before a majority has created it.
 type shardIndex struct {
 	store   *store

@@ -24,8 +24,8 @@ type call struct {
 	request *pb.Request
 	// routes go out with the response.
 	routes []*pb.Route
-	// bounceCount is how often another node has sent the call back.
-	bounceCount int
+	// rejectionCount is how often another node has sent the call back.
+	rejectionCount int
 }
 
 func (c *call) Request() *pb.Request { return c.request }

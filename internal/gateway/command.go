@@ -20,7 +20,7 @@ func (g *Gateway) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	g.attemptCommand(command, g.Runtime.Elapsed()+commandTimeout, 0, done)
 }
 
-func (g *Gateway) attemptCommand(command *peerpb.Command, deadline time.Duration, bounceCount int, done func(*peerpb.CommandResult)) {
+func (g *Gateway) attemptCommand(command *peerpb.Command, deadline time.Duration, rejectionCount int, done func(*peerpb.CommandResult)) {
 	shard := ids.ShardID(command.ShardId)
 	handleResult := func(result *peerpb.CommandResult) {
 		// Only a status query is safe to repeat after a lost reply.
@@ -28,14 +28,14 @@ func (g *Gateway) attemptCommand(command *peerpb.Command, deadline time.Duration
 		if result == nil {
 			result = newResult(codes.Unavailable, "the leader of shard %d did not answer", shard)
 		}
-		if bounceCount++; g.learnRoute(result.Status.GetRoute()) {
-			bounceCount = 0
+		if rejectionCount++; g.learnRoute(result.Status.GetRoute()) {
+			rejectionCount = 0
 		}
 		if codes.Code(result.Code) != codes.Unavailable || !canRetry || g.Runtime.Elapsed() > deadline {
 			done(result)
 			return
 		}
-		g.Runtime.After(pollInterval, func() { g.attemptCommand(command, deadline, bounceCount, done) })
+		g.Runtime.After(pollInterval, func() { g.attemptCommand(command, deadline, rejectionCount, done) })
 	}
 
 	route, view := g.Routes.Get(shard), &replica.View{}
@@ -50,7 +50,7 @@ func (g *Gateway) attemptCommand(command *peerpb.Command, deadline time.Duration
 		done(newResult(codes.NotFound, "shard %d does not exist, or has split", shard))
 		return
 	}
-	for _, node := range g.listCandidates(route, view, bounceCount) {
+	for _, node := range g.listCandidates(route, view, rejectionCount) {
 		if g.forwarder.send(&forward{node: node, onResult: handleResult}, &peerpb.Forward{Command: command}) {
 			return
 		}

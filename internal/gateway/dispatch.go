@@ -73,7 +73,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		}
 	}
 	if len(outgoing) > 0 {
-		for _, node := range g.listCandidates(route, view, outgoing[0].(*call).bounceCount) {
+		for _, node := range g.listCandidates(route, view, outgoing[0].(*call).rejectionCount) {
 			if outgoing = g.forwarder.sendCalls(node, route, outgoing); len(outgoing) == 0 {
 				break
 			}
@@ -83,13 +83,13 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 }
 
 // listCandidates orders the other nodes by how likely each is to lead the shard.
-// Repeated bounces move along the members, so a stale hint cannot trap a request.
-func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, bounceCount int) []ids.NodeID {
+// Repeated rejections rotate through the members, so a stale hint cannot block a request.
+func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, rejectionCount int) []ids.NodeID {
 	if route == nil {
 		return nil
 	}
 	// A running member hears from the leader itself.
-	if view.Leader != 0 && view.Leader != g.Self && bounceCount%2 == 0 {
+	if view.Leader != 0 && view.Leader != g.Self && rejectionCount%2 == 0 {
 		return []ids.NodeID{view.Leader}
 	}
 	var nodes, suspects []ids.NodeID
@@ -101,7 +101,7 @@ func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, bounceCoun
 		}
 	}
 	for offset := range members {
-		switch node := members[(start+bounceCount/2+offset)%len(members)].NodeID(); {
+		switch node := members[(start+rejectionCount/2+offset)%len(members)].NodeID(); {
 		case node == g.Self:
 		case g.forwarder.isSuspect(node):
 			suspects = append(suspects, node)

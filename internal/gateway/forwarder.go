@@ -124,7 +124,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 
 // relayResponses answers each call, unless its response sends it back.
 func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response) {
-	var bounced []replica.Call
+	var rejected []replica.Call
 	var route *pb.Route
 	var routes []*pb.Route
 	hasLearned := false
@@ -137,8 +137,8 @@ func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response)
 			hasLearned = g.learnRoute(learned) || hasLearned
 		}
 		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE {
-			c.bounceCount++
-			bounced = append(bounced, c)
+			c.rejectionCount++
+			rejected = append(rejected, c)
 			continue
 		}
 		if c.request.Generation != 0 {
@@ -151,11 +151,11 @@ func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response)
 		c.Respond(response)
 	}
 	if hasLearned {
-		for _, c := range bounced {
-			c.(*call).bounceCount = 0
+		for _, c := range rejected {
+			c.(*call).rejectionCount = 0
 		}
 	}
-	g.waiting.add(bounced, hasLearned)
+	g.waiting.add(rejected, hasLearned)
 }
 
 // learnRoute copies route, because it may alias a large network buffer.

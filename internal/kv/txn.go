@@ -23,7 +23,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		response.Outcome, response.Current, response.Counters = pb.Outcome_OUTCOME_CONFLICT, current.toProto(key), nil
 	}
 	for index, condition := range txn.Conditions {
-		if current := e.getRecord(condition.Key, conditionRows[index]); !satisfies(current, condition) {
+		if current := e.getRecord(condition.Key, conditionRows[index]); !meetsCondition(current, condition) {
 			setConflict(condition.Key, current)
 			return
 		}
@@ -68,7 +68,7 @@ func (e *Evaluator) getStaged(key []byte, current record) record {
 	return current
 }
 
-func satisfies(current record, condition *pb.Condition) bool {
+func meetsCondition(current record, condition *pb.Condition) bool {
 	switch condition.Kind {
 	case pb.Condition_KIND_ABSENT:
 		return !current.isPresent()

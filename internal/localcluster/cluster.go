@@ -102,7 +102,7 @@ func Start(ctx context.Context, options Options) (_ *Cluster, err error) {
 			return nil, err
 		}
 	}
-	if err := cluster.found(ctx); err != nil {
+	if err := cluster.initializeCluster(ctx); err != nil {
 		return nil, err
 	}
 	for index := range cluster.members {
@@ -136,7 +136,7 @@ func (c *Cluster) prepare() (err error) {
 		return fmt.Errorf("data directory %s is in use by another local cluster: %w", options.DataDirectory, err)
 	}
 	nodeCount := cmp.Or(options.NodeCount, defaultNodeCount)
-	for exists(c.NodeDirectory(nodeCount)) {
+	for pathExists(c.NodeDirectory(nodeCount)) {
 		nodeCount++
 	}
 	for range nodeCount {
@@ -156,7 +156,7 @@ func (c *Cluster) prepare() (err error) {
 	return err
 }
 
-func exists(path string) bool {
+func pathExists(path string) bool {
 	_, err := os.Stat(path)
 	return err == nil
 }
@@ -176,9 +176,9 @@ func (c *Cluster) addMember() (index int, err error) {
 	return index, nil
 }
 
-// found runs InitCluster, which also completes an interrupted one. If the
+// initializeCluster runs InitCluster, which also completes an interrupted one. If the
 // cluster exists, its new nodes join by themselves.
-func (c *Cluster) found(ctx context.Context) error {
+func (c *Cluster) initializeCluster(ctx context.Context) error {
 	for index := range c.members {
 		if _, err := c.waitForNode(ctx, index, false); err != nil {
 			return err

@@ -18,11 +18,11 @@ func (n *Node) checkUninitialized() error {
 }
 
 // checkDisk starts a new epoch, in which every replica is recovering, unless
-// the witness vouches that the log holds all that the node has acknowledged.
+// the witness confirms that the log holds all that the node has acknowledged.
 // The record precedes every later vote and acknowledgement in the log.
-func (n *Node) checkDisk(isVouched bool) {
+func (n *Node) checkDisk(isDiskCurrent bool) {
 	records := n.shared.Catalog
-	if isVouched {
+	if isDiskCurrent {
 		n.diskEpoch.Store(records.Identity().DiskEpoch)
 		return
 	}

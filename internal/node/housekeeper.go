@@ -15,9 +15,9 @@ import (
 
 const (
 	diskCheckInterval = 250 * time.Millisecond
-	// A leader keeps log for its followers up to laggardRetentionFactor times the usual amount.
-	laggardRetentionFactor = 8
-	staleCheckInterval     = time.Second
+	// A leader keeps log for its followers up to maxRetentionFactor times the usual amount.
+	maxRetentionFactor = 8
+	staleCheckInterval = time.Second
 	// removalDelay keeps a removed replica voting while the others learn that
 	// its removal has committed.
 	removalDelay = 5 * time.Second
@@ -88,8 +88,8 @@ func (h *housekeeper) releaseLog() {
 	config, log := h.shared.Config, h.shared.Log
 	keepBytes, retention := config.LogRetainBytes, replica.RetainForAll
 	if h.diskFreeBytes.Load() < 2*config.DiskReserveBytes {
-		keepBytes, retention = keepBytes/laggardRetentionFactor, replica.RetainForNone
-	} else if log.DiskBytes() > laggardRetentionFactor*config.LogRetainBytes {
+		keepBytes, retention = keepBytes/maxRetentionFactor, replica.RetainForNone
+	} else if log.DiskBytes() > maxRetentionFactor*config.LogRetainBytes {
 		retention = replica.RetainForSnapshots
 	}
 	for _, blocker := range log.ListBlockers(keepBytes) {

@@ -1,5 +1,5 @@
 // Package node assembles one storage node: its log, its replicas and their
-// life cycle, the gateway and the directory agent.
+// life cycle, the gateway and the directory service.
 //
 // It reaches the outside only through the file system, Runtime and Network of
 // its Options, so the same code runs in a process and in a simulation.

@@ -2,7 +2,7 @@
 //
 // A split alone leaves both children on the same three nodes, and a dead node
 // leaves its shards one failure from an outage. Placement fixes both with two
-// tools: a leader transfer, which is nearly free, and a replica move, which
+// actions: a leader transfer, which is nearly free, and a replica move, which
 // copies the shard.
 //
 // The decisions are pure functions of a Cluster value. In order of priority:
@@ -31,7 +31,7 @@ import (
 // ReplicationFactor is the number of voters that a shard has, given enough nodes.
 const ReplicationFactor = 3
 
-// Health is the directory's verdict on a node.
+// Health is the directory's classification of a node.
 type Health int
 
 const (

@@ -104,7 +104,7 @@ func TestFormatFileIsChecked(t *testing.T) {
 
 func TestEveryTornBatchIsDroppedWhole(t *testing.T) {
 	const blockCount = 4
-	for survivors := range 1<<blockCount - 1 {
+	for keptBlockMask := range 1<<blockCount - 1 {
 		h := newHarness(t, 0).openLog()
 		h.appendEntries(1, 1, 10)
 		entry := h.newRandomEntry(2, 1, blockCount*blockBytes-200)
@@ -113,7 +113,7 @@ func TestEveryTornBatchIsDroppedWhole(t *testing.T) {
 		content := h.readFile(name)
 		laterBlocks := slices.Clone(content[2*blockBytes:])
 		for i := range blockCount {
-			if survivors&(1<<i) == 0 {
+			if keptBlockMask&(1<<i) == 0 {
 				clear(content[(1+i)*blockBytes:][:blockBytes])
 			}
 		}

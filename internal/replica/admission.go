@@ -64,8 +64,8 @@ func (q *admissionQueue) push(call Call, size int, now time.Duration) bool {
 	return true
 }
 
-// excuseDelay marks the current delay as a pause, not as overload.
-func (q *admissionQueue) excuseDelay(now time.Duration) { q.lastHealthy = now }
+// ignoreDelay marks the current delay as a pause, not as overload.
+func (q *admissionQueue) ignoreDelay(now time.Duration) { q.lastHealthy = now }
 
 // pop removes the oldest calls, until it has maxCount or maxBytes.
 func (q *admissionQueue) pop(maxCount, maxBytes int) (calls []Call, size int) {

@@ -74,7 +74,7 @@ func (a *applier) install(store *storage.Store, state *State, released func()) {
 			OnDurable:    func(storage.Mark) { a.queue.Post(a.markActive) },
 			OnCorruption: func(err error) { a.shared.LifeCycle.Damage(a.replica, err) },
 		})
-		a.afterRelease(func() {
+		a.runAfterRelease(func() {
 			released()
 			if !a.closed && a.store == store {
 				a.startStaging()
@@ -149,7 +149,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		nextSplit = split.Transition(a.Shard, a.Split, control, id.Index, logTime)
 	}
 	if split.IsFrozen(a.Shard, nextSplit) {
-		// A parent is its children's safety net, so it must be durable itself.
+		// A restart rebuilds the children from the parent, so it must be durable itself.
 		if a.isPending() {
 			return errWait
 		}
@@ -234,7 +234,7 @@ func (a *applier) release(start func(done func())) {
 	})
 }
 
-func (a *applier) afterRelease(task func()) {
+func (a *applier) runAfterRelease(task func()) {
 	if a.releaseCount == 0 {
 		task()
 	} else {
@@ -260,7 +260,7 @@ func (a *applier) close(discard bool, done func()) {
 	a.queue.Post(func() {
 		a.closed = true
 		a.releaseStore(discard)
-		a.afterRelease(done)
+		a.runAfterRelease(done)
 	})
 }
 

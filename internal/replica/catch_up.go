@@ -23,8 +23,8 @@ type catchUpChunk struct {
 	entries []*raftpb.Entry // nil while they are being read
 }
 
-// Entries returns no entry, rather than wait for the disk, when a leader wants
-// applied entries. Raft wants those only for a follower, and then tries again.
+// Entries returns no entry, rather than wait for the disk, when a leader requests
+// applied entries. Raft requests those only for a follower, and then tries again.
 func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	r := s.group.replica
 	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != maxMessageBytes || !s.IsEvicted(ids.Index(low)) {

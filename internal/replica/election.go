@@ -152,7 +152,7 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 	r.wake()
 }
 
-// retrySplitVote follows a rival's request in the candidate's own term. With a
+// retrySplitVote follows another candidate's request in the candidate's own term. With a
 // voter down neither can win, and a second full timeout would pass two seconds.
 func (e *election) retrySplitVote() {
 	g := e.replica.group
@@ -160,7 +160,7 @@ func (e *election) retrySplitVote() {
 	e.campaignAfter(delay*time.Duration(1+e.getRank(0)), func() bool { return g.term == term })
 }
 
-// suspectLeader acts on news of the leader's node. A pre-vote does no harm if
+// suspectLeader acts on a change in the liveness of the leader's node. A pre-vote does no harm if
 // the leader is in fact alive: the other voters ignore it.
 func (e *election) suspectLeader(isLive bool) {
 	r := e.replica

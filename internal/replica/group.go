@@ -12,9 +12,7 @@ import (
 )
 
 const (
-	maxMessageBytes = 1 << 20
-	// maxInflightBytes also bounds how long one follower's catch-up reads the
-	// log on the Raft queue.
+	maxMessageBytes     = 1 << 20
 	maxInflightBytes    = 8 << 20
 	maxInflightMessages = 512
 	maxApplyingBytes    = 16 << 20

@@ -70,7 +70,7 @@ func newLeader(r *Replica) *leader {
 
 	a := r.applier
 	endsCutover := r.cutoverEntry.Index != 0 && r.applied.Entry == r.cutoverEntry
-	r.afterApplied(r.group.lastIndex, func() {
+	r.runAfterApplied(r.group.lastIndex, func() {
 		if endsCutover && !l.closed {
 			r.shared.Counters.CutoverPauses.Observe(r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros)), 1)
 		}
@@ -152,7 +152,7 @@ func (l *leader) proposeControl() {
 	l.controlBusy = true
 	// The fence: nothing is evaluated for the parent after its commit entry.
 	l.coordinator.isFenced = next.command.GetSplitCommit() != nil
-	l.replica.afterApplied(index, func() {
+	l.replica.runAfterApplied(index, func() {
 		if l.closed {
 			return
 		}

@@ -83,7 +83,7 @@ func (p *readPipeline) advance() {
 		p.removeCalls(reroute)
 	}
 	if l.evaluator == nil {
-		p.queue.excuseDelay(l.now)
+		p.queue.ignoreDelay(l.now)
 		return
 	}
 	for len(p.rounds) > 0 && p.rounds[0].index != 0 && p.rounds[0].index <= applied.Entry.Index {

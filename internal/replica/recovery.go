@@ -87,7 +87,7 @@ func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 	r.wake()
 	r.group.processReady()
 	// The descriptor must include every membership change known to be committed.
-	r.afterApplied(r.group.commit, func() { reply(false) })
+	r.runAfterApplied(r.group.commit, func() { reply(false) })
 	if l := r.leader; l != nil {
 		// Raft sends nothing to a follower that it believes to be current. Any other
 		// rejects its next append, and a probe would only repeat those in flight.
@@ -130,7 +130,7 @@ func (c *recovery) evaluate() {
 	if len(missing) == 0 {
 		c.setFloor()
 	} else if c.floor == nil {
-		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; if they are gone for good, run 'splitkv node confirm-disk'",
+		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; if they are permanently lost, run 'splitkv node confirm-disk'",
 			c.replica.shared.NodeID, missing)
 	}
 }

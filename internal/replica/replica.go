@@ -279,8 +279,8 @@ func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfCha
 	}
 }
 
-// afterApplied runs task once index has been applied. It may never run.
-func (r *Replica) afterApplied(index ids.Index, task func()) {
+// runAfterApplied runs task once index has been applied. It may never run.
+func (r *Replica) runAfterApplied(index ids.Index, task func()) {
 	if index <= r.applied.Entry.Index {
 		task()
 		return

@@ -239,13 +239,13 @@ func (c *splitCoordinator) tick() {
 		c.abort(applied.Split.Id, decision.AbortReason, func(error) {})
 	case decision.Commit:
 		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
-		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: c.nameLeaders(ready)}}, nil, func(bool) {})
+		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: c.chooseLeaders(ready)}}, nil, func(bool) {})
 	}
 }
 
-// nameLeaders keeps the busier child on this node, where the clients are
+// chooseLeaders keeps the busier child on this node, where the clients are
 // connected, and gives the other to a different ready member.
-func (c *splitCoordinator) nameLeaders(ready []ids.ReplicaID) *statepb.SplitCommit {
+func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) *statepb.SplitCommit {
 	l := c.leader
 	record := l.replica.applied.Split
 	first := ready[0]

@@ -13,7 +13,7 @@ import (
 const (
 	// transferTimeout bounds the wait for a target to become current.
 	transferTimeout = 2 * time.Second
-	// A leader whose disk is full gives way after fullDiskDelay, and one that
+	// A leader whose disk is full transfers leadership after fullDiskDelay, and one that
 	// cannot apply committed entries after stalledApplyTicks.
 	fullDiskDelay     = 5 * time.Second
 	stalledApplyTicks = 20

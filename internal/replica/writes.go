@@ -107,7 +107,7 @@ func estimateEntryBytes(request *pb.Request) int {
 func (w *writePipeline) advance() {
 	l := w.leader
 	if !l.canPropose() {
-		w.queue.excuseDelay(l.now)
+		w.queue.ignoreDelay(l.now)
 		return
 	}
 	for l.canPropose() && w.isProposalDue() && w.proposeEntry() {

@@ -54,7 +54,7 @@ func (s *Server) Serve(listener net.Listener) error {
 func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) {
 	cancelTimeout := time.AfterFunc(handshakeTimeout, func() { connection.Close() }).Stop
 	cancelDrain := context.AfterFunc(s.draining, func() { connection.Close() })
-	serve, err := s.shakeHands(connection, handoff)
+	serve, err := s.performHandshake(connection, handoff)
 	cancelTimeout()
 	cancelDrain()
 	if err == nil {
@@ -69,9 +69,9 @@ func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) 
 	}
 }
 
-// shakeHands authenticates the caller, and returns the function that serves
+// performHandshake authenticates the caller, and returns the function that serves
 // its protocol and closes the connection.
-func (s *Server) shakeHands(connection net.Conn, handoff *handoffListener) (serve func(), err error) {
+func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener) (serve func(), err error) {
 	identity := security.InsecureIdentity
 	if s.tlsConfig != nil {
 		secured := tls.Server(connection, s.tlsConfig)

@@ -59,7 +59,7 @@ type Options struct {
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
 	// VerifyFile keeps a sender from passing latent corruption on to its peers.
 	VerifyFile func(path string) error
-	// CheckOffer returns why the node does not want a snapshot. It sees the offer
+	// CheckOffer returns why the node refuses a snapshot. It sees the offer
 	// without files, then with them.
 	CheckOffer func(*peerpb.SnapshotOffer) error
 	// Install takes the durable store with the given name. If done gets an

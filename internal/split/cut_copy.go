@@ -89,7 +89,7 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 }
 
 func copyRows(engine *storage.Engine, snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64) (byteCount int64, nextKey []byte, err error) {
-	writer, err := engine.NewSeedWriter(path)
+	writer, err := engine.NewTableWriter(path)
 	if err != nil {
 		return 0, nil, err
 	}

@@ -101,7 +101,7 @@ type Staging struct {
 	progress       Progress
 	isRecording    bool
 	recordedOffset int64 // RecordedBytes minus the parent's AppliedBytes
-	activating     bool  // Activate has been called, and decides the children's fate
+	activating     bool  // Activate has been called, and keeps or deletes the children
 	ended          bool  // Discard or Close has been called
 }
 

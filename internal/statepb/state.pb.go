@@ -557,7 +557,7 @@ type Identity struct {
 	FormatVersion uint32                 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	NodeId        uint64                 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Changes whenever the witness does not vouch for the disk.
+	// Changes whenever the witness does not confirm that the disk is current.
 	DiskEpoch uint64 `protobuf:"varint,4,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// What the directory service needs to start while the system shard is down.
 	DirectoryState []byte `protobuf:"bytes,5,opt,name=directory_state,json=directoryState,proto3" json:"directory_state,omitempty"`

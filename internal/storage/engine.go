@@ -138,7 +138,7 @@ func (e *Engine) Stats() EngineStats {
 }
 
 // Create makes a durable store in directory, which must not hold one. The
-// store starts with the rows of seedTables, which SeedWriters have written
+// store starts with the rows of seedTables, which TableWriters have written
 // with disjoint key ranges. The files are hard-linked and remain in place.
 func (e *Engine) Create(directory string, mark Mark, state []byte, seedTables []string) (*Store, error) {
 	return e.openStore(directory, openMode{create: true}, func(s *Store) error {

@@ -46,7 +46,7 @@ func (s *Store) writeRowTables(views []memtable.View, spans []keys.Span) ([]RowT
 
 func (w *rowTableWriter) writeTable() error {
 	table := RowTable{Path: w.store.makeTemporaryPath(strconv.Itoa(len(w.tables))), FirstKey: w.key}
-	writer, err := w.store.engine.NewSeedWriter(table.Path)
+	writer, err := w.store.engine.NewTableWriter(table.Path)
 	if err != nil {
 		return err
 	}

@@ -9,24 +9,24 @@ import (
 	"github.com/finchline/splitkv/internal/keys"
 )
 
-// SeedWriter writes one table file, such as a seed table for Engine.Create.
-type SeedWriter struct {
+// TableWriter writes one table file, such as a seed table for Engine.Create.
+type TableWriter struct {
 	table *sstable.Writer
 	file  *tableFile
 }
 
-// NewSeedWriter creates or replaces the table file at path.
-func (e *Engine) NewSeedWriter(path string) (*SeedWriter, error) {
+// NewTableWriter creates or replaces the table file at path.
+func (e *Engine) NewTableWriter(path string) (*TableWriter, error) {
 	created, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	file := &tableFile{file: vfs.NewSyncingFile(newBufferedFile(created), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
-	return &SeedWriter{table: sstable.NewWriter(file, e.writerOptions), file: file}, nil
+	return &TableWriter{table: sstable.NewWriter(file, e.writerOptions), file: file}, nil
 }
 
 // Add appends a row, or a deletion if value is empty. Keys must increase.
-func (w *SeedWriter) Add(storeKey, value []byte) error {
+func (w *TableWriter) Add(storeKey, value []byte) error {
 	if len(value) == 0 {
 		return w.table.Delete(storeKey)
 	}
@@ -34,15 +34,15 @@ func (w *SeedWriter) Add(storeKey, value []byte) error {
 }
 
 // ByteCount returns the bytes written so far, without the unfinished block.
-func (w *SeedWriter) ByteCount() int64 { return w.file.byteCount }
+func (w *TableWriter) ByteCount() int64 { return w.file.byteCount }
 
 // Close completes and syncs the file, but not its directory. It must be
 // called once, even after an error.
-func (w *SeedWriter) Close() error { return w.table.Close() }
+func (w *TableWriter) Close() error { return w.table.Close() }
 
 func (s *Store) writeStateTable(record stateRecord) (path string, err error) {
 	path = s.makeTemporaryPath("state")
-	writer, err := s.engine.NewSeedWriter(path)
+	writer, err := s.engine.NewTableWriter(path)
 	if err != nil {
 		return "", err
 	}

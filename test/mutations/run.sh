@@ -29,18 +29,18 @@ if ! run_tests "$(for patch in "$@"; do get_test_name "$patch"; done | paste -sd
 	exit 1
 fi
 
-survivor_count=0
+uncaught_count=0
 for patch in "$@"; do
 	test_name=$(get_test_name "$patch")
 	git -C "$copy" apply <"$patch"
 	build_tests
 	if run_tests "$test_name"; then
 		echo "SURVIVED $(basename "$patch" .patch): $test_name passes"
-		survivor_count=$((survivor_count + 1))
+		uncaught_count=$((uncaught_count + 1))
 	else
 		echo "caught   $(basename "$patch" .patch): $test_name"
 		grep -a -m 1 -E 'Error:|panic:|seed [0-9]+ at' "$output" | tr -s '\t ' ' ' | cut -c 1-160 | sed 's/^/        /' || true
 	fi
 	git -C "$copy" apply --reverse <"$patch"
 done
-((survivor_count == 0))
+((uncaught_count == 0))

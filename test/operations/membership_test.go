@@ -100,15 +100,15 @@ func TestConfirmDiskEndsWaitForLostVoter(t *testing.T) {
 		require.NoError(t, cluster.Kill(index))
 		require.NoError(t, cluster.RemoveWitness(index))
 	}
-	survivors := []int{0, 1}
-	for _, index := range survivors {
+	remainingIndexes := []int{0, 1}
+	for _, index := range remainingIndexes {
 		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
 	}
 	cluster.run("cluster", "status", "--check").RequireFailure(t, exitUnavailable, "no leader")
 	require.Contains(t, cluster.runOnNode(0, "node", "status").RequireSuccess(t), "confirm-disk")
 
 	cluster.runOnNode(0, "node", "confirm-disk").RequireFailure(t, exitUsage, "--accept-data-loss")
-	for _, index := range survivors {
+	for _, index := range remainingIndexes {
 		cluster.runOnNode(index, "node", "confirm-disk", "--accept-data-loss").RequireSuccess(t)
 	}
 	require.NoError(t, cluster.WaitUntilServing(harness.NewContext(t)))

@@ -182,12 +182,12 @@ func TestBegunSplitCompletesWhileSystemShardIsDown(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{NodeCount: 5})
 	cluster.mustRun("cluster", "freeze")
 	system := cluster.listShards(formatID(ids.SystemShard))[0].Route.Shard
-	victims := []ids.NodeID{system.Replicas[0].NodeID(), system.Replicas[1].NodeID()}
-	for _, victim := range victims {
+	killedNodes := []ids.NodeID{system.Replicas[0].NodeID(), system.Replicas[1].NodeID()}
+	for _, killedNode := range killedNodes {
 		shard := cluster.listShards(firstShard)[0].Route.Shard
-		for target := ids.NodeID(1); shard.FindReplicaOnNode(victim) != nil; target++ {
-			if !slices.Contains(victims, target) && shard.FindReplicaOnNode(target) == nil {
-				cluster.mustRun("shard", "move", firstShard, "--from", formatID(victim), "--to", formatID(target))
+		for target := ids.NodeID(1); shard.FindReplicaOnNode(killedNode) != nil; target++ {
+			if !slices.Contains(killedNodes, target) && shard.FindReplicaOnNode(target) == nil {
+				cluster.mustRun("shard", "move", firstShard, "--from", formatID(killedNode), "--to", formatID(target))
 				break
 			}
 		}
@@ -195,8 +195,8 @@ func TestBegunSplitCompletesWhileSystemShardIsDown(t *testing.T) {
 	seats := cluster.loadSeats(5000)
 	load := cluster.startLoad()
 	splitID := cluster.beginSlowSplit(firstShard, "1MiB")
-	for _, victim := range victims {
-		require.NoError(t, cluster.Kill(cluster.FindIndex(victim)))
+	for _, killedNode := range killedNodes {
+		require.NoError(t, cluster.Kill(cluster.FindIndex(killedNode)))
 	}
 	require.NotEqual(t, pb.Split_STATE_COMPLETED, cluster.listShards()[0].Split.State, "the split must outlast the kills")
 
@@ -207,11 +207,11 @@ func TestBegunSplitCompletesWhileSystemShardIsDown(t *testing.T) {
 	load.waitForProgress()
 	cluster.requireSeats(seats)
 
-	for _, victim := range victims {
-		require.NoError(t, cluster.Restart(harness.NewContext(t), cluster.FindIndex(victim)))
+	for _, killedNode := range killedNodes {
+		require.NoError(t, cluster.Restart(harness.NewContext(t), cluster.FindIndex(killedNode)))
 	}
 	waitUntil(t, "a node without the children learns of them from the directory", func() bool {
-		result := cluster.runOnNode(cluster.FindIndex(victims[0]), "cluster", "status", "--check")
+		result := cluster.runOnNode(cluster.FindIndex(killedNodes[0]), "cluster", "status", "--check")
 		return result.ExitCode == 0 && strings.Contains(result.Stdout, "2, of which 0")
 	})
 	load.stop()

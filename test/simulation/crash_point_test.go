@@ -33,11 +33,11 @@ func (r splitRun) run(t *testing.T, onReach func(m *Machine, crashPoint string))
 	}})
 	c.StartWorkload()
 	c.RunFor(time.Second)
-	victim := c.FindLeader(splitKey)
+	target := c.FindLeader(splitKey)
 	if !r.isLeader {
-		victim = c.ListFollowers(splitKey)[0]
+		target = c.ListFollowers(splitKey)[0]
 	}
-	cancel := c.OnEachReach(victim, "", func(m *Machine, crashPoint string) {
+	cancel := c.OnEachReach(target, "", func(m *Machine, crashPoint string) {
 		if !strings.HasPrefix(crashPoint, syncPointPrefix) {
 			onReach(m, crashPoint)
 		}
@@ -46,7 +46,7 @@ func (r splitRun) run(t *testing.T, onReach func(m *Machine, crashPoint string))
 	command.GetSplit().CopyBytesPerSecond = 16 << 10
 	// A slow cut on the other replicas lets this one record and replay runs.
 	for _, m := range c.Machines {
-		if m != victim {
+		if m != target {
 			c.After(time.Second, m.Stall("staging.manifest."))
 		}
 	}

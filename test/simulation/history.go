@@ -23,7 +23,7 @@ type Operation struct {
 	history *History
 	// markerKey is a counter that only this write increments. Its final state
 	// tells whether, how often and at which version the write applied, so the
-	// checker never has to guess the fate of a write with an unknown outcome.
+	// checker never has to guess whether a write with an unknown outcome applied.
 	markerKey    []byte
 	call, result instant
 	mayApply     bool // some response was unknown

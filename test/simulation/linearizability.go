@@ -210,13 +210,13 @@ func (h *History) checkLinearizability(final map[string]*pb.Record) {
 		}
 		if result := porcupine.CheckOperationsTimeout(partitionModel, operations, timeout); result != porcupine.Ok {
 			h.cluster.Failf("history of partition %s is not linearizable (%s); the first steps that fit no order:\n%s",
-				partition, result, describeFirstMisfits(operations, timeout))
+				partition, result, describeUnorderedSteps(operations, timeout))
 		}
 	}
 }
 
-// describeFirstMisfits lists the first steps to end outside the longest partial linearization.
-func describeFirstMisfits(operations []porcupine.Operation, timeout time.Duration) string {
+// describeUnorderedSteps lists the first steps to end outside the longest partial linearization.
+func describeUnorderedSteps(operations []porcupine.Operation, timeout time.Duration) string {
 	const lineCount = 4
 	_, info := porcupine.CheckOperationsVerbose(partitionModel, operations, timeout)
 	var longest []int
@@ -225,19 +225,19 @@ func describeFirstMisfits(operations []porcupine.Operation, timeout time.Duratio
 			longest = order
 		}
 	}
-	var misfits []step
+	var unordered []step
 	for index, operation := range operations {
 		if !slices.Contains(longest, index) {
-			misfits = append(misfits, operation.Input.(step))
+			unordered = append(unordered, operation.Input.(step))
 		}
 	}
-	slices.SortStableFunc(misfits, func(a, b step) int { return cmp.Compare(a.end.sequence, b.end.sequence) })
+	slices.SortStableFunc(unordered, func(a, b step) int { return cmp.Compare(a.end.sequence, b.end.sequence) })
 	var lines []string
 	for _, index := range longest[max(len(longest)-lineCount, 0):] {
-		lines = append(lines, "  fits:   "+operations[index].Input.(step).String())
+		lines = append(lines, "  ordered:   "+operations[index].Input.(step).String())
 	}
-	for _, misfit := range misfits[:min(len(misfits), lineCount)] {
-		lines = append(lines, "  misfit: "+misfit.String())
+	for _, unorderedStep := range unordered[:min(len(unordered), lineCount)] {
+		lines = append(lines, "  unordered: "+unorderedStep.String())
 	}
 	return strings.Join(lines, "\n")
 }

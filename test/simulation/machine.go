@@ -3,18 +3,14 @@ package simulation
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/raftlog"
 	"github.com/finchline/splitkv/internal/sim"
 )
@@ -49,35 +45,6 @@ type Machine struct {
 	syncsUntilFailure int
 	isLogCorrupt      bool
 	isDiskFull        bool
-}
-
-// incarnation is one process of a machine.
-type incarnation struct {
-	machine   *Machine
-	process   *sim.Process
-	disk      *sim.Disk
-	node      *node.Node
-	isStarted bool
-	isClosing bool
-	// isDead cuts the process off from the cluster. It still runs, on a disk of
-	// its own, until it has closed its stores, which own goroutines.
-	isDead bool
-	// mayFail is set once a disk fault has given the process a reason to stop.
-	mayFail bool
-}
-
-// Send implements node.Network.
-func (i *incarnation) Send(to ids.NodeID, message *peerpb.Message) bool {
-	return i.machine.cluster.Network.send(i, to, message)
-}
-
-// post runs task in the process, unless the process dies first.
-func (i *incarnation) post(task func()) {
-	i.process.Go(func() {
-		if !i.isDead {
-			task()
-		}
-	})
 }
 
 // IsRunning reports whether the machine has a started node, which may be paused.
@@ -127,44 +94,6 @@ func (m *Machine) openNode() *incarnation {
 	return i
 }
 
-func (i *incarnation) startNode() {
-	if i.isDead {
-		return
-	}
-	_, i.machine.ID = i.node.Identity()
-	i.isStarted = true
-	if err := i.node.Start(); err != nil {
-		i.fail(err)
-	}
-}
-
-func (i *incarnation) startAfterInitialize(err error) {
-	if err != nil {
-		i.fail(err)
-		return
-	}
-	i.post(i.startNode)
-}
-
-// join asks random members for a node ID until one grants it.
-func (i *incarnation) join(token uint64) {
-	c := i.machine.cluster
-	cancelRetry := c.After(time.Second, func() { i.post(func() { i.join(token) }) })
-	member := c.drawRunningMachine()
-	if member == nil {
-		return
-	}
-	deadline := c.Elapsed() + time.Second
-	member.Call(func(n *node.Node) {
-		n.Directory().Join(i.machine.describe(), token, func(id ids.NodeID, state []byte, err error) {
-			if err == nil && c.Elapsed() < deadline {
-				cancelRetry()
-				i.post(func() { i.node.Initialize(clusterID, id, nil, state, nil, i.startAfterInitialize) })
-			}
-		})
-	})
-}
-
 func (m *Machine) describe() *pb.Node { return &pb.Node{Address: m.Name, Machine: m.Name} }
 
 // Call runs action as a task of the node's process. If the machine is down, it does nothing.
@@ -174,24 +103,12 @@ func (m *Machine) Call(action func(*node.Node)) {
 	}
 }
 
-// fail ends the process, which a supervisor then restarts.
-func (i *incarnation) fail(err error) {
-	if m := i.machine; !i.isDead {
-		if !i.mayFail {
-			m.cluster.Failf("%s failed without a disk fault: %v", m.Name, err)
-		}
-		m.cluster.Logf("%s: failed: %v", m.Name, err)
-		m.Kill()
-		m.cluster.After(restartDelay, m.Start)
-	}
-}
-
 // Kill is SIGKILL: unsynced writes and the witness survive, and peers see their connections close.
 func (m *Machine) Kill() {
 	if i := m.running; i != nil {
 		m.cluster.Logf("%s: kill", m.Name)
 		m.running, m.Disk, m.witness = nil, m.Disk.Clone(), cloneWitness(m.witness)
-		i.bury()
+		i.shutDown()
 		m.cluster.Network.breakConnections(m)
 	}
 }
@@ -206,7 +123,7 @@ func (m *Machine) LosePower(keepWitness bool) {
 	}
 	if i := m.running; i != nil {
 		m.running = nil
-		i.bury()
+		i.shutDown()
 	}
 }
 
@@ -219,22 +136,6 @@ func (m *Machine) Stop(done func()) {
 	})
 }
 
-func (i *incarnation) closeNode(done func()) {
-	if !i.isStarted {
-		return
-	}
-	i.isStarted, i.isClosing = false, true
-	i.node.Close(func(err error) {
-		if err != nil {
-			i.fail(err)
-		}
-		if !i.isDead {
-			i.machine.Kill()
-			done()
-		}
-	})
-}
-
 // RestoreDisk kills the process and swaps in backup, an earlier Clone of its disk.
 func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	m.Kill()
@@ -243,22 +144,10 @@ func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	backup.SetFreeBytes(sim.DiskBytes)
 }
 
-// WipeDisk kills the process and empties the disk, so that its node ID is gone for good.
+// WipeDisk kills the process and empties the disk, so that its node ID is permanently lost.
 func (m *Machine) WipeDisk() {
 	m.RestoreDisk(sim.NewDisk())
 	m.ID, m.clockOffset, m.cluster.hasLostStore = 0, 0, true
-}
-
-func (i *incarnation) bury() {
-	i.isDead = true
-	i.disk.SetFreeBytes(sim.DiskBytes)
-	i.process.Resume()
-	i.process.Go(func() {
-		if i.node != nil && !i.isClosing {
-			i.node.Close(func(error) { i.process.Kill() })
-		}
-	})
-	i.process.After(closeTimeout, i.process.Kill)
 }
 
 func cloneWitness(witness *diskio.MemoryWitness) *diskio.MemoryWitness {
@@ -310,55 +199,3 @@ func (m *Machine) FillDisk(freeBytes int64) (release func()) {
 
 // FailSync makes the count-th sync from now fail with EIO.
 func (m *Machine) FailSync(count int) { m.syncsUntilFailure = count }
-
-func (i *incarnation) beforeSync(path string) error {
-	m := i.machine
-	if i.isDead {
-		return nil
-	}
-	m.cluster.runTriggers(m, syncPointPrefix+path)
-	if m.syncsUntilFailure == 0 || i.isDead {
-		return nil
-	}
-	// If a store's directory fails to sync, Pebble ends the process by a panic,
-	// sometimes on a goroutine of its own, where no test could recover.
-	if info, err := m.Disk.Stat(path); err == nil && info.IsDir() && path != catalog.Layout(dataDirectory).Log() {
-		return nil
-	}
-	if m.syncsUntilFailure--; m.syncsUntilFailure > 0 {
-		return nil
-	}
-	m.cluster.Logf("%s: fail sync of %s", m.Name, path)
-	if i.mayFail = true; i.exitIfManifest(path, syscall.EIO) {
-		return nil
-	}
-	return syscall.EIO
-}
-
-// exitIfManifest ends the process just before an error that Pebble treats as
-// fatal. A real process exits there; one that went on could retry forever.
-func (i *incarnation) exitIfManifest(path string, err error) bool {
-	isManifest := strings.Contains(path, "MANIFEST-")
-	if isManifest {
-		i.fail(fmt.Errorf("%s: %w", path, err))
-	}
-	return isManifest
-}
-
-// reach gives each durable step its latency, during which other tasks run.
-func (i *incarnation) reach(crashPoint string) {
-	m, c := i.machine, i.machine.cluster
-	if i.isDead {
-		return
-	}
-	c.runTriggers(m, crashPoint)
-	isStalled := func(prefix *string) bool { return !i.isDead && strings.HasPrefix(crashPoint, *prefix) }
-	for isInTask := true; isInTask && slices.ContainsFunc(m.stalls, isStalled); {
-		isInTask = i.process.Sleep(5 * time.Millisecond)
-	}
-	limit := maxDiskDelay
-	if c.Rand().IntN(slowDiskPeriod) == 0 {
-		limit = maxSlowDiskDelay
-	}
-	i.process.Sleep(c.DrawDuration(0, limit))
-}

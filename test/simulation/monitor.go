@@ -24,13 +24,13 @@ type monitor struct {
 }
 
 type observedShard struct {
-	votes     map[ballot]uint64 // the candidate's replica ID
+	votes     map[voteKey]uint64 // the candidate's replica ID
 	leaders   map[ids.Term]*observedLeader
 	entries   map[ids.EntryID]observedEntry
 	committed map[ids.Index]observedEntry
 }
 
-type ballot struct{ term, voterID uint64 }
+type voteKey struct{ term, voterID uint64 }
 
 type observedLeader struct {
 	replicaID uint64
@@ -50,14 +50,14 @@ func (m *monitor) observe(message *peerpb.ReplicaMessage) {
 	shardID, term := ids.ShardID(message.ShardId), ids.Term(raft.Term)
 	if m.shards[shardID] == nil {
 		m.shards[shardID] = &observedShard{
-			votes: map[ballot]uint64{}, leaders: map[ids.Term]*observedLeader{},
+			votes: map[voteKey]uint64{}, leaders: map[ids.Term]*observedLeader{},
 			entries: map[ids.EntryID]observedEntry{}, committed: map[ids.Index]observedEntry{},
 		}
 	}
 	shard := m.shards[shardID]
 	switch messageType := raftpb.MessageType(raft.Type); {
 	case messageType == raftpb.MsgVoteResp && !raft.Reject:
-		key := ballot{raft.Term, message.FromReplicaId}
+		key := voteKey{raft.Term, message.FromReplicaId}
 		if candidateID, voted := shard.votes[key]; voted && candidateID != message.ToReplicaId {
 			m.cluster.Failf("replica %d of shard %d voted for %d and %d in term %d", key.voterID, shardID, candidateID, message.ToReplicaId, term)
 		}

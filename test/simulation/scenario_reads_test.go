@@ -21,12 +21,12 @@ func TestReadsFindEveryKeyDuringCutoverAndCleanUp(t *testing.T) {
 			reads = append(reads, s.sendOnce(drawElement(s.Cluster, s.Machines), request))
 		})
 		// For a while, one replica is still the parent while the others are the children.
-		laggard := s.holdFrom(isCommitEntry, matchShards(s.parentID).to(s.other))
+		heldCommit := s.holdFrom(isCommitEntry, matchShards(s.parentID).to(s.other))
 		release()
 		s.waitForChildren(split)
 		s.RunFor(300 * time.Millisecond)
 		s.Zero(s.reachCounts[s.other]["cutover.record.before"])
-		laggard.Release()
+		heldCommit.Release()
 		s.waitForParentDeletion(s.leader, s.follower, s.other)
 		s.RunFor(100 * time.Millisecond)
 

@@ -32,7 +32,7 @@ func TestRestoredDiskDoesNotVoteAwayAcknowledgedWrite(t *testing.T) {
 		read := s.NewClient().Submit(NewGet(leftKey))
 		s.requireUndecided(read, 5*time.Second)
 		s.NotNil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgPreVote).from(s.other).to(s.follower)))
-		// A restart that the witness vouches for does not end the recovery.
+		// A restart with a matching witness does not end the recovery.
 		s.follower.Kill()
 		s.follower.Start()
 		s.requireUndecided(read, 5*time.Second)

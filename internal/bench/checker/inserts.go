@@ -39,7 +39,7 @@ func (i *Inserts) EndApplied(key int) { i.applied.Add(key) }
 func (i *Inserts) EndRefused(key int) { i.refused.Add(key) }
 
 // EndConflict ends an insert whose condition failed. Nothing else writes the
-// key, so the insert has met itself.
+// key, so the insert conflicted with its own earlier attempt.
 func (i *Inserts) EndConflict() *Violation {
 	return newViolation(RepeatedWrite, "the only write of a new key got a conflict")
 }

@@ -46,7 +46,7 @@ type address struct {
 }
 
 // layout maps addresses to keys and back. A key is the prefix, a section, a
-// table name and an offset, such as onsale-2a/00/01f3/seat#000000c1. Every
+// table name and an offset, such as e42/000/01f3/seat#000000c1. Every
 // section has all tables, so a split by load also divides the data.
 type layout struct {
 	prefix          string

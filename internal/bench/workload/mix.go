@@ -3,7 +3,7 @@
 //
 // A Sale's keys are spread over 1,024 sections, each with carts (preloaded, and
 // updated if their version matches), counters, orders (new keys) and seats
-// (held with a TTL, then bought or released). The sections are dealt out to a
+// (held with a TTL, then bought or released). The sections are divided among a
 // fixed number of Generators. A Generator is the only writer of its keys, so it
 // can check them without locks, and the workload does not depend on the number
 // of cores.

@@ -76,7 +76,7 @@ func (w *Workload) AppendEffects(effects []byte, rowCount int) []byte {
 func (w *Workload) WriteSeedTables(t require.TestingT, engine *storage.Engine, directory string) (paths []string) {
 	for index := 0; index < w.SeedRowCount; {
 		path := fmt.Sprintf("%s/seed-%d", directory, len(paths))
-		writer, err := engine.NewSeedWriter(path)
+		writer, err := engine.NewTableWriter(path)
 		require.NoError(t, err)
 		for ; err == nil && index < w.SeedRowCount && writer.ByteCount() < 32<<20; index++ {
 			w.key = AppendSeedKey(w.key[:0], index)

@@ -32,11 +32,11 @@ func (s *scenario) requireVerified(m *Machine, split *pb.Split) {
 }
 
 // waitForTruncation runs the workload until no replica of the parent but
-// laggard's has the entries that laggard lacks.
-func (s *scenario) waitForTruncation(laggard *Machine) {
-	last := s.openLogCopy(laggard).Group(ids.ShardID(s.parentID)).LastEntry().Index
+// the one on lagging has the entries that lagging lacks.
+func (s *scenario) waitForTruncation(lagging *Machine) {
+	last := s.openLogCopy(lagging).Group(ids.ShardID(s.parentID)).LastEntry().Index
 	for _, m := range []*Machine{s.leader, s.follower, s.other} {
-		for deadline := s.Elapsed() + waitTimeout; m != laggard; s.RunFor(time.Second) {
+		for deadline := s.Elapsed() + waitTimeout; m != lagging; s.RunFor(time.Second) {
 			if first, _ := s.openLogCopy(m).Group(ids.ShardID(s.parentID)).FirstIndex(); first > uint64(last)+1 {
 				break
 			}
@@ -45,7 +45,7 @@ func (s *scenario) waitForTruncation(laggard *Machine) {
 	}
 }
 
-func TestLaggardBuildsChildrenFromParentLog(t *testing.T) {
+func TestLaggingReplicaBuildsChildrenFromParentLog(t *testing.T) {
 	type absence struct{ missesBegin, missesCutover bool }
 	absences := map[string]absence{"misses begin": {true, false}, "misses cutover": {false, true}, "misses both": {true, true}}
 	runScenarios(t, absences, func(s *scenario, absence absence) {
@@ -76,7 +76,7 @@ func TestLaggardBuildsChildrenFromParentLog(t *testing.T) {
 	})
 }
 
-func TestLaggardCrossesSplitAfterParentSnapshot(t *testing.T) {
+func TestLaggingReplicaCrossesSplitAfterParentSnapshot(t *testing.T) {
 	catchUp := func(s *scenario) {
 		s.Network.Heal()
 		s.waitForReach(s.other, "snapshot.install.before")
@@ -154,7 +154,7 @@ func TestChildSnapshotsReplaceStaleParent(t *testing.T) {
 	}, withShortRetireTimeout)
 }
 
-func TestReadsDoNotMultiplyProbesOfLaggard(t *testing.T) {
+func TestReadsDoNotMultiplyProbesOfLaggingReplica(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		appends := matchShards(s.parentID).ofType(raftpb.MsgApp).to(s.other)
 		lost := s.Network.Drop(appends)
