@@ -7,8 +7,14 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-// maxPageBytes bounds a page of the feed.
-const maxPageBytes = 512 << 10
+const (
+	// maxPageBytes bounds a page of the feed.
+	maxPageBytes = 512 << 10
+	// pageTimeout is how long a node may report no progress before its pages are
+	// sent again. A node that waits reports every tick, so answering each report
+	// with all that it lacks would multiply the traffic of a congested leader.
+	pageTimeout = 2 * time.Second
+)
 
 // downstream serves the nodes that report to this one, as leader or as relay.
 type downstream struct {
@@ -19,16 +25,39 @@ type downstream struct {
 }
 
 type subscriber struct {
-	// revision is the last that was sent. If that page is lost, the next report corrects it.
-	revision   uint64
-	reportTime time.Duration
+	sentRevision, reportedRevision uint64
+	// progressTime is when the node last advanced, or lacked nothing that was sent.
+	progressTime, reportTime time.Duration
+	// pushUntil is zero for a node that only asks.
+	pushUntil time.Duration
+}
+
+func (s *subscriber) recordRevision(revision uint64, now time.Duration) {
+	switch {
+	case revision >= s.sentRevision, revision < s.reportedRevision, revision == s.reportedRevision && now-s.progressTime >= pageTimeout:
+		s.sentRevision, s.progressTime = revision, now
+	case revision > s.reportedRevision:
+		s.progressTime = now
+	}
+	s.reportedRevision, s.reportTime = revision, now
+}
+
+// takePage returns the page that follows those already sent, or nil.
+func (s *subscriber) takePage(f *feed) *directorypb.Page {
+	page := f.getPage(s.sentRevision, maxPageBytes)
+	if page != nil {
+		s.sentRevision = page.Through
+	}
+	return page
 }
 
 // handleReports answers any node with the routes and records that it lacks,
 // whether or not this node can accept its reports.
 func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBatch) {
 	s := d.service
-	update := &directorypb.Update{Page: s.cache.feed.getPage(batch.Revision, maxPageBytes)}
+	sender := d.subscribers.getOrCreate(from)
+	sender.recordRevision(batch.Revision, s.getElapsed())
+	update := &directorypb.Update{Page: sender.takePage(&s.cache.feed)}
 	if route := s.cache.getSystemRoute(); route.GetShard().GetGeneration() > batch.SystemGeneration || route.GetTerm() > batch.SystemTerm {
 		update.SystemRoute = route
 	}
@@ -51,14 +80,14 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 }
 
 func (d *downstream) subscribe(id ids.NodeID) {
-	*d.subscribers.getOrCreate(id) = subscriber{revision: d.service.cache.feed.revision, reportTime: d.service.getElapsed()}
+	d.subscribers.getOrCreate(id).pushUntil = d.service.getElapsed() + 2*heartbeatInterval
 }
 
 // requestFullReports passes the leader's request on to those of nodeIDs that report here.
 func (d *downstream) requestFullReports(nodeIDs []uint64) {
 	s := d.service
 	for _, id := range nodeIDs {
-		if d.subscribers.get(ids.NodeID(id)) != nil {
+		if known := d.subscribers.get(ids.NodeID(id)); known != nil && s.getElapsed() < known.pushUntil {
 			s.sendMessage(ids.NodeID(id), &directorypb.Message{Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
 		}
 	}
@@ -76,9 +105,12 @@ func (d *downstream) pushIfDue() {
 		return
 	}
 	for index, subscriber := range d.subscribers.values {
-		if page := s.cache.feed.getPage(subscriber.revision, maxPageBytes); page != nil {
+		if now >= subscriber.pushUntil {
+			continue
+		}
+		if page := subscriber.takePage(&s.cache.feed); page != nil {
 			s.sendMessage(d.subscribers.keys[index], &directorypb.Message{Update: &directorypb.Update{Page: page}})
-			subscriber.revision, d.nextPushTime = s.cache.feed.revision, now+tickInterval*3/4
+			d.nextPushTime = now + tickInterval*3/4
 		}
 	}
 }
