@@ -118,8 +118,10 @@ func (c *Client) checkAdmission(call *call) *pb.Response {
 	case c.closed:
 		return newRejection(ReasonUnavailable, closedMessage)
 	case call.byteCount > maxEncodedRequestBytes:
-		return newRejection(ReasonInvalid, fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.byteCount, maxEncodedRequestBytes))
-	case pendingCount >= c.config.MaxPendingRequests || pendingCount > 0 && c.pendingBytes+call.byteCount > c.config.MaxPendingBytes:
+		return newRejection(ReasonInvalid,
+			fmt.Sprintf("request encodes to %d bytes; the limit is %d", call.byteCount, maxEncodedRequestBytes))
+	case pendingCount >= c.config.MaxPendingRequests ||
+		pendingCount > 0 && c.pendingBytes+call.byteCount > c.config.MaxPendingBytes:
 		return newRejection(ReasonOverloaded, "the client has reached MaxPendingRequests or MaxPendingBytes")
 	}
 	return nil
@@ -194,7 +196,10 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 			call.deadlineMicros = int64(c.clusterEpoch.Add(call.deadline + deadlineSlack))
 		}
 		id := &c.writeID
-		id.Sequence, id.Watermark, id.DeadlineMicros, id.InDoubt = call.sequence, c.window.GetWatermark(), call.deadlineMicros, inDoubt
+		id.Sequence = call.sequence
+		id.Watermark = c.window.GetWatermark()
+		id.DeadlineMicros = call.deadlineMicros
+		id.InDoubt = inDoubt
 		setWriteID(request, id)
 	}
 	call.connection.enqueueRequest(request, now)

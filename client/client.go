@@ -161,7 +161,10 @@ func (c *Client) waitForConnection(ctx context.Context) error {
 		c.mutex.Lock()
 		cause := cmp.Or(c.lastDialError, ctx.Err(), context.DeadlineExceeded)
 		c.unlock()
-		return &RejectedError{Reason: ReasonUnavailable, Message: fmt.Sprintf("cannot connect to any of %v: %v", c.config.Endpoints, cause), cause: cause}
+		return &RejectedError{
+			Reason:  ReasonUnavailable,
+			Message: fmt.Sprintf("cannot connect to any of %v: %v", c.config.Endpoints, cause), cause: cause,
+		}
 	}
 }
 

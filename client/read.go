@@ -87,7 +87,9 @@ func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Pa
 	if limit < 0 || limit > pb.MaxScanLimit {
 		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
 	}
-	response, err := c.execute(ctx, &pb.Request{Scan: &pb.ScanRequest{Start: []byte(start), End: []byte(end), Limit: uint32(limit)}})
+	response, err := c.execute(ctx, &pb.Request{
+		Scan: &pb.ScanRequest{Start: []byte(start), End: []byte(end), Limit: uint32(limit)},
+	})
 	page := Page{Records: slices.Grow([]Record(nil), len(response.Records)), NextStart: string(response.NextStart)}
 	for _, record := range response.Records {
 		page.Records = append(page.Records, convertRecord(record))

@@ -175,8 +175,13 @@ func TestOverloadIsNotMultiplied(t *testing.T) {
 		timeout         time.Duration
 		expectedOutcome pb.Outcome
 	}{
-		"refusing": {func(exchange) *pb.Response { return newRejection(ReasonOverloaded, "busy") }, Config{}, testTimeout, pb.Outcome_OUTCOME_REJECTED},
-		"slow":     {func(exchange) *pb.Response { return nil }, Config{AttemptTimeout: 2 * time.Second}, 3 * time.Second, pb.Outcome_OUTCOME_UNKNOWN},
+		"refusing": {func(exchange) *pb.Response {
+			return newRejection(ReasonOverloaded, "busy")
+		}, Config{}, testTimeout, pb.Outcome_OUTCOME_REJECTED},
+		"slow": {
+			func(exchange) *pb.Response { return nil }, Config{AttemptTimeout: 2 * time.Second}, 3 * time.Second,
+			pb.Outcome_OUTCOME_UNKNOWN,
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := startMock(t, test.handle).connect(test.config)

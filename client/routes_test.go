@@ -96,7 +96,8 @@ func TestLoadAndBatchGetWithRoutesSeveralSplitsOld(t *testing.T) {
 	require.ErrorIs(t, err, ErrNotFound)
 
 	for index := range 100 {
-		store.routes.Update(cluster.newRoute(uint64(10+index), 8, fmt.Sprintf("%02d", index), fmt.Sprintf("%02d", index+1), index%3))
+		store.routes.Update(cluster.newRoute(uint64(10+index), 8, fmt.Sprintf("%02d", index),
+			fmt.Sprintf("%02d", index+1), index%3))
 	}
 	var records []Record
 	var keys []string

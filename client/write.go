@@ -124,7 +124,9 @@ func newCondition(kind pb.Condition_Kind, version uint64, value []byte) Option {
 		if b.mutation == nil {
 			return errors.New("a condition needs a key: pass it to an Op, not to Txn")
 		}
-		b.txn.Conditions = append(b.txn.Conditions, &pb.Condition{Kind: kind, Key: b.mutation.Key, Version: version, Value: value})
+		b.txn.Conditions = append(b.txn.Conditions, &pb.Condition{
+			Kind: kind, Key: b.mutation.Key, Version: version, Value: value,
+		})
 		return nil
 	}
 }

@@ -40,7 +40,10 @@ func TestConflictCarriesCurrentRecord(t *testing.T) {
 	requests := make(chan *pb.TxnRequest, 1)
 	c := startMock(t, func(e exchange) *pb.Response {
 		requests <- e.Txn
-		return &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: &pb.Record{Key: []byte("a"), Value: []byte("theirs"), Version: 3, ExpiresAtMicros: 9}}
+		return &pb.Response{
+			Outcome: pb.Outcome_OUTCOME_CONFLICT,
+			Current: &pb.Record{Key: []byte("a"), Value: []byte("theirs"), Version: 3, ExpiresAtMicros: 9},
+		}
 	}).connect(Config{})
 
 	_, err := c.Put(t.Context(), "a", []byte("mine"), IfVersion(2), WithTTL(1001*time.Microsecond), WithIdempotencyKey("once"))

@@ -23,7 +23,10 @@ func newEtcdConnection(channel *grpc.ClientConn) bench.Connection {
 			return putIfVersion(ctx, stub, request.Txn.Mutations[0], request.Txn.Conditions[0].Version)
 		case request.Get != nil:
 			response, err := stub.Range(ctx, &etcdserverpb.RangeRequest{Key: request.Get.Keys[0]})
-			return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{convertFirst(request.Get.Keys[0], response.GetKvs())}}, err
+			return &pb.Response{
+				Outcome: pb.Outcome_OUTCOME_APPLIED,
+				Records: []*pb.Record{convertFirst(request.Get.Keys[0], response.GetKvs())},
+			}, err
 		case request.Scan != nil:
 			return scanPage(ctx, stub, request.Scan)
 		default:
@@ -45,7 +48,9 @@ func convertFirst(key []byte, records []*mvccpb.KeyValue) *pb.Record {
 }
 
 func newPut(key, value []byte) *etcdserverpb.RequestOp {
-	return &etcdserverpb.RequestOp{Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: value}}}
+	return &etcdserverpb.RequestOp{
+		Request: &etcdserverpb.RequestOp_RequestPut{RequestPut: &etcdserverpb.PutRequest{Key: key, Value: value}},
+	}
 }
 
 func putIfVersion(ctx context.Context, stub etcdserverpb.KVClient, put *pb.Mutation, version uint64) (*pb.Response, error) {
@@ -55,7 +60,9 @@ func putIfVersion(ctx context.Context, stub etcdserverpb.KVClient, put *pb.Mutat
 			TargetUnion: &etcdserverpb.Compare_ModRevision{ModRevision: int64(version)},
 		}},
 		Success: []*etcdserverpb.RequestOp{newPut(put.Key, put.Value)},
-		Failure: []*etcdserverpb.RequestOp{{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: put.Key}}}},
+		Failure: []*etcdserverpb.RequestOp{
+			{Request: &etcdserverpb.RequestOp_RequestRange{RequestRange: &etcdserverpb.RangeRequest{Key: put.Key}}},
+		},
 	})
 	switch {
 	case err != nil:
@@ -63,7 +70,10 @@ func putIfVersion(ctx context.Context, stub etcdserverpb.KVClient, put *pb.Mutat
 	case response.Succeeded:
 		return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(response.Header.Revision)}, nil
 	default:
-		return &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: convertFirst(put.Key, response.Responses[0].GetResponseRange().Kvs)}, nil
+		return &pb.Response{
+			Outcome: pb.Outcome_OUTCOME_CONFLICT,
+			Current: convertFirst(put.Key, response.Responses[0].GetResponseRange().Kvs),
+		}, nil
 	}
 }
 
@@ -88,5 +98,8 @@ func loadRecords(ctx context.Context, stub etcdserverpb.KVClient, records []*pb.
 		txn.Success = append(txn.Success, newPut(record.Key, record.Value))
 	}
 	response, err := stub.Txn(ctx, txn)
-	return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(response.GetHeader().GetRevision()), LoadedCount: uint32(len(txn.Success))}, err
+	return &pb.Response{
+		Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(response.GetHeader().GetRevision()),
+		LoadedCount: uint32(len(txn.Success)),
+	}, err
 }

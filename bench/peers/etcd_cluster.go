@@ -26,7 +26,10 @@ const electionTimeout = 30 * time.Second
 // The best of the settings tried for conditional writes. History is not
 // compacted during a trial, which spares etcd that work.
 var (
-	etcdArguments   = []string{"--snapshot-count=100000", "--backend-batch-interval=25ms", "--quota-backend-bytes=8589934592", "--log-level=error"}
+	etcdArguments = []string{
+		"--snapshot-count=100000", "--backend-batch-interval=25ms", "--quota-backend-bytes=8589934592",
+		"--log-level=error",
+	}
 	etcdEnvironment = []string{"GOGC=1000"}
 )
 
@@ -40,7 +43,8 @@ type etcdLauncher struct {
 func newEtcdLauncher(binary string, coresPerMember int) (*etcdLauncher, error) {
 	cores := localcluster.ListAllowedCores()
 	if len(cores) <= memberCount*coresPerMember {
-		return nil, fmt.Errorf("%d servers of %d cores leave none of the %d cores for the driver", memberCount, coresPerMember, len(cores))
+		return nil, fmt.Errorf("%d servers of %d cores leave none of the %d cores for the driver",
+			memberCount, coresPerMember, len(cores))
 	}
 	launcher := &etcdLauncher{binary: binary}
 	for range memberCount {
@@ -68,10 +72,13 @@ func (l *etcdLauncher) runTrial(ctx context.Context, options bench.Options) (*be
 	}
 	var processIDs []int
 	for index := range memberCount {
-		name, clientURL, peerURL := fmt.Sprintf("member%d", index), "http://"+clientAddresses[index], "http://"+peerAddresses[index]
+		name := fmt.Sprintf("member%d", index)
+		clientURL := "http://" + clientAddresses[index]
+		peerURL := "http://" + peerAddresses[index]
 		member := l.newMemberCommand(index, "--name", name, "--data-dir", filepath.Join(directory, name),
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(peers, ","))
+			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL,
+			"--initial-cluster", strings.Join(peers, ","))
 		if err := member.Start(); err != nil {
 			return nil, err
 		}
@@ -134,7 +141,9 @@ func sampleProcesses(processIDs []int) []*pb.GetNodeResponse {
 		stat, statErr := process.Stat()
 		status, statusErr := process.NewStatus()
 		if statErr == nil && statusErr == nil {
-			samples[index] = &pb.GetNodeResponse{ProcessId: int64(id), CpuSeconds: stat.CPUTime(), RssBytes: status.VmRSS, PeakRssBytes: status.VmHWM}
+			samples[index] = &pb.GetNodeResponse{
+				ProcessId: int64(id), CpuSeconds: stat.CPUTime(), RssBytes: status.VmRSS, PeakRssBytes: status.VmHWM,
+			}
 		}
 	}
 	return samples

@@ -58,7 +58,8 @@ func main() {
 	pflag.Int64Var(&c.options.ShardBytes, "preload-bytes", c.options.ShardBytes, "keys and values preloaded for each trial")
 	pflag.DurationVar(&c.options.Duration, "duration", 10*time.Second, "length of each trial")
 	pflag.DurationVar(&c.options.LatencyLimit, "p99-limit", c.options.LatencyLimit, "limit on every second's p99")
-	pflag.BoolVar(&c.options.AllowSlowSeconds, "allow-slow-seconds", false, "limit only each trial's overall p99, which ignores etcd's periodic stalls")
+	pflag.BoolVar(&c.options.AllowSlowSeconds, "allow-slow-seconds", false,
+		"limit only each trial's overall p99, which ignores etcd's periodic stalls")
 	pflag.Float64Var(&c.etcdRate, "etcd-rate", 12_000, "first rate tried on etcd")
 	pflag.Float64Var(&c.splitkvRate, "splitkv-rate", 120_000, "first rate tried on splitkv")
 	pflag.IntVar(&c.repeatCount, "repeats", 3, "searches of each store, in alternation")
@@ -94,7 +95,8 @@ func (c *comparison) compareStores(ctx context.Context) error {
 		return err
 	}
 	c.options.Local.Binary = filepath.Join(directory, "splitkv")
-	err = errors.Join(buildBinary(ctx, ".", "go.etcd.io/etcd/server/v3", etcd.binary), buildBinary(ctx, "../..", "./cmd/splitkv", c.options.Local.Binary))
+	err = errors.Join(buildBinary(ctx, ".", "go.etcd.io/etcd/server/v3", etcd.binary),
+		buildBinary(ctx, "../..", "./cmd/splitkv", c.options.Local.Binary))
 	if err != nil {
 		return err
 	}
@@ -118,13 +120,17 @@ func (c *comparison) compareStores(ctx context.Context) error {
 }
 
 func buildBinary(ctx context.Context, moduleDirectory, mainPackage, path string) error {
-	if output, err := exec.CommandContext(ctx, "go", "build", "-C", moduleDirectory, "-o", path, mainPackage).CombinedOutput(); err != nil {
+	if output, err := exec.CommandContext(ctx, "go", "build", "-C", moduleDirectory, "-o", path,
+		mainPackage).CombinedOutput(); err != nil {
 		return fmt.Errorf("build %s (run this command in bench/peers): %w: %s", mainPackage, err, output)
 	}
 	return nil
 }
 
-func (c *comparison) findCapacity(ctx context.Context, store string, rate float64, runTrial func(context.Context, bench.Options) (*bench.Result, error)) (*bench.Capacity, error) {
+func (c *comparison) findCapacity(
+	ctx context.Context, store string, rate float64,
+	runTrial func(context.Context, bench.Options) (*bench.Result, error),
+) (*bench.Capacity, error) {
 	options := c.options
 	options.Rate = rate
 	options.Observer.ObserveEvent("== " + store)
@@ -150,7 +156,8 @@ func (c *comparison) printRounds(rounds []round) error {
 	var etcdRates, splitkvRates []float64
 	for index, round := range rounds {
 		printRow := func(store string, c *bench.Capacity) {
-			fmt.Fprintf(table, "%d\t%s\t%.0f\t%.1f\t%.1f\t%.1f\n", index+1, store, c.PerSecond, c.P99Ms, c.WorstSecondP99Ms, c.ServerCPUUsPerWrite)
+			fmt.Fprintf(table, "%d\t%s\t%.0f\t%.1f\t%.1f\t%.1f\n",
+				index+1, store, c.PerSecond, c.P99Ms, c.WorstSecondP99Ms, c.ServerCPUUsPerWrite)
 		}
 		printRow("etcd", round.Etcd)
 		printRow("splitkv", round.SplitKV)

@@ -94,7 +94,8 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 	} {
 		err := step.run(ctx)
 		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
-			fmt.Printf("%s: conflict, %s is %s\n", step.name, strings.TrimPrefix(conflict.Current.Key, section), conflict.Current.Value)
+			fmt.Printf("%s: conflict, %s is %s\n",
+				step.name, strings.TrimPrefix(conflict.Current.Key, section), conflict.Current.Value)
 		} else if err != nil {
 			return fmt.Errorf("%s: %w", step.name, err)
 		} else {

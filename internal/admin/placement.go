@@ -20,7 +20,8 @@ func (s *Service) Scatter(ctx context.Context, request *pb.ScatterRequest) (*pb.
 // MoveShard implements pb.AdminServer.
 func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (*pb.ShardStatus, error) {
 	if request.FromNodeId == 0 || request.ToNodeId == 0 || request.FromNodeId == request.ToNodeId {
-		return nil, status.Errorf(codes.InvalidArgument, "a move needs two different nodes, but is from %d to %d", request.FromNodeId, request.ToNodeId)
+		return nil, status.Errorf(codes.InvalidArgument, "a move needs two different nodes, but is from %d to %d",
+			request.FromNodeId, request.ToNodeId)
 	}
 	cluster, err := s.GetCluster(ctx, &pb.GetClusterRequest{})
 	if err != nil {
@@ -31,7 +32,8 @@ func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (
 	case err != nil:
 		return nil, err
 	case target.Node.State != pb.Node_STATE_ACTIVE:
-		return nil, status.Errorf(codes.FailedPrecondition, "node %d is draining or removed and takes no replica", request.ToNodeId)
+		return nil, status.Errorf(codes.FailedPrecondition, "node %d is draining or removed and takes no replica",
+			request.ToNodeId)
 	case !target.Live && cluster.SystemLeaderNodeId != 0:
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d is not live", request.ToNodeId)
 	}
@@ -41,7 +43,9 @@ func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (
 
 // TransferLeader implements pb.AdminServer.
 func (s *Service) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.ShardStatus, error) {
-	return s.relocate(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: request.NodeId}})
+	return s.relocate(ctx, &peerpb.Command{
+		ShardId: request.ShardId, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: request.NodeId},
+	})
 }
 
 // relocate runs an operator's placement decision, keeps automatic placement

@@ -16,7 +16,9 @@ const readBatchBytes = 1 << 20
 // ReadShard implements pb.AdminServer.
 func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
 	// The wait ignores the caller's cancellation, so that the reader is always closed.
-	reader, err := awaitNode(context.Background(), s, func(n *node.Node, done func(*kv.ShardReader, error)) { n.ReadShard(request.Start, done) })
+	reader, err := awaitNode(context.Background(), s, func(n *node.Node, done func(*kv.ShardReader, error)) {
+		n.ReadShard(request.Start, done)
+	})
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,9 @@ func (s *Service) GetStartedNode() (*node.Node, error) {
 	if started := s.node.Load(); started != nil {
 		return started, nil
 	}
-	return nil, status.Errorf(codes.Unavailable, "node %s is starting or belongs to no cluster; run `splitkv cluster init`, or start it with --join", s.options.Self.Address)
+	return nil, status.Errorf(codes.Unavailable,
+		"node %s is starting or belongs to no cluster; run `splitkv cluster init`, or start it with --join",
+		s.options.Self.Address)
 }
 
 // Await starts an operation that ends in a callback, and waits for that or for ctx.
@@ -104,7 +106,9 @@ func (s *Service) InitCluster(ctx context.Context, request *pb.InitClusterReques
 
 // GetCluster implements pb.AdminServer.
 func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
-	cluster, err := awaitNode(ctx, s, func(n *node.Node, done func(*pb.GetClusterResponse, error)) { n.Directory().GetCluster(done) })
+	cluster, err := awaitNode(ctx, s, func(n *node.Node, done func(*pb.GetClusterResponse, error)) {
+		n.Directory().GetCluster(done)
+	})
 	if err != nil || !request.CheckShards {
 		return cluster, err
 	}

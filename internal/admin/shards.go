@@ -78,7 +78,9 @@ func (s *Service) listRange(ctx context.Context, span keys.Range) ([]*pb.ShardSt
 	var routes []*pb.Route
 	for deadline := time.Now().Add(routeTimeout); ; time.Sleep(routePollInterval) {
 		routes = started.Routes().List(span)
-		unasked := slices.DeleteFunc(slices.Clone(routes), func(route *pb.Route) bool { return results[route.Shard.ShardID()] != nil })
+		unasked := slices.DeleteFunc(slices.Clone(routes), func(route *pb.Route) bool {
+			return results[route.Shard.ShardID()] != nil
+		})
 		queryLeaders(ctx, started, unasked, results)
 		if isCovered(span, routes) && !slices.ContainsFunc(routes, hasSplit) || time.Now().After(deadline) {
 			break

@@ -76,7 +76,9 @@ func (s *Service) SplitShard(ctx context.Context, request *pb.SplitShardRequest)
 func (s *Service) ListSplits(ctx context.Context, _ *pb.ListSplitsRequest) (*pb.ListSplitsResponse, error) {
 	directoryCtx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	splits, err := awaitNode(directoryCtx, s, func(n *node.Node, done func([]*pb.Split, error)) { n.Directory().ListSplits(done) })
+	splits, err := awaitNode(directoryCtx, s, func(n *node.Node, done func([]*pb.Split, error)) {
+		n.Directory().ListSplits(done)
+	})
 	if err != nil {
 		if splits, err = s.listLeaderSplits(ctx); err == nil && len(splits) == 0 {
 			err = status.Error(codes.Unavailable, "the system shard does not answer, and no shard's leader knows a split")
@@ -108,7 +110,9 @@ func (s *Service) listLeaderSplits(ctx context.Context) ([]*pb.Split, error) {
 func (s *Service) findRecord(ctx context.Context, id uint64) (*pb.Split, error) {
 	directoryCtx, cancel := context.WithTimeout(ctx, directoryTimeout)
 	defer cancel()
-	split, err := awaitNode(directoryCtx, s, func(n *node.Node, done func(*pb.Split, error)) { n.Directory().GetSplit(ids.SplitID(id), done) })
+	split, err := awaitNode(directoryCtx, s, func(n *node.Node, done func(*pb.Split, error)) {
+		n.Directory().GetSplit(ids.SplitID(id), done)
+	})
 	if err == nil || status.Code(err) == codes.NotFound {
 		return split, err
 	}
@@ -202,7 +206,9 @@ func (s *Service) AbortSplit(ctx context.Context, request *pb.AbortSplitRequest)
 	var abortErr error
 	if split := response.Split; !hasEnded(split) {
 		// The log decides between this abort and a commit, so the record is authoritative.
-		_, abortErr = s.execute(ctx, &peerpb.Command{ShardId: split.ParentId, Action: &peerpb.Command_AbortSplitId{AbortSplitId: split.Id}})
+		_, abortErr = s.execute(ctx, &peerpb.Command{
+			ShardId: split.ParentId, Action: &peerpb.Command_AbortSplitId{AbortSplitId: split.Id},
+		})
 		if response, err = s.GetSplit(ctx, query); err != nil {
 			return nil, err
 		}
@@ -211,7 +217,8 @@ func (s *Service) AbortSplit(ctx context.Context, request *pb.AbortSplitRequest)
 	case pb.Split_STATE_ABORTED:
 		return response, nil
 	case pb.Split_STATE_COMPLETED:
-		return nil, status.Errorf(codes.FailedPrecondition, "split %d has completed, into shards %d and %d, and cannot be aborted", split.Id, split.LeftId, split.RightId)
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"split %d has completed, into shards %d and %d, and cannot be aborted", split.Id, split.LeftId, split.RightId)
 	default:
 		return nil, cmp.Or(abortErr, status.Errorf(codes.Unavailable, "the abort of split %d has not taken effect yet", split.Id))
 	}

@@ -30,7 +30,8 @@ func (s *Service) VerifyShard(ctx context.Context, request *pb.VerifyShardReques
 		return nil, err
 	}
 	checksumID := rand.Uint64() | checksumIDFlag
-	if _, err := s.execute(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_ChecksumId{ChecksumId: checksumID}}); err != nil {
+	if _, err := s.execute(ctx, &peerpb.Command{ShardId: request.ShardId,
+		Action: &peerpb.Command_ChecksumId{ChecksumId: checksumID}}); err != nil {
 		return nil, err
 	}
 	var nodeIDs []uint64
@@ -58,7 +59,9 @@ func (s *Service) collectVerifications(ctx context.Context, id uint64, nodeIDs [
 			case err != nil:
 				verification = &pb.Verification{Finished: true, Error: status.Convert(err).Message()}
 			case verification == nil && age > verificationStartTimeout:
-				verification = &pb.Verification{Finished: true, Error: "the node has no result: it lags, restarted or received a snapshot"}
+				verification = &pb.Verification{
+					Finished: true, Error: "the node has no result: it lags, restarted or received a snapshot",
+				}
 			case verification == nil:
 				verification = &pb.Verification{}
 			}

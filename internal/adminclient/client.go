@@ -88,7 +88,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 }
 
 // NewStream implements grpc.ClientConnInterface.
-func (c *Client) NewStream(ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption) (grpc.ClientStream, error) {
+func (c *Client) NewStream(
+	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
+) (grpc.ClientStream, error) {
 	index, err := c.selectEndpoint(ctx)
 	if err != nil {
 		return nil, err

@@ -75,7 +75,9 @@ func DescribeUnavailability(cluster *pb.GetClusterResponse) string {
 
 // WaitForSplit waits until the split has aborted, or until its children serve
 // and any verification has ended. It passes each status to report.
-func (c *Client) WaitForSplit(ctx context.Context, splitID uint64, report func(*pb.GetSplitResponse)) (*pb.GetSplitResponse, error) {
+func (c *Client) WaitForSplit(
+	ctx context.Context, splitID uint64, report func(*pb.GetSplitResponse),
+) (*pb.GetSplitResponse, error) {
 	var response *pb.GetSplitResponse
 	err := Poll(ctx, func() (done bool, err error) {
 		if response, err = c.GetSplit(ctx, &pb.GetSplitRequest{SplitId: splitID}); err != nil {

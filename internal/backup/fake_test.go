@@ -29,7 +29,10 @@ type fakeCluster struct {
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {
 	succeed := func() error { return nil }
-	c := &fakeCluster{records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed, beforeRead: succeed}
+	c := &fakeCluster{
+		records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed,
+		beforeRead: succeed,
+	}
 	for _, key := range splitKeys {
 		c.split(key)
 	}
@@ -111,7 +114,9 @@ func (c *fakeCluster) ReadShard(_ context.Context, address string, start []byte,
 	c.mutex.Lock()
 	streamErr := c.beforeRead()
 	shardStart, end := c.findShard(string(start))
-	message := &pb.ReadShardResponse{Shard: &pb.Shard{Id: 2, Start: []byte(shardStart), End: []byte(end)}, LastVersion: c.lastVersions[shardStart]}
+	message := &pb.ReadShardResponse{
+		Shard: &pb.Shard{Id: 2, Start: []byte(shardStart), End: []byte(end)}, LastVersion: c.lastVersions[shardStart],
+	}
 	records := c.listRecords(string(start), end)
 	c.mutex.Unlock()
 

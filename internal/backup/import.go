@@ -182,7 +182,9 @@ func loadLane(ctx context.Context, store Store, lane int, queue <-chan *chunk) e
 }
 
 // commitChunks moves the checkpoint past each chunk that every lane has loaded.
-func commitChunks(ctx context.Context, dispatched <-chan *chunk, position *checkpoint, checkpointPath string, progress *Progress) error {
+func commitChunks(
+	ctx context.Context, dispatched <-chan *chunk, position *checkpoint, checkpointPath string, progress *Progress,
+) error {
 	for next := range dispatched {
 		recordCount := 0
 		for _, records := range next.lanes {

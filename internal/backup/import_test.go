@@ -68,7 +68,8 @@ func TestImportResumesAndLastLineWins(t *testing.T) {
 	require.Less(t, int(progress.ByteCount.Load()), len(input))
 
 	expectedValues["fixed"] = ""
-	require.NoError(t, Import(t.Context(), cluster, strings.NewReader(input+`{"key":"fixed","value":""}`), checkpointPath, new(Progress)))
+	require.NoError(t, Import(t.Context(), cluster, strings.NewReader(input+`{"key":"fixed","value":""}`),
+		checkpointPath, new(Progress)))
 	require.Equal(t, expectedValues, cluster.getValues())
 	require.NoFileExists(t, checkpointPath)
 }
@@ -96,7 +97,8 @@ func TestExportResumesFromAnyByteAndImportsBack(t *testing.T) {
 		require.Equal(t, expected.String(), string(actual))
 	}
 	require.ErrorIs(t, ExportFile(t.Context(), source, keys.Range{}, path, false, new(Progress)), os.ErrExist)
-	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{End: []byte{0}}, path, true, new(Progress)), "outside the range")
+	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{End: []byte{0}}, path, true, new(Progress)),
+		"outside the range")
 
 	require.NoError(t, os.WriteFile(path, []byte(`{"another": "file"}`), fileMode))
 	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{}, path, true, new(Progress)), "not part of an export")

@@ -104,7 +104,8 @@ func decodeManifest(data []byte) (*Manifest, error) {
 	err := json.Unmarshal(data, manifest)
 	switch {
 	case manifest.FormatVersion > formatVersion:
-		return nil, fmt.Errorf("backup has format version %d, but this program reads up to version %d", manifest.FormatVersion, formatVersion)
+		return nil, fmt.Errorf("backup has format version %d, but this program reads up to version %d",
+			manifest.FormatVersion, formatVersion)
 	case err == nil && manifest.SHA256 != manifest.computeDigest():
 		err = errors.New("checksum mismatch")
 	case err == nil:

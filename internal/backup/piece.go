@@ -101,7 +101,8 @@ func readPiece(input io.Reader, piece *Piece, visit func(records []*pb.Record, b
 		}
 	}
 	if checker.getDigest() != piece.SHA256 {
-		return fmt.Errorf("%w: %s: checksum mismatch (read %d of %d bytes)", ErrCorrupt, piece.File, checker.byteCount, piece.ByteCount)
+		return fmt.Errorf("%w: %s: checksum mismatch (read %d of %d bytes)",
+			ErrCorrupt, piece.File, checker.byteCount, piece.ByteCount)
 	}
 	return nil
 }

@@ -78,7 +78,9 @@ func (b *Verified) raiseVersions(ctx context.Context, store Store) error {
 	}
 	return visitEmptyShards(ctx, store, func(start string) error {
 		const firstKey = "\x00"
-		return loadRecords(ctx, store, []client.Record{{Key: cmp.Or(start, firstKey), Version: uint64(lastVersion), ExpiresAt: time.UnixMicro(1)}})
+		return loadRecords(ctx, store, []client.Record{
+			{Key: cmp.Or(start, firstKey), Version: uint64(lastVersion), ExpiresAt: time.UnixMicro(1)},
+		})
 	})
 }
 

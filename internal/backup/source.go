@@ -25,7 +25,9 @@ func (s ClusterSource) ListRoutes(ctx context.Context, span keys.Range) ([]*pb.R
 }
 
 // ReadShard implements Source.
-func (s ClusterSource) ReadShard(ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error {
+func (s ClusterSource) ReadShard(
+	ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error,
+) error {
 	node, err := s.Dial(address)
 	if err != nil {
 		return err

@@ -37,7 +37,9 @@ type Capacity struct {
 // above LatencyLimit, no failed request, no violation, and a completed split
 // unless there is none. It doubles or halves options.Rate until one rate is
 // held and one is not, then bisects. Each call of runTrial gets new data.
-func FindCapacity(ctx context.Context, options Options, runTrial func(context.Context, Options) (*Result, error)) (*Capacity, error) {
+func FindCapacity(
+	ctx context.Context, options Options, runTrial func(context.Context, Options) (*Result, error),
+) (*Capacity, error) {
 	capacity := &Capacity{}
 	heldRate, failedRate := 0.0, math.Inf(1)
 	for keyPrefix := options.KeyPrefix; ; {
@@ -50,13 +52,17 @@ func FindCapacity(ctx context.Context, options Options, runTrial func(context.Co
 		}
 		options.Seed = result.Seed + 1
 		failure := result.describeFailure(&options)
-		capacity.Trials = append(capacity.Trials, Trial{result.OfferedPerSecond, result.AppliedPerSecond, result.P99Ms, result.WorstSecondP99Ms, failure})
+		capacity.Trials = append(capacity.Trials, Trial{
+			result.OfferedPerSecond, result.AppliedPerSecond, result.P99Ms, result.WorstSecondP99Ms, failure,
+		})
 		options.reportEvent("Trial at %.0f/s: %s", options.Rate, cmp.Or(failure, "held"))
 		switch {
 		case result.ViolationCount > 0:
 			return &Capacity{Trials: capacity.Trials, Result: result}, nil
 		case failure == "":
-			heldRate, capacity.Result, capacity.PerSecond = options.Rate, result, cmp.Or(result.AppliedPerSecond, result.ReadsPerSecond)
+			heldRate = options.Rate
+			capacity.Result = result
+			capacity.PerSecond = cmp.Or(result.AppliedPerSecond, result.ReadsPerSecond)
 		case heldRate == 0:
 			failedRate, capacity.Result = options.Rate, result
 		default:

@@ -72,7 +72,10 @@ func (c *cluster) getTarget() Target {
 			return client.New(ctx, client.Config{Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive})
 		}
 	}
-	target := Target{ConnectLoad: connectStream(c.options.NaiveClients), ConnectBulk: connectStream(false), SampleNodes: c.sampleNodes}
+	target := Target{
+		ConnectLoad: connectStream(c.options.NaiveClients), ConnectBulk: connectStream(false),
+		SampleNodes: c.sampleNodes,
+	}
 	if c.options.Unary {
 		target.ConnectLoad = func(_ context.Context, index int) (Connection, error) {
 			channel, err := rpc.Dial(c.endpoints[index%len(c.endpoints)], c.tls)

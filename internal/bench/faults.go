@@ -77,7 +77,9 @@ func (r *run) runFault(ctx context.Context, name string, route *pb.Route) (*inje
 		return nil, err
 	}
 	local := r.cluster.local
-	result := &injection{name: name, nodeIndex: local.FindIndex(replicas[member].NodeID()), start: r.getTime(), startTime: time.Now()}
+	result := &injection{
+		name: name, nodeIndex: local.FindIndex(replicas[member].NodeID()), start: r.getTime(), startTime: time.Now(),
+	}
 	if err := fault.inject(local, result.nodeIndex); err != nil {
 		return nil, fmt.Errorf("inject %s: %w", name, err)
 	}

@@ -46,7 +46,9 @@ func newMemoryStore(defects defects) *memoryStore {
 
 func (s *memoryStore) getTarget() Target {
 	connect := func(context.Context, int) (Connection, error) { return s, nil }
-	return Target{ConnectLoad: connect, ConnectBulk: connect, SampleNodes: func(context.Context) []*pb.GetNodeResponse { return nil }}
+	return Target{ConnectLoad: connect, ConnectBulk: connect, SampleNodes: func(context.Context) []*pb.GetNodeResponse {
+		return nil
+	}}
 }
 
 func (s *memoryStore) Stats() client.Stats { return client.Stats{} }

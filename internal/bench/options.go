@@ -166,8 +166,10 @@ func (o *Options) validateLocal() error {
 	case len(o.Faults) > 0 && local.NodeCount < 3:
 		return errors.New("--faults needs --local-nodes of at least 3")
 	case local.NodeCount == 0 && (local.CoresPerNode > 0 || local.ShardCount > 0 || local.TLS || local.DiskBytesPerSecond > 0 ||
-		local.SharePreload || local.FreezeAutomation || len(local.NodeArguments) > 0 || local.ParentDirectory != "" || local.KeepData):
-		return errors.New("--cores-per-node, --shards, --tls, --disk-throttle, --share-preload, --freeze-automation, --node-arg, --data-dir and --keep-data need --local-nodes")
+		local.SharePreload || local.FreezeAutomation || len(local.NodeArguments) > 0 ||
+		local.ParentDirectory != "" || local.KeepData):
+		return errors.New("--cores-per-node, --shards, --tls, --disk-throttle, --share-preload, " +
+			"--freeze-automation, --node-arg, --data-dir and --keep-data need --local-nodes")
 	case local.SharePreload && (o.SaleCount > 1 || o.NeighborRate > 0 || local.ShardCount > 1):
 		return errors.New("--share-preload seeds a single shard, so it excludes --onsales, --neighbor-rate and --shards")
 	}

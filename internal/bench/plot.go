@@ -25,7 +25,8 @@ type series struct {
 // PlotSVG draws throughput and latency by second, with splits shaded and faults marked.
 func (r *Result) PlotSVG() []byte {
 	svg := &bytes.Buffer{}
-	fmt.Fprintf(svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n", plotWidth, plotHeight)
+	fmt.Fprintf(svg, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 %d %d" font-family="sans-serif" font-size="13">`+"\n",
+		plotWidth, plotHeight)
 	fmt.Fprintln(svg, `<rect width="100%" height="100%" fill="white"/>`)
 	title := fmt.Sprintf("%s mix, %s writes/s offered, %d connections, %s shard",
 		r.Mix, humanize.Commaf(r.OfferedPerSecond), r.ConnectionCount, humanize.IBytes(uint64(r.ShardBytes)))
@@ -59,11 +60,13 @@ func (r *Result) drawPanel(svg *bytes.Buffer, top float64, unit string, lines []
 
 	for _, split := range r.Splits {
 		left := getX(split.AtSeconds)
-		fmt.Fprintf(svg, `<rect x="%.1f" y="%.1f" width="%.1f" height="%d" fill="#e4dcf2"/>`+"\n", left, top, max(getX(split.AtSeconds+split.Seconds)-left, 2), panelHeight)
+		fmt.Fprintf(svg, `<rect x="%.1f" y="%.1f" width="%.1f" height="%d" fill="#e4dcf2"/>`+"\n",
+			left, top, max(getX(split.AtSeconds+split.Seconds)-left, 2), panelHeight)
 		drawText(svg, left+3, top+14, `fill="#5b4590"`, "split")
 	}
 	for _, fault := range r.Faults {
-		fmt.Fprintf(svg, `<path d="M%.1f %.1fv%d" stroke="#c2352b" stroke-dasharray="4"/>`+"\n", getX(fault.AtSeconds), top, panelHeight)
+		fmt.Fprintf(svg, `<path d="M%.1f %.1fv%d" stroke="#c2352b" stroke-dasharray="4"/>`+"\n",
+			getX(fault.AtSeconds), top, panelHeight)
 		drawText(svg, getX(fault.AtSeconds)+3, top+30, `fill="#c2352b"`, fault.Name)
 	}
 	for tick := 0.0; tick*step < highest+step/2; tick++ {

@@ -98,7 +98,9 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 	if result, err = r.measureTarget(ctx); err != nil {
 		return nil, err
 	}
-	result.AutomaticSplitCount, err = r.cluster.countAutomaticSplits(ctx, keys.Range{Start: sales[0].GetRange().Start, End: sales[len(sales)-1].GetRange().End})
+	result.AutomaticSplitCount, err = r.cluster.countAutomaticSplits(ctx, keys.Range{
+		Start: sales[0].GetRange().Start, End: sales[len(sales)-1].GetRange().End,
+	})
 	return result, err
 }
 
@@ -133,9 +135,11 @@ func newRun(options Options) (*run, error) {
 			t.sales = append(t.sales, sale)
 		}
 	}
-	addTraffic(&traffic{baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount}, options.Mix, options.SaleCount, options.ShardBytes)
+	addTraffic(&traffic{baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount},
+		options.Mix, options.SaleCount, options.ShardBytes)
 	if rate := options.NeighborRate; rate > 0 {
-		addTraffic(&traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount}, neighborMix, 1, neighborPreloadBytes)
+		addTraffic(&traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount},
+			neighborMix, 1, neighborPreloadBytes)
 	}
 	return r, nil
 }
@@ -212,7 +216,8 @@ func (r *run) measureTarget(ctx context.Context) (*Result, error) {
 // preloadSales also waits for the compactions that would still slow writes,
 // which a shard that grew over months does not have.
 func (r *run) preloadSales(ctx context.Context, bulk *pool, result *Result) error {
-	r.options.reportEvent("Preloading %s with seed %d", humanize.IBytes(uint64(r.options.ShardBytes)*uint64(r.options.SaleCount)), r.options.Seed)
+	r.options.reportEvent("Preloading %s with seed %d",
+		humanize.IBytes(uint64(r.options.ShardBytes)*uint64(r.options.SaleCount)), r.options.Seed)
 	start := time.Now()
 	for _, sale := range r.listSales() {
 		if err := sale.Preload(ctx, bulk.executeRequest); err != nil {
@@ -300,5 +305,6 @@ func relaxGarbageCollector() (previousPercent int) {
 	runtime.GC()
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
-	return debug.SetGCPercent(max(int(100*min(gcHeadroomBytes, uint64(runtime.GOMAXPROCS(0))*gcHeadroomBytes/8)/stats.HeapAlloc), 50))
+	return debug.SetGCPercent(max(int(100*min(gcHeadroomBytes,
+		uint64(runtime.GOMAXPROCS(0))*gcHeadroomBytes/8)/stats.HeapAlloc), 50))
 }

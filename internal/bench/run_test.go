@@ -150,7 +150,9 @@ func TestStallIsChargedToEveryDelayedRequest(t *testing.T) {
 		"the driver reaches limit": {func([]byte) bool { return true }, 400},
 	} {
 		t.Run(name, func(t *testing.T) {
-			store := &stallingStore{newMemoryStore(defects{}), start.Add(3 * time.Second), start.Add(4 * time.Second), test.matches}
+			store := &stallingStore{
+				newMemoryStore(defects{}), start.Add(3 * time.Second), start.Add(4 * time.Second), test.matches,
+			}
 			target := store.getTarget()
 			target.ConnectLoad = func(context.Context, int) (Connection, error) { return store, nil }
 			options := newTestOptions("default")

@@ -41,7 +41,8 @@ func (c *cluster) separateSales(ctx context.Context, sales []*workload.Sale) err
 		key := sale.GetRange().Start
 		err := adminclient.Poll(ctx, func() (bool, error) {
 			shard, err := c.findBusiestShard(ctx, keys.Range{Start: key, End: keys.Successor(key)})
-			if err != nil || bytes.Equal(shard.Route.Shard.Start, key) || shard.Moving || shard.Split.GetState() == pb.Split_STATE_RUNNING {
+			if err != nil || bytes.Equal(shard.Route.Shard.Start, key) || shard.Moving ||
+				shard.Split.GetState() == pb.Split_STATE_RUNNING {
 				return err == nil && bytes.Equal(shard.Route.Shard.Start, key), err
 			}
 			_, err = c.admin.SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard.Route.Shard.Id, Key: key})

@@ -42,13 +42,16 @@ func (r *run) describeSecond(second int) Second {
 }
 
 func computeAttemptsPerWrite(before, after *resourceSample) float64 {
-	return divideRounded(after.clients.WriteAttemptCount-before.clients.WriteAttemptCount, after.clients.WriteCount-before.clients.WriteCount)
+	return divideRounded(after.clients.WriteAttemptCount-before.clients.WriteAttemptCount,
+		after.clients.WriteCount-before.clients.WriteCount)
 }
 
 func (r *run) fillResult(result *Result) {
 	options := &r.options
 	result.Mix, result.Seed, result.OfferedPerSecond = options.Mix, options.Seed, options.Rate*float64(options.SaleCount)
-	result.ConnectionCount, result.ShardBytes, result.SharedPreload = options.ConnectionCount, options.ShardBytes, options.Local.SharePreload
+	result.ConnectionCount = options.ConnectionCount
+	result.ShardBytes = options.ShardBytes
+	result.SharedPreload = options.Local.SharePreload
 	result.SurgeAtSeconds, result.DurationSeconds = toSeconds(options.SurgeAt), toSeconds(r.stopTime)
 	result.ViolationCounts, result.Violations = r.report.Summarize()
 	for _, count := range result.ViolationCounts {
@@ -71,7 +74,8 @@ func (r *run) fillTraffic(result *Result) {
 	result.P50Ms, result.P99Ms = toMilliseconds(surge.P50), toMilliseconds(surge.P99)
 	result.P999Ms, result.MaxMs = toMilliseconds(surge.P999), toMilliseconds(surge.Max)
 	result.WorstSecondP99Ms, result.MaxWritePauseMs = toMilliseconds(surge.WorstSecondP99), toMilliseconds(whole.MaxWritePause)
-	result.RefusalP99Ms, result.SendDelayP99Ms = toMilliseconds(recorder.GetRefusalP99()), toMilliseconds(recorder.GetSendDelayP99())
+	result.RefusalP99Ms = toMilliseconds(recorder.GetRefusalP99())
+	result.SendDelayP99Ms = toMilliseconds(recorder.GetSendDelayP99())
 	result.TimeToReliefSeconds = r.findRecoverySeconds(surgeAt, reliefStableDuration)
 	if len(r.traffic) > 1 {
 		surge, whole := r.traffic[1].recorder.Summarize(surgeAt, r.stopTime), r.traffic[1].recorder.Summarize(0, endOfRun)

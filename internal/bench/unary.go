@@ -59,7 +59,10 @@ func newStubConnection(channel *grpc.ClientConn) Connection {
 		switch {
 		case request.Txn != nil:
 			r, err := stub.Txn(ctx, request.Txn)
-			return &pb.Response{Outcome: r.GetOutcome(), Version: r.GetVersion(), Counters: r.GetCounters(), Current: r.GetCurrent(), Failure: r.GetFailure()}, err
+			return &pb.Response{
+				Outcome: r.GetOutcome(), Version: r.GetVersion(), Counters: r.GetCounters(), Current: r.GetCurrent(),
+				Failure: r.GetFailure(),
+			}, err
 		case request.Get != nil:
 			r, err := stub.BatchGet(ctx, request.Get)
 			return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: r.GetRecords()}, err

@@ -48,7 +48,8 @@ func Load(log *raftlog.Log) (*Catalog, error) {
 			return nil, fmt.Errorf("decode catalog record of shard %d: %w", shard, err)
 		}
 		if record.GetFormatVersion() > formatVersion {
-			return nil, fmt.Errorf("catalog has format version %d; this release reads up to version %d", record.GetFormatVersion(), formatVersion)
+			return nil, fmt.Errorf("catalog has format version %d; this release reads up to version %d",
+				record.GetFormatVersion(), formatVersion)
 		}
 	}
 	return c, nil

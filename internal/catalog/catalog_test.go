@@ -25,7 +25,8 @@ type fixture struct {
 func openFixture(t *testing.T, seed uint64, disk *sim.Disk) fixture {
 	scheduler := sim.NewScheduler(seed)
 	log, err := raftlog.Open(raftlog.Options{
-		FS: disk, Directory: "/log", Runtime: scheduler.NewProcess("node"), Logger: slog.New(slog.DiscardHandler), SegmentBytes: 64 << 10,
+		FS: disk, Directory: "/log", Runtime: scheduler.NewProcess("node"),
+		Logger: slog.New(slog.DiscardHandler), SegmentBytes: 64 << 10,
 	})
 	require.NoError(t, err)
 	loaded, err := Load(log)

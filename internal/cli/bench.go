@@ -65,7 +65,8 @@ past --duration until the split has ended. Exits with 9 on a violation.`,
 func (f *onSaleFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.Float64Var(&f.Rate, "rate", f.Rate, "writes per second offered to each on-sale during the surge")
 	flags.Float64Var(&f.BaseRate, "base-rate", f.BaseRate, "writes per second before the surge")
-	flags.IntVar(&f.ConnectionCount, "connections", f.ConnectionCount, "independent clients, each with its own connections and routes")
+	flags.IntVar(&f.ConnectionCount, "connections", f.ConnectionCount,
+		"independent clients, each with its own connections and routes")
 	flags.Var((*byteSize)(&f.ShardBytes), "shard-size", "keys and values preloaded for each on-sale")
 	flags.DurationVar(&f.Duration, "duration", f.Duration, "length of the load, base rate included")
 	flags.DurationVar(&f.SurgeAt, "surge-at", 0, "start of the surge (default a tenth of --duration, at most 5s)")
@@ -74,12 +75,15 @@ func (f *onSaleFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.KeyPrefix, "key-prefix", "", "start of every key; must be unused (default made from the seed)")
 	flags.IntVar(&f.SaleCount, "onsales", f.SaleCount, "simultaneous on-sales, each on a shard of its own")
 	flags.Float64Var(&f.NeighborRate, "neighbor-rate", 0, "writes per second on a quiet shard that is measured apart")
-	flags.StringVar(&f.clientInterface, "interface", interfaceStream, "stream (the Go client) or unary (plain gRPC, without routes or retries)")
+	flags.StringVar(&f.clientInterface, "interface", interfaceStream,
+		"stream (the Go client) or unary (plain gRPC, without routes or retries)")
 	flags.BoolVar(&f.NaiveClients, "naive-clients", false, "retry at once, to provoke a retry storm")
 	flags.DurationVar(&f.ReconnectAt, "reconnect-at", 0, "when every client is replaced by a new one at once")
-	flags.DurationVar(&f.RequestTimeout, "request-timeout", f.RequestTimeout, "timeout of a request, retries included; shorten it to measure overload")
+	flags.DurationVar(&f.RequestTimeout, "request-timeout", f.RequestTimeout,
+		"timeout of a request, retries included; shorten it to measure overload")
 	flags.IntVar(&f.MaxInFlight, "max-in-flight", f.MaxInFlight, "most unanswered requests, which bounds the driver's memory")
-	flags.TimeVar(&f.StartTime, "start-at", time.Time{}, []string{time.RFC3339}, "RFC 3339 time at which the load starts, to align several drivers")
+	flags.TimeVar(&f.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 time at which the load starts, to align several drivers")
 	flags.DurationVar(&f.LatencyLimit, "p99-limit", f.LatencyLimit, "latency limit for capacity, relief and recovery")
 	flags.BoolVar(&f.findCapacity, "find-capacity", false, "search from --rate for the highest rate that is held")
 	flags.StringVar(&f.plotPath, "plot", "", "SVG file for a plot of throughput and latency")
@@ -93,22 +97,27 @@ func (f *onSaleFlags) addSplitFlags(flags *pflag.FlagSet) {
 	flags.Var((*byteSize)(&f.CopyBytesPerSecond), "copy-rate", "bytes per second of a copy cut (default the node's)")
 	flags.BoolVar(&f.Verify, "verify", false, "also compare parent and children on every replica")
 	flags.DurationVar(&f.SplitTimeout, "split-timeout", f.SplitTimeout, "longest wait for a split to end")
-	flags.StringSliceVar(&f.Faults, "faults", nil, "faults, each inside a split of its own: "+strings.Join(bench.ListFaultNames(), ", "))
+	flags.StringSliceVar(&f.Faults, "faults", nil,
+		"faults, each inside a split of its own: "+strings.Join(bench.ListFaultNames(), ", "))
 	flags.DurationVar(&f.FaultDelay, "fault-delay", 0, "time from a split's begin to its fault")
 	flags.DurationVar(&f.FaultDuration, "fault-duration", f.FaultDuration, "time from a fault to its repair")
 }
 
 func (f *onSaleFlags) addLocalFlags(flags *pflag.FlagSet) {
 	local := &f.Local
-	flags.IntVar(&local.NodeCount, "local-nodes", 0, "start this many nodes instead of using --endpoints; those beyond 3 are spare")
+	flags.IntVar(&local.NodeCount, "local-nodes", 0,
+		"start this many nodes instead of using --endpoints; those beyond 3 are spare")
 	flags.IntVar(&local.CoresPerNode, "cores-per-node", 0, "pin each local node to this many cores, and the driver to the rest")
 	flags.IntVar(&local.ShardCount, "shards", 0, "add idle shards until the local cluster has this many")
 	flags.BoolVar(&local.TLS, "tls", false, "use mutual TLS in the local cluster")
 	flags.Var((*byteSize)(&local.DiskBytesPerSecond), "disk-throttle", "bytes per second of each local node's disk")
-	flags.BoolVar(&local.SharePreload, "share-preload", false, "write the preload once, as files that all local replicas hard-link")
+	flags.BoolVar(&local.SharePreload, "share-preload", false,
+		"write the preload once, as files that all local replicas hard-link")
 	flags.BoolVar(&local.FreezeAutomation, "freeze-automation", false, "turn off automatic splits and moves in the local cluster")
-	flags.StringArrayVar(&local.NodeArguments, "node-arg", nil, "argument for every local node, such as --node-arg=--cache-size=1GiB")
-	flags.StringVar(&local.ParentDirectory, "data-dir", "", "where the local cluster's directory is created (default the temporary directory)")
+	flags.StringArrayVar(&local.NodeArguments, "node-arg", nil,
+		"argument for every local node, such as --node-arg=--cache-size=1GiB")
+	flags.StringVar(&local.ParentDirectory, "data-dir", "",
+		"where the local cluster's directory is created (default the temporary directory)")
 	flags.BoolVar(&local.KeepData, "keep-data", false, "keep the local cluster's data and logs")
 }
 
@@ -134,7 +143,8 @@ func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) 
 		if searchErr != nil {
 			return searchErr
 		}
-		result, err = capacity.Result, options.printResult(command, capacity, func(output io.Writer) { printCapacity(output, capacity) })
+		result = capacity.Result
+		err = options.printResult(command, capacity, func(output io.Writer) { printCapacity(output, capacity) })
 	} else if result, err = bench.Run(command.Context(), f.Options); err == nil {
 		err = options.printResult(command, result, func(output io.Writer) { printBenchResult(output, result) })
 	}
@@ -148,5 +158,6 @@ func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) 
 }
 
 func newViolationError(result *bench.Result) error {
-	return withExitCode(exitViolation, fmt.Errorf("the checker found %d violations with seed %d", result.ViolationCount, result.Seed))
+	return withExitCode(exitViolation, fmt.Errorf("the checker found %d violations with seed %d",
+		result.ViolationCount, result.Seed))
 }

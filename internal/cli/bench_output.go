@@ -64,7 +64,8 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 	if r.SharedPreload {
 		preload = "in files that all replicas share"
 	}
-	printField(output, "Run", "%s mix, seed %d, %.0f s, %s %s", r.Mix, r.Seed, r.DurationSeconds, humanize.IBytes(uint64(r.ShardBytes)), preload)
+	printField(output, "Run", "%s mix, seed %d, %.0f s, %s %s",
+		r.Mix, r.Seed, r.DurationSeconds, humanize.IBytes(uint64(r.ShardBytes)), preload)
 	printBenchTraffic(output, r)
 	printField(output, "Time to relief", "%s", formatRecovery(r.TimeToReliefSeconds))
 	printField(output, "Attempts per write", "%.3f, worst second %.3f; %d route updates, %d dials",
@@ -73,9 +74,11 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 		printField(output, "Reconnection", "%.2f s", r.ReconnectSeconds)
 	}
 	if n := r.Neighbor; n != nil {
-		printField(output, "Quiet neighbor", "%s applied, p99 %.1f ms, worst second %.1f ms, %d failed", formatRate(n.AppliedPerSecond), n.P99Ms, n.WorstSecondP99Ms, n.FailedCount)
+		printField(output, "Quiet neighbor", "%s applied, p99 %.1f ms, worst second %.1f ms, %d failed",
+			formatRate(n.AppliedPerSecond), n.P99Ms, n.WorstSecondP99Ms, n.FailedCount)
 	}
-	printField(output, "Servers", "%.1f us of CPU per write, peak RSS %s, peak buffer %s in memory and %s on disk", r.ServerCPUUsPerWrite,
+	printField(output, "Servers", "%.1f us of CPU per write, peak RSS %s, peak buffer %s in memory and %s on disk",
+		r.ServerCPUUsPerWrite,
 		humanize.IBytes(r.PeakRSSBytes), humanize.IBytes(r.PeakBufferMemoryBytes), humanize.IBytes(r.PeakBufferDiskBytes))
 	printField(output, "Driver", "%.1f us of CPU per request, p99 send delay %.1f ms", r.DriverCPUUsPerRequest, r.SendDelayP99Ms)
 	printBenchVerdict(output, r)
@@ -83,8 +86,10 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 
 func printBenchTraffic(output io.Writer, r *bench.Result) {
 	printField(output, "Surge", "%s offered, %s applied, %s conflicts, %s reads",
-		formatRate(r.OfferedPerSecond), formatRate(r.AppliedPerSecond), formatRate(r.ConflictsPerSecond), formatRate(r.ReadsPerSecond))
-	printField(output, "Latency", "p50 %.1f ms, p99 %.1f ms, worst second's p99 %.1f ms, longest write pause %.0f ms", r.P50Ms, r.P99Ms, r.WorstSecondP99Ms, r.MaxWritePauseMs)
+		formatRate(r.OfferedPerSecond), formatRate(r.AppliedPerSecond), formatRate(r.ConflictsPerSecond),
+		formatRate(r.ReadsPerSecond))
+	printField(output, "Latency", "p50 %.1f ms, p99 %.1f ms, worst second's p99 %.1f ms, longest write pause %.0f ms",
+		r.P50Ms, r.P99Ms, r.WorstSecondP99Ms, r.MaxWritePauseMs)
 	printField(output, "Failed requests", "%d failed, %d unknown", r.FailedCount, r.UnknownCount)
 	for _, reason := range slices.Sorted(maps.Keys(r.Failures)) {
 		printField(output, "", "%d %s, such as %q", r.Failures[reason].Count, reason, r.Failures[reason].Example)
@@ -112,7 +117,8 @@ func printBenchTraffic(output io.Writer, r *bench.Result) {
 		if !fault.WasInsideSplit {
 			timing = "after the split had ended"
 		}
-		printField(output, "Fault", "%s, %s: writes resumed in %.0f ms, p99 back in %s", fault.Name, timing, fault.WritesResumedMs, formatRecovery(fault.P99BackSeconds))
+		printField(output, "Fault", "%s, %s: writes resumed in %.0f ms, p99 back in %s",
+			fault.Name, timing, fault.WritesResumedMs, formatRecovery(fault.P99BackSeconds))
 	}
 }
 

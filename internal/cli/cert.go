@@ -26,7 +26,10 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 	command.PersistentFlags().StringVar(&issue.Directory, "certs-dir", "certs", "directory of the certificates and keys")
 
 	// newCreateCommand adds the flags and the output that the three create commands share.
-	newCreateCommand := func(use, short string, validate cobra.PositionalArgs, lifetime time.Duration, create func([]string) (security.Files, error)) *cobra.Command {
+	newCreateCommand := func(
+		use, short string, validate cobra.PositionalArgs, lifetime time.Duration,
+		create func([]string) (security.Files, error),
+	) *cobra.Command {
 		subcommand := &cobra.Command{Use: use, Short: short, Args: validate}
 		flags := subcommand.Flags()
 		flags.StringVar(&issue.CAKeyPath, "ca-key", "", "the CA's private key file (default ca.key in --certs-dir)")
@@ -51,11 +54,13 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 
 	createCA := newCreateCommand("create-ca", "Create the certificate authority", cobra.NoArgs, security.DefaultCALifetime,
 		func([]string) (security.Files, error) { return security.CreateCA(issue) })
-	createNode := newCreateCommand("create-node HOST...", "Create a node's certificate for the DNS names and IP addresses by which it is reached",
+	createNode := newCreateCommand("create-node HOST...",
+		"Create a node's certificate for the DNS names and IP addresses by which it is reached",
 		cobra.MinimumNArgs(1), security.DefaultCertLifetime,
 		func(hosts []string) (security.Files, error) { return security.CreateNodeCert(issue, hosts) })
 	var roleName string
-	createClient := newCreateCommand("create-client NAME", "Create a client's certificate", cobra.ExactArgs(1), security.DefaultCertLifetime,
+	createClient := newCreateCommand("create-client NAME", "Create a client's certificate",
+		cobra.ExactArgs(1), security.DefaultCertLifetime,
 		func(arguments []string) (security.Files, error) {
 			role, err := security.ParseRole(roleName)
 			if err != nil {
@@ -64,7 +69,8 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 			return security.CreateClientCert(issue, security.Identity{Name: arguments[0], Role: role})
 		})
 	createClient.Flags().StringVar(&roleName, "role", security.RoleReadWrite.String(), "read-only, read-write or admin")
-	completeFlag(createClient, "role", security.RoleReadOnly.String(), security.RoleReadWrite.String(), security.RoleAdmin.String())
+	completeFlag(createClient, "role", security.RoleReadOnly.String(), security.RoleReadWrite.String(),
+		security.RoleAdmin.String())
 
 	command.AddCommand(createCA, createNode, createClient, &cobra.Command{
 		Use:   "list",

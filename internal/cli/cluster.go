@@ -55,7 +55,8 @@ of the first attempt.`,
 				return err
 			}
 			return options.printResult(command, response, func(output io.Writer) {
-				fmt.Fprintf(output, "Initialized cluster %s. Nodes: %d. Shards: %d.\n", response.ClusterId, len(response.Nodes), response.ShardCount)
+				fmt.Fprintf(output, "Initialized cluster %s. Nodes: %d. Shards: %d.\n",
+					response.ClusterId, len(response.Nodes), response.ShardCount)
 			})
 		}),
 	}

@@ -35,8 +35,10 @@ directory is reopened and keeps its shards. Flags after -- go to each node.`,
 			if config.NodeCount < 1 || config.NodeCount > maxLocalNodes {
 				return newUsageError("--nodes is %d; expected 1 to %d", config.NodeCount, maxLocalNodes)
 			}
-			if min(config.BasePort, config.HTTPBasePort) < 0 || max(config.BasePort, config.HTTPBasePort)+config.NodeCount > 1<<16 {
-				return newUsageError("--base-port and --http-base-port must leave room for %d ports below 65536", config.NodeCount)
+			if min(config.BasePort, config.HTTPBasePort) < 0 ||
+				max(config.BasePort, config.HTTPBasePort)+config.NodeCount > 1<<16 {
+				return newUsageError("--base-port and --http-base-port must leave room for %d ports below 65536",
+					config.NodeCount)
 			}
 			if config.SplitKeys, err = layout.getSplitKeys(); err != nil {
 				return err
@@ -48,7 +50,8 @@ directory is reopened and keeps its shards. Flags after -- go to each node.`,
 	}
 	flags := command.Flags()
 	flags.IntVar(&config.NodeCount, "nodes", 3, "number of nodes")
-	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the nodes' data and logs (default: temporary, deleted on exit)")
+	flags.StringVar(&config.DataDirectory, "data-dir", "",
+		"directory for the nodes' data and logs (default: temporary, deleted on exit)")
 	flags.IntVar(&config.BasePort, "base-port", defaultPort, "port of node 0; 0 selects free ports")
 	flags.IntVar(&config.HTTPBasePort, "http-base-port", 0, "HTTP port of node 0 (default: free ports)")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "directory with ca.crt, node.crt and node.key; turns on TLS")
@@ -70,7 +73,10 @@ func runLocalCluster(command *cobra.Command, options *globalOptions, config loca
 	}
 	var nodes []localNode
 	for index, address := range cluster.Endpoints() {
-		nodes = append(nodes, localNode{uint64(cluster.NodeID(index)), address, cluster.HTTPAddress(index), cluster.NodeDirectory(index), cluster.LogPath(index)})
+		nodes = append(nodes, localNode{
+			uint64(cluster.NodeID(index)), address, cluster.HTTPAddress(index), cluster.NodeDirectory(index),
+			cluster.LogPath(index),
+		})
 	}
 	err = options.printResult(command, map[string]any{"endpoints": cluster.Endpoints(), "nodes": nodes}, func(output io.Writer) {
 		printRow(output, "NODE", "ADDRESS", "HTTP", "LOG")

@@ -27,7 +27,9 @@ func newClusterStatusCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := options.printResult(command, cluster, func(output io.Writer) { printCluster(output, cluster) }); err != nil {
+			if err := options.printResult(command, cluster, func(output io.Writer) {
+				printCluster(output, cluster)
+			}); err != nil {
 				return err
 			}
 			if reason := adminclient.DescribeUnavailability(cluster); check && reason != "" {
@@ -37,11 +39,14 @@ func newClusterStatusCommand(options *globalOptions) *cobra.Command {
 		}),
 	}
 	command.Flags().BoolVar(&check, "check", false, "exit with code 4 unless every shard serves")
-	command.Flags().BoolVar(&wait, "wait", false, "first wait until every shard serves and every voter is current, so that a node can be stopped")
+	command.Flags().BoolVar(&wait, "wait", false,
+		"first wait until every shard serves and every voter is current, so that a node can be stopped")
 	return command
 }
 
-func getClusterStatus(command *cobra.Command, admin *adminclient.Client, waitsForHealth bool) (cluster *pb.GetClusterResponse, err error) {
+func getClusterStatus(
+	command *cobra.Command, admin *adminclient.Client, waitsForHealth bool,
+) (cluster *pb.GetClusterResponse, err error) {
 	request := &pb.GetClusterRequest{CheckShards: true}
 	if !waitsForHealth {
 		return admin.GetCluster(command.Context(), request)
@@ -88,7 +93,8 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 		case !status.Live:
 			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-")
 		default:
-			cells = append(cells, "yes", load.GetReplicaCount(), load.GetLeaderCount(), formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()))
+			cells = append(cells, "yes", load.GetReplicaCount(), load.GetLeaderCount(),
+				formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()))
 		}
 		printRow(output, cells...)
 	}

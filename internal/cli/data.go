@@ -16,7 +16,8 @@ import (
 func newDataCommands(options *globalOptions) []*cobra.Command {
 	return []*cobra.Command{
 		newGetCommand(options), newScanCommand(options),
-		newPutCommand(options), newDeleteCommand(options), newIncrCommand(options), newTTLCommand(options), newTxnCommand(options),
+		newPutCommand(options), newDeleteCommand(options), newIncrCommand(options),
+		newTTLCommand(options), newTxnCommand(options),
 		newImportCommand(options), newExportCommand(options), newBackupCommand(options), newRestoreCommand(options),
 	}
 }

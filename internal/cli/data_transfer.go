@@ -162,7 +162,8 @@ keeps serving, and shards may split or move meanwhile. It needs the admin role.`
 		Args: cobra.ExactArgs(1),
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
-				_, err := backup.Create(command.Context(), backup.ClusterSource{Admin: admin, Dial: options.dialAdmin}, arguments[0], progress)
+				_, err := backup.Create(command.Context(), backup.ClusterSource{Admin: admin, Dial: options.dialAdmin},
+					arguments[0], progress)
 				return err
 			})
 			if err != nil {
@@ -204,7 +205,9 @@ number of nodes and shards. Keep other writers away until it has finished.`,
 			if _, err := runTransfer(command, "verified", verify); err != nil {
 				return err
 			}
-			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error { return verified.Restore(ctx, store, progress) })
+			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error {
+				return verified.Restore(ctx, store, progress)
+			})
 			if err != nil {
 				return err
 			}

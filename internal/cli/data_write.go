@@ -29,7 +29,8 @@ type writeOutput struct {
 
 // setWriteAction makes command run the transaction that buildOps returns.
 func (o *globalOptions) setWriteAction(command *cobra.Command, buildOps func(arguments []string) ([]client.Op, error)) {
-	idempotencyKey := command.Flags().String("idempotency-key", "", "for 10 minutes, repeating the command with this key returns the first result")
+	idempotencyKey := command.Flags().String("idempotency-key", "",
+		"for 10 minutes, repeating the command with this key returns the first result")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ops, err := buildOps(arguments)
 		if err != nil {
@@ -74,7 +75,10 @@ func (o *globalOptions) printWrite(command *cobra.Command, result client.Result,
 
 // setKeyWriteAction is setWriteAction for a command whose first argument is a
 // key, on which flags set conditions.
-func (o *globalOptions) setKeyWriteAction(command *cobra.Command, encoding *argumentEncoding, buildOp func(key string, rest []string, options []client.Option) (client.Op, error)) {
+func (o *globalOptions) setKeyWriteAction(
+	command *cobra.Command, encoding *argumentEncoding,
+	buildOp func(key string, rest []string, options []client.Option) (client.Op, error),
+) {
 	flags := command.Flags()
 	ifAbsent := flags.Bool("if-absent", false, "only if the key has no record")
 	ifPresent := flags.Bool("if-present", false, "only if the key has a record")
@@ -114,7 +118,8 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 	}
 	encoding := addEncodingFlag(command)
 	ttl := command.Flags().Duration("ttl", 0, "expire the record after this long")
-	valueFile := command.Flags().String("value-file", "", "read the value's bytes from this file, or from standard input if it is -")
+	valueFile := command.Flags().String("value-file", "",
+		"read the value's bytes from this file, or from standard input if it is -")
 	options.setKeyWriteAction(command, encoding, func(key string, rest []string, options []client.Option) (client.Op, error) {
 		options = appendIf(options, command.Flags().Changed("ttl"), client.WithTTL(*ttl))
 		switch {
@@ -132,7 +137,8 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 
 func newDeleteCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "delete KEY", Short: "Delete a key", Args: cobra.ExactArgs(1)}
-	options.setKeyWriteAction(command, addEncodingFlag(command), func(key string, _ []string, options []client.Option) (client.Op, error) {
+	encoding := addEncodingFlag(command)
+	options.setKeyWriteAction(command, encoding, func(key string, _ []string, options []client.Option) (client.Op, error) {
 		return client.OpDelete(key, options...), nil
 	})
 	return command
@@ -154,7 +160,8 @@ A negative DELTA looks like a flag, so pass it with --by.`,
 	lowest := flags.Int64("min", 0, "the lowest allowed sum")
 	highest := flags.Int64("max", 0, "the highest allowed sum")
 	ttl := flags.Duration("ttl", 0, "expire the record after this long; by default it keeps its TTL")
-	options.setKeyWriteAction(command, addEncodingFlag(command), func(key string, rest []string, options []client.Option) (_ client.Op, err error) {
+	encoding := addEncodingFlag(command)
+	options.setKeyWriteAction(command, encoding, func(key string, rest []string, options []client.Option) (_ client.Op, err error) {
 		if len(rest) > 0 {
 			if flags.Changed("by") {
 				return client.Op{}, newUsageError("give DELTA or --by, not both")
@@ -180,7 +187,8 @@ func newTTLCommand(options *globalOptions) *cobra.Command {
 		Args: cobra.RangeArgs(1, 2),
 	}
 	remove := command.Flags().Bool("remove", false, "make the record permanent")
-	options.setKeyWriteAction(command, addEncodingFlag(command), func(key string, rest []string, options []client.Option) (_ client.Op, err error) {
+	encoding := addEncodingFlag(command)
+	options.setKeyWriteAction(command, encoding, func(key string, rest []string, options []client.Option) (_ client.Op, err error) {
 		if *remove == (len(rest) > 0) {
 			return client.Op{}, newUsageError("give either DURATION or --remove")
 		}

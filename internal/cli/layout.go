@@ -24,7 +24,8 @@ type shardLayout struct {
 }
 
 func (l *shardLayout) addFlags(command *cobra.Command) {
-	command.Flags().IntVar(&l.shardCount, "shards", 1, "number of initial shards, spread evenly over keys of digits and lower-case letters")
+	command.Flags().IntVar(&l.shardCount, "shards", 1,
+		"number of initial shards, spread evenly over keys of digits and lower-case letters")
 	command.Flags().StringSliceVar(&l.splitKeys, "split-keys", nil, "first key of each initial shard but the first")
 	command.MarkFlagsMutuallyExclusive("shards", "split-keys")
 }

@@ -22,7 +22,8 @@ func newNodeCommand(options *globalOptions) *cobra.Command {
 		newNodeStatusCommand(options),
 		newNodeStateCommand(options, "drain", "Move every replica off a node", pb.Node_STATE_DRAINING),
 		newNodeStateCommand(options, "undrain", "Let a drained node hold replicas again", pb.Node_STATE_ACTIVE),
-		newNodeStateCommand(options, "remove", "Drain a node, live or dead, and retire its ID permanently", pb.Node_STATE_REMOVED),
+		newNodeStateCommand(options, "remove", "Drain a node, live or dead, and retire its ID permanently",
+			pb.Node_STATE_REMOVED),
 		newConfirmDiskCommand(options),
 	)
 	return command
@@ -45,8 +46,10 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 				printRow(output, "Version:", node.Version)
 				printRow(output, "Replicas:", fmt.Sprintf("%d, leading %d", load.GetReplicaCount(), load.GetLeaderCount()))
 				printRow(output, "CPU:", formatPercent(load.GetCpuUtilization()))
-				printRow(output, "Memory:", fmt.Sprintf("%s, peak %s", humanize.IBytes(node.RssBytes), humanize.IBytes(node.PeakRssBytes)))
-				printRow(output, "Disk:", fmt.Sprintf("%s free of %s", humanize.IBytes(load.GetDiskFreeBytes()), humanize.IBytes(load.GetDiskTotalBytes())))
+				printRow(output, "Memory:",
+					fmt.Sprintf("%s, peak %s", humanize.IBytes(node.RssBytes), humanize.IBytes(node.PeakRssBytes)))
+				printRow(output, "Disk:", fmt.Sprintf("%s free of %s",
+					humanize.IBytes(load.GetDiskFreeBytes()), humanize.IBytes(load.GetDiskTotalBytes())))
 				printUnavailable(output, node.UnavailableReplicas)
 			})
 		}),
@@ -55,7 +58,9 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 
 // withNode adapts a command for one node to cobra's RunE. The node is the one
 // that the optional NODE_ID argument names, else the first of --endpoints.
-func (o *globalOptions) withNode(run func(*cobra.Command, *adminclient.Client, *pb.GetNodeResponse) error) func(*cobra.Command, []string) error {
+func (o *globalOptions) withNode(
+	run func(*cobra.Command, *adminclient.Client, *pb.GetNodeResponse) error,
+) func(*cobra.Command, []string) error {
 	return o.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) (err error) {
 		target := &pb.Node{Address: o.endpoints[0]}
 		if len(arguments) > 0 {
@@ -73,7 +78,8 @@ func (o *globalOptions) withNode(run func(*cobra.Command, *adminclient.Client, *
 			return err
 		}
 		if target.Id != 0 && node.Node.Id != target.Id {
-			return withExitCode(exitUnavailable, fmt.Errorf("node %d is not running; its address %s answers as node %d", target.Id, target.Address, node.Node.Id))
+			return withExitCode(exitUnavailable,
+				fmt.Errorf("node %d is not running; its address %s answers as node %d", target.Id, target.Address, node.Node.Id))
 		}
 		return run(command, direct, node)
 	})
@@ -166,7 +172,8 @@ func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64)
 		return len(remaining) == 0 && node.Load.GetReplicaCount() == 0, nil
 	})
 	if ctx.Err() != nil || adminclient.IsTransient(err) {
-		return fmt.Errorf("stopped following the drain, which continues until `splitkv node undrain %d`: %w", nodeID, cmp.Or(err, ctx.Err()))
+		return fmt.Errorf("stopped following the drain, which continues until `splitkv node undrain %d`: %w",
+			nodeID, cmp.Or(err, ctx.Err()))
 	}
 	return err
 }
@@ -195,7 +202,8 @@ otherwise acknowledged writes can be lost.`,
 				return err
 			}
 			return options.printResult(command, response, func(output io.Writer) {
-				fmt.Fprintf(output, "Confirmed the disk of node %d. Replicas that were recovering: %d.\n", node.Node.Id, response.ReplicaCount)
+				fmt.Fprintf(output, "Confirmed the disk of node %d. Replicas that were recovering: %d.\n",
+					node.Node.Id, response.ReplicaCount)
 			})
 		}),
 	}

@@ -48,12 +48,15 @@ leaderships, finishes its requests and exits.`,
 	defaults := replica.Config{}.WithDefaults()
 	config.SplitBufferDiskBytes, config.AutoSplitBytes = defaults.SplitBufferDiskBytes, defaults.AutoSplitBytes
 	config.SnapshotBytesPerSecond = defaults.SnapshotBytesPerSecond
-	config.CacheBytes, config.TableIndexBytes = storage.DefaultBlockCacheBytes+storage.DefaultRowCacheBytes, storage.DefaultTableIndexBytes
+	config.CacheBytes = storage.DefaultBlockCacheBytes + storage.DefaultRowCacheBytes
+	config.TableIndexBytes = storage.DefaultTableIndexBytes
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the node's data")
 	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "host:port for clients and other nodes")
-	flags.StringVar(&config.AdvertiseAddress, "advertise", "", "host:port at which others reach the node (default: --listen, with the host name for a wildcard)")
-	flags.StringVar(&config.HTTPListenAddress, "http-listen", "", "host:port for the dashboard, metrics and health checks (default: off)")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "",
+		"host:port at which others reach the node (default: --listen, with the host name for a wildcard)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "",
+		"host:port for the dashboard, metrics and health checks (default: off)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "host:port of other nodes; may include this one")
 	flags.StringVar(&config.ClusterID, "cluster-id", "", "refuse to be part of any other cluster")
 	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "directory with ca.crt, node.crt and node.key; turns on mutual TLS")
@@ -61,12 +64,15 @@ leaderships, finishes its requests and exits.`,
 	flags.StringVar(&config.Machine, "machine", "", "label of nodes that fail together (default: the host name)")
 	flags.StringVar(&config.Zone, "zone", "", "label of machines that fail together")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached rows and blocks")
-	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size", "memory for the filters and indexes of table files, about 1.5% of the data that is read")
-	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle", "cap on the bytes written per second, to model a slow disk")
+	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size",
+		"memory for the filters and indexes of table files, about 1.5% of the data that is read")
+	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
+		"cap on the bytes written per second, to model a slow disk")
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")
 	flags.Var((*byteSize)(&config.AutoSplitBytes), "auto-split-size", "size at which a shard splits by itself")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "cap on the bytes per second of moved replicas")
-	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", directory.DefaultDeadNodeTimeout, "silence after which a node's replicas are rebuilt elsewhere")
+	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", directory.DefaultDeadNodeTimeout,
+		"silence after which a node's replicas are rebuilt elsewhere")
 	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
 	flags.StringVar(&logFormat, "log-format", outputText, "text or json")
 	flags.StringVar(&config.SeedDirectory, "seed-dir", "", "table files with which a founder's user shard starts")

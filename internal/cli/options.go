@@ -86,11 +86,15 @@ func (o *globalOptions) dialAdmin(endpoints ...string) (*adminclient.Client, err
 	if err != nil {
 		return nil, err
 	}
-	return adminclient.New(adminclient.Options{Endpoints: endpoints, TLS: tlsConfig, DialTimeout: o.dialTimeout, CallTimeout: o.commandTimeout})
+	return adminclient.New(adminclient.Options{
+		Endpoints: endpoints, TLS: tlsConfig, DialTimeout: o.dialTimeout, CallTimeout: o.commandTimeout,
+	})
 }
 
 // withAdmin adapts a command that needs a client of --endpoints to cobra's RunE.
-func (o *globalOptions) withAdmin(run func(*cobra.Command, *adminclient.Client, []string) error) func(*cobra.Command, []string) error {
+func (o *globalOptions) withAdmin(
+	run func(*cobra.Command, *adminclient.Client, []string) error,
+) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
 		admin, err := o.dialAdmin(o.endpoints...)
 		if err != nil {

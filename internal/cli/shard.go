@@ -32,7 +32,9 @@ func newShardCommand(options *globalOptions) *cobra.Command {
 }
 
 // withShard adapts a command whose one argument is a shard ID to cobra's RunE.
-func (o *globalOptions) withShard(run func(*cobra.Command, *adminclient.Client, uint64) error) func(*cobra.Command, []string) error {
+func (o *globalOptions) withShard(
+	run func(*cobra.Command, *adminclient.Client, uint64) error,
+) func(*cobra.Command, []string) error {
 	return o.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 		shardID, err := parseID("SHARD_ID", arguments[0])
 		if err != nil {
@@ -78,7 +80,9 @@ func newShardListCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			slices.SortStableFunc(listing.Shards, func(a, b *pb.ShardStatus) int { return cmp.Compare(getRank(b.Load), getRank(a.Load)) })
+			slices.SortStableFunc(listing.Shards, func(a, b *pb.ShardStatus) int {
+				return cmp.Compare(getRank(b.Load), getRank(a.Load))
+			})
 			if limit > 0 {
 				listing.Shards = listing.Shards[:min(limit, uint(len(listing.Shards)))]
 			}
@@ -117,7 +121,8 @@ func printShardTable(output io.Writer, shards ...*pb.ShardStatus) {
 			hottest = quoteKey(hot[0].Partition) + " " + formatPercent(hot[0].Share)
 		}
 		printRow(output, shard.GetId(), keyRange, status.GetRoute().GetLeaderNodeId(), formatReplicas(shard),
-			int64(load.GetWritesPerSecond()), int64(load.GetReadsPerSecond()), humanize.IBytes(load.GetDiskBytes()), hottest, describeShardState(status))
+			int64(load.GetWritesPerSecond()), int64(load.GetReadsPerSecond()),
+			humanize.IBytes(load.GetDiskBytes()), hottest, describeShardState(status))
 	}
 }
 

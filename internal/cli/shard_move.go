@@ -40,7 +40,9 @@ func newShardMoveCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func waitForMove(command *cobra.Command, admin *adminclient.Client, move *pb.MoveShardRequest) (status *pb.ShardStatus, err error) {
+func waitForMove(
+	command *cobra.Command, admin *adminclient.Client, move *pb.MoveShardRequest,
+) (status *pb.ShardStatus, err error) {
 	progress := newProgressPrinter(command)
 	defer progress.clear()
 	err = adminclient.Poll(command.Context(), func() (bool, error) {
@@ -54,7 +56,8 @@ func waitForMove(command *cobra.Command, admin *adminclient.Client, move *pb.Mov
 		return nil, fmt.Errorf("stopped following the move of shard %d: %w", move.ShardId, err)
 	}
 	shard := status.Route.Shard
-	if shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)) != nil || !shard.FindReplicaOnNode(ids.NodeID(move.ToNodeId)).IsVoter() {
+	if shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)) != nil ||
+		!shard.FindReplicaOnNode(ids.NodeID(move.ToNodeId)).IsVoter() {
 		return nil, fmt.Errorf("the move was given up; shard %d is on nodes %s", shard.Id, formatReplicas(shard))
 	}
 	return status, nil
@@ -67,7 +70,8 @@ func describeMove(status *pb.ShardStatus) string {
 		switch {
 		case shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter():
 		case replica.SnapshotTotalBytes > 0:
-			line += fmt.Sprintf(", snapshot %s of %s", humanize.IBytes(replica.SnapshotBytes), humanize.IBytes(replica.SnapshotTotalBytes))
+			line += fmt.Sprintf(", snapshot %s of %s",
+				humanize.IBytes(replica.SnapshotBytes), humanize.IBytes(replica.SnapshotTotalBytes))
 		case replica.MatchIndex > 0:
 			line += fmt.Sprintf(", log index %d of %d", replica.MatchIndex, max(replica.MatchIndex, status.AppliedIndex))
 		}

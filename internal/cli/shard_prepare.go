@@ -142,7 +142,9 @@ func (p *rangePreparation) chooseKeys(ctx context.Context, partCount int) ([][]b
 	if sample.rowCount > 0 {
 		chosen := sample.findQuantiles(partCount)
 		if len(chosen) == 0 {
-			return nil, withExitCode(exitConflict, fmt.Errorf("partition %s holds nearly all rows of the range and cannot be divided; give keys with --at", quoteKey(sample.partitions[0])))
+			return nil, withExitCode(exitConflict,
+				fmt.Errorf("partition %s holds nearly all rows of the range and cannot be divided; give keys with --at",
+					quoteKey(sample.partitions[0])))
 		}
 		return chosen, nil
 	}

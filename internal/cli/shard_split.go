@@ -44,7 +44,9 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 			if !request.DryRun && !detach {
 				return followSplit(command, options, admin, response.Split.Id)
 			}
-			return options.printResult(command, response, func(output io.Writer) { printSplitPlan(output, response, request.DryRun) })
+			return options.printResult(command, response, func(output io.Writer) {
+				printSplitPlan(output, response, request.DryRun)
+			})
 		}),
 	}
 	flags := command.Flags()
@@ -62,9 +64,11 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 func printSplitPlan(output io.Writer, response *pb.SplitShardResponse, isDryRun bool) {
 	split := response.Split
 	if isDryRun {
-		fmt.Fprintf(output, "Shard %d would split at %s (%s cut). Nothing changed.\n", split.ParentId, quoteKey(split.Key), formatCut(split.Cut))
+		fmt.Fprintf(output, "Shard %d would split at %s (%s cut). Nothing changed.\n",
+			split.ParentId, quoteKey(split.Key), formatCut(split.Cut))
 	} else {
-		fmt.Fprintf(output, "Split %d of shard %d began at %s. Follow it with: splitkv split status %[1]d --wait\n", split.Id, split.ParentId, quoteKey(split.Key))
+		fmt.Fprintf(output, "Split %d of shard %d began at %s. Follow it with: splitkv split status %[1]d --wait\n",
+			split.Id, split.ParentId, quoteKey(split.Key))
 	}
 	if share := response.LeftLoadShare; share != nil {
 		fmt.Fprintf(output, "Recent load divides %s left, %s right.\n", formatPercent(*share), formatPercent(1-*share))

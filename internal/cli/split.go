@@ -97,8 +97,10 @@ func newSplitListCommand(options *globalOptions) *cobra.Command {
 					if split.Automatic {
 						origin = "automatic"
 					}
-					printRow(output, split.Id, formatEnum(split.State), split.ParentId, joinIDs(split.LeftId, split.RightId), quoteKey(split.Key),
-						formatCut(split.Cut), origin, ids.Timestamp(split.BeginTimeMicros).Time().Format(time.RFC3339), formatSplitDuration(split), split.AbortReason)
+					printRow(output, split.Id, formatEnum(split.State), split.ParentId,
+						joinIDs(split.LeftId, split.RightId), quoteKey(split.Key),
+						formatCut(split.Cut), origin, ids.Timestamp(split.BeginTimeMicros).Time().Format(time.RFC3339),
+						formatSplitDuration(split), split.AbortReason)
 				}
 			})
 		}),
@@ -157,13 +159,15 @@ func describeSplitProgress(response *pb.GetSplitResponse) string {
 	leader := response.Progress[0]
 	return prefix + fmt.Sprintf("%s, backlog %s, replay %s against arrival %s, %d of %d replicas ready, time left %s",
 		formatPhase(leader), humanize.IBytes(leader.BacklogBytes), formatByteRate(leader.ReplayBytesPerSecond),
-		formatByteRate(leader.ArrivalBytesPerSecond), readyCount, max(len(split.NodeIds), len(response.Progress)), formatTimeLeft(leader))
+		formatByteRate(leader.ArrivalBytesPerSecond), readyCount, max(len(split.NodeIds), len(response.Progress)),
+		formatTimeLeft(leader))
 }
 
 func printSplit(command *cobra.Command, options *globalOptions, response *pb.GetSplitResponse) error {
 	return options.printResult(command, response, func(output io.Writer) {
 		split := response.Split
-		fmt.Fprintf(output, "Split %d of shard %d at %s (%s cut) ", split.Id, split.ParentId, quoteKey(split.Key), formatCut(split.Cut))
+		fmt.Fprintf(output, "Split %d of shard %d at %s (%s cut) ",
+			split.Id, split.ParentId, quoteKey(split.Key), formatCut(split.Cut))
 		switch split.State {
 		case pb.Split_STATE_COMPLETED:
 			fmt.Fprintf(output, "completed in %s: shards %d and %d\n", formatSplitDuration(split), split.LeftId, split.RightId)
@@ -173,12 +177,14 @@ func printSplit(command *cobra.Command, options *globalOptions, response *pb.Get
 			fmt.Fprintln(output, "is running")
 		}
 		if len(response.Progress) > 0 {
-			printRow(output, "NODE", "PHASE", "BACKLOG", "REPLAY", "ARRIVAL", "BUFFER MEMORY", "BUFFER DISK", "TIME LEFT", "ERROR")
+			printRow(output, "NODE", "PHASE", "BACKLOG", "REPLAY", "ARRIVAL", "BUFFER MEMORY",
+				"BUFFER DISK", "TIME LEFT", "ERROR")
 		}
 		for _, progress := range response.Progress {
 			printRow(output, progress.NodeId, formatPhase(progress), humanize.IBytes(progress.BacklogBytes),
 				formatByteRate(progress.ReplayBytesPerSecond), formatByteRate(progress.ArrivalBytesPerSecond),
-				humanize.IBytes(progress.BufferMemoryBytes), humanize.IBytes(progress.BufferDiskBytes), formatTimeLeft(progress), progress.Error)
+				humanize.IBytes(progress.BufferMemoryBytes), humanize.IBytes(progress.BufferDiskBytes),
+				formatTimeLeft(progress), progress.Error)
 		}
 		printVerifications(output, response.Verifications)
 	})

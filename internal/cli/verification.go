@@ -32,13 +32,16 @@ func checkVerifications(verifications []*pb.Verification) (err error) {
 	for _, verification := range verifications {
 		switch {
 		case verification.Error != "" && verification.Index == 0:
-			err = withExitCode(exitUnavailable, fmt.Errorf("node %d was not verified: %s", verification.NodeId, verification.Error))
+			err = withExitCode(exitUnavailable,
+				fmt.Errorf("node %d was not verified: %s", verification.NodeId, verification.Error))
 		case verification.Error != "":
-			return withExitCode(exitViolation, fmt.Errorf("verification failed on node %d: %s", verification.NodeId, verification.Error))
+			return withExitCode(exitViolation,
+				fmt.Errorf("verification failed on node %d: %s", verification.NodeId, verification.Error))
 		case first == nil:
 			first = verification
 		case len(first.Digest) > 0 && string(first.Digest) != string(verification.Digest):
-			return withExitCode(exitViolation, fmt.Errorf("the replicas on nodes %d and %d differ at index %d", first.NodeId, verification.NodeId, first.Index))
+			return withExitCode(exitViolation,
+				fmt.Errorf("the replicas on nodes %d and %d differ at index %d", first.NodeId, verification.NodeId, first.Index))
 		}
 	}
 	return err

@@ -80,7 +80,8 @@ func (c *Config) Complete() error {
 			c.AdvertiseAddress = net.JoinHostPort(hostName, strconv.Itoa(listen.Port))
 		}
 	}
-	if host, port, err := net.SplitHostPort(c.AdvertiseAddress); err != nil || host == "" || port == "" || net.ParseIP(host).IsUnspecified() {
+	if host, port, err := net.SplitHostPort(c.AdvertiseAddress); err != nil || host == "" ||
+		port == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("--advertise is %q; expected the host:port at which other nodes reach this one", c.AdvertiseAddress)
 	}
 	return nil
@@ -92,7 +93,8 @@ func (c *Config) resolveListenAddress(flagName, address string) (*net.TCPAddr, e
 		return nil, fmt.Errorf("%s: %w", flagName, err)
 	}
 	if !resolved.IP.IsLoopback() && c.CertsDirectory == "" && !c.Insecure {
-		return nil, fmt.Errorf("%s %s is reachable beyond loopback, where anyone could read, write and administer; set --certs-dir for TLS, or pass --insecure", flagName, address)
+		return nil, fmt.Errorf("%s %s is reachable beyond loopback, where anyone could read, write and administer; "+
+			"set --certs-dir for TLS, or pass --insecure", flagName, address)
 	}
 	return resolved, nil
 }

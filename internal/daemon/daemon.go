@@ -80,7 +80,9 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer runtime.Close()
 	usage := startUsageMonitor()
 	defer usage.stop()
-	d.transport = transport.New(transport.Options{Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress})
+	d.transport = transport.New(transport.Options{
+		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress,
+	})
 	defer d.transport.Close()
 
 	if d.node, err = node.Open(d.newNodeOptions(runtime, witness, usage)); err != nil {
@@ -101,7 +103,8 @@ func (d *daemon) checkCluster(ctx context.Context) error {
 		_, err = formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
 	}
 	if err != nil {
-		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w", ErrWrongCluster, d.config.DataDirectory, clusterID, err)
+		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w",
+			ErrWrongCluster, d.config.DataDirectory, clusterID, err)
 	}
 	return nil
 }
@@ -123,7 +126,10 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usa
 		GetCPUUtilization: usage.getCPUUtilization,
 		MaxOpenFiles:      d.maxOpenFiles,
 		OnFailure:         d.exit,
-		Storage:           storage.Options{BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4, TableIndexBytes: config.TableIndexBytes},
+		Storage: storage.Options{
+			BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4,
+			TableIndexBytes: config.TableIndexBytes,
+		},
 		Config: replica.Config{
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
 			AutoSplitBytes:         config.AutoSplitBytes,
@@ -188,7 +194,8 @@ func (d *daemon) serve(ctx context.Context) error {
 	if config.FaultInput != nil {
 		go d.injectFaults()
 	}
-	config.Logger.Info("listening", "address", listener.Addr().String(), "http", httpAddress, "tls", d.credentials != nil, "version", buildinfo.GetVersion())
+	config.Logger.Info("listening", "address", listener.Addr().String(), "http", httpAddress,
+		"tls", d.credentials != nil, "version", buildinfo.GetVersion())
 	if wasMember {
 		if err = d.start(); err == nil {
 			d.learnAddresses(ctx)

@@ -35,9 +35,11 @@ type gcPacer struct {
 func (p *gcPacer) update(allocatedBytes, liveBytes uint64, coreCount int) bool {
 	demand := float64(allocatedBytes-p.allocatedBytes) * float64(gcInterval/sampleInterval)
 	p.allocatedBytes = allocatedBytes
-	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay), float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
+	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay),
+		float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
 	percent := max(defaultGCPercent, int(100*p.headroomBytes/float64(max(liveBytes, minHeapBytes))))
-	if isSmall := 4*max(percent, p.percent) < 5*min(percent, p.percent); percent == p.percent || isSmall && percent != defaultGCPercent {
+	if isSmall := 4*max(percent, p.percent) < 5*min(percent, p.percent); percent == p.percent ||
+		isSmall && percent != defaultGCPercent {
 		return false
 	}
 	p.percent = percent

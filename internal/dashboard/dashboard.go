@@ -52,8 +52,9 @@ func NewHandler(source Source) http.Handler {
 	})
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		header := writer.Header()
-		header.Set("Content-Security-Policy", "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "+
-			"base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'")
+		header.Set("Content-Security-Policy",
+			"default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; img-src data:; "+
+				"base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'")
 		header.Set("X-Content-Type-Options", "nosniff")
 		header.Set("Cache-Control", "no-store")
 		mux.ServeHTTP(writer, request)

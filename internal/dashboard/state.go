@@ -99,7 +99,10 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 		return nil, err
 	}
 
-	s := &state{ClusterID: cluster.ClusterId, AutomationFrozen: cluster.AutomationFrozen, SystemLeader: cluster.SystemLeaderNodeId}
+	s := &state{
+		ClusterID: cluster.ClusterId, AutomationFrozen: cluster.AutomationFrozen,
+		SystemLeader: cluster.SystemLeaderNodeId,
+	}
 	for _, status := range cluster.Nodes {
 		if status.Node.State != pb.Node_STATE_REMOVED {
 			s.Nodes = append(s.Nodes, newNode(status))
@@ -138,7 +141,8 @@ func (s *state) addShard(status *pb.ShardStatus) {
 		end = quoteKey(descriptor.End)
 	}
 	added := shard{
-		ID: descriptor.GetId(), Range: fmt.Sprintf("[%s, %s)", quoteKey(descriptor.GetStart()), end), Leader: status.Route.GetLeaderNodeId(),
+		ID: descriptor.GetId(), Range: fmt.Sprintf("[%s, %s)", quoteKey(descriptor.GetStart()), end),
+		Leader:    status.Route.GetLeaderNodeId(),
 		WriteRate: load.GetWritesPerSecond(), ReadRate: load.GetReadsPerSecond(), DiskBytes: load.GetDiskBytes(),
 		Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING, Unavailable: status.UnavailableReason,
 	}
@@ -148,7 +152,8 @@ func (s *state) addShard(status *pb.ShardStatus) {
 	}
 	for _, hot := range load.GetHotPartitions() {
 		s.HotPartitions = append(s.HotPartitions, hotPartition{
-			Partition: quoteKey(hot.Partition), ShardID: added.ID, Share: hot.Share, RequestRate: hot.Share * (added.WriteRate + added.ReadRate),
+			Partition: quoteKey(hot.Partition), ShardID: added.ID, Share: hot.Share,
+			RequestRate: hot.Share * (added.WriteRate + added.ReadRate),
 		})
 	}
 }
@@ -156,7 +161,8 @@ func (s *state) addShard(status *pb.ShardStatus) {
 func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 	s := split{
 		ID: record.Id, ParentID: record.ParentId, ChildIDs: [2]uint64{record.LeftId, record.RightId}, Key: quoteKey(record.Key),
-		Cut: formatEnum(cmp.Or(record.Cut, pb.Cut_CUT_LINK), "CUT_"), State: formatEnum(record.State, "STATE_"), AbortReason: record.AbortReason,
+		Cut: formatEnum(cmp.Or(record.Cut, pb.Cut_CUT_LINK), "CUT_"), State: formatEnum(record.State, "STATE_"),
+		AbortReason: record.AbortReason,
 	}
 	if record.BeginTimeMicros != 0 {
 		s.Seconds = float64(max(0, record.EndTimeMicros-record.BeginTimeMicros)) / 1e6
@@ -165,7 +171,8 @@ func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 		s.Replicas = append(s.Replicas, progress{
 			NodeID: replica.NodeId, Phase: formatEnum(replica.Phase, "SPLIT_PHASE_"),
 			CutBytes: replica.CutBytes, CutTotalBytes: replica.CutTotalBytes, BacklogBytes: replica.BacklogBytes,
-			ArrivalRate: replica.ArrivalBytesPerSecond, ReplayRate: replica.ReplayBytesPerSecond, SecondsLeft: replica.SecondsLeft, Error: replica.Error,
+			ArrivalRate: replica.ArrivalBytesPerSecond, ReplayRate: replica.ReplayBytesPerSecond,
+			SecondsLeft: replica.SecondsLeft, Error: replica.Error,
 		})
 	}
 	return s

@@ -55,7 +55,8 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 		case entry.Node != nil:
 			c.addresses.register(entry.Node)
 			if entry.Node.Id == c.options.Self.Id && entry.Node.State == pb.Node_STATE_REMOVED {
-				c.options.Logger.Error("this node was removed from the cluster and will get no replicas; stop it, or empty its data directory to join under a new ID", "node", entry.Node.Id)
+				c.options.Logger.Error("this node was removed from the cluster and will get no replicas; "+
+					"stop it, or empty its data directory to join under a new ID", "node", entry.Node.Id)
 			}
 		case entry.Route != nil:
 			c.options.Routes.Update(entry.Route)

@@ -51,7 +51,8 @@ func (c *caller) tick() {
 	now := c.service.getElapsed()
 	c.pending.retain(func(_ uint64, pending *pendingCall) bool {
 		if now >= pending.deadline {
-			pending.done(nil, status.Error(codes.Unavailable, "the system shard's leader did not answer; the request may still take effect"))
+			pending.done(nil, status.Error(codes.Unavailable,
+				"the system shard's leader did not answer; the request may still take effect"))
 		}
 		return now < pending.deadline
 	})

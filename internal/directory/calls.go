@@ -127,7 +127,9 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 	case state == pb.Node_STATE_REMOVED && status.Live && replicaCount > 0:
 		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
 	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < placement.ReplicationFactor:
-		return newRefusal(codes.FailedPrecondition, "draining node %d would leave %d active nodes, and shards need %d; add a node first", id, activeCount, placement.ReplicationFactor)
+		return newRefusal(codes.FailedPrecondition,
+			"draining node %d would leave %d active nodes, and shards need %d; add a node first",
+			id, activeCount, placement.ReplicationFactor)
 	}
 	l.registry.setNode(m, newNodeRecord(id, m.Node, state))
 	status.Node = m.Node

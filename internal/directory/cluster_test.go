@@ -43,7 +43,10 @@ type clusterOptions struct {
 }
 
 func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
-	c := &testCluster{clusterOptions: options, t: t, scheduler: sim.NewScheduler(options.seed), system: systemShard{values: map[string][]byte{}}}
+	c := &testCluster{
+		clusterOptions: options, t: t, scheduler: sim.NewScheduler(options.seed),
+		system: systemShard{values: map[string][]byte{}},
+	}
 	var records []*pb.Node
 	for index := range options.nodeCount {
 		records = append(records, c.newRecord(index))
@@ -199,7 +202,8 @@ func (c *testCluster) allocateSplit(n *testNode, parent *modelShard, automatic b
 		n.service.AllocateSplit(parent.descriptor.ShardID(), automatic, func(id ids.SplitID, left, right ids.ShardID, err error) {
 			// A key just after the start is inside every range that the tests create.
 			key := fmt.Appendf(slices.Clone(parent.descriptor.Start), "/%06d", 999_999-id)
-			done(&pb.Split{Id: uint64(id), ParentId: parent.descriptor.Id, LeftId: uint64(left), RightId: uint64(right), Key: key, Automatic: automatic}, err)
+			done(&pb.Split{Id: uint64(id), ParentId: parent.descriptor.Id, LeftId: uint64(left),
+				RightId: uint64(right), Key: key, Automatic: automatic}, err)
 		})
 	})
 }

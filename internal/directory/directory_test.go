@@ -254,7 +254,9 @@ func TestHealedPartitionStartsNoRepair(t *testing.T) {
 	for _, duration := range []time.Duration{DefaultDeadNodeTimeout - time.Second, 5 * time.Minute} {
 		c := newTestCluster(t, clusterOptions{nodeCount: 12, shardCount: 64})
 		// The leader keeps its quorum, so it runs throughout and sees every other node die.
-		inside := slices.DeleteFunc(c.shards.get(ids.SystemShard).listVoters(), func(n *testNode) bool { return n == c.getSystemLeader() })[:1]
+		inside := slices.DeleteFunc(c.shards.get(ids.SystemShard).listVoters(), func(n *testNode) bool {
+			return n == c.getSystemLeader()
+		})[:1]
 		inside = append(inside, c.getSystemLeader())
 		c.partition(inside...)
 		c.scheduler.RunFor(duration)
@@ -328,12 +330,16 @@ func TestRelayThatBecomesLeaderHandsOverItsGroup(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: minRelayedNodes + 8, shardCount: 4})
 	c.setFrozen(true)
 	system := c.shards.get(ids.SystemShard)
-	relay := c.getNode(c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool { return n.service.upstream.relayID != 0 })].service.upstream.relayID)
+	relay := c.getNode(c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
+		return n.service.upstream.relayID != 0
+	})].service.upstream.relayID)
 	system.execute(&peerpb.Command{Action: &peerpb.Command_Move{Move: &peerpb.Move{ToNodeId: relay.record.Id}}})
 	c.scheduler.RunFor(modelCopyDuration + time.Second)
 	system.setLeader(relay)
 	c.scheduler.RunFor(liveTimeout)
-	require.Len(t, slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool { return n.service.upstream.relayID != 0 }), 2, "only the leader and one relay report directly")
+	require.Len(t, slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool {
+		return n.service.upstream.relayID != 0
+	}), 2, "only the leader and one relay report directly")
 	for _, m := range relay.service.leader.registry.members {
 		require.True(t, m.isSynchronized)
 	}
@@ -364,7 +370,9 @@ func TestSeedReplays(t *testing.T) {
 
 func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	// Every fourth cluster is large enough for relays.
-	c := newTestCluster(t, clusterOptions{seed: seed, nodeCount: []int{3, 5, 9, minRelayedNodes + 4}[seed%4], shardCount: 8, zoneCount: int(seed % 3 * 2)})
+	c := newTestCluster(t, clusterOptions{
+		seed: seed, nodeCount: []int{3, 5, 9, minRelayedNodes + 4}[seed%4], shardCount: 8, zoneCount: int(seed % 3 * 2),
+	})
 	c.faultRate = 0.05
 	random := c.scheduler.Rand()
 	splitIDs, shardIDs := map[uint64]bool{}, map[uint64]bool{}
@@ -405,7 +413,8 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 			}
 		default:
 			if split, err := c.allocateSplit(n, s, c.draw(0.5)); err == nil {
-				require.False(t, splitIDs[split.Id] || shardIDs[split.LeftId] || shardIDs[split.RightId], "ID reused in %v", split)
+				require.False(t, splitIDs[split.Id] || shardIDs[split.LeftId] || shardIDs[split.RightId],
+					"ID reused in %v", split)
 				require.Greater(t, split.LeftId, uint64(9))
 				splitIDs[split.Id], shardIDs[split.LeftId], shardIDs[split.RightId] = true, true, true
 				s.beginSplit(split)
@@ -443,8 +452,12 @@ func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 func FuzzReceive(f *testing.F) {
 	shard := newShard(9, []ids.NodeID{1, 2, 77})
 	for _, message := range []*directorypb.Message{
-		{Reports: &directorypb.ReportBatch{Reports: []*directorypb.Report{{NodeId: 1, Sequence: 99, Shards: []*pb.ShardStatus{{Route: &pb.Route{Shard: shard}}}}}}},
-		{Update: &directorypb.Update{Page: &directorypb.Page{Through: 99, Entries: []*directorypb.Entry{{Revision: 99, Route: &pb.Route{Shard: shard}}}}}},
+		{Reports: &directorypb.ReportBatch{
+			Reports: []*directorypb.Report{{NodeId: 1, Sequence: 99, Shards: []*pb.ShardStatus{{Route: &pb.Route{Shard: shard}}}}},
+		}},
+		{Update: &directorypb.Update{
+			Page: &directorypb.Page{Through: 99, Entries: []*directorypb.Entry{{Revision: 99, Route: &pb.Route{Shard: shard}}}},
+		}},
 		{Call: &directorypb.Call{Request: &directorypb.Call_Scatter{Scatter: &pb.ScatterRequest{}}}},
 	} {
 		f.Add(encode(message))

@@ -148,7 +148,9 @@ func (n *testNode) ExecuteSystem(request *pb.Request, done func(*pb.Response)) {
 			done(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED})
 		case c.draw(c.faultRate):
 			if c.draw(0.7) {
-				c.scheduler.After(c.scheduler.DrawDuration(0, 3*time.Second)*time.Duration(c.scheduler.Rand().IntN(2)), func() { c.system.execute(request) })
+				c.scheduler.After(c.scheduler.DrawDuration(0, 3*time.Second)*time.Duration(c.scheduler.Rand().IntN(2)), func() {
+					c.system.execute(request)
+				})
 			}
 			done(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN})
 		default:
@@ -227,7 +229,8 @@ func (s *systemShard) execute(request *pb.Request) *pb.Response {
 		return response
 	}
 	for _, condition := range request.Txn.Conditions {
-		if value, exists := s.values[string(condition.Key)]; exists == (condition.Kind == pb.Condition_KIND_ABSENT) || !bytes.Equal(value, condition.Value) {
+		if value, exists := s.values[string(condition.Key)]; exists == (condition.Kind == pb.Condition_KIND_ABSENT) ||
+			!bytes.Equal(value, condition.Value) {
 			return &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: &pb.Record{Key: condition.Key, Value: value}}
 		}
 	}

@@ -41,9 +41,11 @@ type leader struct {
 func startLeader(service *Service, term ids.Term) *leader {
 	store := &store{service: service, term: term}
 	l := &leader{
-		service:    service,
-		store:      store,
-		registry:   registry{store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout, relays: map[relayGroup]*member{}},
+		service: service,
+		store:   store,
+		registry: registry{
+			store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout, relays: map[relayGroup]*member{},
+		},
 		splits:     splitHistory{store: store},
 		controller: placement.NewController(),
 	}
@@ -71,7 +73,8 @@ func (l *leader) load(stored *contents) {
 		}
 	}
 	l.isLoaded = true
-	s.options.Logger.Info("leading the directory", "term", l.store.term, "node_count", len(l.registry.members), "shard_count", len(l.shards.records.keys)-1)
+	s.options.Logger.Info("leading the directory", "term", l.store.term, "node_count", len(l.registry.members),
+		"shard_count", len(l.shards.records.keys)-1)
 	s.upstream.sendReport()
 	s.caller.resendAll()
 }
@@ -110,7 +113,8 @@ func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, r
 // getLeaderID returns the live node that claims to lead the shard, or zero. A
 // claim lapses when its node restarts, or sends a full report that omits it.
 func (l *leader) getLeaderID(record *shardRecord, now time.Duration) ids.NodeID {
-	if m := l.registry.find(record.reporterID); m != nil && m.isLive(now) && m.bootID == record.bootID && m.fullSequence <= record.sequence {
+	if m := l.registry.find(record.reporterID); m != nil && m.isLive(now) && m.bootID == record.bootID &&
+		m.fullSequence <= record.sequence {
 		return record.reporterID
 	}
 	return 0
@@ -142,7 +146,9 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 		Shards: make([]placement.Shard, len(l.shards.records.values)),
 	}
 	for index, m := range l.registry.members {
-		cluster.Nodes[index] = placement.Node{Node: m.Node, Health: l.registry.getHealth(m, now), LiveDuration: now - m.liveSince, Load: m.load}
+		cluster.Nodes[index] = placement.Node{
+			Node: m.Node, Health: l.registry.getHealth(m, now), LiveDuration: now - m.liveSince, Load: m.load,
+		}
 	}
 	for index, record := range l.shards.records.values {
 		status := record.status
@@ -158,7 +164,8 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 
 func (l *leader) execute(action placement.Action) {
 	s := l.service
-	logger := s.options.Logger.With("action", action.Kind, "shard", action.Shard, "from_node", action.From, "to_node", action.To, "reason", action.Reason)
+	logger := s.options.Logger.With("action", action.Kind, "shard", action.Shard,
+		"from_node", action.From, "to_node", action.To, "reason", action.Reason)
 	logger.Info("placement action started")
 	s.options.Host.ExecuteCommand(action.Command(), func(result *peerpb.CommandResult) {
 		if result.Code != 0 {

@@ -130,7 +130,9 @@ func (s *modelShard) startMove(move *peerpb.Move) {
 	s.scheduleMoveEnd(move)
 	if move.ToNodeId != 0 {
 		s.changeMembers(func(shard *pb.Shard) {
-			shard.Replicas = append(shard.Replicas, &pb.Replica{ReplicaId: shard.NextReplicaId, NodeId: move.ToNodeId, Role: pb.Replica_ROLE_LEARNER})
+			shard.Replicas = append(shard.Replicas, &pb.Replica{
+				ReplicaId: shard.NextReplicaId, NodeId: move.ToNodeId, Role: pb.Replica_ROLE_LEARNER,
+			})
 			shard.NextReplicaId++
 		})
 	}
@@ -159,7 +161,8 @@ func (s *modelShard) scheduleMoveEnd(move *peerpb.Move) {
 
 // beginSplit reports whether the shard could begin split.
 func (s *modelShard) beginSplit(split *pb.Split) bool {
-	if s.leader == nil || s.cancelMove != nil || s.split.GetState() == pb.Split_STATE_RUNNING || s.cluster.shards.get(s.descriptor.ShardID()) != s {
+	if s.leader == nil || s.cancelMove != nil || s.split.GetState() == pb.Split_STATE_RUNNING ||
+		s.cluster.shards.get(s.descriptor.ShardID()) != s {
 		return false
 	}
 	s.split = split.CloneVT()

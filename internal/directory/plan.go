@@ -55,7 +55,8 @@ func NewPlan(nodes []*pb.Node, splitKeys [][]byte) (*Plan, error) {
 	}
 	// Any founder may have to write the plan to the system shard, so its saved state must hold all of it.
 	if size := len(EncodeInitialState(plan)); size > maxStateBytes {
-		return nil, fmt.Errorf("%d nodes and %d split keys take %d bytes; the limit is %d", len(nodes), len(splitKeys), size, maxStateBytes)
+		return nil, fmt.Errorf("%d nodes and %d split keys take %d bytes; the limit is %d",
+			len(nodes), len(splitKeys), size, maxStateBytes)
 	}
 	return plan, nil
 }
@@ -82,7 +83,9 @@ func newInitialState(plan *Plan) *directorypb.State {
 func newShard(id ids.ShardID, voters []ids.NodeID) *pb.Shard {
 	shard := &pb.Shard{Id: uint64(id), Generation: 1, NextReplicaId: 1}
 	for _, nodeID := range voters {
-		shard.Replicas = append(shard.Replicas, &pb.Replica{ReplicaId: shard.NextReplicaId, NodeId: uint64(nodeID), Role: pb.Replica_ROLE_VOTER})
+		shard.Replicas = append(shard.Replicas, &pb.Replica{
+			ReplicaId: shard.NextReplicaId, NodeId: uint64(nodeID), Role: pb.Replica_ROLE_VOTER,
+		})
 		shard.NextReplicaId++
 	}
 	return shard

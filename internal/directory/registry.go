@@ -113,7 +113,12 @@ func (r *registry) recordReport(m *member, report *directorypb.Report, now time.
 		r.extendGrace(m.reportTime, now)
 	}
 	m.isSynchronized = report.Node != nil || m.isSynchronized && isSameBoot && report.Sequence == m.sequence+1
-	m.hasReported, m.bootID, m.sequence, m.load, m.reportTime, m.isReplaced = true, report.BootId, report.Sequence, report.Load, now, false
+	m.hasReported = true
+	m.bootID = report.BootId
+	m.sequence = report.Sequence
+	m.load = report.Load
+	m.reportTime = now
+	m.isReplaced = false
 	if report.Node != nil {
 		m.fullSequence = report.Sequence
 		r.setNode(m, newNodeRecord(ids.NodeID(m.Id), report.Node, m.State))
@@ -160,7 +165,8 @@ func (r *registry) assignRelay(m *member, isRelaying bool, now time.Duration) id
 	}
 	group := relayGroup{m.Zone, m.Id / relayGroupSpan}
 	relay := r.relays[group]
-	if relay == nil || relay == m || now-relay.directReportTime > heartbeatInterval+tickInterval || isRelaying && m.Id < relay.Id {
+	if relay == nil || relay == m || now-relay.directReportTime > heartbeatInterval+tickInterval ||
+		isRelaying && m.Id < relay.Id {
 		r.relays[group] = m
 		return 0
 	}

@@ -48,7 +48,9 @@ func newReporter(options *Options) *reporter {
 // isUrgent reports whether placement may need to relieve this node.
 func (r *reporter) isUrgent() bool {
 	return placement.IsUnderPressure(r.options.Host.GetLoad()) ||
-		slices.ContainsFunc(r.options.Host.ListLeaders(), func(status *pb.ShardStatus) bool { return placement.IsRefusing(status.Load) })
+		slices.ContainsFunc(r.options.Host.ListLeaders(), func(status *pb.ShardStatus) bool {
+			return placement.IsRefusing(status.Load)
+		})
 }
 
 // buildReport takes the number of records in the directory as the cluster's size.
@@ -56,14 +58,17 @@ func (r *reporter) buildReport(recordCount int) *directorypb.Report {
 	now := r.options.Runtime.Elapsed()
 	routineInterval := time.Duration(recordCount) * time.Second / routineStatusesPerSecond
 	r.sequence++
-	report := &directorypb.Report{NodeId: r.options.Self.Id, BootId: r.bootID, Sequence: r.sequence, Load: r.options.Host.GetLoad()}
+	report := &directorypb.Report{
+		NodeId: r.options.Self.Id, BootId: r.bootID, Sequence: r.sequence, Load: r.options.Host.GetLoad(),
+	}
 	if r.needsFullReport {
 		report.Node = r.options.Self
 	}
 	for _, status := range r.options.Host.ListLeaders() {
 		shard := r.shards.getOrCreate(status.Route.Shard.ShardID())
 		shard.sequence = r.sequence
-		if r.needsFullReport || hasStatusChanged(shard.status, status) || now-shard.sendTime >= routineInterval && hasLoadChanged(shard.status.Load, status.Load) {
+		if r.needsFullReport || hasStatusChanged(shard.status, status) ||
+			now-shard.sendTime >= routineInterval && hasLoadChanged(shard.status.Load, status.Load) {
 			shard.status, shard.sendTime = status, now
 			report.Shards = append(report.Shards, status)
 		}

@@ -32,9 +32,12 @@ func (s *Service) Join(node *pb.Node, token uint64, done func(id ids.NodeID, sta
 // AllocateSplit reserves the IDs of a split of parent and of its children. It
 // refuses an automatic split while automation is frozen (FailedPrecondition)
 // or Config.MaxAutomaticSplits are running (ResourceExhausted).
-func (s *Service) AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error)) {
+func (s *Service) AllocateSplit(
+	parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error),
+) {
 	request := &directorypb.AllocateSplit{ParentId: uint64(parent), Automatic: automatic}
-	s.call(&directorypb.Call{Request: &directorypb.Call_AllocateSplit{AllocateSplit: request}}, callTimeout, func(answer *directorypb.Answer, err error) {
+	call := &directorypb.Call{Request: &directorypb.Call_AllocateSplit{AllocateSplit: request}}
+	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) {
 		split := answer.GetSplit()
 		done(ids.SplitID(split.GetId()), ids.ShardID(split.GetLeftId()), ids.ShardID(split.GetRightId()), err)
 	})
@@ -42,21 +45,24 @@ func (s *Service) AllocateSplit(parent ids.ShardID, automatic bool, done func(sp
 
 // SetNodeState drains, reactivates or removes a node.
 func (s *Service) SetNodeState(request *pb.SetNodeStateRequest, done func(*pb.SetNodeStateResponse, error)) {
-	s.call(&directorypb.Call{Request: &directorypb.Call_SetNodeState{SetNodeState: request}}, callTimeout, func(answer *directorypb.Answer, err error) {
+	call := &directorypb.Call{Request: &directorypb.Call_SetNodeState{SetNodeState: request}}
+	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) {
 		done(&pb.SetNodeStateResponse{Status: answer.GetNode()}, err)
 	})
 }
 
 // SetAutomation freezes or resumes automatic splits, repair, relief and balance.
 func (s *Service) SetAutomation(request *pb.SetAutomationRequest, done func(*pb.SetAutomationResponse, error)) {
-	s.call(&directorypb.Call{Request: &directorypb.Call_SetAutomation{SetAutomation: request}}, callTimeout, func(_ *directorypb.Answer, err error) {
+	call := &directorypb.Call{Request: &directorypb.Call_SetAutomation{SetAutomation: request}}
+	s.call(call, callTimeout, func(_ *directorypb.Answer, err error) {
 		done(&pb.SetAutomationResponse{}, err)
 	})
 }
 
 // Scatter starts or continues to spread the shards of a range over the nodes.
 func (s *Service) Scatter(request *pb.ScatterRequest, done func(*pb.ScatterResponse, error)) {
-	s.call(&directorypb.Call{Request: &directorypb.Call_Scatter{Scatter: request}}, callTimeout, func(answer *directorypb.Answer, err error) {
+	call := &directorypb.Call{Request: &directorypb.Call_Scatter{Scatter: request}}
+	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) {
 		done(&pb.ScatterResponse{PendingCount: answer.GetPendingCount()}, err)
 	})
 }
@@ -64,7 +70,8 @@ func (s *Service) Scatter(request *pb.ScatterRequest, done func(*pb.ScatterRespo
 // PinShard asks placement to leave a shard where an operator is about to put
 // it. It has no effect while the system shard is down, as placement is too.
 func (s *Service) PinShard(id ids.ShardID) {
-	s.call(&directorypb.Call{Request: &directorypb.Call_PinShardId{PinShardId: uint64(id)}}, callTimeout, func(*directorypb.Answer, error) {})
+	call := &directorypb.Call{Request: &directorypb.Call_PinShardId{PinShardId: uint64(id)}}
+	s.call(call, callTimeout, func(*directorypb.Answer, error) {})
 }
 
 // GetCluster describes the nodes that have not been removed. If the leader does

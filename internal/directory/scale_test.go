@@ -41,7 +41,8 @@ func TestScaleLosingAZone(t *testing.T) {
 			var repairDuration time.Duration
 			repair := measure(c, func() { repairDuration = c.waitUntil("the shards are repaired", 10*time.Minute, c.isRepaired) })
 			t.Logf("repair: %v", repair)
-			t.Logf("repaired in %v, of which %v is the dead-node timeout, with %d moves and %d commands", repairDuration, DefaultDeadNodeTimeout, c.moveCount, c.commandCount)
+			t.Logf("repaired in %v, of which %v is the dead-node timeout, with %d moves and %d commands",
+				repairDuration, DefaultDeadNodeTimeout, c.moveCount, c.commandCount)
 			require.LessOrEqual(t, c.moveCount, len(c.shards.keys)*11/10, "about one move for each lost replica")
 			require.LessOrEqual(t, max(steady.leaderPeerCount, repair.leaderPeerCount), max(minRelayedNodes, nodeCount/10))
 			for _, s := range c.shards.values {
@@ -53,7 +54,9 @@ func TestScaleLosingAZone(t *testing.T) {
 			}
 			c.waitUntil("every feed is current", time.Minute, func() bool {
 				revision := c.getSystemLeader().service.leader.store.lastRevision
-				return !slices.ContainsFunc(c.listUpNodes(), func(n *testNode) bool { return n.service.cache.feed.revision != revision })
+				return !slices.ContainsFunc(c.listUpNodes(), func(n *testNode) bool {
+					return n.service.cache.feed.revision != revision
+				})
 			})
 		})
 	}
@@ -71,7 +74,8 @@ type costs struct {
 
 func (c costs) String() string {
 	return fmt.Sprintf("leader CPU %.2f%% of a core, in %.1f KB/s, out %.1f KB/s, %.1f txns/s, %d directory peers; other nodes' peers mean %.1f, max %d",
-		100*c.leaderCores, c.leaderInBytesPerSecond/1000, c.leaderOutBytesPerSecond/1000, c.txnsPerSecond, c.leaderPeerCount, c.meanPeerCount, c.maxPeerCount)
+		100*c.leaderCores, c.leaderInBytesPerSecond/1000, c.leaderOutBytesPerSecond/1000,
+		c.txnsPerSecond, c.leaderPeerCount, c.meanPeerCount, c.maxPeerCount)
 }
 
 // measure returns the costs of run to the node that leads the system shard at its end.
@@ -92,7 +96,8 @@ func measure(c *testCluster, run func()) costs {
 	cancel()
 	seconds, usage := (c.scheduler.Elapsed() - start).Seconds(), c.getSystemLeader().usage
 	result.leaderCores, result.txnsPerSecond = usage.cpu.Seconds()/seconds, float64(c.system.txnCount-txnCount)/seconds
-	result.leaderInBytesPerSecond, result.leaderOutBytesPerSecond = float64(usage.receivedBytes)/seconds, float64(usage.sentBytes)/seconds
+	result.leaderInBytesPerSecond = float64(usage.receivedBytes) / seconds
+	result.leaderOutBytesPerSecond = float64(usage.sentBytes) / seconds
 	return result
 }
 

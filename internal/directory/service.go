@@ -162,7 +162,8 @@ func (s *Service) Receive(from ids.NodeID, payload []byte) {
 		if err := message.UnmarshalVT(payload); err != nil {
 			s.options.Logger.Warn("dropped a malformed directory message", "from_node", from, "error", err)
 		} else if message.Format > format {
-			s.options.Logger.Warn("dropped a directory message of a newer format", "from_node", from, "format", message.Format, "max_format", format)
+			s.options.Logger.Warn("dropped a directory message of a newer format", "from_node", from,
+				"format", message.Format, "max_format", format)
 		} else {
 			s.dispatch(from, message)
 		}

@@ -34,7 +34,10 @@ func (h *splitHistory) allocate(parent ids.ShardID, automatic bool, now time.Dur
 	head := h.store.head
 	head.LastSplitId++
 	head.LastShardId += 2
-	split := &pb.Split{Id: head.LastSplitId, ParentId: uint64(parent), LeftId: head.LastShardId - 1, RightId: head.LastShardId, Automatic: automatic}
+	split := &pb.Split{
+		Id: head.LastSplitId, ParentId: uint64(parent), LeftId: head.LastShardId - 1, RightId: head.LastShardId,
+		Automatic: automatic,
+	}
 	*h.records.getOrCreate(ids.SplitID(split.Id)) = splitState{split: split, beginDeadline: now + beginTimeout}
 	h.store.putSplit(split)
 
@@ -55,7 +58,8 @@ func (h *splitHistory) countAutomatic(excluded ids.ShardID, now time.Duration) i
 	parents := map[uint64]bool{}
 	for _, state := range h.records.values {
 		split := state.split
-		isRunning := split.State == pb.Split_STATE_RUNNING || split.State == pb.Split_STATE_UNSPECIFIED && now < state.beginDeadline
+		isRunning := split.State == pb.Split_STATE_RUNNING ||
+			split.State == pb.Split_STATE_UNSPECIFIED && now < state.beginDeadline
 		if isRunning && split.Automatic && ids.ShardID(split.ParentId) != excluded {
 			parents[split.ParentId] = true
 		}
@@ -78,7 +82,8 @@ func (h *splitHistory) record(split *pb.Split) {
 // finishRunning sets the outcome of the running splits of parent that began before index limit.
 func (h *splitHistory) finishRunning(parent ids.ShardID, limit uint64, outcome pb.Split_State) {
 	for _, state := range h.records.values {
-		if ids.ShardID(state.split.ParentId) == parent && state.split.State == pb.Split_STATE_RUNNING && state.split.BeginIndex < limit {
+		if ids.ShardID(state.split.ParentId) == parent && state.split.State == pb.Split_STATE_RUNNING &&
+			state.split.BeginIndex < limit {
 			state.split = state.split.CloneVT()
 			state.split.State = outcome
 			h.store.putSplit(state.split)

@@ -232,7 +232,8 @@ func (s *store) execute(request *pb.Request, done func(*pb.Response)) {
 			case response.Outcome == pb.Outcome_OUTCOME_APPLIED || response.Outcome == pb.Outcome_OUTCOME_CONFLICT:
 				done(response)
 			default:
-				s.service.options.Logger.Debug("retrying a system shard request", "outcome", response.Outcome, "error", response.Failure.GetMessage())
+				s.service.options.Logger.Debug("retrying a system shard request",
+					"outcome", response.Outcome, "error", response.Failure.GetMessage())
 				s.service.after(storeRetryDelay, func() { s.execute(request, done) })
 			}
 		})

@@ -16,7 +16,8 @@ func GrowFileTable() {
 	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
 		return
 	}
-	if descriptor, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC, int(min(limit.Cur, reservedDescriptorCount))-1); err == nil {
+	if descriptor, err := unix.FcntlInt(os.Stderr.Fd(), unix.F_DUPFD_CLOEXEC,
+		int(min(limit.Cur, reservedDescriptorCount))-1); err == nil {
 		_ = unix.Close(descriptor) // the table keeps its size
 	}
 }

@@ -195,7 +195,9 @@ func TestConcurrentInitsFoundOneCluster(t *testing.T) {
 }
 
 func TestInitRefusesMoreReplicasThanOpenFilesAllow(t *testing.T) {
-	descriptions := []*formationpb.Description{{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * diskio.OpenFilesPerReplica}}
+	descriptions := []*formationpb.Description{
+		{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * diskio.OpenFilesPerReplica},
+	}
 	_, err := selectFounding(descriptions, nil)
 	require.NoError(t, err)
 	_, err = selectFounding(descriptions, [][]byte{[]byte("m")})

@@ -28,7 +28,8 @@ const (
 // Init founds a cluster on request.Addresses, this node and its join
 // addresses, or completes the founding that an earlier Init left unfinished.
 func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
-	descriptions, err := s.describeAll(ctx, slices.Concat(request.Addresses, []string{s.options.Self.Address}, s.options.JoinAddresses))
+	descriptions, err := s.describeAll(ctx,
+		slices.Concat(request.Addresses, []string{s.options.Self.Address}, s.options.JoinAddresses))
 	if err != nil {
 		return nil, err
 	}
@@ -57,14 +58,17 @@ func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb
 		return nil, err
 	}
 	err = forEachAddress(ctx, addresses, func(ctx context.Context, _ int, address string) error {
-		_, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Complete, &formationpb.CompleteRequest{ClusterId: founding.ClusterId})
+		_, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Complete,
+			&formationpb.CompleteRequest{ClusterId: founding.ClusterId})
 		return err
 	})
 	if err != nil {
 		return nil, err
 	}
 	// The plan also holds the system shard.
-	return &pb.InitClusterResponse{ClusterId: founding.ClusterId, Nodes: plan.GetNodes(), ShardCount: uint32(len(plan.GetShards()) - 1)}, nil
+	return &pb.InitClusterResponse{
+		ClusterId: founding.ClusterId, Nodes: plan.GetNodes(), ShardCount: uint32(len(plan.GetShards()) - 1),
+	}, nil
 }
 
 // describeAll returns one description for each distinct node, in the order of addresses.
@@ -73,7 +77,8 @@ func (s *Service) describeAll(ctx context.Context, addresses []string) ([]*forma
 	err := forEachAddress(ctx, addresses, func(ctx context.Context, index int, address string) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, startTimeout)
 		defer cancel()
-		all[index], err = callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Describe, &formationpb.DescribeRequest{}, grpc.WaitForReady(true))
+		all[index], err = callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Describe,
+			&formationpb.DescribeRequest{}, grpc.WaitForReady(true))
 		return err
 	})
 	if err != nil {
@@ -93,9 +98,12 @@ func (s *Service) describeAll(ctx context.Context, addresses []string) ([]*forma
 		case index < 0:
 			distinct = append(distinct, description)
 		case distinct[index].Record.GetDiskId() != diskID:
-			return nil, status.Errorf(codes.FailedPrecondition, "two nodes advertise the address %s; set --advertise on each", address)
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"two nodes advertise the address %s; set --advertise on each", address)
 		case distinct[index].Node.GetAddress() != address:
-			return nil, status.Errorf(codes.FailedPrecondition, "nodes %s and %s have copies of one data directory; empty one of them", distinct[index].Node.GetAddress(), address)
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"nodes %s and %s have copies of one data directory; empty one of them",
+				distinct[index].Node.GetAddress(), address)
 		}
 	}
 	return distinct, nil
@@ -149,7 +157,9 @@ func checkCapacity(plan *directory.Plan, descriptions []*formationpb.Description
 }
 
 // listFounderAddresses returns each founder's current address if it was described, else the plan's.
-func listFounderAddresses(founding *formationpb.Founding, plan *directory.Plan, descriptions []*formationpb.Description) []string {
+func listFounderAddresses(
+	founding *formationpb.Founding, plan *directory.Plan, descriptions []*formationpb.Description,
+) []string {
 	addresses := make([]string, len(founding.DiskIds))
 	for index, node := range plan.GetNodes() {
 		addresses[index] = node.Address
@@ -163,7 +173,9 @@ func listFounderAddresses(founding *formationpb.Founding, plan *directory.Plan, 
 }
 
 // forEachAddress makes every call, even after one has failed, and returns the first error.
-func forEachAddress(ctx context.Context, addresses []string, call func(ctx context.Context, index int, address string) error) error {
+func forEachAddress(
+	ctx context.Context, addresses []string, call func(ctx context.Context, index int, address string) error,
+) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelCalls)
 	for index, address := range addresses {

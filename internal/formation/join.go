@@ -27,7 +27,9 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 	addresses := s.options.JoinAddresses
 	// The token dies with the process. A stored one would let a restored copy
 	// of the empty directory claim the ID of a node that has since voted.
-	request := &formationpb.JoinRequest{Node: s.options.Self, DiskId: s.record.Load().DiskId, Token: rand.Uint64(), ClusterId: s.options.ClusterID}
+	request := &formationpb.JoinRequest{
+		Node: s.options.Self, DiskId: s.record.Load().DiskId, Token: rand.Uint64(), ClusterId: s.options.ClusterID,
+	}
 	nextLog := time.Now().Add(joinLogInterval)
 	for len(addresses) > 0 && !s.isMember() {
 		isLogged := time.Now().After(nextLog)
@@ -89,7 +91,8 @@ func FindPeers(ctx context.Context, dial Dialer, clusterID string, addresses []s
 	descriptions := make([]*formationpb.Description, len(addresses))
 	// A node that does not answer says nothing about the cluster, so no call fails.
 	_ = forEachAddress(ctx, addresses, func(ctx context.Context, index int, address string) error {
-		descriptions[index], _ = callNode(ctx, dial, address, formationpb.FormationClient.Describe, &formationpb.DescribeRequest{})
+		descriptions[index], _ = callNode(ctx, dial, address, formationpb.FormationClient.Describe,
+			&formationpb.DescribeRequest{})
 		return nil
 	})
 	peers := map[ids.NodeID]string{}

@@ -53,7 +53,8 @@ func readRecord(dataDirectory string) (*formationpb.Record, error) {
 func decodeRecord(content []byte) (*formationpb.Record, error) {
 	end := len(content) - crc32.Size
 	if end < 0 || crc32.ChecksumIEEE(content[:end]) != binary.LittleEndian.Uint32(content[end:]) {
-		return nil, errors.New("checksum mismatch; start the node with an empty directory and --join, and its replicas will be rebuilt from their peers")
+		return nil, errors.New("checksum mismatch; start the node with an empty directory and --join, " +
+			"and its replicas will be rebuilt from their peers")
 	}
 	record := &formationpb.Record{}
 	if err := record.UnmarshalVT(content[:end]); err != nil {
@@ -75,7 +76,8 @@ func writeRecord(dataDirectory string, record *formationpb.Record) error {
 	if err != nil {
 		return err
 	}
-	if err := renameio.WriteFile(filepath.Join(dataDirectory, recordFile), content, 0o600, renameio.WithTempDir(dataDirectory)); err != nil {
+	if err := renameio.WriteFile(filepath.Join(dataDirectory, recordFile), content, 0o600,
+		renameio.WithTempDir(dataDirectory)); err != nil {
 		return err
 	}
 	return diskio.SyncDirectory(vfs.Default, dataDirectory)

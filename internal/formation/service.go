@@ -120,7 +120,9 @@ func (s *Service) saveRecord(record *formationpb.Record) error {
 // saveCluster binds the data directory to a cluster.
 func (s *Service) saveCluster(clusterID string, founding *formationpb.Founding) error {
 	if expected := s.options.ClusterID; expected != "" && expected != clusterID {
-		return status.Errorf(codes.FailedPrecondition, "node %s was started with --cluster-id %s and cannot be part of cluster %s", s.options.Self.Address, expected, clusterID)
+		return status.Errorf(codes.FailedPrecondition,
+			"node %s was started with --cluster-id %s and cannot be part of cluster %s",
+			s.options.Self.Address, expected, clusterID)
 	}
 	record := s.record.Load().CloneVT()
 	record.ClusterId, record.Founding = clusterID, founding
@@ -164,12 +166,14 @@ func (s *Service) initializeFounder() error {
 	if index < 0 {
 		return status.Error(codes.InvalidArgument, "the founding plan does not include this node's disk")
 	}
-	return s.options.Member.Initialize(record.ClusterId, ids.NodeID(plan.GetNodes()[index].Id), plan, directory.EncodeInitialState(plan))
+	return s.options.Member.Initialize(record.ClusterId, ids.NodeID(plan.GetNodes()[index].Id),
+		plan, directory.EncodeInitialState(plan))
 }
 
 func decodePlan(founding *formationpb.Founding) (*directory.Plan, error) {
 	plan := &directory.Plan{}
-	if err := plan.UnmarshalVT(founding.Plan); err != nil || len(plan.GetNodes()) != len(founding.DiskIds) || founding.ClusterId == "" {
+	if err := plan.UnmarshalVT(founding.Plan); err != nil || len(plan.GetNodes()) != len(founding.DiskIds) ||
+		founding.ClusterId == "" {
 		return nil, status.Error(codes.InvalidArgument, "the founding plan is malformed")
 	}
 	return plan, nil
@@ -197,7 +201,8 @@ func (s *Service) Join(ctx context.Context, request *formationpb.JoinRequest) (*
 	case record.ClusterId == "":
 		return nil, status.Error(codes.Unavailable, "the node belongs to no cluster yet")
 	case request.ClusterId != "" && request.ClusterId != record.ClusterId:
-		return nil, status.Errorf(codes.FailedPrecondition, "it belongs to cluster %s, not to --cluster-id %s", record.ClusterId, request.ClusterId)
+		return nil, status.Errorf(codes.FailedPrecondition, "it belongs to cluster %s, not to --cluster-id %s",
+			record.ClusterId, request.ClusterId)
 	case slices.Contains(record.Founding.GetDiskIds(), request.DiskId):
 		return &formationpb.JoinResponse{Founding: record.Founding}, nil
 	case request.Node.GetAddress() == "":
@@ -208,7 +213,8 @@ func (s *Service) Join(ctx context.Context, request *formationpb.JoinRequest) (*
 }
 
 func newAlreadyInitializedError(address, clusterID string) error {
-	return status.Errorf(codes.AlreadyExists, "node %s is already initialized, in cluster %s; add empty nodes with --join", address, clusterID)
+	return status.Errorf(codes.AlreadyExists, "node %s is already initialized, in cluster %s; add empty nodes with --join",
+		address, clusterID)
 }
 
 // callNode makes one call on a channel of its own, because each is rare.

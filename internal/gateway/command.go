@@ -20,7 +20,9 @@ func (g *Gateway) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	g.attemptCommand(command, g.Runtime.Elapsed()+commandTimeout, 0, done)
 }
 
-func (g *Gateway) attemptCommand(command *peerpb.Command, deadline time.Duration, rejectionCount int, done func(*peerpb.CommandResult)) {
+func (g *Gateway) attemptCommand(
+	command *peerpb.Command, deadline time.Duration, rejectionCount int, done func(*peerpb.CommandResult),
+) {
 	shard := ids.ShardID(command.ShardId)
 	handleResult := func(result *peerpb.CommandResult) {
 		// Only a status query is safe to repeat after a lost reply.

@@ -17,7 +17,9 @@ const (
 	electionWait = 200 * time.Millisecond
 )
 
-var noLeader = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "no leader of the shard is reachable", RetryDelayMs: 50}
+var noLeader = &pb.Failure{
+	Reason: pb.Failure_REASON_UNAVAILABLE, Message: "no leader of the shard is reachable", RetryDelayMs: 50,
+}
 
 // dispatch takes ownership of calls, and sends each towards its shard's leader.
 func (g *Gateway) dispatch(calls []replica.Call) {

@@ -58,7 +58,10 @@ func newFixture(t *testing.T) *fixture {
 }
 
 func newPut(id uint64, key string) *pb.Request {
-	return &pb.Request{Id: id, Generation: 1, Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key)}}}}
+	return &pb.Request{
+		Id: id, Generation: 1,
+		Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key)}}},
+	}
 }
 
 func (f *fixture) submit(requests ...*pb.Request) {
@@ -108,7 +111,9 @@ func TestInvalidRequestAndRepeatedReplyAffectNoOtherRequest(t *testing.T) {
 	require.Len(t, message.Forward.Requests, 2)
 	f.answer(message, applied)
 	f.answer(message, applied)
-	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_APPLIED, 11: pb.Outcome_OUTCOME_REJECTED, 12: pb.Outcome_OUTCOME_APPLIED})
+	f.requireOutcomes(map[uint64]pb.Outcome{
+		10: pb.Outcome_OUTCOME_APPLIED, 11: pb.Outcome_OUTCOME_REJECTED, 12: pb.Outcome_OUTCOME_APPLIED,
+	})
 }
 
 func TestRequestsCaughtByCutoverReachTheChildren(t *testing.T) {
@@ -130,7 +135,11 @@ func TestLostReplyRepeatsReadsButNeverWrites(t *testing.T) {
 		nextNode  ids.NodeID
 	}{
 		"broken connection": {func(f *fixture) { f.unreachable = []ids.NodeID{1}; f.NotifyPeerDown(1) }, 2},
-		"deposed leader":    {func(f *fixture) { f.Routes.Update(newRoute(2, 1, 3, 2, "", "")); f.RunFor(2 * deposedDelay); f.Tick() }, 3},
+		"deposed leader": {func(f *fixture) {
+			f.Routes.Update(newRoute(2, 1, 3, 2, "", ""))
+			f.RunFor(2 * deposedDelay)
+			f.Tick()
+		}, 3},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -17,7 +17,9 @@ const (
 	pollInterval = 20 * time.Millisecond
 )
 
-var queueFull = &pb.Failure{Reason: pb.Failure_REASON_OVERLOADED, Message: "too many requests are waiting for a leader", RetryDelayMs: 200}
+var queueFull = &pb.Failure{
+	Reason: pb.Failure_REASON_OVERLOADED, Message: "too many requests are waiting for a leader", RetryDelayMs: 200,
+}
 
 // waitQueue holds calls that have no leader to go to yet.
 type waitQueue struct {

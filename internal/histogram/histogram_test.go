@@ -15,5 +15,7 @@ func TestBucketsAreCumulativeAndInclusive(t *testing.T) {
 	reading := durations.Read()
 	require.EqualValues(t, 5, reading.Count)
 	require.InDelta(t, 66, reading.Seconds, 1e-9)
-	require.Equal(t, []uint64{1, 1, 4, 4}, []uint64{reading.Buckets[0.0001], reading.Buckets[1], reading.Buckets[2], reading.Buckets[5]})
+	require.Equal(t, []uint64{1, 1, 4, 4}, []uint64{
+		reading.Buckets[0.0001], reading.Buckets[1], reading.Buckets[2], reading.Buckets[5],
+	})
 }

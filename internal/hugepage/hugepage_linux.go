@@ -60,7 +60,8 @@ func adviseHeap(size uint64) uintptr {
 func populateAhead(ctx context.Context, start uintptr, size uint64) {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
@@ -75,7 +76,8 @@ func populateAhead(ctx context.Context, start uintptr, size uint64) {
 			end += sample.Value.Uint64()
 		}
 		for offset := uint64(0); offset+stepBytes <= min(end, size); offset += stepBytes {
-			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start+uintptr(offset), stepBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
+			if _, _, errno := unix.Syscall(unix.SYS_MADVISE, start+uintptr(offset), stepBytes,
+				unix.MADV_POPULATE_WRITE); errno != 0 {
 				return // Linux before 5.14
 			}
 		}

@@ -58,7 +58,9 @@ func TestOverlapsAndIntersectAgreeWithContains(t *testing.T) {
 
 func TestSplitGivesEachKeyOneOwner(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		parent, splitKey, key := rangeGenerator.Draw(t, "parent"), boundaryGenerator.Draw(t, "splitKey"), keyGenerator.Draw(t, "key")
+		parent := rangeGenerator.Draw(t, "parent")
+		splitKey := boundaryGenerator.Draw(t, "splitKey")
+		key := keyGenerator.Draw(t, "key")
 		if !parent.Contains(splitKey) || bytes.Equal(splitKey, parent.Start) {
 			t.Skip("splitKey is not inside parent")
 		}
@@ -78,7 +80,8 @@ func TestSpansHoldExactlyTheStoreKeysOfTheRange(t *testing.T) {
 		require.Equal(t, string(key), string(UserKey(recordKey)))
 		require.Equal(t, r.Contains(key), r.RecordSpan().Contains(recordKey))
 		require.Equal(t, r.Contains(key), isInSpans(recordKey))
-		require.Equal(t, r.Contains(key), isInSpans(AppendIdempotencyKey(nil, Partition(key), keyGenerator.Draw(t, "idempotencyKey"))))
+		require.Equal(t, r.Contains(key),
+			isInSpans(AppendIdempotencyKey(nil, Partition(key), keyGenerator.Draw(t, "idempotencyKey"))))
 
 		var bounds [][]byte
 		for _, span := range r.Spans() {

@@ -105,7 +105,9 @@ func (s *testShard) get(key string) *pb.Record {
 }
 
 func (s *testShard) newWriteID(sequence uint64, inDoubt bool) *pb.WriteID {
-	return &pb.WriteID{ClientLow: 7, Sequence: sequence, DeadlineMicros: int64(ids.Timestamp(1e15).Add(time.Minute)), InDoubt: inDoubt}
+	return &pb.WriteID{
+		ClientLow: 7, Sequence: sequence, DeadlineMicros: int64(ids.Timestamp(1e15).Add(time.Minute)), InDoubt: inDoubt,
+	}
 }
 
 func newIncrement(key string, delta int64) *pb.TxnRequest {
@@ -115,7 +117,9 @@ func newIncrement(key string, delta int64) *pb.TxnRequest {
 func newHold(key string, ttl time.Duration) *pb.TxnRequest {
 	return &pb.TxnRequest{
 		Conditions: []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: []byte(key)}},
-		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key), Value: []byte("held"), TtlMs: uint64(ttl.Milliseconds())}},
+		Mutations: []*pb.Mutation{
+			{Kind: pb.Mutation_KIND_PUT, Key: []byte(key), Value: []byte("held"), TtlMs: uint64(ttl.Milliseconds())},
+		},
 	}
 }
 
@@ -137,7 +141,8 @@ func TestPipelinedCountersMatchSerialExecution(t *testing.T) {
 		var lastVersion uint64
 		t.Repeat(map[string]func(*rapid.T){
 			"fetch": func(t *rapid.T) {
-				txn := newIncrement("p#"+rapid.SampledFrom([]string{"a", "b"}).Draw(t, "key"), rapid.Int64Range(-3, 3).Draw(t, "delta"))
+				txn := newIncrement("p#"+rapid.SampledFrom([]string{"a", "b"}).Draw(t, "key"),
+					rapid.Int64Range(-3, 3).Draw(t, "delta"))
 				txn.Mutations[0].Min = new(int64(0))
 				fetches = append(fetches, fetched{s.fetch(txn), s.applied})
 			},

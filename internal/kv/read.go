@@ -133,7 +133,9 @@ func (s *ShardReader) Scan(start []byte, visit func(*pb.Record) (more bool)) err
 
 // FindExpired reads about byteLimit bytes of span, and returns the keys of the
 // rows that had expired at logTime, and the rest of span, or nil at its end.
-func FindExpired(source RowSource, span keys.Span, logTime ids.Timestamp, byteLimit int) (expired [][]byte, rest *keys.Span, err error) {
+func FindExpired(
+	source RowSource, span keys.Span, logTime ids.Timestamp, byteLimit int,
+) (expired [][]byte, rest *keys.Span, err error) {
 	var decodeErr error
 	err = source.Scan(span, func(storeKey, row []byte) bool {
 		if byteLimit <= 0 {

@@ -166,7 +166,8 @@ func (c *Cluster) addMember() (index int, err error) {
 	defer c.mu.Unlock()
 	index = len(c.members)
 	if coreCount := c.options.CoresPerNode; (index+1)*coreCount > len(allowedCores) {
-		return 0, fmt.Errorf("%d nodes of %d cores need more than the %d cores that can be pinned", index+1, coreCount, len(allowedCores))
+		return 0, fmt.Errorf("%d nodes of %d cores need more than the %d cores that can be pinned",
+			index+1, coreCount, len(allowedCores))
 	}
 	address, err := reserveAddress(c.options.BasePort, index)
 	if err != nil {

@@ -106,7 +106,8 @@ func (p *process) hasExited() bool {
 }
 
 func (p *process) describeExit() error {
-	return fmt.Errorf("process ended with %v; %s ends with:\n%s", p.command.ProcessState, p.logPath, strings.Join(p.lastLines, "\n"))
+	return fmt.Errorf("process ended with %v; %s ends with:\n%s",
+		p.command.ProcessState, p.logPath, strings.Join(p.lastLines, "\n"))
 }
 
 func (p *process) terminate(signal syscall.Signal) error {

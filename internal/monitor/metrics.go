@@ -23,7 +23,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out := emitter{metrics: metrics}
 	out.withLabel("version", buildinfo.GetVersion()).emitGauge("build_info", "Always 1; the label is the version.", 1)
 	if c.Credentials != nil {
-		out.emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.", float64(c.Credentials.GetCertificate().NotAfter.Unix()))
+		out.emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
+			float64(c.Credentials.GetCertificate().NotAfter.Unix()))
 	}
 	c.collectConnections(out)
 	started, err := c.GetNode()
@@ -44,13 +45,15 @@ func (c collector) collectConnections(out emitter) {
 	out.emitGauge("client_streams", "Open KV streams, over frames or gRPC.", float64(stats.StreamCount))
 	out.emitCounter("refused_connections_total", "Failed TLS and frame handshakes.", float64(stats.RefusedConnectionCount))
 	out.emitCounter("denied_calls_total", "Calls and requests that the caller's role forbids.", float64(stats.DeniedCallCount))
-	out.emitHistogram("request_duration_seconds", "Time from reading a client's request to having every response of its batch.", stats.RequestDurations)
+	out.emitHistogram("request_duration_seconds", "Time from reading a client's request to having every response of its batch.",
+		stats.RequestDurations)
 	for _, lane := range c.Transport.Stats() {
 		out := out.withLabel("lane", lane.Lane)
 		out.emitGauge("peer_connections", "Open connections to other nodes.", float64(lane.ConnectionCount))
 		out.emitCounter("peer_sent_messages_total", "Messages written to other nodes.", float64(lane.SentMessageCount))
 		out.emitCounter("peer_sent_bytes_total", "Bytes of messages written to other nodes.", float64(lane.SentBytes))
-		out.emitCounter("peer_dropped_messages_total", "Messages not sent because the peer was down or its queue full.", float64(lane.DroppedMessageCount))
+		out.emitCounter("peer_dropped_messages_total", "Messages not sent because the peer was down or its queue full.",
+			float64(lane.DroppedMessageCount))
 		out.emitCounter("peer_failures_total", "Times that a peer became unreachable.", float64(lane.FailureCount))
 	}
 }
@@ -69,18 +72,24 @@ func collectReplicas(out emitter, stats node.Stats, load *pb.NodeLoad, unavailab
 	counters := stats.Counters
 	out.emitGauge("replicas", "Replicas on this node.", float64(load.ReplicaCount))
 	out.emitGauge("leaders", "Shards that this node leads.", float64(load.LeaderCount))
-	out.emitGauge("leaderless_replicas", "Replicas that know no leader, or lead without a reachable majority.", float64(stats.LeaderlessCount))
-	out.emitGauge("unavailable_replicas", "Replicas that cannot vote because they are recovering or damaged.", float64(unavailableCount))
+	out.emitGauge("leaderless_replicas", "Replicas that know no leader, or lead without a reachable majority.",
+		float64(stats.LeaderlessCount))
+	out.emitGauge("unavailable_replicas", "Replicas that cannot vote because they are recovering or damaged.",
+		float64(unavailableCount))
 	out.emitGauge("splitting_replicas", "Replicas in a running split.", float64(stats.SplittingCount))
-	out.emitCounter("raft_proposals_total", "Log entries proposed; one entry carries many writes.", float64(counters.Proposals.Load()))
+	out.emitCounter("raft_proposals_total", "Log entries proposed; one entry carries many writes.",
+		float64(counters.Proposals.Load()))
 	out.emitCounter("raft_campaigns_total", "Elections started.", float64(counters.Campaigns.Load()))
 	out.emitCounter("raft_terms_led_total", "Times that a replica became leader.", float64(counters.TermsLed.Load()))
-	out.emitCounter("splits_completed_total", "Cutovers applied by this node's replicas.", float64(counters.CompletedSplits.Load()))
+	out.emitCounter("splits_completed_total", "Cutovers applied by this node's replicas.",
+		float64(counters.CompletedSplits.Load()))
 	out.emitCounter("splits_aborted_total", "Aborts applied by this node's replicas.", float64(counters.AbortedSplits.Load()))
-	out.emitHistogram("cutover_pause_seconds", "Time from a parent's last evaluation until a child's first leader, on this node, serves.", counters.CutoverPauses.Read())
+	out.emitHistogram("cutover_pause_seconds",
+		"Time from a parent's last evaluation until a child's first leader, on this node, serves.", counters.CutoverPauses.Read())
 	out.emitGauge("disk_free_bytes", "Free space of the data directory's file system.", float64(load.DiskFreeBytes))
 	out.emitGauge("disk_size_bytes", "Size of the data directory's file system.", float64(load.DiskTotalBytes))
-	out.emitGauge("storage_pressure_ratio", "0 when flushes and compactions keep up; 1 when they stop writes.", load.StoragePressure)
+	out.emitGauge("storage_pressure_ratio", "0 when flushes and compactions keep up; 1 when they stop writes.",
+		load.StoragePressure)
 }
 
 func collectStorage(out emitter, stats node.Stats) {
@@ -115,12 +124,16 @@ func collectShard(out emitter, status *pb.ShardStatus) {
 	out.emitGauge("shard_hottest_partition_ratio", "Share of a shard's requests that go to its hottest partition.", hottestShare)
 	for _, progress := range status.SplitProgress {
 		out := out.withLabel("node", strconv.FormatUint(progress.NodeId, 10))
-		out.emitGauge("split_phase", "A replica's phase: 1 cut, 2 replay, 3 ready, 4 dropped, 5 cut over.", float64(progress.Phase))
+		out.emitGauge("split_phase", "A replica's phase: 1 cut, 2 replay, 3 ready, 4 dropped, 5 cut over.",
+			float64(progress.Phase))
 		out.emitGauge("split_backlog_bytes", "Changes that a replica has yet to replay.", float64(progress.BacklogBytes))
-		out.emitGauge("split_arrival_bytes_per_second", "Rate at which changes enter the buffer.", float64(progress.ArrivalBytesPerSecond))
-		out.emitGauge("split_replay_bytes_per_second", "Rate at which changes reach the children.", float64(progress.ReplayBytesPerSecond))
+		out.emitGauge("split_arrival_bytes_per_second", "Rate at which changes enter the buffer.",
+			float64(progress.ArrivalBytesPerSecond))
+		out.emitGauge("split_replay_bytes_per_second", "Rate at which changes reach the children.",
+			float64(progress.ReplayBytesPerSecond))
 		out.emitGauge("split_buffer_memory_bytes", "Memory of a replica's change buffer.", float64(progress.BufferMemoryBytes))
-		out.emitGauge("split_buffer_disk_bytes", "Disk space that counts against a replica's change buffer cap.", float64(progress.BufferDiskBytes))
+		out.emitGauge("split_buffer_disk_bytes", "Disk space that counts against a replica's change buffer cap.",
+			float64(progress.BufferDiskBytes))
 	}
 }
 

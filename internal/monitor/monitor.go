@@ -61,7 +61,8 @@ func Start(listener net.Listener, options Options) (stop func()) {
 
 func newHandler(options Options) http.Handler {
 	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}), collector{options})
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collector{options})
 
 	protected := http.NewServeMux()
 	protected.Handle("/", dashboard.NewHandler(options.Admin))

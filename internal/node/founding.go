@@ -21,7 +21,9 @@ const seedVersion ids.Version = 1
 // Initialize gives an empty node its identity. A founder passes the cluster's
 // plan, and a node that joins passes nil. seedTables, if any, preload the user
 // shard, of which the plan must then have one.
-func (n *Node) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan, directoryState []byte, seedTables []string, done func(error)) {
+func (n *Node) Initialize(
+	clusterID string, id ids.NodeID, plan *directory.Plan, directoryState []byte, seedTables []string, done func(error),
+) {
 	if existing, existingID := n.Identity(); existingID != 0 {
 		done(fmt.Errorf("the node is already node %d of cluster %s", existingID, existing))
 		return
@@ -48,12 +50,16 @@ func (n *Node) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan,
 	}, func(batch *catalog.Batch) { batch.EditIdentity(func(*statepb.Identity) {}) })
 }
 
-func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTables []string, done func([]*statepb.Catalog, error)) {
+func (n *Node) createFoundingStores(
+	id ids.NodeID, plan *directory.Plan, seedTables []string, done func([]*statepb.Catalog, error),
+) {
 	var records []*statepb.Catalog
 	for _, shard := range plan.GetShards() {
 		if member := shard.FindReplicaOnNode(id); member != nil {
 			name := catalog.NameStore(shard.ShardID(), 0)
-			records = append(records, &statepb.Catalog{State: statepb.Catalog_STATE_ACTIVE, ReplicaId: member.ReplicaId, Directory: name, Shard: shard})
+			records = append(records, &statepb.Catalog{
+				State: statepb.Catalog_STATE_ACTIVE, ReplicaId: member.ReplicaId, Directory: name, Shard: shard,
+			})
 		}
 	}
 	stores := make([]*storage.Store, len(records))
@@ -63,7 +69,8 @@ func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTab
 			tables = nil
 		}
 		state := replica.EncodeInitialState(shard, foundingEntry, seedVersion)
-		stores[index], err = n.shared.Engine.Create(n.shared.Layout.Store(records[index].Directory), storage.Mark{Index: foundingEntry.Index}, state, tables)
+		stores[index], err = n.shared.Engine.Create(n.shared.Layout.Store(records[index].Directory),
+			storage.Mark{Index: foundingEntry.Index}, state, tables)
 		if err != nil {
 			return fmt.Errorf("create store of shard %d: %w", shard.Id, err)
 		}
@@ -76,7 +83,9 @@ func (n *Node) createFoundingStores(id ids.NodeID, plan *directory.Plan, seedTab
 		}
 		env.ForEach(n.options.Runtime, len(records), maxParallelStores, create, func(err error) {
 			for index, record := range records {
-				n.preparedStores[record.Shard.ShardID()] = replica.Options{Store: stores[index], FirstLeader: record.Shard.Replicas[0].ReplicaID()}
+				n.preparedStores[record.Shard.ShardID()] = replica.Options{
+					Store: stores[index], FirstLeader: record.Shard.Replicas[0].ReplicaID(),
+				}
 			}
 			done(records, err)
 		})

@@ -41,7 +41,9 @@ func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
 	return nil
 }
 
-func (h replicaHost) AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error)) {
+func (h replicaHost) AllocateSplit(
+	parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error),
+) {
 	h.directory.AllocateSplit(parent, automatic, done)
 }
 

@@ -100,7 +100,10 @@ func (h *housekeeper) releaseLog() {
 		h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 			// The snapshot that replaces a damaged store resets its log anyway.
 			if batch.Get(blocker.Shard).GetState() == statepb.Catalog_STATE_DAMAGED && retention != replica.RetainForAll {
-				batch.Write(raftlog.Write{Shard: blocker.Shard, TruncateThrough: min(blocker.Through, log.Group(blocker.Shard).LastEntry().Index)})
+				batch.Write(raftlog.Write{
+					Shard:           blocker.Shard,
+					TruncateThrough: min(blocker.Through, log.Group(blocker.Shard).LastEntry().Index),
+				})
 			}
 		})
 	}
@@ -127,7 +130,8 @@ func (h *housekeeper) removeStaleReplicas() {
 			if r != nil { // A damaged parent can neither reach the cutover nor help another member to.
 				delay += h.shared.Config.RetireTimeout
 			}
-		case route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil || record.ReplicaId >= route.Shard.NextReplicaId:
+		case route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil ||
+			record.ReplicaId >= route.Shard.NextReplicaId:
 			continue
 		}
 		since, wasStale := h.staleSince[shard]

@@ -77,7 +77,8 @@ func (s *replicaSet) StartChild(store *storage.Store, state *replica.State, firs
 func (s *replicaSet) Retire(parent *replica.Replica) {
 	records := s.shared.Catalog
 	for _, shard := range records.Shards() {
-		if record := records.Get(shard); record.State == statepb.Catalog_STATE_PENDING && ids.ShardID(record.ParentId) == parent.ShardID() {
+		if record := records.Get(shard); record.State == statepb.Catalog_STATE_PENDING &&
+			ids.ShardID(record.ParentId) == parent.ShardID() {
 			return
 		}
 	}

@@ -106,13 +106,17 @@ func Open(options Options) (_ *Node, err error) {
 	}
 
 	logOptions := options.Log
-	logOptions.FS, logOptions.Directory, logOptions.Runtime, logOptions.Logger = options.FS, layout.Log(), options.Runtime, options.Logger
+	logOptions.FS = options.FS
+	logOptions.Directory = layout.Log()
+	logOptions.Runtime = options.Runtime
+	logOptions.Logger = options.Logger
 	logOptions.OnFailure = options.OnFailure
 	logOptions.OnSynced = func(position raftlog.Position) { options.Witness.Store(n.diskEpoch.Load(), uint64(position)) }
 	// The witness is read first, because opening the log may sync it.
 	epoch, position, hasWitness := options.Witness.Load()
 	if n.shared.Log, err = raftlog.Open(logOptions); errors.Is(err, raftlog.ErrCorrupt) {
-		return nil, fmt.Errorf("%w; start the node with an empty directory and --join, and its replicas will be rebuilt from their peers", err)
+		return nil, fmt.Errorf("%w; start the node with an empty directory and --join, "+
+			"and its replicas will be rebuilt from their peers", err)
 	} else if err != nil {
 		return nil, err
 	}

@@ -23,15 +23,17 @@ func (n *Node) removeOrphans(opened []replica.Options) error {
 	for _, options := range opened {
 		record := options.State.Split
 		children := []ids.ShardID{ids.ShardID(record.GetLeftId()), ids.ShardID(record.GetRightId())}
+		hasRecord := func(child ids.ShardID) bool { return records.Get(child) != nil }
 		// Once a child has a record, the parent resumes no staging.
-		if split.IsRunning(record) && !slices.ContainsFunc(children, func(child ids.ShardID) bool { return records.Get(child) != nil }) {
+		if split.IsRunning(record) && !slices.ContainsFunc(children, hasRecord) {
 			claimed[layout.Split(ids.SplitID(record.Id))] = true
 			for _, child := range children {
 				claimed[layout.Store(catalog.NameStore(child, 0))] = true
 			}
 		}
 	}
-	return errors.Join(n.removeUnclaimed(layout.Stores(), claimed), n.removeUnclaimed(layout.Splits(), claimed), n.removeUnclaimed(layout.Snapshots(), nil))
+	return errors.Join(n.removeUnclaimed(layout.Stores(), claimed), n.removeUnclaimed(layout.Splits(), claimed),
+		n.removeUnclaimed(layout.Snapshots(), nil))
 }
 
 func (n *Node) removeUnclaimed(parent string, claimed map[string]bool) error {

@@ -50,7 +50,10 @@ type parkedMessage struct {
 }
 
 func newReplicaSet(n *Node) *replicaSet {
-	return &replicaSet{node: n, shared: n.shared, running: make(map[ids.ShardID]*replica.Replica), changing: make(map[ids.ShardID]bool)}
+	return &replicaSet{
+		node: n, shared: n.shared, running: make(map[ids.ShardID]*replica.Replica),
+		changing: make(map[ids.ShardID]bool),
+	}
 }
 
 func (s *replicaSet) get(shard ids.ShardID) *replica.Replica {
@@ -68,7 +71,9 @@ func (s *replicaSet) list() []*replica.Replica {
 
 func (s *replicaSet) listLocked() []*replica.Replica {
 	if s.sorted == nil {
-		s.sorted = slices.SortedFunc(maps.Values(s.running), func(a, b *replica.Replica) int { return cmp.Compare(a.ShardID(), b.ShardID()) })
+		s.sorted = slices.SortedFunc(maps.Values(s.running), func(a, b *replica.Replica) int {
+			return cmp.Compare(a.ShardID(), b.ShardID())
+		})
 	}
 	return s.sorted
 }
@@ -126,8 +131,11 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 		return r
 	}
 	record := s.shared.Catalog.Get(shard)
-	reply := &peerpb.ReplicaMessage{ShardId: message.ShardId, FromReplicaId: message.ToReplicaId, ToReplicaId: message.FromReplicaId}
-	messageType, isMissing := raftpb.MessageType(message.Raft.GetType()), s.canCreateLocked(shard, ids.ReplicaID(message.ToReplicaId))
+	reply := &peerpb.ReplicaMessage{
+		ShardId: message.ShardId, FromReplicaId: message.ToReplicaId, ToReplicaId: message.FromReplicaId,
+	}
+	messageType := raftpb.MessageType(message.Raft.GetType())
+	isMissing := s.canCreateLocked(shard, ids.ReplicaID(message.ToReplicaId))
 	switch {
 	case record.GetState() == statepb.Catalog_STATE_RETIRED:
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_RETIRED}

@@ -109,7 +109,8 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	// A store older than the start of the local log would replace writes that
 	// this node acknowledged. Only a leader is sure to have them too.
 	first, _ := s.shared.Log.Group(shard).FirstIndex()
-	if isFromLeader := installation.Offer.LeaderTerm != 0; !s.canCreateLocked(shard, id) || !isFromLeader && uint64(state.Entry.Index)+1 < first {
+	if isFromLeader := installation.Offer.LeaderTerm != 0; !s.canCreateLocked(shard, id) ||
+		!isFromLeader && uint64(state.Entry.Index)+1 < first {
 		return false
 	}
 	s.shared.Logger.Info("creating replica from a snapshot", "shard", shard, "index", state.Entry.Index)
@@ -128,7 +129,8 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	}
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(onDurable) }, func(batch *catalog.Batch) {
 		batch.Create(&statepb.Catalog{
-			State: statepb.Catalog_STATE_ACTIVE, Shard: state.Shard, ReplicaId: uint64(id), Directory: installation.Name, Recovering: true,
+			State: statepb.Catalog_STATE_ACTIVE, Shard: state.Shard, ReplicaId: uint64(id),
+			Directory: installation.Name, Recovering: true,
 		}, state.Entry)
 	})
 	return true

@@ -56,7 +56,8 @@ func (n *Node) PrepareStores(done func(error)) {
 // listUsableRecords returns, in shard order, the records that claim a complete store.
 func (n *Node) listUsableRecords() (usable []*statepb.Catalog) {
 	for _, shard := range n.shared.Catalog.Shards() {
-		if record := n.shared.Catalog.Get(shard); record.State == statepb.Catalog_STATE_ACTIVE || record.State == statepb.Catalog_STATE_FROZEN {
+		if record := n.shared.Catalog.Get(shard); record.State == statepb.Catalog_STATE_ACTIVE ||
+			record.State == statepb.Catalog_STATE_FROZEN {
 			usable = append(usable, record)
 		}
 	}
@@ -157,8 +158,10 @@ func (n *Node) openStore(shard ids.ShardID, record *statepb.Catalog) (options re
 	}
 	if options.State, err = replica.LoadState(options.Store); err == nil {
 		entry := options.State.Entry
-		if term, logErr := n.shared.Log.Group(shard).Term(uint64(entry.Index)); logErr != nil || ids.Term(term) != entry.Term || options.State.Shard.ShardID() != shard {
-			err = fmt.Errorf("%w: it holds shard %d at index %d of term %d", errStoreMismatch, options.State.Shard.Id, entry.Index, entry.Term)
+		if term, logErr := n.shared.Log.Group(shard).Term(uint64(entry.Index)); logErr != nil ||
+			ids.Term(term) != entry.Term || options.State.Shard.ShardID() != shard {
+			err = fmt.Errorf("%w: it holds shard %d at index %d of term %d",
+				errStoreMismatch, options.State.Shard.Id, entry.Index, entry.Term)
 		}
 	}
 	if err != nil {

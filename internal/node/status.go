@@ -29,7 +29,8 @@ type Stats struct {
 // Stats returns the node's current Stats.
 func (n *Node) Stats() Stats {
 	stats := Stats{
-		Counters: &n.shared.Counters, Log: n.shared.Log.Stats(), LogBytes: n.shared.Log.DiskBytes(), Storage: n.shared.Engine.Stats(),
+		Counters: &n.shared.Counters, Log: n.shared.Log.Stats(), LogBytes: n.shared.Log.DiskBytes(),
+		Storage:        n.shared.Engine.Stats(),
 		ForwardedCount: n.gateway.ForwardedCount.Load(), RedirectCount: n.gateway.RedirectCount.Load(),
 		Leaders: directoryHost{n}.ListLeaders(),
 	}

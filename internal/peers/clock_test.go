@@ -40,7 +40,8 @@ func TestOneWrongClockCannotMoveTimeBounds(t *testing.T) {
 			return time.Duration(rapid.IntRange(0, 2000).Draw(t, label)) * time.Millisecond
 		}
 		skews := make([]time.Duration, 4)
-		skews[rapid.IntRange(1, 3).Draw(t, "wrong node")] = time.Duration(rapid.IntRange(-3600, 3600).Draw(t, "skew")) * time.Second
+		skews[rapid.IntRange(1, 3).Draw(t, "wrong node")] = time.Duration(rapid.IntRange(-3600,
+			3600).Draw(t, "skew")) * time.Second
 		clock := &manualClock{skew: skews[1]}
 		tracker, shard := newTestTracker(clock, func(ids.NodeID) {})
 		_, _, ok := tracker.BoundTime(shard)
@@ -51,7 +52,9 @@ func TestOneWrongClockCannotMoveTimeBounds(t *testing.T) {
 			clock.elapsed += drawDelay("outbound")
 			wall := trueEpoch.Add(clock.elapsed + skews[node])
 			clock.elapsed += drawDelay("inbound")
-			tracker.Receive(ids.NodeID(node), &peerpb.Ping{IsReply: true, RequesterBootId: 1, SentNanos: int64(sent), WallMicros: int64(wall)})
+			tracker.Receive(ids.NodeID(node), &peerpb.Ping{
+				IsReply: true, RequesterBootId: 1, SentNanos: int64(sent), WallMicros: int64(wall),
+			})
 
 			earliest, latest, ok := tracker.BoundTime(shard)
 			require.True(t, ok)

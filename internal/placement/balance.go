@@ -114,7 +114,8 @@ func (p *planner) spreadReplicas(reason Reason, allow spreadPolicy) {
 				p.indexTargets(compareReplicaCounts, acceptAnyNode)
 			}
 			to := p.targets.findEquivalent(s, from)
-			if to != nil && allow(s, from, to, from.scopedReplicaCount, to.scopedReplicaCount, s.followerWork) && p.start(s, MoveReplica, from, to, reason) {
+			if to != nil && allow(s, from, to, from.scopedReplicaCount, to.scopedReplicaCount, s.followerWork) &&
+				p.start(s, MoveReplica, from, to, reason) {
 				break
 			}
 		}

@@ -196,7 +196,8 @@ func (c *Controller) observeShard(now time.Duration, s *Shard, history *shardHis
 	s.overdue = history.isMoving && now-history.moveStart > moveTimeout
 	s.inFlight, s.vacated = history.action, history.vacated
 	s.backingOff, s.pinned = now < history.retryTime, now < history.pinnedUntil
-	return history.action != nil || history.isMoving || now < max(history.retryTime+history.backOff+startTimeout, history.pinnedUntil, history.vacatedUntil)
+	return history.action != nil || history.isMoving ||
+		now < max(history.retryTime+history.backOff+startTimeout, history.pinnedUntil, history.vacatedUntil)
 }
 
 // observeAction ends the action in flight if s shows its outcome.

@@ -120,7 +120,8 @@ func (p *planner) separateVoters(s *shard, machineCount, zoneCount int) {
 	for _, n := range s.voters {
 		machines.add(n.Machine)
 		zones.add(n.Zone)
-		if conflicts := s.countConflicts(n, n); n != s.leader && (conflicts > worst || conflicts == worst && n.replicaCount > from.replicaCount) {
+		if conflicts := s.countConflicts(n, n); n != s.leader &&
+			(conflicts > worst || conflicts == worst && n.replicaCount > from.replicaCount) {
 			from, worst = n, conflicts
 		}
 	}

@@ -25,7 +25,8 @@ func encodeFormat(logID uint64) []byte {
 func decodeFormat(content string) (logID uint64, err error) {
 	var version uint64
 	if _, err := fmt.Sscanf(content, formatPrefix, &version); err == nil && version > formatVersion {
-		return 0, fmt.Errorf("format version %d is newer than version %d, the latest that this binary reads", version, formatVersion)
+		return 0, fmt.Errorf("format version %d is newer than version %d, the latest that this binary reads",
+			version, formatVersion)
 	}
 	if _, err := fmt.Sscanf(content, formatLayout, &version, &logID); err != nil || content != string(encodeFormat(logID)) {
 		return 0, fmt.Errorf("%w: file %s is damaged", ErrCorrupt, formatFileName)

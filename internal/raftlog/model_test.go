@@ -94,7 +94,8 @@ func (c *modelChecker) injectFault(operation errorfs.Op) error {
 	if c.crashCountdown--; c.crashCountdown == 0 {
 		c.crashImage, c.crashImagePosition = c.cloneAfterPowerLoss(), c.acknowledged
 	}
-	if c.isDiskFull && slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWriteAt}, operation.Kind) {
+	if c.isDiskFull && slices.Contains([]errorfs.OpKind{errorfs.OpCreate, errorfs.OpRename, errorfs.OpFileWriteAt},
+		operation.Kind) {
 		return syscall.ENOSPC
 	}
 	return nil

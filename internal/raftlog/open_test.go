@@ -134,7 +134,9 @@ func TestEveryTornBatchIsDroppedWhole(t *testing.T) {
 func FuzzReplay(f *testing.F) {
 	seed := mutation{
 		shard: 1, clear: true, metadata: []byte("catalog"), reset: &ids.EntryID{Term: 1, Index: 4},
-		entries:   []*raftpb.Entry{newEntry(5, 1, raftpb.EntryNormal, []byte("data")), newEntry(6, 2, raftpb.EntryConfChangeV2, nil)},
+		entries: []*raftpb.Entry{
+			newEntry(5, 1, raftpb.EntryNormal, []byte("data")), newEntry(6, 2, raftpb.EntryConfChangeV2, nil),
+		},
 		hardState: &HardState{2, 1, 5}, truncate: &ids.EntryID{Term: 1, Index: 5},
 	}
 	payload, _ := seed.appendTo(nil, nil)

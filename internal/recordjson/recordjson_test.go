@@ -29,7 +29,8 @@ func TestRecordRoundTrip(t *testing.T) {
 	data := rapid.OneOf(rapid.String(), rapid.Map(rapid.SliceOf(rapid.Byte()), func(b []byte) string { return string(b) }))
 	rapid.Check(t, func(t *rapid.T) {
 		requireRoundTrip(t, client.Record{
-			Key: "k" + data.Draw(t, "key"), Value: []byte(data.Draw(t, "value")), Version: rapid.Uint64Range(1, 1<<62).Draw(t, "version"),
+			Key: "k" + data.Draw(t, "key"), Value: []byte(data.Draw(t, "value")),
+			Version:   rapid.Uint64Range(1, 1<<62).Draw(t, "version"),
 			ExpiresAt: time.UnixMicro(rapid.Int64Range(1, 1e16).Draw(t, "expires_at")),
 		})
 	})

@@ -27,9 +27,12 @@ var (
 		Reason: pb.Failure_REASON_DISK_FULL, Message: "the disk of the shard's leader is full", RetryDelayMs: 1000,
 	}
 	stalled = &pb.Failure{
-		Reason: pb.Failure_REASON_UNAVAILABLE, Message: "shard is making no progress", RetryDelayMs: uint32(retryDelay.Milliseconds()),
+		Reason: pb.Failure_REASON_UNAVAILABLE, Message: "shard is making no progress",
+		RetryDelayMs: uint32(retryDelay.Milliseconds()),
 	}
-	leadershipLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "leadership changed while the write was being replicated"}
+	leadershipLost = &pb.Failure{
+		Reason: pb.Failure_REASON_UNAVAILABLE, Message: "leadership changed while the write was being replicated",
+	}
 )
 
 // admissionQueue holds calls in arrival order, and refuses new ones early under

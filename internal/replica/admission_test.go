@@ -69,7 +69,9 @@ func TestAdmissionQueueIsBoundedInCallsAndBytes(t *testing.T) {
 }
 
 // offerLoad offers arrivalRate and serves serviceRate calls in each millisecond of [start, end).
-func offerLoad(queue *admissionQueue, start, end time.Duration, arrivalRate, serviceRate int) (refusedCount, servedCount int, maxDelay time.Duration) {
+func offerLoad(
+	queue *admissionQueue, start, end time.Duration, arrivalRate, serviceRate int,
+) (refusedCount, servedCount int, maxDelay time.Duration) {
 	for now := start; now < end; now += time.Millisecond {
 		for range arrivalRate {
 			if !queue.push(numberedCall{arrival: now}, 1, now) {

@@ -38,7 +38,8 @@ func (c *catchUpReader) take(first ids.Index) []*raftpb.Entry {
 	chunk := c.startRead(first)
 	if chunk.entries != nil {
 		c.remove(chunk)
-		if next := first + ids.Index(len(chunk.entries)); next <= c.leader.replica.applied.Entry.Index && c.leader.group.log.IsEvicted(next) {
+		if next := first + ids.Index(len(chunk.entries)); next <= c.leader.replica.applied.Entry.Index &&
+			c.leader.group.log.IsEvicted(next) {
 			c.startRead(next)
 		}
 	}
@@ -77,8 +78,11 @@ func (c *catchUpReader) resumeFollowers(index ids.Index) {
 	l := c.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		id := member.ReplicaID()
-		if state := l.followers.get(id); state.hasResponded && l.now-state.lastHeard < responsiveTimeout && ids.Index(l.followers.getProgress(id).Next) == index {
-			l.group.step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: new(member.ReplicaId), Term: new(uint64(l.term))})
+		if state := l.followers.get(id); state.hasResponded && l.now-state.lastHeard < responsiveTimeout &&
+			ids.Index(l.followers.getProgress(id).Next) == index {
+			l.group.step(&raftpb.Message{
+				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(member.ReplicaId), Term: new(uint64(l.term)),
+			})
 		}
 	}
 }

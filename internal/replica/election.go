@@ -62,7 +62,9 @@ func (e *election) start(firstLeader ids.ReplicaID) {
 	default:
 		// Take over from a child's named leader if its vote request does not come.
 		firstTerm := r.group.term
-		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(firstLeader)), func() bool { return r.group.term == firstTerm })
+		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(firstLeader)), func() bool {
+			return r.group.term == firstTerm
+		})
 	}
 }
 

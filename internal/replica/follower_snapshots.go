@@ -37,13 +37,16 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 	if state.transfer != nil || member == nil || l.now < state.nextSnapshotTime {
 		return state.transfer != nil
 	}
-	offer := &peerpb.SnapshotOffer{Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term)}
+	offer := &peerpb.SnapshotOffer{
+		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term),
+	}
 	index := r.applied.Entry.Index // the checkpoint flushes at least this far
 	state.snapshotIndex = index
 	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
 		r.post(func() {
 			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
-				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes, "total_bytes", totalBytes, "error", err)
+				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes,
+					"total_bytes", totalBytes, "error", err)
 			}
 			state.transfer, state.nextSnapshotTime = nil, l.shared.Runtime.Elapsed()+snapshotBackoff
 			status := raft.SnapshotFinish

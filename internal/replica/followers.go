@@ -109,7 +109,8 @@ func (f *followers) tick() {
 
 func (f *followers) isResponsive(id ids.ReplicaID) bool {
 	state := f.get(id)
-	return id == f.leader.replica.id || state.hasResponded && !state.isRecovering && f.leader.now-state.lastHeard < responsiveTimeout
+	return id == f.leader.replica.id ||
+		state.hasResponded && !state.isRecovering && f.leader.now-state.lastHeard < responsiveTimeout
 }
 
 // hasHeardMajority reports whether most voters have answered within timeout.
@@ -169,7 +170,8 @@ func (f *followers) getRetainedIndex(retention Retention) ids.Index {
 		}
 		// A log larger than the store costs more to send than another snapshot.
 		isRetained := retention == RetainForAll ||
-			state.snapshotIndex != 0 && l.group.log.BytesAfter(needed) <= max(l.replica.applied.store.DiskBytes(), currentLagBytes)
+			state.snapshotIndex != 0 &&
+				l.group.log.BytesAfter(needed) <= max(l.replica.applied.store.DiskBytes(), currentLagBytes)
 		if isRetained && uint64(needed)+1 >= first && (state.transfer != nil || l.now-state.lastHeard < retentionTimeout) {
 			retained = min(retained, needed)
 		}

@@ -88,7 +88,8 @@ func (m *mover) cloneShard() *pb.Shard {
 func (m *mover) addLearner(node ids.NodeID, replaced *pb.Replica, done func(error)) {
 	next := m.cloneShard()
 	learner := &pb.Replica{
-		ReplicaId: next.NextReplicaId, NodeId: uint64(node), Role: pb.Replica_ROLE_LEARNER, ReplacesReplicaId: replaced.GetReplicaId(),
+		ReplicaId: next.NextReplicaId, NodeId: uint64(node), Role: pb.Replica_ROLE_LEARNER,
+		ReplacesReplicaId: replaced.GetReplicaId(),
 	}
 	next.Replicas, next.NextReplicaId = append(next.Replicas, learner), next.NextReplicaId+1
 	m.learnerDownTicks = 0
@@ -97,7 +98,9 @@ func (m *mover) addLearner(node ids.NodeID, replaced *pb.Replica, done func(erro
 
 func (m *mover) removeLearner(learner *pb.Replica, done func(error)) {
 	next := m.cloneShard()
-	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *pb.Replica) bool { return member.ReplicaId == learner.ReplicaId })
+	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *pb.Replica) bool {
+		return member.ReplicaId == learner.ReplicaId
+	})
 	m.propose(next, &raftpb.ConfChangeV2{Changes: describeChange(raftpb.ConfChangeRemoveNode, learner)}, done)
 }
 
@@ -133,7 +136,9 @@ func (m *mover) enterJoint(incoming, outgoing *pb.Replica, done func(error)) boo
 
 func (m *mover) leaveJoint() {
 	next := m.cloneShard()
-	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *pb.Replica) bool { return member.Role == pb.Replica_ROLE_OUTGOING })
+	next.Replicas = slices.DeleteFunc(next.Replicas, func(member *pb.Replica) bool {
+		return member.Role == pb.Replica_ROLE_OUTGOING
+	})
 	for _, member := range next.Replicas {
 		member.Role = pb.Replica_ROLE_VOTER
 	}

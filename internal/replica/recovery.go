@@ -130,7 +130,8 @@ func (c *recovery) evaluate() {
 	if len(missing) == 0 {
 		c.setFloor()
 	} else if c.floor == nil {
-		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; if they are permanently lost, run 'splitkv node confirm-disk'",
+		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; "+
+			"if they are permanently lost, run 'splitkv node confirm-disk'",
 			c.replica.shared.NodeID, missing)
 	}
 }

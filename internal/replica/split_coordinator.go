@@ -99,7 +99,8 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 		}
 	}
 	if liveCount <= len(applied.Shard.Replicas)/2 {
-		return status.Errorf(codes.FailedPrecondition, "only %d of shard %d's %d replicas are live", liveCount, applied.Shard.Id, len(applied.Shard.Replicas))
+		return status.Errorf(codes.FailedPrecondition, "only %d of shard %d's %d replicas are live",
+			liveCount, applied.Shard.Id, len(applied.Shard.Replicas))
 	}
 	const childCount = 2
 	if err := l.shared.Host.CheckOpenFileLimit(childCount); err != nil {
@@ -110,7 +111,8 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 		needed += applied.store.DiskBytes()
 	}
 	if free := l.shared.Host.GetDiskFreeBytes(); free < needed {
-		return status.Errorf(codes.FailedPrecondition, "the split needs %d bytes of disk, and node %d has %d", needed, l.shared.NodeID, free)
+		return status.Errorf(codes.FailedPrecondition, "the split needs %d bytes of disk, and node %d has %d",
+			needed, l.shared.NodeID, free)
 	}
 	return nil
 }
@@ -138,7 +140,8 @@ func (c *splitCoordinator) chooseKey(given []byte, automatic bool, done func([]b
 		middle, err := applied.store.MiddleKey()
 		key := keys.Partition(middle)
 		if err == nil && split.CheckKey(applied.Shard.Range(), key) != nil {
-			err = status.Errorf(codes.FailedPrecondition, "shard %d has too little load and data to choose a split key; give one", applied.Shard.Id)
+			err = status.Errorf(codes.FailedPrecondition, "shard %d has too little load and data to choose a split key; give one",
+				applied.Shard.Id)
 		}
 		l.replica.queue.Post(func() { done(key, err) })
 	})
@@ -239,7 +242,8 @@ func (c *splitCoordinator) tick() {
 		c.abort(applied.Split.Id, decision.AbortReason, func(error) {})
 	case decision.Commit:
 		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
-		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: c.chooseLeaders(ready)}}, nil, func(bool) {})
+		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: c.chooseLeaders(ready)}},
+			nil, func(bool) {})
 	}
 }
 

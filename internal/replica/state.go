@@ -62,7 +62,8 @@ func LoadState(store *storage.Store) (*State, error) {
 		return nil, fmt.Errorf("decode applied state: %w", err)
 	}
 	if stored.FormatVersion != stateFormatVersion {
-		return nil, fmt.Errorf("applied state has format version %d; this release reads version %d", stored.FormatVersion, stateFormatVersion)
+		return nil, fmt.Errorf("applied state has format version %d; this release reads version %d",
+			stored.FormatVersion, stateFormatVersion)
 	}
 	retries, err := kv.DecodeRetryTable(stored.RetryTable)
 	if err != nil {

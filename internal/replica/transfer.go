@@ -63,7 +63,8 @@ func (t *leaderTransfer) setTarget(target ids.ReplicaID) {
 func (t *leaderTransfer) handOver() {
 	r := t.leader.replica
 	members := r.applied.Shard.Replicas
-	if incoming := findRole(r.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil && t.leader.followers.isCurrent(incoming.ReplicaID()) {
+	if incoming := findRole(r.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil &&
+		t.leader.followers.isCurrent(incoming.ReplicaID()) {
 		t.setTarget(incoming.ReplicaID())
 	}
 	offset := int(r.shared.Runtime.Uint64() % uint64(len(members)))
@@ -79,7 +80,8 @@ func (t *leaderTransfer) handOver() {
 // campaign while a configuration change is unapplied.
 func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 	l := t.leader
-	return len(l.controls) == 0 && !l.shared.Peers.IsDraining(l.group.findNode(id)) && l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
+	return len(l.controls) == 0 && !l.shared.Peers.IsDraining(l.group.findNode(id)) &&
+		l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
 func (t *leaderTransfer) advance() {
@@ -105,9 +107,11 @@ func (t *leaderTransfer) tick() {
 	}
 	switch {
 	case t.isRequested && l.group.raft.BasicStatus().LeadTransferee == 0, !t.isRequested && t.target != 0 && l.now > t.deadline:
-		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time", l.group.findNode(t.target), r.shardID))
+		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time",
+			l.group.findNode(t.target), r.shardID))
 	case t.target != 0:
-	case l.shared.Peers.IsDraining(l.shared.NodeID), t.stalledTicks >= stalledApplyTicks, l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
+	case l.shared.Peers.IsDraining(l.shared.NodeID), t.stalledTicks >= stalledApplyTicks,
+		l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
 		t.handOver()
 	}
 }

@@ -14,7 +14,9 @@ import (
 
 // runVerification takes a snapshot of each store now, runs check on them in
 // the background, and records the result under id.
-func (r *Replica) runVerification(id uint64, index ids.Index, stores []*storage.Store, check func([]*storage.Snapshot, *pb.Verification) error) {
+func (r *Replica) runVerification(
+	id uint64, index ids.Index, stores []*storage.Store, check func([]*storage.Snapshot, *pb.Verification) error,
+) {
 	result := &pb.Verification{NodeId: uint64(r.shared.NodeID), Index: uint64(index)}
 	r.shared.Host.RecordVerification(id, result.CloneVT())
 	var snapshots []*storage.Snapshot

@@ -115,7 +115,9 @@ func (s *State) Abort(cause string) *pb.Response {
 	s.inDoubt = s.inDoubt || s.inFlight && s.IsWrite
 	failure := &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: cause}
 	if last := s.lastFailure; last != nil {
-		failure = &pb.Failure{Reason: last.Reason, Message: cause + "; last failure: " + last.Message, RetryDelayMs: last.RetryDelayMs}
+		failure = &pb.Failure{
+			Reason: last.Reason, Message: cause + "; last failure: " + last.Message, RetryDelayMs: last.RetryDelayMs,
+		}
 	}
 	return s.newResult(failure)
 }

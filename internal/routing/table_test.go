@@ -56,8 +56,9 @@ func TestTableMatchesPerKeyModelInAnyOrder(t *testing.T) {
 		for _, route := range rapid.SliceOfN(rapid.SampledFrom(history), 1, 40).Draw(t, "updates") {
 			changed := false
 			for key, known := range model {
-				if route.Shard.Range().Contains([]byte{byte(key)}) && (known == nil || route.Shard.Generation > known.Shard.Generation ||
-					route.Shard.Generation == known.Shard.Generation && route.Term > known.Term) {
+				if route.Shard.Range().Contains([]byte{byte(key)}) &&
+					(known == nil || route.Shard.Generation > known.Shard.Generation ||
+						route.Shard.Generation == known.Shard.Generation && route.Term > known.Term) {
 					model[key], changed = route, true
 				}
 			}

@@ -39,7 +39,9 @@ func acknowledgeBatches(stream messageStream) error {
 }
 
 func openGRPCStream(b *testing.B, listener net.Listener, node *security.NodeCredentials) messageStream {
-	options := append(ServerOptions(), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error { return acknowledgeBatches(stream) }))
+	options := append(ServerOptions(), grpc.UnknownServiceHandler(func(_ any, stream grpc.ServerStream) error {
+		return acknowledgeBatches(stream)
+	}))
 	if node != nil {
 		options = append(options, grpc.Creds(credentials.NewTLS(node.ServerTLS(tls.RequireAndVerifyClientCert))))
 	}
@@ -62,7 +64,8 @@ func openFrameStream(b *testing.B, listener net.Listener, node *security.NodeCre
 	if node != nil {
 		config := node.ClientTLS()
 		config.ServerName = "127.0.0.1"
-		connection, accepted = tls.Client(connection, config), tls.Server(accepted, node.ServerTLS(tls.RequireAndVerifyClientCert))
+		connection, accepted = tls.Client(connection, config),
+			tls.Server(accepted, node.ServerTLS(tls.RequireAndVerifyClientCert))
 	}
 	b.Cleanup(func() { connection.Close() })
 	go func() {

@@ -113,7 +113,9 @@ func TestCodecMatchesProtobuf(t *testing.T) {
 
 // FuzzReceive feeds data both as raw bytes and as the payload of a valid frame.
 func FuzzReceive(f *testing.F) {
-	frame := encodeFrames(f, &pb.RequestBatch{Requests: []*pb.Request{{Id: 1, Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Key: []byte("k")}}}}}})
+	frame := encodeFrames(f, &pb.RequestBatch{
+		Requests: []*pb.Request{{Id: 1, Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Key: []byte("k")}}}}},
+	})
 	f.Add(frame)
 	f.Add(frame[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {

@@ -59,7 +59,9 @@ func DialKV(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, 
 // DialFrames connects to the node at address and completes the handshake; ctx
 // bounds only that. It sets hello.WireVersion. A nil tlsConfig selects
 // plaintext. The node's refusal is a gRPC status error.
-func DialFrames(ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello) (*Conn, error) {
+func DialFrames(
+	ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello,
+) (*Conn, error) {
 	dialer := &net.Dialer{KeepAliveConfig: handshakeKeepAlive}
 	dial := dialer.DialContext
 	if tlsConfig != nil {
@@ -130,7 +132,8 @@ func AcceptFrames(connection net.Conn, protocol Protocol, checkHello func(*peerp
 	}
 	var refusal error
 	if hello.WireVersion != wireVersion {
-		refusal = status.Errorf(codes.FailedPrecondition, "caller speaks wire version %d, but this node speaks version %d", hello.WireVersion, wireVersion)
+		refusal = status.Errorf(codes.FailedPrecondition, "caller speaks wire version %d, but this node speaks version %d",
+			hello.WireVersion, wireVersion)
 	} else {
 		refusal = checkHello(hello)
 	}

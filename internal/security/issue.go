@@ -106,7 +106,10 @@ func CreateNodeCert(options IssueOptions, hosts []string) (Files, error) {
 			return Files{}, fmt.Errorf("host %q is not a DNS name or an IP address without a port", host)
 		}
 	}
-	files := Files{CertFile: filepath.Join(options.Directory, NodeCertFile), KeyFile: filepath.Join(options.Directory, NodeKeyFile)}
+	files := Files{
+		CertFile: filepath.Join(options.Directory, NodeCertFile),
+		KeyFile:  filepath.Join(options.Directory, NodeKeyFile),
+	}
 	return files, issueLeaf(template, options, files)
 }
 
@@ -145,7 +148,9 @@ func issueLeaf(template *x509.Certificate, options IssueOptions, files Files) er
 
 // issueCertificate signs template with authority, or with its own new key if
 // authority is nil, and writes the result to files.
-func issueCertificate(template *x509.Certificate, authority *tls.Certificate, lifetime time.Duration, options IssueOptions, files Files) error {
+func issueCertificate(
+	template *x509.Certificate, authority *tls.Certificate, lifetime time.Duration, options IssueOptions, files Files,
+) error {
 	if options.Lifetime < 0 {
 		return fmt.Errorf("lifetime %s is negative", options.Lifetime)
 	}

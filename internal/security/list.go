@@ -55,7 +55,10 @@ func ListCertificates(directory string) ([]CertificateInfo, error) {
 
 func describeCertificate(file string, certificate *x509.Certificate) CertificateInfo {
 	identity := GetIdentity(certificate)
-	info := CertificateInfo{File: file, Name: identity.Name, Role: identity.Role.String(), Hosts: slices.Clone(certificate.DNSNames), ExpiresAt: certificate.NotAfter}
+	info := CertificateInfo{
+		File: file, Name: identity.Name, Role: identity.Role.String(), Hosts: slices.Clone(certificate.DNSNames),
+		ExpiresAt: certificate.NotAfter,
+	}
 	if certificate.IsCA {
 		info.Role = "ca"
 	}

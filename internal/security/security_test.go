@@ -35,13 +35,15 @@ func TestCreateAndList(t *testing.T) {
 	keyInfo, err := os.Stat(files.KeyFile)
 	require.NoError(t, err)
 	require.Equal(t, fs.FileMode(0o600), keyInfo.Mode())
-	require.NoError(t, os.Rename(filepath.Join(createNodeDirectory(t).Directory, NodeCertFile), filepath.Join(options.Directory, "other.crt")))
+	require.NoError(t, os.Rename(filepath.Join(createNodeDirectory(t).Directory, NodeCertFile),
+		filepath.Join(options.Directory, "other.crt")))
 
 	infos, err := ListCertificates(options.Directory)
 	require.NoError(t, err)
 	require.Len(t, infos, 4)
 	require.Equal(t, "ca", infos[0].Role)
-	require.Equal(t, CertificateInfo{File: "client.alice.crt", Name: "alice", Role: "admin", ExpiresAt: infos[0].ExpiresAt}, infos[1])
+	require.Equal(t, CertificateInfo{File: "client.alice.crt", Name: "alice", Role: "admin",
+		ExpiresAt: infos[0].ExpiresAt}, infos[1])
 	require.Equal(t, []string{"db1.example.com", "127.0.0.1"}, infos[2].Hosts)
 	require.Empty(t, infos[0].Problem+infos[2].Problem)
 	require.Contains(t, infos[3].Problem, "unknown authority")
@@ -66,7 +68,9 @@ func TestClientCertificateCannotServe(t *testing.T) {
 	require.NoError(t, err)
 	config, err := LoadClientTLS(filepath.Join(options.Directory, CACertFile), files.CertFile, files.KeyFile)
 	require.NoError(t, err)
-	_, err = config.Certificates[0].Leaf.Verify(x509.VerifyOptions{Roots: config.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth}})
+	_, err = config.Certificates[0].Leaf.Verify(x509.VerifyOptions{
+		Roots: config.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
+	})
 	require.ErrorContains(t, err, "key usage")
 
 	require.NoError(t, os.Rename(files.CertFile, filepath.Join(options.Directory, NodeCertFile)))

@@ -83,7 +83,9 @@ func getCaller(ctx context.Context) *authenticatedConn {
 	return caller.AuthInfo.(*authenticatedConn)
 }
 
-func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (response any, err error) {
+func (s *Server) interceptUnary(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (response any, err error) {
 	err = s.guardCall(getCaller(ctx), info.FullMethod, request, func() error {
 		response, err = handle(ctx, request)
 		return err
@@ -91,7 +93,9 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	return response, err
 }
 
-func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
+func (s *Server) interceptStream(
+	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
 	return s.guardCall(getCaller(stream.Context()), info.FullMethod, nil, func() error { return handle(service, stream) })
 }
 
@@ -123,5 +127,8 @@ func (s *Server) guardCall(caller *authenticatedConn, method string, request any
 }
 
 func describeCall(caller *authenticatedConn, method string) []any {
-	return []any{"method", method, "caller", caller.identity.Name, "role", caller.identity.Role.String(), "remote", caller.RemoteAddr().String()}
+	return []any{
+		"method", method, "caller", caller.identity.Name, "role", caller.identity.Role.String(), "remote",
+		caller.RemoteAddr().String(),
+	}
 }

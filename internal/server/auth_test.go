@@ -100,7 +100,8 @@ func TestRefusesUntrustedCallers(t *testing.T) {
 	trusted := authority.NewClientTLS(t, security.RoleAdmin)
 	foreign := securitytest.NewAuthority(t).NewClientTLS(t, security.RoleAdmin)
 	foreign.RootCAs = trusted.RootCAs
-	for name, config := range map[string]*tls.Config{"plaintext": nil, "no certificate": {RootCAs: trusted.RootCAs}, "other authority": foreign} {
+	for name, config := range map[string]*tls.Config{"plaintext": nil, "no certificate": {RootCAs: trusted.RootCAs},
+		"other authority": foreign} {
 		_, err := rpc.DialKV(t.Context(), server.address, config)
 		require.Error(t, err, name)
 		_, err = pb.NewKVClient(dialGRPC(t, server.address, config)).Get(t.Context(), &pb.GetRequest{Key: []byte("key")})

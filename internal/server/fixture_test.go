@@ -41,11 +41,16 @@ type fakeNode struct {
 }
 
 func newFakeNode(splitKeys ...string) *fakeNode {
-	n := &fakeNode{shards: routing.NewTable(), records: map[string][]byte{}, writeResponse: &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 9}}
+	n := &fakeNode{
+		shards: routing.NewTable(), records: map[string][]byte{},
+		writeResponse: &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 9},
+	}
 	n.routes = n.shards
 	bounds := slices.Concat([]string{""}, splitKeys, []string{""})
 	for index := range len(bounds) - 1 {
-		n.shards.Update(&pb.Route{Shard: &pb.Shard{Id: uint64(index + 2), Generation: 1, Start: []byte(bounds[index]), End: []byte(bounds[index+1])}})
+		n.shards.Update(&pb.Route{
+			Shard: &pb.Shard{Id: uint64(index + 2), Generation: 1, Start: []byte(bounds[index]), End: []byte(bounds[index+1])},
+		})
 	}
 	return n
 }
@@ -234,7 +239,10 @@ func receiveResponses(t testing.TB, conn batchConn, count int) map[uint64]*pb.Re
 }
 
 func newPut(id uint64, value []byte) *pb.Request {
-	return &pb.Request{Id: id, Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte("key"), Value: value}}}}
+	return &pb.Request{
+		Id:  id,
+		Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte("key"), Value: value}}},
+	}
 }
 
 func newGet(id uint64, key string) *pb.Request {

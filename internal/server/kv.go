@@ -68,11 +68,18 @@ type retryIdentity interface {
 }
 
 // writeKey runs a transaction of one mutation and an optional condition on its key.
-func (k *kvService) writeKey(ctx context.Context, mutation *pb.Mutation, condition *pb.Condition, identity retryIdentity) (*pb.WriteResponse, error) {
-	txn := &pb.TxnRequest{Mutations: []*pb.Mutation{mutation}, IdempotencyKey: identity.GetIdempotencyKey(), WriteId: identity.GetWriteId()}
+func (k *kvService) writeKey(
+	ctx context.Context, mutation *pb.Mutation, condition *pb.Condition, identity retryIdentity,
+) (*pb.WriteResponse, error) {
+	txn := &pb.TxnRequest{
+		Mutations: []*pb.Mutation{mutation}, IdempotencyKey: identity.GetIdempotencyKey(),
+		WriteId: identity.GetWriteId(),
+	}
 	if condition != nil {
 		if len(condition.Key) > 0 && !bytes.Equal(condition.Key, mutation.Key) {
-			return nil, status.Errorf(codes.InvalidArgument, "condition has key %.100q, but the write has key %.100q; use Txn to test another key", condition.Key, mutation.Key)
+			return nil, status.Errorf(codes.InvalidArgument,
+				"condition has key %.100q, but the write has key %.100q; use Txn to test another key",
+				condition.Key, mutation.Key)
 		}
 		condition.Key = mutation.Key
 		txn.Conditions = []*pb.Condition{condition}

@@ -24,7 +24,9 @@ func TestWritesBecomeTransactions(t *testing.T) {
 	node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: &pb.Record{Version: 4}}
 	kv, key, id := startKV(t, node), []byte("key"), &pb.WriteID{ClientLow: 1, Sequence: 2}
 
-	response, err := kv.Put(t.Context(), &pb.PutRequest{Key: key, Value: []byte("v"), TtlMs: 5, Condition: &pb.Condition{Kind: pb.Condition_KIND_ABSENT}, WriteId: id})
+	response, err := kv.Put(t.Context(), &pb.PutRequest{
+		Key: key, Value: []byte("v"), TtlMs: 5, Condition: &pb.Condition{Kind: pb.Condition_KIND_ABSENT}, WriteId: id,
+	})
 	require.NoError(t, err)
 	require.True(t, response.EqualVT(&pb.WriteResponse{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: &pb.Record{Version: 4}}))
 	_, err = kv.Delete(t.Context(), &pb.DeleteRequest{Key: key, IdempotencyKey: []byte("once")})
@@ -49,12 +51,14 @@ func TestInvalidRequestsAreInvalidArgument(t *testing.T) {
 	kv, ctx, key := startKV(t, newFakeNode()), t.Context(), []byte("key")
 	getError := func(_ any, err error) error { return err }
 	for expected, err := range map[string]error{
-		"key is empty":    getError(kv.Get(ctx, &pb.GetRequest{})),
-		"batch has 0":     getError(kv.BatchGet(ctx, &pb.BatchGetRequest{})),
-		"scan limit":      getError(kv.Scan(ctx, &pb.ScanRequest{Limit: 1<<32 - 1})),
-		"is after end":    getError(kv.GetRoutes(ctx, &pb.GetRoutesRequest{Start: []byte("b"), End: []byte("a")})),
-		"1048577 bytes":   getError(kv.Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, pb.MaxValueBytes+1)})),
-		"use Txn":         getError(kv.Delete(ctx, &pb.DeleteRequest{Key: key, Condition: &pb.Condition{Kind: pb.Condition_KIND_ABSENT, Key: []byte("other")}})),
+		"key is empty":  getError(kv.Get(ctx, &pb.GetRequest{})),
+		"batch has 0":   getError(kv.BatchGet(ctx, &pb.BatchGetRequest{})),
+		"scan limit":    getError(kv.Scan(ctx, &pb.ScanRequest{Limit: 1<<32 - 1})),
+		"is after end":  getError(kv.GetRoutes(ctx, &pb.GetRoutesRequest{Start: []byte("b"), End: []byte("a")})),
+		"1048577 bytes": getError(kv.Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, pb.MaxValueBytes+1)})),
+		"use Txn": getError(kv.Delete(ctx, &pb.DeleteRequest{
+			Key: key, Condition: &pb.Condition{Kind: pb.Condition_KIND_ABSENT, Key: []byte("other")},
+		})),
 		"has no mutation": getError(kv.Txn(ctx, &pb.TxnRequest{})),
 	} {
 		require.Equal(t, codes.InvalidArgument, status.Code(err), expected)
@@ -65,7 +69,9 @@ func TestInvalidRequestsAreInvalidArgument(t *testing.T) {
 // A leader answers so to a write whose sequence is below its client's watermark.
 func TestInvalidRetryOfWriteThatMayHaveAppliedStaysUnknown(t *testing.T) {
 	node := newFakeNode()
-	node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID}}
+	node.writeResponse = &pb.Response{
+		Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID},
+	}
 	response, err := startKV(t, node).Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
 	require.NoError(t, err)
 	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, response.Outcome)
@@ -105,13 +111,16 @@ func TestReadsCrossShards(t *testing.T) {
 		for len(scan.Start) > 0 {
 			page, err := kv.Scan(t.Context(), scan)
 			require.NoError(t, err)
-			require.True(t, len(page.Records) == int(scan.Limit) || len(page.Records) < int(scan.Limit) && len(page.NextStart) == 0)
+			require.True(t, len(page.Records) == int(scan.Limit) ||
+				len(page.Records) < int(scan.Limit) && len(page.NextStart) == 0)
 			for _, record := range page.Records {
 				scanned = append(scanned, string(record.Key))
 			}
 			scan.Start = page.NextStart
 		}
-		inRange := slices.DeleteFunc(slices.Sorted(maps.Keys(node.records)), func(key string) bool { return !span.Contains([]byte(key)) })
+		inRange := slices.DeleteFunc(slices.Sorted(maps.Keys(node.records)), func(key string) bool {
+			return !span.Contains([]byte(key))
+		})
 		require.True(t, slices.Equal(inRange, scanned), "scanned %q, expected %q", scanned, inRange)
 	})
 }
@@ -133,7 +142,8 @@ func TestReadResponsesAreBounded(t *testing.T) {
 }
 
 func TestGetRoutes(t *testing.T) {
-	response, err := startKV(t, newFakeNode("b", "c", "d")).GetRoutes(t.Context(), &pb.GetRoutesRequest{Start: []byte("bb"), Limit: 2})
+	response, err := startKV(t, newFakeNode("b", "c", "d")).GetRoutes(t.Context(),
+		&pb.GetRoutesRequest{Start: []byte("bb"), Limit: 2})
 	require.NoError(t, err)
 	require.Len(t, response.Routes, 2)
 	require.Equal(t, "b", string(response.Routes[0].Shard.Start))

@@ -81,7 +81,10 @@ type Server struct {
 
 // New returns a server whose KV service is unavailable until Start.
 func New(options Options) *Server {
-	s := &Server{options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert), refusals: newRefusalLog(options.Logger)}
+	s := &Server{
+		options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert),
+		refusals: newRefusalLog(options.Logger),
+	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)
 	s.grpc = grpc.NewServer(append(rpc.ServerOptions(),

@@ -55,7 +55,8 @@ func TestStreamStopsReadingAtItsWindow(t *testing.T) {
 					for batchIndex := range load.batchCount {
 						var batch pb.RequestBatch
 						for index := range load.batchLength {
-							batch.Requests = append(batch.Requests, newPut(uint64(batchIndex*load.batchLength+index), make([]byte, load.valueBytes)))
+							batch.Requests = append(batch.Requests,
+								newPut(uint64(batchIndex*load.batchLength+index), make([]byte, load.valueBytes)))
 						}
 						if stream.Send(&batch) != nil {
 							return

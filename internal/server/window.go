@@ -110,7 +110,8 @@ func (a *admission) Respond(response *pb.Response) {
 
 // newOverflowResponse replaces a response for which the queue has no room.
 func newOverflowResponse(response *pb.Response) *pb.Response {
-	replacement := newRejection(response.Id, pb.Failure_REASON_OVERLOADED, "too many bytes of responses are waiting for the client to read them")
+	replacement := newRejection(response.Id, pb.Failure_REASON_OVERLOADED,
+		"too many bytes of responses are waiting for the client to read them")
 	if len(response.Records) == 0 {
 		// Only a read is certain to have had no effect.
 		replacement.Outcome = pb.Outcome_OUTCOME_UNKNOWN

@@ -86,7 +86,9 @@ func NewManager(options Options) *Manager {
 
 // Send offers a snapshot to a node. checkpoint writes the store's files to a
 // new directory. done runs once, from a task.
-func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, checkpoint func(directory string, done func(error)), done func(error)) *Transfer {
+func (m *Manager) Send(
+	to ids.NodeID, offer *peerpb.SnapshotOffer, checkpoint func(directory string, done func(error)), done func(error),
+) *Transfer {
 	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
 	t.end = &sender{Transfer: t, checkpoint: checkpoint, done: done}
 	m.mu.Lock()
@@ -105,7 +107,8 @@ func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, checkpoint fu
 func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 	m.mu.Lock()
 	t := m.transfers[message.TransferId]
-	isNew := t == nil && message.Offer != nil && len(message.Offer.Files) == 0 && m.onIdle == nil && !slices.Contains(m.finished, message.TransferId)
+	isNew := t == nil && message.Offer != nil && len(message.Offer.Files) == 0 && m.onIdle == nil &&
+		!slices.Contains(m.finished, message.TransferId)
 	if isNew && m.incomingCount < maxIncoming {
 		t = m.newTransfer(message.TransferId, from, message.Offer)
 		t.end = &receiver{Transfer: t}
@@ -123,7 +126,9 @@ func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 		if isNew {
 			reason = errBusy
 		}
-		m.options.Send(from, &peerpb.SnapshotMessage{TransferId: message.TransferId, End: &peerpb.SnapshotEnd{Error: reason.Error()}})
+		m.options.Send(from, &peerpb.SnapshotMessage{
+			TransferId: message.TransferId, End: &peerpb.SnapshotEnd{Error: reason.Error()},
+		})
 	}
 }
 

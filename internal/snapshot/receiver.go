@@ -59,7 +59,8 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 	case len(message.Offer.GetFiles()) > 0 && r.early == nil:
 		return r.start(message.Offer)
 	case chunk != nil && chunk.Index >= r.nextWrite && chunk.Index < r.nextPull:
-		if _, _, size := r.locateChunk(chunk.Index); uint64(len(chunk.Data)) != size || crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
+		if _, _, size := r.locateChunk(chunk.Index); uint64(len(chunk.Data)) != size ||
+			crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
 			return fmt.Errorf("snapshot chunk %d has the wrong size or checksum", chunk.Index)
 		}
 		r.early[chunk.Index] = chunk.Data

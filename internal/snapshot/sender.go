@@ -77,7 +77,9 @@ func (s *sender) sendChunk(index uint64) error {
 		}
 	}
 	s.byteCount.Add(size)
-	s.send(&peerpb.SnapshotMessage{Chunk: &peerpb.SnapshotChunk{Index: index, Data: data, Checksum: crc32.Checksum(data, checksumTable)}})
+	s.send(&peerpb.SnapshotMessage{
+		Chunk: &peerpb.SnapshotChunk{Index: index, Data: data, Checksum: crc32.Checksum(data, checksumTable)},
+	})
 	return nil
 }
 

@@ -182,8 +182,13 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 		prepare func(*fixture)
 		message string
 	}{
-		"flipped bit":       {changeChunk(func(chunk *peerpb.SnapshotChunk) { chunk.Data[9] ^= 1 }), "chunk 5 has the wrong size or checksum"},
-		"empty chunk":       {changeChunk(func(chunk *peerpb.SnapshotChunk) { chunk.Data, chunk.Checksum = nil, 0 }), "chunk 5 has the wrong size or checksum"},
+		"flipped bit": {
+			changeChunk(func(chunk *peerpb.SnapshotChunk) { chunk.Data[9] ^= 1 }),
+			"chunk 5 has the wrong size or checksum",
+		},
+		"empty chunk": {changeChunk(func(chunk *peerpb.SnapshotChunk) {
+			chunk.Data, chunk.Checksum = nil, 0
+		}), "chunk 5 has the wrong size or checksum"},
 		"parent directory":  {renameFile("../b"), "is not a base name"},
 		"absolute name":     {renameFile("/b"), "is not a base name"},
 		"subdirectory":      {renameFile("a/b"), "is not a base name"},
@@ -192,10 +197,14 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 		"refused offer": {func(f *fixture) {
 			f.receiver.options.CheckOffer = func(*peerpb.SnapshotOffer) error { return injected }
 		}, injected.Error()},
-		"corrupt source":   {func(f *fixture) { f.sender.options.VerifyFile = func(string) error { return injected } }, injected.Error()},
+		"corrupt source": {func(f *fixture) {
+			f.sender.options.VerifyFile = func(string) error { return injected }
+		}, injected.Error()},
 		"checkpoint fails": {func(f *fixture) { f.checkpointErr = injected }, injected.Error()},
 		"install fails":    {func(f *fixture) { f.installErr = injected }, injected.Error()},
-		"full disk":        {func(f *fixture) { f.receiver.options.FS.(*sim.Disk).SetFreeBytes(3 * chunkBytes) }, "no space left"},
+		"full disk": {func(f *fixture) {
+			f.receiver.options.FS.(*sim.Disk).SetFreeBytes(3 * chunkBytes)
+		}, "no space left"},
 		"partition": {func(f *fixture) {
 			f.After(60*time.Millisecond, func() { f.intercept = func(*peerpb.SnapshotMessage) int { return 0 } })
 		}, errTimeout.Error()},

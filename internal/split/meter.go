@@ -51,7 +51,8 @@ func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) 
 			report.SecondsLeft = new(float64(max(remaining, 0)) / rate)
 		}
 	}
-	if progress.Stage != StageReplaying || first.Stage != StageReplaying || backlog < max(m.leastBacklog, 1) || len(m.readings) == 1 {
+	if progress.Stage != StageReplaying || first.Stage != StageReplaying || backlog < max(m.leastBacklog, 1) ||
+		len(m.readings) == 1 {
 		m.leastBacklog, m.leastBacklogAt = backlog, elapsed
 	}
 	// Admission slows from half of the cap on, or while replay loses ground.

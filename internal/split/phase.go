@@ -46,7 +46,8 @@ func Transition(shard *pb.Shard, current *pb.Split, control *statepb.Control, in
 	switch command := control.Command.(type) {
 	case *statepb.Control_SplitBegin:
 		begin := command.SplitBegin
-		if begin.ParentGeneration != shard.Generation || CheckBegin(shard, current) != nil || CheckKey(shard.Range(), begin.Key) != nil {
+		if begin.ParentGeneration != shard.Generation || CheckBegin(shard, current) != nil ||
+			CheckKey(shard.Range(), begin.Key) != nil {
 			return current
 		}
 		next := begin.CloneVT()

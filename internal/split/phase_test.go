@@ -15,7 +15,10 @@ import (
 )
 
 func newParentShard() *pb.Shard {
-	return &pb.Shard{Id: 2, Start: []byte("b"), End: []byte("y"), Generation: 3, Replicas: []*pb.Replica{{Role: pb.Replica_ROLE_VOTER}}}
+	return &pb.Shard{
+		Id: 2, Start: []byte("b"), End: []byte("y"), Generation: 3,
+		Replicas: []*pb.Replica{{Role: pb.Replica_ROLE_VOTER}},
+	}
 }
 
 func newBegin(id, generation uint64, key string) *statepb.Control {
@@ -95,14 +98,18 @@ func TestDecide(t *testing.T) {
 func TestMeterRaisesPressure(t *testing.T) {
 	var nearCap, growing, shrinking, empty Meter
 	require.Zero(t, nearCap.Report(Progress{Stage: StageCutting, DiskBytes: 50}, 0, 100).Pressure)
-	require.InDelta(t, maxPressure/2, nearCap.Report(Progress{Stage: StageCutting, DiskBytes: 75}, time.Second, 100).Pressure, 1e-9)
+	require.InDelta(t, maxPressure/2, nearCap.Report(Progress{Stage: StageCutting, DiskBytes: 75},
+		time.Second, 100).Pressure, 1e-9)
 
 	var grown, shrunk *pb.SplitProgress
 	for second := range int64(40) {
 		elapsed := time.Duration(second) * time.Second
-		grown = growing.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 5 * second}, elapsed, 100)
-		shrunk = shrinking.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 20 * second}, elapsed, 100)
-		require.Zero(t, empty.Report(Progress{Stage: StageReplaying, RecordedBytes: second, ReplayedBytes: second}, elapsed, 100).Pressure)
+		grown = growing.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 5 * second},
+			elapsed, 100)
+		shrunk = shrinking.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 20 * second},
+			elapsed, 100)
+		require.Zero(t, empty.Report(Progress{Stage: StageReplaying, RecordedBytes: second, ReplayedBytes: second},
+			elapsed, 100).Pressure)
 	}
 	require.InDelta(t, maxPressure, grown.Pressure, 1e-9)
 	require.Nil(t, grown.SecondsLeft)
@@ -142,7 +149,8 @@ func TestMeterShowsArrivalAcrossFlush(t *testing.T) {
 	var meter Meter
 	// The table that was sealed when the split began leaves memory after the first reading.
 	for second, memoryBytes := range []int64{5000, 0, 300} {
-		meter.Report(Progress{Stage: StageCutting, MemoryBytes: memoryBytes, RecordedBytes: 300 * int64(second/2)}, time.Duration(second)*time.Second, 1<<30)
+		meter.Report(Progress{Stage: StageCutting, MemoryBytes: memoryBytes, RecordedBytes: 300 * int64(second/2)},
+			time.Duration(second)*time.Second, 1<<30)
 	}
 	report := meter.Report(Progress{Stage: StageCutting, MemoryBytes: 600, RecordedBytes: 600}, 3*time.Second, 1<<30)
 	require.EqualValues(t, 200, report.ArrivalBytesPerSecond)

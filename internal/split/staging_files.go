@@ -82,7 +82,8 @@ func (s *Staging) writeManifest() error {
 	s.options.Runtime.Reach("staging.manifest.before")
 	defer s.options.Runtime.Reach("staging.manifest.after")
 	path := s.makePath(manifestName)
-	if err := diskio.WriteFile(s.options.FS, path+temporarySuffix, s.manifest.encode(), vfs.WriteCategoryUnspecified); err != nil {
+	if err := diskio.WriteFile(s.options.FS, path+temporarySuffix, s.manifest.encode(),
+		vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	return s.renameDurably(path+temporarySuffix, path)

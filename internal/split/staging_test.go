@@ -54,7 +54,10 @@ func TestStagingResumesAfterACrashAtEveryStep(t *testing.T) {
 		state.isCut = false
 		f.finish()
 
-		steps := []string{"flush.ingest", "checkpoint", "staging.manifest", "run.link", "replay.ingest", "child.first-flush", "staging.remove", "excise"}
+		steps := []string{
+			"flush.ingest", "checkpoint", "staging.manifest", "run.link", "replay.ingest", "child.first-flush",
+			"staging.remove", "excise",
+		}
 		if isCopy {
 			steps = append(steps[:len(steps)-1], "copy.file", "copy.create")
 			require.Greater(t, totalFileCount, 4)

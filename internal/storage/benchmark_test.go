@@ -49,8 +49,13 @@ func createSeededStore(b *testing.B, workload *storagetest.Workload) (*storage.E
 }
 
 // writeRows applies rowCount rows, and seals as a replica does.
-func writeRows(b *testing.B, store *storage.Store, workload *storagetest.Workload, rowCount int, beforeApply ...func(*testing.B, *storage.Store, []byte)) (applyTime, generateTime time.Duration) {
-	return generateEntries(workload, rowCount, func() { storagetest.WaitForAdmission(store) }, func(effects []byte, index ids.Index) {
+func writeRows(
+	b *testing.B, store *storage.Store, workload *storagetest.Workload, rowCount int,
+	beforeApply ...func(*testing.B, *storage.Store, []byte),
+) (applyTime, generateTime time.Duration) {
+	return generateEntries(workload, rowCount, func() {
+		storagetest.WaitForAdmission(store)
+	}, func(effects []byte, index ids.Index) {
 		for _, step := range beforeApply {
 			step(b, store, effects)
 		}
@@ -73,7 +78,9 @@ func readKeys(b *testing.B, store *storage.Store, effects []byte) {
 	}))
 }
 
-func generateEntries(workload *storagetest.Workload, rowCount int, admit func(), apply func([]byte, ids.Index)) (applyTime, generateTime time.Duration) {
+func generateEntries(
+	workload *storagetest.Workload, rowCount int, admit func(), apply func([]byte, ids.Index),
+) (applyTime, generateTime time.Duration) {
 	var effects []byte
 	start := time.Now()
 	for index := 0; index*entryRowCount < rowCount; index++ {
@@ -153,7 +160,9 @@ func openPlainPebble(b *testing.B, workload *storagetest.Workload) *pebble.DB {
 	return db
 }
 
-func writeBatches(b *testing.B, db *pebble.DB, workload *storagetest.Workload, rowCount int) (applyTime, generateTime time.Duration) {
+func writeBatches(
+	b *testing.B, db *pebble.DB, workload *storagetest.Workload, rowCount int,
+) (applyTime, generateTime time.Duration) {
 	batch := db.NewBatch()
 	return generateEntries(workload, rowCount, func() {}, func(effects []byte, _ ids.Index) {
 		batch.Reset()

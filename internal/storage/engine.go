@@ -194,7 +194,10 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 		active:    memtable.New(0),
 		namespace: e.rowCache.NewNamespace(),
 	}
-	s.compactions = &compactionClient{budget: e.compactions, getReadAmplification: s.ReadAmplification, onDone: s.completeCompaction, paused: mode.pauseCompactions}
+	s.compactions = &compactionClient{
+		budget: e.compactions, getReadAmplification: s.ReadAmplification, onDone: s.completeCompaction,
+		paused: mode.pauseCompactions,
+	}
 	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
 		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)
 	}

@@ -65,7 +65,8 @@ func TestIndexMatchesPebble(t *testing.T) {
 				case random.IntN(3) == 0:
 					require.NoError(t, db.Delete([]byte(key), pebble.NoSync))
 				default:
-					require.NoError(t, db.Set([]byte(key), fmt.Append(nil, random.Uint64(), strings.Repeat("v", random.IntN(60))), pebble.NoSync))
+					require.NoError(t, db.Set([]byte(key),
+						fmt.Append(nil, random.Uint64(), strings.Repeat("v", random.IntN(60))), pebble.NoSync))
 				}
 			}
 			require.NoError(t, db.Flush())

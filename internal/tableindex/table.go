@@ -96,7 +96,9 @@ func (t *loadedTable) readBlockIndex(layout *sstable.Layout) error {
 		for entry := reader.iterator.First(); entry != nil && len(t.blocks) < len(layout.Data); entry = reader.iterator.Next() {
 			data, start := layout.Data[len(t.blocks)], len(t.separators)
 			t.separators = append(t.separators, entry.K.UserKey...)
-			t.blocks = append(t.blocks, blockEntry{uint32(data.Offset), uint32(data.Length), uint32(start), uint32(len(t.separators))})
+			t.blocks = append(t.blocks, blockEntry{
+				uint32(data.Offset), uint32(data.Length), uint32(start), uint32(len(t.separators)),
+			})
 		}
 	}
 	if len(t.blocks) != len(layout.Data) {

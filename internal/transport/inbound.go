@@ -31,9 +31,12 @@ func (t *Transport) CheckHello(hello *peerpb.Hello) error {
 	case !t.isStarted():
 		return status.Error(codes.Unavailable, "node is starting, or belongs to no cluster yet")
 	case hello.ClusterId != t.clusterID:
-		return status.Errorf(codes.FailedPrecondition, "caller belongs to cluster %.64q, but the node at %s belongs to cluster %q", hello.ClusterId, t.options.Address, t.clusterID)
+		return status.Errorf(codes.FailedPrecondition,
+			"caller belongs to cluster %.64q, but the node at %s belongs to cluster %q",
+			hello.ClusterId, t.options.Address, t.clusterID)
 	case ids.NodeID(hello.ToNodeId) != t.nodeID:
-		return status.Errorf(codes.FailedPrecondition, "caller expects node %d at %s, but it is node %d", hello.ToNodeId, t.options.Address, t.nodeID)
+		return status.Errorf(codes.FailedPrecondition, "caller expects node %d at %s, but it is node %d",
+			hello.ToNodeId, t.options.Address, t.nodeID)
 	case hello.FromNodeId == 0 || hello.FromAddress == "":
 		return status.Error(codes.InvalidArgument, "hello lacks from_node_id or from_address")
 	}

@@ -105,7 +105,9 @@ func newPing(sequence int64) *peerpb.Message {
 }
 
 func newAppend(data []byte) *peerpb.Message {
-	return &peerpb.Message{Replica: &peerpb.ReplicaMessage{ShardId: 2, Raft: &peerpb.Raft{Entries: []*peerpb.Entry{{Index: 1, Data: data}}}}}
+	return &peerpb.Message{
+		Replica: &peerpb.ReplicaMessage{ShardId: 2, Raft: &peerpb.Raft{Entries: []*peerpb.Entry{{Index: 1, Data: data}}}},
+	}
 }
 
 func waitUntil(t testing.TB, condition func() bool) {
@@ -114,7 +116,8 @@ func waitUntil(t testing.TB, condition func() bool) {
 }
 
 func TestDeliversEachLaneInOrder(t *testing.T) {
-	for name, credentials := range map[string]*security.NodeCredentials{"plaintext": nil, "TLS": securitytest.NewAuthority(t).Node} {
+	for name, credentials := range map[string]*security.NodeCredentials{"plaintext": nil,
+		"TLS": securitytest.NewAuthority(t).Node} {
 		t.Run(name, func(t *testing.T) {
 			first, second := startPair(t, credentials)
 			random := rand.New(rand.NewPCG(1, 2))
@@ -125,7 +128,8 @@ func TestDeliversEachLaneInOrder(t *testing.T) {
 				if sequence == 300 {
 					data = make([]byte, 9<<20)
 				}
-				message := []*peerpb.Message{newAppend(data), {Forward: &peerpb.Forward{Id: sequence}}, {Directory: data}}[sequence%3]
+				message := []*peerpb.Message{newAppend(data), {Forward: &peerpb.Forward{Id: sequence}},
+					{Directory: data}}[sequence%3]
 				expected[sequence%3] = append(expected[sequence%3], message)
 				require.True(t, first.Send(2, message))
 			}

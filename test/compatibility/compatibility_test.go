@@ -121,7 +121,8 @@ func startNodeAt(t *testing.T, directory string, now time.Time) *node.Node {
 func execute(t *testing.T, target *node.Node, request *pb.Request) *pb.Response {
 	responses := make(chan *pb.Response, 1)
 	for deadline := time.Now().Add(harness.Timeout); ; {
-		target.Execute([]*pb.Request{request.CloneVT()}, gateway.ResponderFunc(func(response *pb.Response) { responses <- response }))
+		target.Execute([]*pb.Request{request.CloneVT()},
+			gateway.ResponderFunc(func(response *pb.Response) { responses <- response }))
 		response := <-responses
 		if response.Failure.GetReason() != pb.Failure_REASON_UNAVAILABLE || time.Now().After(deadline) {
 			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, response.Outcome, "%v", response.Failure)

@@ -166,7 +166,9 @@ func writeRepeats(t *testing.T, cluster *localcluster.Cluster, round int) (repea
 	require.NoError(t, err)
 	defer connection.Close()
 	increment := []*pb.Mutation{{Kind: pb.Mutation_KIND_INCREMENT, Key: []byte("seat/e1/sec2#sold"), Delta: 1}}
-	writeID := &pb.WriteID{ClientLow: uint64(round + 1), Sequence: 1, DeadlineMicros: time.Now().Add(pb.MaxWriteDeadline).UnixMicro()}
+	writeID := &pb.WriteID{
+		ClientLow: uint64(round + 1), Sequence: 1, DeadlineMicros: time.Now().Add(pb.MaxWriteDeadline).UnixMicro(),
+	}
 	for _, txn := range []*pb.TxnRequest{
 		{Mutations: increment, IdempotencyKey: fmt.Appendf(nil, "payment-%d", round)},
 		{Mutations: increment, WriteId: writeID},

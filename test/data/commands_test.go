@@ -23,7 +23,8 @@ func TestDataCommands(t *testing.T) {
 
 		conflict := run(t, "put", "a", "two", "--if-absent", "-o", "json")
 		conflict.RequireFailure(t, exitConflict, `value "one"`)
-		require.Equal(t, map[string]any{"key": "a", "value": "one", "version": applied["version"]}, decodeObject(t, conflict.Stdout)["current"])
+		require.Equal(t, map[string]any{"key": "a", "value": "one", "version": applied["version"]},
+			decodeObject(t, conflict.Stdout)["current"])
 
 		version := fmt.Sprintf("%.0f", applied["version"])
 		run(t, "put", "a", "two", "--if-version", version).RequireSuccess(t)
@@ -70,7 +71,9 @@ func TestDataCommands(t *testing.T) {
 		run(t, "ttl", "hold", "--remove").RequireSuccess(t)
 		require.NotContains(t, run(t, "get", "hold", "-o", "json").RequireSuccess(t), "expires_at")
 		run(t, "ttl", "hold", "1ms").RequireSuccess(t)
-		require.Eventually(t, func() bool { return run(t, "get", "hold").ExitCode == exitNotFound }, harness.Timeout, 50*time.Millisecond)
+		require.Eventually(t, func() bool {
+			return run(t, "get", "hold").ExitCode == exitNotFound
+		}, harness.Timeout, 50*time.Millisecond)
 		run(t, "ttl", "hold", "1h").RequireFailure(t, exitConflict, "is absent")
 	})
 
@@ -84,13 +87,15 @@ func TestDataCommands(t *testing.T) {
 
 	t.Run("bad input", func(t *testing.T) {
 		for message, arguments := range map[string][]string{
-			"the limit is 4096":          {"put", strings.Repeat("k", 4097), "v"},
-			"limit of 1048576 bytes":     {"put", "bad", "--value-file", writeFile(t, strings.Repeat("v", 1<<20+1))},
-			"either VALUE or":            {"put", "bad"},
-			"must be positive":           {"put", "bad", "v", "--ttl", "0s"},
-			"is not base64":              {"get", "--base64", "*"},
-			"expected a 64-bit integer":  {"incr", "bad", "1.5"},
-			"spans partitions":           {"txn", writeFile(t, `[{"op": "put", "key": "bad", "value": ""}, {"op": "delete", "key": "b#"}]`)},
+			"the limit is 4096":         {"put", strings.Repeat("k", 4097), "v"},
+			"limit of 1048576 bytes":    {"put", "bad", "--value-file", writeFile(t, strings.Repeat("v", 1<<20+1))},
+			"either VALUE or":           {"put", "bad"},
+			"must be positive":          {"put", "bad", "v", "--ttl", "0s"},
+			"is not base64":             {"get", "--base64", "*"},
+			"expected a 64-bit integer": {"incr", "bad", "1.5"},
+			"spans partitions": {
+				"txn", writeFile(t, `[{"op": "put", "key": "bad", "value": ""}, {"op": "delete", "key": "b#"}]`),
+			},
 			`operation 1: unknown field`: {"txn", writeFile(t, `[{"op": "put", "key": "bad", "value": "", "if_abset": true}]`)},
 		} {
 			run(t, arguments...).RequireFailure(t, exitUsage, message)

@@ -57,7 +57,9 @@ func startCounterLoad(t *testing.T, store *client.Client, writerCount int) *coun
 func (l *counterLoad) waitForWrites(count int64) {
 	for index := range l.counts {
 		expected := l.counts[index].Load() + count
-		require.Eventually(l.t, func() bool { return l.counts[index].Load() >= expected || l.failed.Err() != nil }, harness.Timeout, time.Millisecond)
+		require.Eventually(l.t, func() bool {
+			return l.counts[index].Load() >= expected || l.failed.Err() != nil
+		}, harness.Timeout, time.Millisecond)
 	}
 }
 

@@ -61,7 +61,8 @@ func decodeObject(t testing.TB, text string) map[string]any {
 // waitForRoute returns the route of key's shard once that has a leader.
 func waitForRoute(t testing.TB, cluster *localcluster.Cluster, key string) (route *pb.Route) {
 	require.Eventually(t, func() bool {
-		listing, err := cluster.Admin().ListShards(t.Context(), &pb.ListShardsRequest{Start: []byte(key), End: keys.Successor([]byte(key))})
+		listing, err := cluster.Admin().ListShards(t.Context(),
+			&pb.ListShardsRequest{Start: []byte(key), End: keys.Successor([]byte(key))})
 		if err != nil || len(listing.Shards) != 1 || listing.Shards[0].UnavailableReason != "" {
 			return false
 		}
@@ -74,7 +75,9 @@ func waitForRoute(t testing.TB, cluster *localcluster.Cluster, key string) (rout
 // splitAt splits the shard that owns key, at key.
 func splitAt(t testing.TB, cluster *localcluster.Cluster, key string) {
 	ctx := harness.NewContext(t)
-	begun, err := cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: waitForRoute(t, cluster, key).Shard.Id, Key: []byte(key)})
+	begun, err := cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{
+		ShardId: waitForRoute(t, cluster, key).Shard.Id, Key: []byte(key),
+	})
 	require.NoError(t, err)
 	ended, err := cluster.Admin().WaitForSplit(ctx, begun.Split.Id, func(*pb.GetSplitResponse) {})
 	require.NoError(t, err)

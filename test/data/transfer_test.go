@@ -36,7 +36,8 @@ func writeImportFile(t testing.TB, recordCount int) (path string, byteCount int6
 	output, random, value := bufio.NewWriter(file), rand.NewChaCha8([32]byte{}), make([]byte, 192)
 	for range recordCount {
 		_, _ = random.Read(value)
-		written, _ := fmt.Fprintf(output, "{\"key\":\"order/%016x\",\"value\":\"%s\"}\n", random.Uint64(), base64.StdEncoding.EncodeToString(value))
+		written, _ := fmt.Fprintf(output, "{\"key\":\"order/%016x\",\"value\":\"%s\"}\n",
+			random.Uint64(), base64.StdEncoding.EncodeToString(value))
 		byteCount += int64(written)
 	}
 	require.NoError(t, output.Flush())
@@ -59,7 +60,8 @@ func TestImportAndExport(t *testing.T) {
 	input := `{"key_base64": "/wA=", "value": "first"}` + "\n" + string(lines)
 
 	checkpoint := filepath.Join(t.TempDir(), "checkpoint")
-	harness.RunOn(t, source, "import", writeFile(t, input+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, exitFailure, "line 30002: invalid JSON")
+	harness.RunOn(t, source, "import", writeFile(t, input+"{\n"), "--checkpoint",
+		checkpoint).RequireFailure(t, exitFailure, "line 30002: invalid JSON")
 	resumed := harness.RunOn(t, source, "import", writeFile(t, input+lastLine), "--checkpoint", checkpoint, "-o", "json")
 	require.Equal(t, 1.0, decodeObject(t, resumed.RequireSuccess(t))["record_count"])
 
@@ -71,7 +73,8 @@ func TestImportAndExport(t *testing.T) {
 	harness.RunOn(t, source, "export", torn).RequireFailure(t, exitConflict, "exists")
 	harness.RunOn(t, source, "export", torn, "--resume").RequireSuccess(t)
 	harness.RunOn(t, target, "import", torn).RequireSuccess(t)
-	require.Equal(t, clearVersions(scanAll(t, connect(t, source.Endpoints()...))), clearVersions(scanAll(t, connect(t, target.Endpoints()...))))
+	require.Equal(t, clearVersions(scanAll(t, connect(t, source.Endpoints()...))),
+		clearVersions(scanAll(t, connect(t, target.Endpoints()...))))
 }
 
 func TestRestoreIntoClusterOfAnotherSize(t *testing.T) {
@@ -113,7 +116,9 @@ type gatedSource struct {
 	signalListed, signalReading         func()
 }
 
-func (s *gatedSource) ReadShard(ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error {
+func (s *gatedSource) ReadShard(
+	ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error,
+) error {
 	s.signalListed()
 	<-s.mayRead
 	return s.ClusterSource.ReadShard(ctx, address, start, func(message *pb.ReadShardResponse) error {
@@ -124,7 +129,10 @@ func (s *gatedSource) ReadShard(ctx context.Context, address string, start []byt
 }
 
 func newGatedSource(cluster *localcluster.Cluster) *gatedSource {
-	s := &gatedSource{listed: make(chan struct{}), mayRead: make(chan struct{}), reading: make(chan struct{}), mayFinish: make(chan struct{})}
+	s := &gatedSource{
+		listed: make(chan struct{}), mayRead: make(chan struct{}), reading: make(chan struct{}),
+		mayFinish: make(chan struct{}),
+	}
 	s.signalListed, s.signalReading = sync.OnceFunc(func() { close(s.listed) }), sync.OnceFunc(func() { close(s.reading) })
 	s.ClusterSource = backup.ClusterSource{Admin: cluster.Admin(), Dial: func(addresses ...string) (*adminclient.Client, error) {
 		return adminclient.New(adminclient.Options{Endpoints: addresses})

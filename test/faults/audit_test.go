@@ -66,7 +66,9 @@ func startAudit(t *testing.T) *audit {
 	var err error
 	a.artifactDirectory, err = os.MkdirTemp("", "splitkv-faults-")
 	require.NoError(t, err)
-	a.cluster = harness.StartCluster(t, localcluster.Options{NodeCount: nodeCount, Output: a.logs, NodeArguments: []string{"--cache-size", "64MiB"}})
+	a.cluster = harness.StartCluster(t, localcluster.Options{
+		NodeCount: nodeCount, Output: a.logs, NodeArguments: []string{"--cache-size", "64MiB"},
+	})
 	t.Cleanup(a.saveArtifacts)
 	a.kv = connect(t, a.cluster.Endpoints())
 	random := rand.NewChaCha8([32]byte{})
@@ -182,8 +184,10 @@ func (a *audit) runSplit(plan splitPlan) (result splitResult) {
 	if plan.fault != nil {
 		event := a.classifyFault(faultTime, targetID)
 		a.history.count(event)
-		a.t.Logf("%s split %d (%v, %v): %s of node%d for %v: %s; longest write pause %v", time.Now().Format(time.TimeOnly), a.split.Id,
-			a.split.Cut, a.split.State, plan.fault.name, target, plan.downtime.Round(time.Millisecond), event, result.longestPause.Round(time.Millisecond))
+		a.t.Logf("%s split %d (%v, %v): %s of node%d for %v: %s; longest write pause %v",
+			time.Now().Format(time.TimeOnly), a.split.Id,
+			a.split.Cut, a.split.State, plan.fault.name, target, plan.downtime.Round(time.Millisecond),
+			event, result.longestPause.Round(time.Millisecond))
 		result.isHit = event != eventMiss
 	}
 	a.workload.generator.firstSlot.Store(int64(middleSlot))
@@ -211,7 +215,8 @@ func (a *audit) waitForTraffic() {
 // getOwner returns the leader's status of the shard that owns key.
 func (a *audit) getOwner(key []byte) (owner *pb.ShardStatus) {
 	waitUntil(a.t, fmt.Sprintf("the owner of %q answers", key), func() error {
-		response, err := a.cluster.Admin().ListShards(a.t.Context(), &pb.ListShardsRequest{Start: key, End: append(slices.Clone(key), 0)})
+		response, err := a.cluster.Admin().ListShards(a.t.Context(),
+			&pb.ListShardsRequest{Start: key, End: append(slices.Clone(key), 0)})
 		if err != nil {
 			return err
 		}
@@ -309,7 +314,9 @@ func (a *audit) startMove() {
 	shard := a.getActiveShard().Route.Shard
 	for index := range nodeCount {
 		if id := a.cluster.NodeID(index); shard.FindReplicaOnNode(id) == nil {
-			request := &pb.MoveShardRequest{ShardId: shard.Id, FromNodeId: chooseOne(shard.Replicas...).NodeId, ToNodeId: uint64(id)}
+			request := &pb.MoveShardRequest{
+				ShardId: shard.Id, FromNodeId: chooseOne(shard.Replicas...).NodeId, ToNodeId: uint64(id),
+			}
 			if _, err := a.cluster.Admin().MoveShard(a.t.Context(), request); err == nil {
 				a.history.count(eventMove)
 			}

@@ -70,7 +70,10 @@ func (c unaryClient) write(ctx context.Context, txn *pb.TxnRequest) *pb.WriteRes
 	response, err := sendUnaryWrite(ctx, chooseOne(c...), txn)
 	switch {
 	case status.Code(err) == codes.InvalidArgument:
-		return &pb.WriteResponse{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}}
+		return &pb.WriteResponse{
+			Outcome: pb.Outcome_OUTCOME_REJECTED,
+			Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()},
+		}
 	case err != nil:
 		return &pb.WriteResponse{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: &pb.Failure{Message: err.Error()}}
 	}
@@ -88,13 +91,15 @@ func sendUnaryWrite(ctx context.Context, node pb.KVClient, txn *pb.TxnRequest) (
 	case len(txn.Mutations) > 1:
 	case mutation.Kind == pb.Mutation_KIND_PUT:
 		return node.Put(ctx, &pb.PutRequest{
-			Key: mutation.Key, Value: mutation.Value, TtlMs: mutation.TtlMs, Condition: condition, IdempotencyKey: txn.IdempotencyKey,
+			Key: mutation.Key, Value: mutation.Value, TtlMs: mutation.TtlMs, Condition: condition,
+			IdempotencyKey: txn.IdempotencyKey,
 		})
 	case mutation.Kind == pb.Mutation_KIND_DELETE:
 		return node.Delete(ctx, &pb.DeleteRequest{Key: mutation.Key, Condition: condition, IdempotencyKey: txn.IdempotencyKey})
 	case mutation.Kind == pb.Mutation_KIND_INCREMENT && condition == nil:
 		return node.Increment(ctx, &pb.IncrementRequest{
-			Key: mutation.Key, Delta: mutation.Delta, Min: mutation.Min, Max: mutation.Max, TtlMs: mutation.TtlMs, IdempotencyKey: txn.IdempotencyKey,
+			Key: mutation.Key, Delta: mutation.Delta, Min: mutation.Min, Max: mutation.Max,
+			TtlMs: mutation.TtlMs, IdempotencyKey: txn.IdempotencyKey,
 		})
 	}
 	return node.Txn(ctx, txn)

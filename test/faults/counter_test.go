@@ -40,7 +40,8 @@ func startCounter(t *testing.T, kv *client.Client, key string) *counter {
 			if _, isRejected := errors.AsType[*client.RejectedError](err); isRejected {
 				continue
 			}
-			if t.Context().Err() != nil || !assert.NoError(t, err, "counter %q at value %d and version %d", key, c.value.Load(), version) {
+			if t.Context().Err() != nil ||
+				!assert.NoError(t, err, "counter %q at value %d and version %d", key, c.value.Load(), version) {
 				return
 			}
 			assert.Greater(t, next, version, "version of counter %q", key)
@@ -55,7 +56,9 @@ func startCounter(t *testing.T, kv *client.Client, key string) *counter {
 // waitForProgress waits for a write that began after the call to apply.
 func (c *counter) waitForProgress(t *testing.T) {
 	target := c.value.Load() + 2
-	waitUntil(t, "counter "+c.key+" advances", func() error { return expect(c.value.Load() >= target, "its value is below %d", target) })
+	waitUntil(t, "counter "+c.key+" advances", func() error {
+		return expect(c.value.Load() >= target, "its value is below %d", target)
+	})
 }
 
 func (c *counter) stop() {

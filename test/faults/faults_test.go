@@ -45,7 +45,8 @@ var allFaults = append([]fault{
 	{name: "kill-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(false) }},
 	{name: "reboot-all", inject: (*audit).killAll, heal: func(a *audit, _ int) { a.restartAll(true) }, evidence: oldDiskMessage},
 	{name: "wipe", inject: (*audit).kill, heal: (*audit).replaceDisk, losesData: true},
-	{name: "old-disk", prepare: (*audit).copyDisk, inject: (*audit).kill, heal: (*audit).restoreDisk, losesData: true, evidence: oldDiskMessage},
+	{name: "old-disk", prepare: (*audit).copyDisk, inject: (*audit).kill, heal: (*audit).restoreDisk,
+		losesData: true, evidence: oldDiskMessage},
 	{name: "corrupt-table", inject: (*audit).kill, heal: (*audit).corruptTable, losesData: true, evidence: corruptionMessage},
 }, singleFaults...)
 
@@ -92,7 +93,8 @@ func (a *audit) replaceDisk(index int) {
 	a.restart(index)
 	require.NotEqual(a.t, oldID, a.cluster.NodeID(index), "node ID after a start with an empty disk")
 	waitUntil(a.t, "the old node ID is removed", func() error {
-		_, err := a.cluster.Admin().SetNodeState(a.t.Context(), &pb.SetNodeStateRequest{NodeId: uint64(oldID), State: pb.Node_STATE_REMOVED})
+		_, err := a.cluster.Admin().SetNodeState(a.t.Context(),
+			&pb.SetNodeStateRequest{NodeId: uint64(oldID), State: pb.Node_STATE_REMOVED})
 		return err
 	})
 }

@@ -66,13 +66,15 @@ func (a *audit) checkStaticRows() {
 		rows = append(rows, row)
 	}
 	isSame := func(a, b client.Record) bool { return a.Key == b.Key && bytes.Equal(a.Value, b.Value) }
-	assert.True(a.t, slices.EqualFunc(a.staticRows, rows, isSame), "the %d static rows differ from the %d loaded", len(rows), staticRowCount)
+	assert.True(a.t, slices.EqualFunc(a.staticRows, rows, isSame), "the %d static rows differ from the %d loaded",
+		len(rows), staticRowCount)
 }
 
 // checkCoverage fails a run whose traffic was too thin to show anything.
 func (a *audit) checkCoverage() {
 	for _, event := range []string{
-		"go OUTCOME_APPLIED", "go OUTCOME_CONFLICT", "unary OUTCOME_APPLIED", "unary OUTCOME_CONFLICT", eventRead, eventScanPage, eventReplay,
+		"go OUTCOME_APPLIED", "go OUTCOME_CONFLICT", "unary OUTCOME_APPLIED", "unary OUTCOME_CONFLICT",
+		eventRead, eventScanPage, eventReplay,
 	} {
 		assert.GreaterOrEqual(a.t, a.history.getCount(event), a.splitCount, "count of %q", event)
 	}
@@ -87,7 +89,8 @@ func (a *audit) checkCoverage() {
 func (a *audit) checkSplitsEnded() error {
 	response, err := a.cluster.Admin().ListSplits(a.t.Context(), &pb.ListSplitsRequest{})
 	for _, split := range response.GetSplits() {
-		err = errors.Join(err, expect(split.State == pb.Split_STATE_COMPLETED || split.State == pb.Split_STATE_ABORTED, "%v", split))
+		err = errors.Join(err, expect(split.State == pb.Split_STATE_COMPLETED ||
+			split.State == pb.Split_STATE_ABORTED, "%v", split))
 	}
 	return err
 }
@@ -151,7 +154,8 @@ func (a *audit) verifyShard(id uint64) error {
 		return fmt.Errorf("verify shard %d: %v", id, results)
 	}
 	for _, result := range results {
-		assert.True(a.t, result.Index == results[0].Index && bytes.Equal(result.Digest, results[0].Digest), "replicas of shard %d differ: %v", id, results)
+		assert.True(a.t, result.Index == results[0].Index && bytes.Equal(result.Digest, results[0].Digest),
+			"replicas of shard %d differ: %v", id, results)
 	}
 	return nil
 }
@@ -163,7 +167,8 @@ func (a *audit) checkNodesRecovered() error {
 			return err
 		}
 		node, err := admin.GetNode(a.t.Context(), &pb.GetNodeRequest{})
-		if err := errors.Join(err, admin.Close(), expect(len(node.GetUnavailableReplicas()) == 0, "node%d: %v", index, node.GetUnavailableReplicas())); err != nil {
+		if err := errors.Join(err, admin.Close(),
+			expect(len(node.GetUnavailableReplicas()) == 0, "node%d: %v", index, node.GetUnavailableReplicas())); err != nil {
 			return err
 		}
 	}

@@ -100,7 +100,9 @@ func (g *generator) newMutation(p *partition, index int) *pb.Mutation {
 }
 
 func (p *partition) newCondition(index int) *pb.Condition {
-	condition := &pb.Condition{Key: formatKey(p.name, index), Kind: chooseOne(pb.Condition_KIND_ABSENT, pb.Condition_KIND_PRESENT)}
+	condition := &pb.Condition{
+		Key: formatKey(p.name, index), Kind: chooseOne(pb.Condition_KIND_ABSENT, pb.Condition_KIND_PRESENT),
+	}
 	if seen := p.lastSeen[index].Load(); seen.GetVersion() != 0 {
 		switch rand.IntN(3) {
 		case 0:

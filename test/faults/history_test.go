@@ -107,7 +107,9 @@ func (h *history) expandPage(page scanPage, partitions []string) error {
 		return fmt.Errorf("scan {%v} returned %d records", page.request, len(remaining))
 	}
 	// A counter checks its own key.
-	remaining = slices.DeleteFunc(slices.Clone(remaining), func(record *pb.Record) bool { return bytes.HasSuffix(record.Key, []byte(counterSuffix)) })
+	remaining = slices.DeleteFunc(slices.Clone(remaining), func(record *pb.Record) bool {
+		return bytes.HasSuffix(record.Key, []byte(counterSuffix))
+	})
 	first, _ := slices.BinarySearch(partitions, start)
 	if first > 0 && strings.HasPrefix(start, partitions[first-1]) {
 		first--
@@ -129,7 +131,8 @@ func (h *history) expandPage(page scanPage, partitions []string) error {
 		h.partitions[partition] = append(h.partitions[partition], read)
 	}
 	if len(remaining) > 0 {
-		return fmt.Errorf("scan {%v} returned key %q, which is repeated, out of order, out of range or was never written", page.request, remaining[0].Key)
+		return fmt.Errorf("scan {%v} returned key %q, which is repeated, out of order, out of range or was never written",
+			page.request, remaining[0].Key)
 	}
 	return nil
 }

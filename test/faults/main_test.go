@@ -101,8 +101,9 @@ func TestCutoverPause(t *testing.T) {
 				for index := range *pauseTrialCount {
 					a.waitForRepair()
 					pauses = append(pauses, a.runUntilHit(splitPlan{
-						cut: []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index/2%2], trigger: []trigger{atProposal, atEnd}[index%2],
-						fault: &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second/2,
+						cut:     []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index/2%2],
+						trigger: []trigger{atProposal, atEnd}[index%2],
+						fault:   &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second/2,
 					}).Round(time.Millisecond))
 				}
 				slices.Sort(pauses)

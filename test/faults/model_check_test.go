@@ -24,7 +24,10 @@ func TestModelDetectsViolations(t *testing.T) {
 		return interval{start, start + time.Millisecond}
 	}
 	write := func(startMs int, txn, response string) operation {
-		return operation{interval: during(startMs), txn: parseText(t, &pb.TxnRequest{}, txn), response: parseText(t, &pb.WriteResponse{}, response)}
+		return operation{
+			interval: during(startMs), txn: parseText(t, &pb.TxnRequest{}, txn),
+			response: parseText(t, &pb.WriteResponse{}, response),
+		}
 	}
 	read := func(startMs int, record string) operation {
 		return operation{interval: during(startMs), records: []*pb.Record{parseText(t, &pb.Record{}, record)}}
@@ -55,7 +58,8 @@ func TestModelDetectsViolations(t *testing.T) {
 			[]operation{write(0, putA, `outcome: OUTCOME_REJECTED`)}, read(10, absent), read(10, recordA),
 		},
 		"unknown write undone": {
-			[]operation{write(0, putA, `outcome: OUTCOME_UNKNOWN`), read(10, absent), read(20, recordA)}, read(30, recordA), read(30, absent),
+			[]operation{write(0, putA, `outcome: OUTCOME_UNKNOWN`), read(10, absent), read(20, recordA)},
+			read(30, recordA), read(30, absent),
 		},
 		"seat held twice": {
 			[]operation{write(0, ifAbsent+putA, applied1)},
@@ -66,12 +70,16 @@ func TestModelDetectsViolations(t *testing.T) {
 			read(20, `key: "p#1" value: "c" version: 1`), read(20, `key: "p#1"`),
 		},
 		"repeated version": {
-			[]operation{write(0, putA, applied1), write(10, remove, applied2)}, write(20, putB, applied3), write(20, putB, applied1),
+			[]operation{write(0, putA, applied1), write(10, remove, applied2)}, write(20, putB, applied3),
+			write(20, putB, applied1),
 		},
-		"increment applied twice": {nil, write(0, increment, applied1+`counters: 2`), write(0, increment, applied1+`counters: 4`)},
+		"increment applied twice": {
+			nil, write(0, increment, applied1+`counters: 2`), write(0, increment, applied1+`counters: 4`),
+		},
 		"bound passed": {
 			[]operation{write(0, increment, applied1+`counters: 2`), write(10, increment, applied2+`counters: 4`)},
-			write(20, increment, `outcome: OUTCOME_CONFLICT current {key: "p#2" value: "4" version: 2}`), write(20, increment, applied3+`counters: 6`),
+			write(20, increment, `outcome: OUTCOME_CONFLICT current {key: "p#2" value: "4" version: 2}`),
+			write(20, increment, applied3+`counters: 6`),
 		},
 		"early expiry":           {[]operation{write(0, hold, applied1)}, read(100, absent), read(98, absent)},
 		"late expiry":            {[]operation{write(0, hold, applied1)}, read(1100, held), read(1102, held)},
@@ -103,7 +111,8 @@ func TestScanCheckDetectsViolations(t *testing.T) {
 	} {
 		h := newHistory()
 		h.add([]byte("p#"), operation{
-			txn:      parseText(t, &pb.TxnRequest{}, `mutations {kind: KIND_PUT key: "p#0" value: "a"} mutations {kind: KIND_PUT key: "p#1" value: "b"}`),
+			txn: parseText(t, &pb.TxnRequest{},
+				`mutations {kind: KIND_PUT key: "p#0" value: "a"} mutations {kind: KIND_PUT key: "p#1" value: "b"}`),
 			response: &pb.WriteResponse{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 1},
 		})
 		h.addPage(scanPage{

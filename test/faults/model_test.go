@@ -191,7 +191,9 @@ func (h *history) findViolations() (violations []violation) {
 		for index, op := range operations {
 			// The model never sees a rejected write, so any effect of one is a violation.
 			if op.response.GetOutcome() != pb.Outcome_OUTCOME_REJECTED {
-				checked = append(checked, porcupine.Operation{Input: &operations[index], Call: int64(op.start), Return: int64(op.end)})
+				checked = append(checked, porcupine.Operation{
+					Input: &operations[index], Call: int64(op.start), Return: int64(op.end),
+				})
 			}
 		}
 		if result := porcupine.CheckOperationsTimeout(partitionModel, checked, checkTimeout); result != porcupine.Ok {

@@ -42,7 +42,8 @@ func Main(m *testing.M) {
 
 var buildBinary = sync.OnceValues(func() (string, error) {
 	path := filepath.Join(binaryDirectory, "splitkv")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, "github.com/finchline/splitkv/cmd/splitkv").CombinedOutput()
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path,
+		"github.com/finchline/splitkv/cmd/splitkv").CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build splitkv: %w\n%s", err, output)
 	}

@@ -95,7 +95,8 @@ func TestMetricsMatchAlertsAndManual(t *testing.T) {
 		}
 		return all
 	}
-	metrics := waitForText(t, scrapeAll, `splitkv_split_phase{node="3",shard="2"} 1`, `splitkv_shard_hottest_partition_ratio{shard="3"} 1`)
+	metrics := waitForText(t, scrapeAll, `splitkv_split_phase{node="3",shard="2"} 1`,
+		`splitkv_shard_hottest_partition_ratio{shard="3"} 1`)
 	require.Regexp(t, `\nsplitkv_applied_writes_total [1-9]`, metrics)
 	require.NotContains(t, metrics, "onerror", "metrics are public, so they hold no key")
 
@@ -142,8 +143,10 @@ func TestLostQuorumFailsReadinessButNotLiveness(t *testing.T) {
 
 func TestLoopbackDashboardRefusesOtherHostNames(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 1})
-	for host, expected := range map[string]int{"localhost:80": http.StatusOK, "[::1]:80": http.StatusOK, "example.com": http.StatusForbidden} {
-		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+cluster.HTTPAddress(0)+"/state.json", nil)
+	for host, expected := range map[string]int{"localhost:80": http.StatusOK, "[::1]:80": http.StatusOK,
+		"example.com": http.StatusForbidden} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet,
+			"http://"+cluster.HTTPAddress(0)+"/state.json", nil)
 		require.NoError(t, err)
 		request.Host = host
 		response, err := new(http.Transport).RoundTrip(request)
@@ -156,7 +159,8 @@ func TestLoopbackDashboardRefusesOtherHostNames(t *testing.T) {
 // renderPage returns the document as Chromium holds it after the script has run.
 func renderPage(t *testing.T, chromium, url string) string {
 	arguments := []string{
-		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
+		"--disable-component-update",
 		"--disable-sync", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=500", "--dump-dom", url,
 	}
 	if os.Geteuid() == 0 {
@@ -183,7 +187,8 @@ func TestDashboardShowsKeysAsText(t *testing.T) {
 		return html.UnescapeString(document)
 	}
 	waitForText(t, getText, strconv.Quote(boundaryKey), strconv.Quote(splitKey), strconv.Quote(hotPartition),
-		fmt.Sprintf("Split %d: shard 2 into", splitID), ">cut</td>", ">Backlog<", " splitting\">2<", cluster.Endpoints()[2], "<dd>3 of 3</dd>")
+		fmt.Sprintf("Split %d: shard 2 into", splitID), ">cut</td>", ">Backlog<", " splitting\">2<",
+		cluster.Endpoints()[2], "<dd>3 of 3</dd>")
 
 	_, err = cluster.Admin().AbortSplit(harness.NewContext(t), &pb.AbortSplitRequest{SplitId: splitID})
 	require.NoError(t, err)

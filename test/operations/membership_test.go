@@ -36,9 +36,11 @@ func TestJoinMoveDrainAndRemoveUnderLoad(t *testing.T) {
 
 	// Moving the leader's own replica also needs a new leader.
 	source := cluster.listShards("4")[0].Route.LeaderNodeId
-	moved := decode(t, &pb.ShardStatus{}, cluster.run("shard", "move", "4", "--from", formatID(source), "--to", formatID(joined), "-o", "json"))
+	moved := decode(t, &pb.ShardStatus{},
+		cluster.run("shard", "move", "4", "--from", formatID(source), "--to", formatID(joined), "-o", "json"))
 	require.Nil(t, moved.Route.Shard.FindReplicaOnNode(ids.NodeID(source)))
-	transferred := decode(t, &pb.ShardStatus{}, cluster.run("shard", "transfer-leader", "4", "--to", formatID(joined), "-o", "json"))
+	transferred := decode(t, &pb.ShardStatus{},
+		cluster.run("shard", "transfer-leader", "4", "--to", formatID(joined), "-o", "json"))
 	require.EqualValues(t, joined, transferred.Route.LeaderNodeId)
 	cluster.mustRun("shard", "verify", "4")
 
@@ -85,7 +87,9 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	for index := range cluster.Endpoints() {
 		require.NoError(t, cluster.Stop(index))
 		load.waitForProgress()
-		waitUntil(t, "the status shows that every shard lacks a voter", func() bool { return cluster.getStatus().DegradedShardCount == 4 })
+		waitUntil(t, "the status shows that every shard lacks a voter", func() bool {
+			return cluster.getStatus().DegradedShardCount == 4
+		})
 		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
 		cluster.mustRun("cluster", "status", "--wait")
 	}

@@ -31,7 +31,8 @@ func TestNodeNearOpenFileLimitRefusesSplitsAndReplicas(t *testing.T) {
 	t.Cleanup(func() { require.NoError(t, started.Destroy()) })
 	cluster := testCluster{started, t}
 
-	cluster.run("shard", "split", firstShard, "--at", "b").RequireFailure(t, exitConflict, "node 1 would hold 55 replicas, which need 550 open files")
+	cluster.run("shard", "split", firstShard, "--at", "b").RequireFailure(t, exitConflict,
+		"node 1 would hold 55 replicas, which need 550 open files")
 
 	joiner, err := cluster.AddNode(harness.NewContext(t))
 	require.NoError(t, err)

@@ -17,7 +17,8 @@ import (
 
 func (c testCluster) split(shardID string, arguments ...string) *pb.GetSplitResponse {
 	c.t.Helper()
-	response := decode(c.t, &pb.GetSplitResponse{}, c.run(append([]string{"shard", "split", shardID, "-o", "json"}, arguments...)...))
+	response := decode(c.t, &pb.GetSplitResponse{},
+		c.run(append([]string{"shard", "split", shardID, "-o", "json"}, arguments...)...))
 	require.Equal(c.t, pb.Split_STATE_COMPLETED, response.Split.State)
 	require.True(c.t, response.ChildrenServing)
 	return response
@@ -63,7 +64,9 @@ func TestSplitTwiceUnderLoadThenKillAllNodes(t *testing.T) {
 		output := cluster.runOnNode(index, "split", "status", formatID(first.Split.Id), "--wait").RequireSuccess(t)
 		require.Contains(t, output, "completed in")
 	}
-	waitUntil(t, "the listing shows the load", func() bool { return cluster.listShards("--sort", "writes")[0].Load.WritesPerSecond > 0 })
+	waitUntil(t, "the listing shows the load", func() bool {
+		return cluster.listShards("--sort", "writes")[0].Load.WritesPerSecond > 0
+	})
 	load.stop()
 
 	for index := range cluster.Endpoints() {
@@ -111,7 +114,9 @@ func TestBadInputChangesNothing(t *testing.T) {
 		{exitUsage, "4096", []string{"put", "seat/" + strings.Repeat("k", 4096), "v"}},
 		{exitUsage, "1048576", []string{"put", "seat/x", "--value-file", writeFile(strings.Repeat("v", 1<<20+1))}},
 		{exitUsage, "128", []string{"txn", writeFile("[" + strings.Repeat(operation+",", 128) + operation + "]")}},
-		{exitUsage, "spans partitions", []string{"txn", writeFile("[" + operation + `, {"op": "put", "key": "seat/y#1", "value": "v"}]`)}},
+		{exitUsage, "spans partitions", []string{
+			"txn", writeFile("[" + operation + `, {"op": "put", "key": "seat/y#1", "value": "v"}]`),
+		}},
 		{exitUsage, `"z"`, []string{"shard", "split", firstShard, "--at", "z"}},
 		{exitUsage, `"t"`, []string{"shard", "split", "3", "--at", "t"}},
 		{exitUsage, "partition", []string{"shard", "split", firstShard, "--at", "seat/e42/sec001#07"}},
@@ -173,7 +178,8 @@ func TestPrepareRange(t *testing.T) {
 	cluster.run("shard", "prepare", "--prefix", "cart/", "--at", "order/").RequireFailure(t, exitUsage, "outside")
 	cluster.mustRun("shard", "prepare", "--start", "cart/", "--end", "cart0", "--at", "cart/5")
 	cluster.mustRun("shard", "prepare", "--prefix", "order/", "--parts", "2")
-	require.Equal(t, []string{"", "cart/", "cart/5", "cart0", "order/", "order/i", "order0"}, cluster.listBoundaries("--end", "p"))
+	require.Equal(t, []string{"", "cart/", "cart/5", "cart0", "order/", "order/i", "order0"},
+		cluster.listBoundaries("--end", "p"))
 	cluster.requireSeats(seats)
 }
 
@@ -222,5 +228,6 @@ func TestSplitStatusWithoutAnyLeaderIsUnavailable(t *testing.T) {
 	cluster := startCluster(t, localcluster.Options{})
 	require.NoError(t, cluster.Kill(1))
 	require.NoError(t, cluster.Kill(2))
-	cluster.runOnNode(0, "split", "status", "--command-timeout", "1m").RequireFailure(t, exitUnavailable, "the system shard does not answer")
+	cluster.runOnNode(0, "split", "status", "--command-timeout", "1m").RequireFailure(t,
+		exitUnavailable, "the system shard does not answer")
 }

@@ -89,7 +89,8 @@ func TestClusterStartReopensItsData(t *testing.T) {
 	}
 
 	launcher, endpoint := start()
-	status := decode(t, &pb.GetClusterResponse{}, harness.Run(t, "cluster", "status", "--check", "--endpoints", endpoint, "-o", "json"))
+	status := decode(t, &pb.GetClusterResponse{},
+		harness.Run(t, "cluster", "status", "--check", "--endpoints", endpoint, "-o", "json"))
 	require.EqualValues(t, 128, status.ShardCount)
 	harness.Run(t, "put", "seat#1", "held", "--endpoints", endpoint).RequireSuccess(t)
 	harness.Run(t, arguments...).RequireFailure(t, exitFailure, "in use")
@@ -108,13 +109,15 @@ func TestDeployWithTLS(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()
 	certs := filepath.Join(directory, "certs")
-	for _, arguments := range [][]string{{"create-ca"}, {"create-node", "127.0.0.1"}, {"create-client", "ops", "--role", "admin"}, {"create-client", "shop"}} {
+	for _, arguments := range [][]string{{"create-ca"}, {"create-node", "127.0.0.1"},
+		{"create-client", "ops", "--role", "admin"}, {"create-client", "shop"}} {
 		harness.Run(t, append([]string{"cert", "--certs-dir", certs}, arguments...)...).RequireSuccess(t)
 	}
 	addresses := []string{findFreeAddress(t), findFreeAddress(t), findFreeAddress(t)}
 	runAs := func(name string, arguments ...string) harness.Result {
 		files := security.GetClientFiles(certs, name)
-		return harness.Run(t, append(arguments, "--endpoints", addresses[0], "--cacert", filepath.Join(certs, security.CACertFile), "--cert", files.CertFile, "--key", files.KeyFile)...)
+		return harness.Run(t, append(arguments, "--endpoints", addresses[0], "--cacert",
+			filepath.Join(certs, security.CACertFile), "--cert", files.CertFile, "--key", files.KeyFile)...)
 	}
 	var nodes []*exec.Cmd
 	for index, address := range addresses {
@@ -145,7 +148,8 @@ func TestNodeRefusesWrongDataDirectory(t *testing.T) {
 	other := startCluster(t, localcluster.Options{NodeCount: 1})
 	cluster.mustRun("put", "seat#1", "held")
 	startNode := func(directory string, arguments ...string) harness.Result {
-		return harness.Run(t, append([]string{"node", "start", "--data-dir", directory, "--listen", findFreeAddress(t)}, arguments...)...)
+		return harness.Run(t, append([]string{"node", "start", "--data-dir", directory, "--listen", findFreeAddress(t)},
+			arguments...)...)
 	}
 	directory := cluster.NodeDirectory(0)
 	startNode(directory).RequireFailure(t, exitFailure, "in use")
@@ -156,7 +160,8 @@ func TestNodeRefusesWrongDataDirectory(t *testing.T) {
 	startNode(directory, "--join", other.Endpoints()[0]).RequireFailure(t, exitConflict, "another cluster")
 	startNode(directory, "--cluster-id", other.getStatus().ClusterId).RequireFailure(t, exitConflict, "another cluster")
 	require.Equal(t, before, readTree(t, directory))
-	startNode(newNodeDirectory(t, t.TempDir(), "empty"), "--join", other.Endpoints()[0], "--cluster-id", "x").RequireFailure(t, exitConflict, "--cluster-id x")
+	startNode(newNodeDirectory(t, t.TempDir(), "empty"), "--join", other.Endpoints()[0],
+		"--cluster-id", "x").RequireFailure(t, exitConflict, "--cluster-id x")
 	require.Len(t, other.getStatus().Nodes, 1)
 
 	require.NoError(t, cluster.Restart(harness.NewContext(t), 0))
@@ -169,6 +174,7 @@ func TestNodeRefusesPlaintextBeyondLoopback(t *testing.T) {
 	require.NoError(t, err)
 	directory := filepath.Join(t.TempDir(), "data")
 	// The refusal precedes every bind, and the unusable --advertise would stop the node if it did not.
-	harness.Run(t, "node", "start", "--data-dir", directory, "--listen", ":"+port, "--advertise", "invalid").RequireFailure(t, exitUsage, "--insecure")
+	harness.Run(t, "node", "start", "--data-dir", directory, "--listen", ":"+port, "--advertise",
+		"invalid").RequireFailure(t, exitUsage, "--insecure")
 	require.NoDirExists(t, directory)
 }

@@ -48,7 +48,8 @@ func (d certsDirectory) runCert(t *testing.T, arguments ...string) harness.Resul
 
 func (d certsDirectory) runAs(t *testing.T, cluster *localcluster.Cluster, name string, arguments ...string) harness.Result {
 	files := security.GetClientFiles(string(d), name)
-	return harness.RunOn(t, cluster, append([]string{"--cacert", d.getPath("ca.crt"), "--cert", files.CertFile, "--key", files.KeyFile}, arguments...)...)
+	return harness.RunOn(t, cluster, append([]string{"--cacert", d.getPath("ca.crt"), "--cert",
+		files.CertFile, "--key", files.KeyFile}, arguments...)...)
 }
 
 func (d certsDirectory) loadTLS(t *testing.T, name string) *tls.Config {
@@ -69,7 +70,8 @@ func TestCertCommands(t *testing.T) {
 	certs.runCert(t, "create-ca").RequireFailure(t, exitConflict, "--overwrite")
 	certs.runCert(t, "create-client", "bob", "--role", "node").RequireFailure(t, exitUsage, "not node")
 	certs.runCert(t, "create-client", "bob", "--lifetime", "0s").RequireFailure(t, exitUsage, "--lifetime")
-	require.Regexp(t, `node.crt +node +"127.0.0.1" +127.0.0.1 +\d{4}-\d\d-\d\d +valid`, certs.runCert(t, "list").RequireSuccess(t))
+	require.Regexp(t, `node.crt +node +"127.0.0.1" +127.0.0.1 +\d{4}-\d\d-\d\d +valid`,
+		certs.runCert(t, "list").RequireSuccess(t))
 }
 
 func TestRolesOnRunningCluster(t *testing.T) {
@@ -79,7 +81,8 @@ func TestRolesOnRunningCluster(t *testing.T) {
 	certs.runAs(t, cluster, "read-write", "put", "seat", "held").RequireSuccess(t)
 	require.Contains(t, certs.runAs(t, cluster, "read-only", "get", "seat").RequireSuccess(t), "held")
 	certs.runAs(t, cluster, "read-only", "delete", "seat").RequireFailure(t, exitPermissionDenied, "requires role read-write")
-	certs.runAs(t, cluster, "read-write", "shard", "split", "2", "--at", "m").RequireFailure(t, exitPermissionDenied, "requires role admin")
+	certs.runAs(t, cluster, "read-write", "shard", "split", "2", "--at", "m").RequireFailure(t,
+		exitPermissionDenied, "requires role admin")
 	harness.RunOn(t, cluster, "get", "seat").RequireFailure(t, exitUnavailable, "TLS")
 	certs.runAs(t, cluster, "admin", "shard", "split", "2", "--at", "m", "--verify").RequireSuccess(t)
 	var logs []byte
@@ -93,7 +96,8 @@ func TestRolesOnRunningCluster(t *testing.T) {
 		"/livez": true, "/readyz": true, "/metrics": true,
 		"/": false, "/state.json": false, "/debug/pprof/heap": false, "/debug/pprof/profile?seconds=1": false,
 	} {
-		for name, config := range map[string]*tls.Config{"anonymous": anonymous, "read-write": certs.loadTLS(t, "read-write"), "admin": certs.loadTLS(t, "admin")} {
+		for name, config := range map[string]*tls.Config{"anonymous": anonymous,
+			"read-write": certs.loadTLS(t, "read-write"), "admin": certs.loadTLS(t, "admin")} {
 			expected := http.StatusForbidden
 			if isPublic || name == "admin" {
 				expected = http.StatusOK

@@ -90,7 +90,9 @@ func (c *Cluster) listTransientFaults() []fault {
 			return func() { wrongClock.SetClockOffset(0) }
 		},
 		func(m *Machine) (undo func()) {
-			return m.Stall(drawElement(c, []string{"", "raftlog.", "flush.", "child.", "checkpoint.", "apply.", "fetch.", "read.", "destroy.", "snapshot."}))
+			return m.Stall(drawElement(c, []string{
+				"", "raftlog.", "flush.", "child.", "checkpoint.", "apply.", "fetch.", "read.", "destroy.", "snapshot.",
+			}))
 		},
 		func(m *Machine) (undo func()) { return m.FillDisk(c.Rand().Int64N(64 << 10)) },
 		func(m *Machine) (undo func()) {

@@ -85,9 +85,11 @@ func (p partitionState) applyStep(s step) (partitionState, bool) {
 	next, counters, conflictKey := p.runTxn(s)
 	if s.version == 0 {
 		current := s.Response.Current
-		return p, conflictKey != nil && bytes.Equal(conflictKey, current.GetKey()) && p.records[string(conflictKey)].matches(current)
+		return p, conflictKey != nil && bytes.Equal(conflictKey, current.GetKey()) &&
+			p.records[string(conflictKey)].matches(current)
 	}
-	return next, conflictKey == nil && s.version > p.lastVersion && (!s.IsApplied() || slices.Equal(counters, s.Response.Counters))
+	return next, conflictKey == nil && s.version > p.lastVersion &&
+		(!s.IsApplied() || slices.Equal(counters, s.Response.Counters))
 }
 
 func (p partitionState) matchesRead(s step) bool {

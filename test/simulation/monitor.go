@@ -59,7 +59,8 @@ func (m *monitor) observe(message *peerpb.ReplicaMessage) {
 	case messageType == raftpb.MsgVoteResp && !raft.Reject:
 		key := voteKey{raft.Term, message.FromReplicaId}
 		if candidateID, voted := shard.votes[key]; voted && candidateID != message.ToReplicaId {
-			m.cluster.Failf("replica %d of shard %d voted for %d and %d in term %d", key.voterID, shardID, candidateID, message.ToReplicaId, term)
+			m.cluster.Failf("replica %d of shard %d voted for %d and %d in term %d",
+				key.voterID, shardID, candidateID, message.ToReplicaId, term)
 		}
 		shard.votes[key] = message.ToReplicaId
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
@@ -69,7 +70,8 @@ func (m *monitor) observe(message *peerpb.ReplicaMessage) {
 		}
 		leader := shard.leaders[term]
 		if leader.replicaID != message.FromReplicaId {
-			m.cluster.Failf("replicas %d and %d of shard %d both lead term %d", leader.replicaID, message.FromReplicaId, shardID, term)
+			m.cluster.Failf("replicas %d and %d of shard %d both lead term %d",
+				leader.replicaID, message.FromReplicaId, shardID, term)
 		}
 		shard.addEntries(leader, raft)
 		m.commitEntries(shardID, leader, ids.Index(raft.Commit))
@@ -165,7 +167,8 @@ func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
 	parents := map[ids.ShardID]ids.ShardID{}
 	for _, split := range summary.splits {
 		if split.State == pb.Split_STATE_COMPLETED {
-			parents[ids.ShardID(split.LeftId)], parents[ids.ShardID(split.RightId)] = ids.ShardID(split.ParentId), ids.ShardID(split.ParentId)
+			parents[ids.ShardID(split.LeftId)], parents[ids.ShardID(split.RightId)] = ids.ShardID(split.ParentId),
+				ids.ShardID(split.ParentId)
 		}
 	}
 	var markers []*pb.Record

@@ -131,7 +131,9 @@ func (c *Cluster) SetAutomation(isOn bool) {
 	c.waitForSuccess("automation is set", func() error {
 		result := errNoAnswer
 		c.waitForRunningMachine().Call(func(n *node.Node) {
-			n.Directory().SetAutomation(&pb.SetAutomationRequest{Frozen: !isOn}, func(_ *pb.SetAutomationResponse, err error) { result = err })
+			n.Directory().SetAutomation(&pb.SetAutomationRequest{Frozen: !isOn}, func(_ *pb.SetAutomationResponse, err error) {
+				result = err
+			})
 		})
 		c.RunUntil(func() bool { return !errors.Is(result, errNoAnswer) }, commandTimeout)
 		return result
@@ -201,7 +203,9 @@ func (c *Cluster) splitAtRandom(gateway *Machine) {
 		}
 		// A short delay races the abort with the cutover.
 		c.After(c.DrawDuration(0, time.Second>>c.Rand().IntN(6)), func() {
-			abort := &peerpb.Command{ShardId: command.ShardId, Action: &peerpb.Command_AbortSplitId{AbortSplitId: result.Split.Split.Id}}
+			abort := &peerpb.Command{
+				ShardId: command.ShardId, Action: &peerpb.Command_AbortSplitId{AbortSplitId: result.Split.Split.Id},
+			}
 			gateway.SendCommand(abort, func(*peerpb.CommandResult) {})
 		})
 	})

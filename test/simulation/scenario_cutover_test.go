@@ -25,7 +25,9 @@ func TestLeaderKilledAtEachHandoverStepLeavesOneOwner(t *testing.T) {
 		},
 		"cutover on the leader only": func(s *scenario, _ *pb.Split) {
 			index := s.waitForCommitIndex()
-			s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool { return p.Message.Replica.GetRaft().GetCommit() >= index }))
+			s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+				return p.Message.Replica.GetRaft().GetCommit() >= index
+			}))
 			s.waitForReach(s.leader, "cutover.record.after")
 			s.Zero(s.reachCounts[s.follower]["cutover.record.before"])
 		},
@@ -65,7 +67,9 @@ func TestChildrenElectLeadersIfParentLeaderChangesBeforeApply(t *testing.T) {
 		for _, m := range s.Machines {
 			releases = append(releases, m.Stall("apply.before"))
 		}
-		s.waitForPacket("the cutover commits", matchShards(s.parentID).and(func(p *Packet) bool { return p.Message.Replica.GetRaft().GetCommit() >= index }))
+		s.waitForPacket("the cutover commits", matchShards(s.parentID).and(func(p *Packet) bool {
+			return p.Message.Replica.GetRaft().GetCommit() >= index
+		}))
 		if isKilled {
 			s.leader.Kill()
 		} else {
@@ -89,7 +93,9 @@ func TestChildElectionSurvivesLostFirstVotes(t *testing.T) {
 		s.StartWorkload()
 		split, release := s.prepareSplit()
 		firstTerm := s.FindRoute(splitKey).Term + 1
-		lost := s.Network.Drop(matchChildren(split).ofType(messageType).and(func(p *Packet) bool { return p.Message.Replica.Raft.Term == firstTerm }))
+		lost := s.Network.Drop(matchChildren(split).ofType(messageType).and(func(p *Packet) bool {
+			return p.Message.Replica.Raft.Term == firstTerm
+		}))
 		release()
 		s.waitForChildren(split)
 		s.GreaterOrEqual(len(lost.Packets), 4)
@@ -107,7 +113,8 @@ func TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart(t *testing.T) {
 		resume := s.suspendTask(s.follower, "apply.before", release)
 		s.Network.Drop(matchChildren(split).to(s.other))
 		s.Network.Drop(matchChildren(split).from(s.other))
-		request := s.waitForPacket("the vote request is sent", matchChildren(split).ofType(raftpb.MsgVote).from(s.leader).to(s.follower)).Message.Replica
+		request := s.waitForPacket("the vote request is sent",
+			matchChildren(split).ofType(raftpb.MsgVote).from(s.leader).to(s.follower)).Message.Replica
 		s.RunFor(10 * time.Millisecond)
 		answers := matchShards(request.ShardId).ofType(raftpb.MsgVoteResp).from(s.follower)
 		s.Nil(s.findPacket(answers))
@@ -130,7 +137,8 @@ func TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart(t *testing.T) {
 func TestPowerLossOfAllMachinesAtEachCutoverStep(t *testing.T) {
 	crashPoints := nameVariants(
 		"cutover.record.before", "cutover.record.after", "child.first-flush.before", "child.first-flush.after",
-		"child.mark_active.before", "child.mark_active.after", "destroy.record.before", "destroy.record.after", "destroy.delete.after",
+		"child.mark_active.before", "child.mark_active.after", "destroy.record.before",
+		"destroy.record.after", "destroy.delete.after",
 	)
 	runScenarios(t, crashPoints, func(s *scenario, crashPoint string) {
 		s.StartWorkload()
@@ -327,7 +335,8 @@ func TestStaleRouteDoesNotReplaceNewerOne(t *testing.T) {
 		s.transferLeader(s.parentID, s.follower)
 		stale := s.Network.Hold(func(p *Packet) bool {
 			responses := p.Message.ForwardReply.GetResponses()
-			return p.To == s.spare && len(responses) > 0 && len(responses[0].Routes) > 0 && responses[0].Routes[0].Shard.Id == s.parentID
+			return p.To == s.spare && len(responses) > 0 && len(responses[0].Routes) > 0 &&
+				responses[0].Routes[0].Shard.Id == s.parentID
 		})
 		forwards.Release()
 		s.waitForInterception(stale)

@@ -122,7 +122,8 @@ func TestCopyCutResumesFromLastFinishedFile(t *testing.T) {
 		}
 		s.Equal(1, s.reachCounts[s.other]["checkpoint.before"])
 		const fileRecorded = "staging.manifest.before"
-		s.LessOrEqual(s.reachCounts[s.other][fileRecorded], s.reachCounts[s.follower][fileRecorded]+2, "each crash may repeat one file")
+		s.LessOrEqual(s.reachCounts[s.other][fileRecorded], s.reachCounts[s.follower][fileRecorded]+2,
+			"each crash may repeat one file")
 		readyReports.Release()
 		s.requireVerified(s.other, split)
 		s.Zero(s.reachCounts[s.other]["excise.before"])
@@ -267,7 +268,9 @@ func TestCorruptStoreIsNeverServedAndIsRebuiltFromPeers(t *testing.T) {
 // countRows returns the number of rows that the parent stores, expired or not.
 func (s *scenario) countRows() uint64 {
 	checksumID := s.Rand().Uint64() | 1<<63
-	s.executeCommandThrough(s.leader, &peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: checksumID}})
+	s.executeCommandThrough(s.leader, &peerpb.Command{
+		ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: checksumID},
+	})
 	s.WaitUntil("the checksum ends", func() bool { return s.follower.Node().GetVerification(checksumID).GetFinished() })
 	return s.follower.Node().GetVerification(checksumID).RowCount
 }
@@ -292,12 +295,16 @@ func TestOnlyPressureOfMajoritySlowsAdmission(t *testing.T) {
 	runScenarios(t, map[string]int{"one follower": 1, "both followers": 2}, func(s *scenario, slowCount int) {
 		split, _ := s.prepareSplit()
 		slow := []*Machine{s.follower, s.other}[:slowCount]
-		s.Network.Drop(matchShards(s.parentID).from(slow...).and(func(p *Packet) bool { return p.Message.Replica.GetSplitReport() != nil }))
+		s.Network.Drop(matchShards(s.parentID).from(slow...).and(func(p *Packet) bool {
+			return p.Message.Replica.GetSplitReport() != nil
+		}))
 		isStopped := false
 		s.repeat(50*time.Millisecond, &isStopped, func() {
 			for _, m := range slow {
 				progress := &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_REPLAY, Pressure: 0.8}
-				s.injectReplicaMessage(m, s.leader, &peerpb.ReplicaMessage{ShardId: s.parentID, SplitReport: &peerpb.SplitReport{SplitId: split.Id, Progress: progress}})
+				s.injectReplicaMessage(m, s.leader, &peerpb.ReplicaMessage{
+					ShardId: s.parentID, SplitReport: &peerpb.SplitReport{SplitId: split.Id, Progress: progress},
+				})
 			}
 		})
 		s.RunFor(200 * time.Millisecond)

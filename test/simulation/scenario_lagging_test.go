@@ -138,7 +138,8 @@ func TestChildSnapshotsReplaceStaleParent(t *testing.T) {
 		if !isLeftFirst {
 			firstID, secondID = secondID, firstID
 		}
-		parentMessages, secondMessages := s.Network.Drop(matchShards(s.parentID)), s.Network.Drop(matchShards(secondID).to(s.other))
+		parentMessages := s.Network.Drop(matchShards(s.parentID))
+		secondMessages := s.Network.Drop(matchShards(secondID).to(s.other))
 		s.Network.Heal()
 		s.waitForReach(s.other, "snapshot.install.after")
 		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.other, firstID))
@@ -161,7 +162,9 @@ func TestReadsDoNotMultiplyProbesOfLaggingReplica(t *testing.T) {
 		s.put(leftKey, "1")
 		lost.Release()
 		probes := s.Network.Hold(appends.and(func(*Packet) bool {
-			return s.findPacket(matchShards(s.parentID).from(s.other).and(func(p *Packet) bool { return p.Message.Replica.Raft.GetReject() })) != nil
+			return s.findPacket(matchShards(s.parentID).from(s.other).and(func(p *Packet) bool {
+				return p.Message.Replica.Raft.GetReject()
+			})) != nil
 		}))
 		s.waitForInterception(probes)
 
@@ -200,7 +203,8 @@ func TestCutoverDoesNotRecreateChildThatCameBySnapshot(t *testing.T) {
 		s.StartWorkload()
 		s.Network.Isolate(s.other)
 		split := s.completeSplit()
-		parentMessages, rightMessages := s.Network.Drop(matchShards(s.parentID).to(s.other)), s.Network.Drop(matchShards(split.RightId).to(s.other))
+		parentMessages := s.Network.Drop(matchShards(s.parentID).to(s.other))
+		rightMessages := s.Network.Drop(matchShards(split.RightId).to(s.other))
 		s.Network.Heal()
 		s.waitForReach(s.other, "snapshot.install.after")
 		stores := s.listStores(s.other, split.LeftId)

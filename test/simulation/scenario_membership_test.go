@@ -98,7 +98,9 @@ func TestRemovedReplicaThatMissedSplitLeavesNoOrphan(t *testing.T) {
 func TestReplicaWithUnappliedMembershipChangesDoesNotCampaign(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		shard := s.FindRoute(splitKey).Shard
-		newcomers := slices.DeleteFunc(slices.Clone(s.Machines), func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) != nil })
+		newcomers := slices.DeleteFunc(slices.Clone(s.Machines), func(m *Machine) bool {
+			return shard.FindReplicaOnNode(m.ID) != nil
+		})
 		release := s.follower.Stall("apply.before")
 		s.moveReplica(s.parentID, s.other, newcomers[0])
 		s.moveReplica(s.parentID, s.leader, newcomers[1])
@@ -160,7 +162,9 @@ func TestReadsWritesAndBegunSplitContinueWithoutSystemShard(t *testing.T) {
 		s.Network.Drop(func(p *Packet) bool { return p.Message.Directory != nil })
 		_, _ = s.GetStatus(uint64(ids.SystemShard)) // wakes the group, whose leader then steps down
 		s.WaitUntil("the system shard has no leader", func() bool {
-			return !slices.ContainsFunc(s.Machines, func(m *Machine) bool { return s.getLeaderStatus(m, uint64(ids.SystemShard)) != nil })
+			return !slices.ContainsFunc(s.Machines, func(m *Machine) bool {
+				return s.getLeaderStatus(m, uint64(ids.SystemShard)) != nil
+			})
 		})
 
 		release()

@@ -37,7 +37,8 @@ func (m matcher) ofType(types ...raftpb.MessageType) matcher {
 // matchShards selects the replica and snapshot messages of the given shards.
 func matchShards(shardIDs ...uint64) matcher {
 	return func(p *Packet) bool {
-		return slices.Contains(shardIDs, p.Message.Replica.GetShardId()) || slices.Contains(shardIDs, p.Message.Snapshot.GetOffer().GetShard().GetId())
+		return slices.Contains(shardIDs, p.Message.Replica.GetShardId()) ||
+			slices.Contains(shardIDs, p.Message.Snapshot.GetOffer().GetShard().GetId())
 	}
 }
 
@@ -106,7 +107,8 @@ func (s *scenario) injectMessage(from, to *Machine, shardID uint64, raft *peerpb
 
 func (s *scenario) injectReplicaMessage(from, to *Machine, message *peerpb.ReplicaMessage) {
 	shard := s.FindRoute(splitKey).Shard // children keep the parent's replica IDs
-	message.FromReplicaId, message.ToReplicaId = shard.FindReplicaOnNode(from.ID).ReplicaId, shard.FindReplicaOnNode(to.ID).ReplicaId
+	message.FromReplicaId = shard.FindReplicaOnNode(from.ID).ReplicaId
+	message.ToReplicaId = shard.FindReplicaOnNode(to.ID).ReplicaId
 	to.Call(func(n *node.Node) { n.Receive(from.ID, []*peerpb.Message{{Replica: message}}) })
 }
 

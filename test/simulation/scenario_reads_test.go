@@ -100,8 +100,11 @@ func TestNewLeaderServesNoReadBeforeItsFirstCommit(t *testing.T) {
 		// The followers get the write, but never hear that it has committed.
 		s.forgetPackets()
 		write := s.sendOnce(s.leader, NewPut(leftKey, "1"))
-		index := s.waitForPacket("the write is replicated", matchShards(s.parentID).and(hasEntries)).Message.Replica.Raft.Entries[0].Index
-		s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool { return p.Message.Replica.GetRaft().GetCommit() >= index }))
+		index := s.waitForPacket("the write is replicated",
+			matchShards(s.parentID).and(hasEntries)).Message.Replica.Raft.Entries[0].Index
+		s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+			return p.Message.Replica.GetRaft().GetCommit() >= index
+		}))
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
 		appends := s.Network.Hold(matchShards(s.parentID).ofType(raftpb.MsgApp))
 		s.leader.Kill()

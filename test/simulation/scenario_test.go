@@ -89,7 +89,9 @@ func withNodeOptions(configure func(*node.Options)) scenarioOption {
 var withShortLog = withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = 2 << 10 })
 
 func newScenario(t *testing.T, seed uint64, scenarioOptions []scenarioOption) *scenario {
-	options := Options{Seed: seed, Log: getLogWriter(), Configure: func(options *node.Options) { options.Config.LogRetainBytes = 1 << 30 }}
+	options := Options{Seed: seed, Log: getLogWriter(), Configure: func(options *node.Options) {
+		options.Config.LogRetainBytes = 1 << 30
+	}}
 	for _, option := range scenarioOptions {
 		option(&options)
 	}
@@ -222,7 +224,9 @@ func (s *scenario) executeCommandThrough(m *Machine, command *peerpb.Command) {
 }
 
 func (s *scenario) transferLeader(shardID uint64, to *Machine) {
-	s.executeCommandThrough(to, &peerpb.Command{ShardId: shardID, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(to.ID)}})
+	s.executeCommandThrough(to, &peerpb.Command{
+		ShardId: shardID, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(to.ID)},
+	})
 	s.waitForLeader(shardID, to)
 }
 
@@ -251,7 +255,9 @@ func (s *scenario) waitForLeader(shardID uint64, candidates ...*Machine) *Machin
 }
 
 // waitForStatus polls the shard's leader until condition holds.
-func (s *scenario) waitForStatus(shardID uint64, description string, condition func(*pb.ShardStatus) bool) (status *pb.ShardStatus) {
+func (s *scenario) waitForStatus(
+	shardID uint64, description string, condition func(*pb.ShardStatus) bool,
+) (status *pb.ShardStatus) {
 	s.waitForSuccess(description, func() (err error) {
 		if status, err = s.GetStatus(shardID); err == nil && !condition(status) {
 			err = fmt.Errorf("status {%v}", status)

@@ -54,7 +54,9 @@ func TestRetryAtChildReturnsParentResult(t *testing.T) {
 }
 
 func TestRestartedChildKeepsItsOwnRetryResults(t *testing.T) {
-	states := map[string]statepb.Catalog_State{"durable child": statepb.Catalog_STATE_ACTIVE, "rebuilt child": statepb.Catalog_STATE_PENDING}
+	states := map[string]statepb.Catalog_State{
+		"durable child": statepb.Catalog_STATE_ACTIVE, "rebuilt child": statepb.Catalog_STATE_PENDING,
+	}
 	runScenarios(t, states, func(s *scenario, state statepb.Catalog_State) {
 		s.keepParent()
 		for _, m := range s.Machines {
@@ -86,7 +88,8 @@ func TestFullRetryTableDoesNotDelayCutover(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		var writes []*Operation
 		for index := range 1000 {
-			if writes = append(writes, s.sendOnce(s.leader, NewIncrement(formatPartition(index%partitionCount)+"count"))); index%4 == 3 {
+			if writes = append(writes, s.sendOnce(s.leader,
+				NewIncrement(formatPartition(index%partitionCount)+"count"))); index%4 == 3 {
 				s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(writes[index]).Outcome)
 			}
 		}
@@ -123,7 +126,9 @@ func TestWriteAdmittedBeforeFenceRunsInChild(t *testing.T) {
 func TestSlowFetchSeesWriteThatAppliedMeanwhile(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		var slow *Operation
-		resume := s.suspendTask(s.leader, "fetch.after", func() { slow = s.sendOnce(s.leader, newPutIfAbsent(seatKey, "slow", 0)) })
+		resume := s.suspendTask(s.leader, "fetch.after", func() {
+			slow = s.sendOnce(s.leader, newPutIfAbsent(seatKey, "slow", 0))
+		})
 		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "fast", 0))
 		// A read sees only applied state, and a further write lets the leader trim its overlay.
 		s.requireValue(seatKey, "fast")
@@ -165,7 +170,8 @@ func TestOverlayDiesWithDroppedProposal(t *testing.T) {
 		transfer := s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgTimeoutNow))
 		s.injectMessage(s.follower, s.leader, s.parentID, &peerpb.Raft{Type: int32(raftpb.MsgTransferLeader)})
 		s.waitForInterception(transfer)
-		s.Equal(pb.Outcome_OUTCOME_REJECTED, s.waitForResponse(s.sendOnce(s.leader, newPutIfAbsent(seatKey, "dropped", 0))).Outcome)
+		s.Equal(pb.Outcome_OUTCOME_REJECTED,
+			s.waitForResponse(s.sendOnce(s.leader, newPutIfAbsent(seatKey, "dropped", 0))).Outcome)
 
 		s.executeThrough(s.leader, newPutIfAbsent(seatKey, "second", 0))
 		s.Equal(term, s.FindRoute(splitKey).Term)
@@ -178,7 +184,9 @@ func TestEntryEvaluatedInAnotherTermHasNoEffect(t *testing.T) {
 		stale := s.loseProposal()
 		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "second", 0))
 		s.forgetPackets()
-		s.injectMessage(s.follower, s.leader, s.parentID, &peerpb.Raft{Type: int32(raftpb.MsgProp), Entries: []*peerpb.Entry{{Data: stale.Data}}})
+		s.injectMessage(s.follower, s.leader, s.parentID, &peerpb.Raft{
+			Type: int32(raftpb.MsgProp), Entries: []*peerpb.Entry{{Data: stale.Data}},
+		})
 		logged := s.waitForPacket("the entry is logged", matchShards(s.parentID).and(hasEntries)).Message.Replica.Raft.Entries[0]
 		s.Equal(stale.Data, logged.Data)
 		s.Greater(logged.Term, stale.Term)
@@ -220,7 +228,8 @@ func TestVersionsIncreaseAcrossDeletionExpiryAndSplit(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		var versions []uint64
 		hold := func(ttl time.Duration) {
-			versions = append(versions, s.executeThrough(s.follower, newPutIfAbsent(seatKey, fmt.Sprint(len(versions)), ttl)).Version)
+			versions = append(versions,
+				s.executeThrough(s.follower, newPutIfAbsent(seatKey, fmt.Sprint(len(versions)), ttl)).Version)
 		}
 		hold(0)
 		s.executeOnce(s.leader, newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE, Key: []byte(seatKey)}))

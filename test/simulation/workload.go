@@ -157,7 +157,8 @@ func (w *workload) drawRequest() *pb.Request {
 	case 2:
 		return withCondition(NewPut(a, value), pb.Condition_KIND_VERSION_EQUALS, a)
 	case 3:
-		txn := newWrite(NewPut(a, value).Txn.Mutations[0], NewPut(b, value).Txn.Mutations[0], NewIncrement(counter).Txn.Mutations[0])
+		txn := newWrite(NewPut(a, value).Txn.Mutations[0], NewPut(b, value).Txn.Mutations[0],
+			NewIncrement(counter).Txn.Mutations[0])
 		return withCondition(txn, pb.Condition_KIND_VALUE_EQUALS, a)
 	case 4:
 		return withCondition(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_DELETE, Key: []byte(b)}), pb.Condition_KIND_PRESENT, b)

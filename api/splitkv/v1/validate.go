@@ -67,7 +67,8 @@ func (r *TxnRequest) validate() error {
 			return err
 		}
 		if other := keys.Partition(key); !bytes.Equal(other, partition) {
-			return fmt.Errorf("transaction spans partitions %.100q and %.100q; all keys must share the prefix through the first '#'", partition, other)
+			return fmt.Errorf("transaction spans partitions %.100q and %.100q; all keys must share the prefix through the first '#'",
+				partition, other)
 		}
 		return nil
 	}
@@ -142,7 +143,8 @@ func (r *LoadRequest) validate() error {
 			return fmt.Errorf("load keys must ascend, but %.100q follows %.100q", record.Key, r.Records[index-1].Key)
 		}
 		if record.Version > MaxLoadedVersion || record.ExpiresAtMicros < 0 {
-			return fmt.Errorf("key %.100q has version %d or expiry %d out of range", record.Key, record.Version, record.ExpiresAtMicros)
+			return fmt.Errorf("key %.100q has version %d or expiry %d out of range",
+				record.Key, record.Version, record.ExpiresAtMicros)
 		}
 		size += len(record.Key) + len(record.Value)
 	}

@@ -64,15 +64,27 @@ var validationCases = map[string]struct {
 	"newer condition kind":     {addConditions(1, 99, "p#a"), "unknown kind 99"},
 	"newer mutation kind":      {editTxn(func(txn *TxnRequest) { txn.Mutations[0].Kind = 99 }), "unknown kind 99"},
 
-	"longest TTL":              {editTxn(func(txn *TxnRequest) { txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) }), ""},
-	"TTL too long":             {editTxn(func(txn *TxnRequest) { txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) + 1 }), "TTL is"},
-	"min above max":            {editTxn(func(txn *TxnRequest) { txn.Mutations[0].Min, txn.Mutations[0].Max = new(int64(1)), new(int64(0)) }), "min 1 above max 0"},
-	"longest idempotency key":  {editTxn(func(txn *TxnRequest) { txn.IdempotencyKey = make([]byte, MaxIdempotencyKeyBytes) }), ""},
-	"idempotency key too long": {editTxn(func(txn *TxnRequest) { txn.IdempotencyKey = make([]byte, MaxIdempotencyKeyBytes+1) }), "idempotency key is 257 bytes"},
-	"write ID":                 {editTxn(func(txn *TxnRequest) { txn.WriteId = &WriteID{ClientLow: 1, Sequence: 1, Watermark: 1} }), ""},
-	"no client":                {editTxn(func(txn *TxnRequest) { txn.WriteId = &WriteID{Sequence: 1} }), "write_id needs"},
-	"no sequence":              {editTxn(func(txn *TxnRequest) { txn.WriteId = &WriteID{ClientHigh: 1} }), "write_id needs"},
-	"acknowledged sequence":    {editTxn(func(txn *TxnRequest) { txn.WriteId = &WriteID{ClientLow: 1, Sequence: 1, Watermark: 2} }), "write_id needs"},
+	"longest TTL": {editTxn(func(txn *TxnRequest) { txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) }), ""},
+	"TTL too long": {editTxn(func(txn *TxnRequest) {
+		txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) + 1
+	}), "TTL is"},
+	"min above max": {editTxn(func(txn *TxnRequest) {
+		txn.Mutations[0].Min, txn.Mutations[0].Max = new(int64(1)), new(int64(0))
+	}), "min 1 above max 0"},
+	"longest idempotency key": {editTxn(func(txn *TxnRequest) {
+		txn.IdempotencyKey = make([]byte, MaxIdempotencyKeyBytes)
+	}), ""},
+	"idempotency key too long": {editTxn(func(txn *TxnRequest) {
+		txn.IdempotencyKey = make([]byte, MaxIdempotencyKeyBytes+1)
+	}), "idempotency key is 257 bytes"},
+	"write ID": {editTxn(func(txn *TxnRequest) {
+		txn.WriteId = &WriteID{ClientLow: 1, Sequence: 1, Watermark: 1}
+	}), ""},
+	"no client":   {editTxn(func(txn *TxnRequest) { txn.WriteId = &WriteID{Sequence: 1} }), "write_id needs"},
+	"no sequence": {editTxn(func(txn *TxnRequest) { txn.WriteId = &WriteID{ClientHigh: 1} }), "write_id needs"},
+	"acknowledged sequence": {editTxn(func(txn *TxnRequest) {
+		txn.WriteId = &WriteID{ClientLow: 1, Sequence: 1, Watermark: 2}
+	}), "write_id needs"},
 
 	"empty batch":     {newGet(0, 1), "batch has 0 keys"},
 	"longest batch":   {newGet(MaxBatchGetKeys, 1), ""},
@@ -127,6 +139,8 @@ func FuzzValidate(f *testing.F) {
 			require.Equal(t, partition, keys.Partition(condition.Key))
 			require.Contains(t, Condition_Kind_name, int32(condition.Kind))
 		}
-		require.True(t, slices.IsSortedFunc(request.Load.GetRecords(), func(a, b *Record) int { return bytes.Compare(a.Key, b.Key) }))
+		require.True(t, slices.IsSortedFunc(request.Load.GetRecords(), func(a, b *Record) int {
+			return bytes.Compare(a.Key, b.Key)
+		}))
 	})
 }

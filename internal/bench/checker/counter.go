@@ -37,13 +37,15 @@ func (c *Counter) EndApplied(floor, count Count) *Violation {
 	c.appliedCount++
 	c.appliedSum += count.Value
 	if count.Value <= floor.Value {
-		return newViolation(LostWrite, "increment returned %d, but the counter had reached %d before it began", count.Value, floor.Value)
+		return newViolation(LostWrite, "increment returned %d, but the counter had reached %d before it began",
+			count.Value, floor.Value)
 	}
 	if violation := c.EndRead(floor, count); violation != nil {
 		return violation
 	}
 	if c.highest.Value < c.appliedCount {
-		return newViolation(LostWrite, "%d increments were acknowledged, but the highest result is %d", c.appliedCount, c.highest.Value)
+		return newViolation(LostWrite, "%d increments were acknowledged, but the highest result is %d",
+			c.appliedCount, c.highest.Value)
 	}
 	return nil
 }
@@ -56,10 +58,13 @@ func (c *Counter) EndRead(floor, count Count) *Violation {
 	}
 	switch {
 	case count.Value < floor.Value:
-		return newViolation(StaleRead, "read returned %d, but the counter had reached %d before it began", count.Value, floor.Value)
+		return newViolation(StaleRead, "read returned %d, but the counter had reached %d before it began",
+			count.Value, floor.Value)
 	case count.Value > c.possibleCount:
-		return newViolation(RepeatedWrite, "counter is %d, but at most %d increments can have applied", count.Value, c.possibleCount)
-	case (count.Value > highest.Value) != (count.Version > highest.Version), (count.Value == highest.Value) != (count.Version == highest.Version):
+		return newViolation(RepeatedWrite, "counter is %d, but at most %d increments can have applied",
+			count.Value, c.possibleCount)
+	case (count.Value > highest.Value) != (count.Version > highest.Version),
+		(count.Value == highest.Value) != (count.Version == highest.Version):
 		return newViolation(RepeatedVersion, "versions of %+v and %+v are not in the order of their values", highest, count)
 	}
 	return nil

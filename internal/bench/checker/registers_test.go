@@ -63,7 +63,8 @@ func TestUnknownWritesDoNotAccumulate(t *testing.T) {
 	for round := range 10 * maxSegmentEvents {
 		now, stamp := time.Duration(round+1)*time.Minute, Stamp(2*round+1)
 		require.Nil(t, r.EndUnknown(r.BeginWrite(0, Write{Stamp: stamp, TTL: time.Millisecond}, now)))
-		require.Nil(t, r.EndApplied(r.BeginWrite(0, Write{Stamp: stamp + 1, TTL: time.Millisecond}, now), ids.Version(stamp), now+1))
+		require.Nil(t, r.EndApplied(r.BeginWrite(0, Write{Stamp: stamp + 1, TTL: time.Millisecond}, now),
+			ids.Version(stamp), now+1))
 		require.True(t, r.CanBegin(0))
 	}
 }
@@ -214,7 +215,9 @@ func isLinearizable(history []*simulatedRequest) bool {
 	}
 	var operations []porcupine.Operation
 	for _, request := range history {
-		operations = append(operations, porcupine.Operation{Input: request, Call: int64(request.start), Return: int64(request.end)})
+		operations = append(operations, porcupine.Operation{
+			Input: request, Call: int64(request.start), Return: int64(request.end),
+		})
 	}
 	return porcupine.CheckOperations(model.ToModel(), operations)
 }

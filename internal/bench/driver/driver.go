@@ -116,7 +116,8 @@ func (l *lane) run(ctx context.Context, stop <-chan struct{}) error {
 		default:
 		}
 		if now-stopTime > 2*l.options.Timeout+lostResponseTimeout {
-			return fmt.Errorf("%d requests got no response although their timeout of %v has passed", l.inFlightCount, l.options.Timeout)
+			return fmt.Errorf("%d requests got no response although their timeout of %v has passed",
+				l.inFlightCount, l.options.Timeout)
 		}
 		isBehind := l.sendArrivals(min(now, stopTime))
 		l.checkResponses()

@@ -80,7 +80,10 @@ type Recorder struct {
 
 // NewRecorder returns a recorder whose FindRecoveryTime uses latencyLimit.
 func NewRecorder(latencyLimit time.Duration) *Recorder {
-	return &Recorder{latencyLimit: latencyLimit, refusalLatencies: newHistogram(), sendDelays: newHistogram(), failures: map[string]Failure{}}
+	return &Recorder{
+		latencyLimit: latencyLimit, refusalLatencies: newHistogram(), sendDelays: newHistogram(),
+		failures: map[string]Failure{},
+	}
 }
 
 func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 2) }

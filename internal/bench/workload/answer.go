@@ -45,7 +45,10 @@ func (g *Generator) EndOperation(operation *Operation, response *pb.Response, en
 }
 
 func newCorruptAnswer(answer fmt.Stringer) *checker.Violation {
-	return &checker.Violation{Kind: checker.CorruptAnswer, Detail: fmt.Sprintf("malformed answer, or a key or value that was never written: %.400s", answer)}
+	return &checker.Violation{
+		Kind:   checker.CorruptAnswer,
+		Detail: fmt.Sprintf("malformed answer, or a key or value that was never written: %.400s", answer),
+	}
 }
 
 func (g *Generator) reportViolation(t table, index int, violation *checker.Violation) {
@@ -87,7 +90,8 @@ func (g *Generator) endApplied(operation *Operation, response *pb.Response, end 
 	case orderTable:
 		g.orders.EndApplied(index)
 	case counterTable:
-		g.reportViolation(t, index, g.counters[index].EndApplied(operation.floor, checker.Count{Value: response.Counters[0], Version: version}))
+		g.reportViolation(t, index, g.counters[index].EndApplied(operation.floor,
+			checker.Count{Value: response.Counters[0], Version: version}))
 	default:
 	}
 	return true
@@ -95,7 +99,9 @@ func (g *Generator) endApplied(operation *Operation, response *pb.Response, end 
 
 func (g *Generator) endConflict(operation *Operation, current *pb.Record, end time.Duration) (isWellFormed bool) {
 	t := operation.address.table
-	failed := slices.IndexFunc(operation.Request.Txn.Conditions, func(c *pb.Condition) bool { return bytes.Equal(c.Key, current.GetKey()) })
+	failed := slices.IndexFunc(operation.Request.Txn.Conditions, func(c *pb.Condition) bool {
+		return bytes.Equal(c.Key, current.GetKey())
+	})
 	record, isValid := parseRecord(current)
 	if failed < 0 || !isValid {
 		return false
@@ -143,7 +149,8 @@ func (g *Generator) endRowScan(operation *Operation, response *pb.Response, end 
 		seat, isValidKey := g.sale.layout.parseKey(found.GetKey())
 		record, isValid := parseRecord(found)
 		offset := seat.index - operation.address.index
-		if !isValidKey || !isValid || seat.generator != g.id || seat.table != seatTable || offset <= previous || offset >= seatsPerRow {
+		if !isValidKey || !isValid || seat.generator != g.id || seat.table != seatTable ||
+			offset <= previous || offset >= seatsPerRow {
 			return false
 		}
 		records[offset], previous = record, offset

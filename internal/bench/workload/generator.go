@@ -148,7 +148,8 @@ func (g *Generator) beginSeatWrite(now time.Duration) *Operation {
 		if contends || state.MayBeAbsent(now) {
 			write := checker.Write{Stamp: g.allocateStamp(), TTL: holdTTL}
 			if isBeforeMassExpiry {
-				write.TTL = (g.sale.massExpiryTime - now + time.Duration(g.random.Int64N(int64(massExpiryPeriod)))).Truncate(time.Millisecond) + time.Millisecond
+				expiry := g.sale.massExpiryTime + time.Duration(g.random.Int64N(int64(massExpiryPeriod)))
+				write.TTL = (expiry - now).Truncate(time.Millisecond) + time.Millisecond
 			}
 			count := g.countAdjacentSeats(first, holdSizes[g.random.IntN(len(holdSizes))], func(seat int) bool {
 				return contends || !g.seats.IsChanging(seat) && g.seats.GetState(seat).MayBeAbsent(now)
@@ -166,7 +167,8 @@ func (g *Generator) beginSeatWrite(now time.Duration) *Operation {
 		if state.Expiry != (checker.Expiry{}) && g.random.IntN(2) == 0 {
 			write.Stamp = g.allocateStamp()
 		}
-		return g.beginRegisterWrite(seatTable, first, g.countAdjacentSeats(first, seatsPerRow, isSameHold), write, valueBytes, now)
+		return g.beginRegisterWrite(seatTable, first, g.countAdjacentSeats(first, seatsPerRow, isSameHold),
+			write, valueBytes, now)
 	}
 	return nil
 }

@@ -15,7 +15,10 @@ func TestKeysRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		mix := rapid.SampledFrom(listMixes()).Draw(t, "mix")
 		l := layout{prefix: "e1/000/", mix: &mix, cartsPerSection: rapid.IntRange(1, 100_000).Draw(t, "cartsPerSection")}
-		a := address{generator: rapid.IntRange(0, GeneratorCount-1).Draw(t, "generator"), table: rapid.SampledFrom([]table{cartTable, counterTable, orderTable, seatTable}).Draw(t, "table")}
+		a := address{
+			generator: rapid.IntRange(0, GeneratorCount-1).Draw(t, "generator"),
+			table:     rapid.SampledFrom([]table{cartTable, counterTable, orderTable, seatTable}).Draw(t, "table"),
+		}
 		keyCount := l.getSectionSize(a.table) * sectionsPerGenerator
 		if a.table == orderTable {
 			keyCount = 1 << 29

@@ -90,7 +90,8 @@ func (l Log) RequireRows(t require.TestingT, snapshot *storage.Snapshot, r keys.
 
 	random := rand.New(rand.NewPCG(uint64(l), ^uint64(last)))
 	drawKey := func() []byte { return storeKeys[random.IntN(len(storeKeys))] }
-	for limit, span := range []keys.Span{{End: []byte{0xff}}, {Start: drawKey(), End: drawKey()}, {Start: drawKey(), End: drawKey()}} {
+	for limit, span := range []keys.Span{{End: []byte{0xff}}, {Start: drawKey(), End: drawKey()},
+		{Start: drawKey(), End: drawKey()}} {
 		// The scans stop after all rows, after 5 rows and after 10 rows.
 		var expected, actual []string
 		for _, key := range slices.Sorted(maps.Keys(rows)) {
