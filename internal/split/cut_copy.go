@@ -54,7 +54,8 @@ func (s *Staging) copyNextFile() error {
 	}
 	start := max(s.nextCopyTime, s.options.Runtime.Elapsed()-maxCopyLag)
 	s.options.Runtime.Reach("copy.file.before")
-	byteCount, nextKey, err := s.writeCopyFile(s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex]), span)
+	path := s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex])
+	byteCount, nextKey, err := s.writeCopyFile(path, span)
 	if err != nil {
 		return fmt.Errorf("copy from key %q: %w", span.Start, err)
 	}
@@ -64,8 +65,12 @@ func (s *Staging) copyNextFile() error {
 		s.manifest.SpanIndex++
 	}
 	if byteCount > 0 {
+		info, err := s.options.FS.Stat(path)
+		if err != nil {
+			return err
+		}
 		s.manifest.FileCounts[childIndex]++
-		s.manifest.CopiedBytes += byteCount
+		s.manifest.CopiedBytes += info.Size() // in the unit of the source's FileBytes
 		if err := s.writeManifest(); err != nil {
 			return err
 		}
