@@ -98,7 +98,7 @@ func (h *housekeeper) releaseLog() {
 			continue
 		}
 		h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-			// The snapshot that replaces a damaged store resets its log anyway.
+			// A leader's snapshot can replace a damaged store without this log.
 			if batch.Get(blocker.Shard).GetState() == statepb.Catalog_STATE_DAMAGED && retention != replica.RetainForAll {
 				batch.Write(raftlog.Write{
 					Shard:           blocker.Shard,

@@ -107,10 +107,12 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	// A store older than the start of the local log would replace writes that
-	// this node acknowledged. Only a leader is sure to have them too.
-	first, _ := s.shared.Log.Group(shard).FirstIndex()
-	if isFromLeader := installation.Offer.LeaderTerm != 0; !s.canCreateLocked(shard, id) ||
-		!isFromLeader && uint64(state.Entry.Index)+1 < first {
+	// this node acknowledged. Only a leader of their term, or of a later one, is
+	// sure to have them too.
+	log := s.shared.Log.Group(shard)
+	first, _ := log.FirstIndex()
+	if !s.canCreateLocked(shard, id) ||
+		uint64(state.Entry.Index)+1 < first && ids.Term(installation.Offer.LeaderTerm) < log.LastEntry().Term {
 		return false
 	}
 	s.shared.Logger.Info("creating replica from a snapshot", "shard", shard, "index", state.Entry.Index)
