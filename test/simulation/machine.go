@@ -147,7 +147,7 @@ func (m *Machine) RestoreDisk(backup *sim.Disk) {
 // WipeDisk kills the process and empties the disk, so that its node ID is permanently lost.
 func (m *Machine) WipeDisk() {
 	m.RestoreDisk(sim.NewDisk())
-	m.ID, m.clockOffset, m.cluster.hasLostStore = 0, 0, true
+	m.ID, m.cluster.hasLostStore = 0, true
 }
 
 func cloneWitness(witness *diskio.MemoryWitness) *diskio.MemoryWitness {

@@ -231,6 +231,7 @@ func TestRequestForwardedToPausedLeaderEndsOnceAnotherLeads(t *testing.T) {
 		read, write := s.sendOnce(s.follower, NewGet(leftKey)), s.sendOnce(s.follower, NewIncrement(leftKey))
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(read).Outcome)
 		s.Equal(pb.Outcome_OUTCOME_UNKNOWN, s.waitForResponse(write).Outcome)
+		s.retryThrough(func() *Machine { return s.follower }, write)
 		s.Less(s.Elapsed()-start, maxWritePause)
 	})
 }

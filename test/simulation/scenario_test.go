@@ -184,12 +184,17 @@ func (s *scenario) executeThrough(m *Machine, request *pb.Request) *pb.Response 
 }
 
 // retryInDoubt repeats a write, as a client that lost the reply does, until it is decided.
-func (s *scenario) retryInDoubt(operation *Operation) (response *pb.Response) {
+func (s *scenario) retryInDoubt(operation *Operation) *pb.Response {
+	return s.retryThrough(s.waitForRunningMachine, operation)
+}
+
+// retryThrough is retryInDoubt, with each attempt sent through chooseGateway's machine.
+func (s *scenario) retryThrough(chooseGateway func() *Machine, operation *Operation) (response *pb.Response) {
 	request := operation.Request.CloneVT()
 	request.Txn.WriteId.InDoubt = true
 	s.waitForSuccess("the retry is decided", func() error {
 		response = nil
-		s.waitForRunningMachine().Send(request, func(answer *pb.Response) { response = answer })
+		chooseGateway().Send(request, func(answer *pb.Response) { response = answer })
 		if s.RunUntil(func() bool { return response != nil }, commandTimeout); !isDecided(response) {
 			return fmt.Errorf("response {%v}", response)
 		}
