@@ -55,4 +55,5 @@ two replicas whose stores were both lost took one from a laggard, and creating a
 replica reset its log, which held the only copies of acknowledged writes. Random
 seeds corrupt one machine only, so it was found by reading the change. A log that
 contains the snapshot's entry is now kept, and a snapshot from before the log's start
-is taken only from a leader.
+is taken only from a leader. That was not enough either: a paused leader of an earlier
+term did the same. The leader's term must now reach that of the log's last entry.
