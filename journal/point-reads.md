@@ -62,5 +62,6 @@ The index bypasses Pebble's block cache and relies on the page cache. In one
 run all three variants of row 4 and 5 took 117 us per uniform read, and the
 machine's page cache was almost empty afterwards; those were probably disk reads.
 
-A split's children load their indexes before they report ready, for at most
-2 s, so the first reads after the cutover do not fall back.
+A split's children load their indexes before they report ready, so the first
+reads after the cutover do not fall back. [Link against copy](link-and-copy.md)
+has the cost.
