@@ -206,7 +206,7 @@ func loseCurrentStores(t *testing.T, logRetainBytes int64) *Cluster {
 	return c
 }
 
-func TestLaggardsSnapshotKeepsNewerLogOfCorruptReplicas(t *testing.T) {
+func TestOlderSnapshotKeepsNewerLogOfCorruptReplicas(t *testing.T) {
 	t.Parallel()
 	loseCurrentStores(t, 1<<30).Check()
 }
