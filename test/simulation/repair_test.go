@@ -192,13 +192,13 @@ func TestRestartedLeaderKeepsVoterThatItsMajorityNeeds(t *testing.T) {
 // but not the logs, of the two replicas that acknowledged the writes since.
 func loseCurrentStores(t *testing.T, logRetainBytes int64) *Cluster {
 	c := startLoadedCluster(t, 3, func(options *node.Options) { options.Config.LogRetainBytes = logRetainBytes })
-	laggard, directory := c.ListFollowers(splitKey)[0], getFoundingStore(c)
-	laggard.Kill()
+	lagging, directory := c.ListFollowers(splitKey)[0], getFoundingStore(c)
+	lagging.Kill()
 	c.RunFor(10 * time.Second)
 	c.isQuiescing = true
 	c.RunFor(time.Second)
 	for _, m := range c.Machines {
-		if m != laggard {
+		if m != lagging {
 			m.Kill()
 			require.NoError(t, m.Disk.RemoveAll(directory))
 		}
@@ -211,7 +211,7 @@ func TestOlderSnapshotKeepsNewerLogOfCorruptReplicas(t *testing.T) {
 	loseCurrentStores(t, 1<<30).Check()
 }
 
-func TestShardWaitsIfOnlyALaggardsStoreIsLeft(t *testing.T) {
+func TestShardWaitsIfOnlyLaggingStoreIsLeft(t *testing.T) {
 	t.Parallel()
 	c := loseCurrentStores(t, 1)
 	for _, m := range c.Machines {
