@@ -345,3 +345,17 @@ func TestScatterFinishesAndIsNotUndone(t *testing.T) {
 		}
 	})
 }
+
+func TestPressureExtendsToNodesWithAsMuchWork(t *testing.T) {
+	m := newModel(6)
+	m.addShard(10_000, 1, 2, 3)
+	m.addShard(10_000, 2, 1, 3)
+	var actions []Action
+	for ; len(actions) == 0 && m.now < time.Minute; m.now += roundInterval {
+		view := m.observe()
+		view.Nodes[2].Load.StoragePressure = 1 // only the node that leads neither shard
+		actions = m.controller.Decide(m.now, view)
+	}
+	require.Len(t, actions, 2)
+	require.ElementsMatch(t, []ids.NodeID{1, 2}, []ids.NodeID{actions[0].From, actions[1].From}, "the leaders' nodes are relieved first")
+}

@@ -37,6 +37,7 @@ func IsRefusing(load *pb.ShardLoad) bool {
 // relieve sheds work from the nodes under pressure, busiest first. All leader
 // transfers come before any move, because a shard takes one action at a time.
 func (p *planner) relieve() {
+	p.propagatePressure()
 	var sources []*node
 	for _, n := range p.nodes {
 		if n.isAvailable() && (n.pressureDuration >= transferDelay || n.isLowOnDisk()) {
@@ -58,6 +59,35 @@ func (p *planner) relieve() {
 		} else if n.pressureDuration >= moveDelay && n.transferCount == 0 {
 			p.shedReplicas(n)
 		}
+	}
+}
+
+// propagatePressure extends a node's pressure to each node that shares a shard
+// with it and has about as much work, or more. The readings of such a node can
+// lag by several flushes, and meanwhile the shard's one move could go to a node
+// that needs it less.
+func (p *planner) propagatePressure() {
+	type link struct {
+		source Node // a copy, so that pressure travels one step only
+		peer   *node
+	}
+	var links []link
+	for _, n := range p.nodes {
+		if !n.isAvailable() || n.pressureDuration < transferDelay {
+			continue
+		}
+		for _, s := range n.shards {
+			for _, peer := range s.voters {
+				if peer != n && s.leaderWork > 0 && min(peer.work, peer.reportedWork) > maxTargetShare*n.reportedWork {
+					links = append(links, link{*n.Node, peer})
+				}
+			}
+		}
+	}
+	for _, l := range links {
+		l.peer.pressureDuration = max(l.peer.pressureDuration, l.source.pressureDuration)
+		l.peer.isDiskBound = l.peer.isDiskBound || l.source.isDiskBound
+		l.peer.hadPressure = true
 	}
 }
 
