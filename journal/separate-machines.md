@@ -1,0 +1,69 @@
+# What broke on separate machines
+
+The simulation has no bandwidth, and loopback has too much. Every fault below passed both. None lost or repeated a write.
+
+The machines were virtual, with a round trip of 2 ms or more. Their traffic went through a user-space tunnel on their own cores, which carried about 110,000 writes/s over 64 connections, and their processors differed by up to a factor of two. So the network was slower than a real one, which is what exposed most of this. Figures are single runs unless a count is given.
+
+## Method
+
+A link split lasts under a second, so a timer cannot hit its steps. A test build stopped the process (SIGSTOP) at a named crash point, and the machine then lost power, which dropped its unsynced writes. Twelve points, from `begin.apply.after` to `staging.remove.before`, ran against the leader, a follower and all three, with the witness file deleted and kept. Nine clusters ran side by side, with one checked benchmark at 60,000 writes/s for each fault.
+
+## A follower that missed 3 s never caught up
+
+The checker passed and clients saw nothing. It showed only because the script, which moved leadership back to the same node before each round, failed with "did not catch up". That node stayed behind for five minutes, while the shard ran on two replicas.
+
+The first guesses were wrong: a log truncated past the follower, and a refused snapshot. Logging Raft's progress showed `StateProbe`, with a match index that gained 36 entries in 2 s while the log gained 470. Two loops fed each other:
+
+- Raft answers every heartbeat response of a probed follower with up to 1 MiB of entries. Linearizable reads send hundreds of heartbeats a second, so copies of one message filled the connection's 64 MiB queue.
+- A full queue was reported as `ReportUnreachable`, which starts a probe. The acknowledgement of an old copy ended it, Raft sent a whole 8 MiB window, and the queue was full again.
+
+Now a probed follower's heartbeat responses reach Raft once in 200 ms, a full queue is not reported, and a recovery query restarts a probe only if Raft would otherwise send nothing. The three changes were measured together.
+
+| After a 3 s pause of the leader | Before | After |
+|---|---|---|
+| The node was still behind 16 s later | 4 of 9 | 0 of 18 |
+| Probes for 100 reads, in simulation | 103 | at most 4 |
+
+Sending probes without entries was rejected on paper: Raft would still read 1 MiB from the log for each, and every election would take another round trip.
+
+The same logs showed missing replicas receiving their snapshot twice, 180 to 290 MB each. Raft had not asked for the first, so it ignored its success and asked for its own. The leader now acknowledges the snapshot's index for the follower.
+
+## Clients missed a restarted cluster for 6 s
+
+After all three machines lost power for about 4.5 s, writes paused for 11.1 to 11.7 s in 4 of 4 runs at the first crash point, although the logs showed leaders within a second of the restart. Clients had redialed, the kernel had acknowledged their Hello, and then the machine was gone. With nothing to retransmit, they waited out the 10 s dial timeout.
+
+A shorter timeout would make 5,000 clients redial a node that is only busy. TCP keep-alive probes, each second and only during the handshake, tell the two apart. The pause is now 4.1 to 6.4 s over 24 runs.
+
+## A failover spent the budget that its end needed
+
+A leader cut off from its peers, but not from clients, failed 23,685 and 19,215 requests in two partitions. Retries against it emptied the retry budget. The new leader then refused part of the backlog, and the clients had nothing left to retry with. With a budget for each cause, the same two partitions failed 7,979 and 0, and after the catch-up fix 0 and 0.
+
+A leader's failure can still fail requests as `OVERLOADED`: none in 14 of 24 power losses, and at most 6,836 of 840,000; up to 92,499 after a pause, on a cluster that was slower than the others. A second of backlog arrives at once, and these machines had little headroom.
+
+## The directory's leader drowned in its own pages
+
+1,020 nodes on 102 machines lost the zone of the system leader, and with it a replica of each of 10,000 shards. When the repair began, replies slowed. A node that waits reports every tick, and each report was answered with all that the node lacked, up to 512 KiB. Nodes abandoned their relays, so the leader did this for 680 of them. Now it remembers what it has sent, and repeats a page only after 2 s without progress.
+
+| | Before | After |
+|---|---|---|
+| Sent by the busiest leader during the repair | 1,280 MB, up to 53 MB/s | 111 MB, up to 11 MB/s |
+| Every shard has three replicas, 30 s timeout included | 141 s | 86 s |
+| Failed or unknown requests | 29,939 of 39 million | 23 of 21 million |
+| Longest write pause of any shard | 13.9 s | 5.3 s |
+
+The runs are not equal. Only 24 of the 34 drivers left a result in the second, so its load may have been 30% lower, and its shards held less data. An idle cluster was repaired in 45 s.
+
+In both loaded runs the system shard still changed its leader once during the repair, and the new leader waited another 30 s. Moves are paced for each node, so a machine with ten nodes runs 80 at once, and over 4,000 began within 6 s. Pacing by machine is the next thing to try.
+
+## Smaller faults
+
+- With `--verify` and a paused replica, `GetSplit` took 2 s, and the benchmark's 500 ms polls never saw a completed split. Verification now gets half of the caller's deadline.
+- The benchmark gave up when leadership changed as its split began.
+
+## Not fixed
+
+- **All three clocks set back by 60 s.** The promises assume a majority of right clocks. Holds expired late, and early when the clocks returned: 318 violations. Writes were refused as `DEADLINE_PASSED` until then, because clients take deadlines from the nodes' clocks, and log time cannot go back. One clock that was wrong by 4 s or an hour, either way, had no effect.
+- **A saturated network collapses.** With 5,000 connections a packet carries one request, and the leader's tunnel used a whole core at 40,000 writes/s. At 60,000/s, clients timed out and tried other nodes, attempts rose to 3.7 a write, and goodput halved. Admission control sees only the queue behind the socket.
+- **Latency alone triggers no relief.** A 2 GiB shard on disks capped at 60 MiB/s held 60,000 writes/s at a p99 of 100 to 260 ms. Nothing was refused, and in 65 s it neither split nor moved.
+- **34 simultaneous splits at 30,000 writes/s each**, with `--verify` and several hot shards on some 4-core machines, failed a tenth of their requests, and one shard was nearly stalled for 9 s. The cause was not isolated. At 10,000/s each, none failed.
+- **Founding 1,020 nodes** takes 16 s, so the early nodes win the elections: 0 to 22 leaders a node. Balance made that 8 to 11 within 10 s.
