@@ -38,7 +38,7 @@ A shorter timeout would make 5,000 clients redial a node that is only busy. TCP 
 
 A leader cut off from its peers, but not from clients, failed 23,685 and 19,215 requests in two partitions. Retries against it emptied the retry budget. The new leader then refused part of the backlog, and the clients had nothing left to retry with. With a budget for each cause, the same two partitions failed 7,979 and 0, and after the catch-up fix 0 and 0.
 
-A leader's failure can still fail requests as `OVERLOADED`: none in 14 of 24 power losses, and at most 6,836 of 840,000; up to 92,499 after a pause, on a cluster that was slower than the others. A second of backlog arrives at once, and these machines had little headroom.
+A leader's failure can still fail requests as `OVERLOADED`: none in 14 of 24 power losses, and at most 6,836 of 840,000; up to 92,499 after a pause. A second of backlog arrives at once, and these machines had little headroom.
 
 ## The directory's leader drowned in its own pages
 
@@ -63,7 +63,8 @@ In both loaded runs the system shard still changed its leader once during the re
 ## Not fixed
 
 - **All three clocks set back by 60 s.** The promises assume a majority of right clocks. Holds expired late, and early when the clocks returned: 318 violations. Writes were refused as `DEADLINE_PASSED` until then, because clients take deadlines from the nodes' clocks, and log time cannot go back. One clock that was wrong by 4 s or an hour, either way, had no effect.
-- **A saturated network collapses.** With 5,000 connections a packet carries one request, and the leader's tunnel used a whole core at 40,000 writes/s. At 60,000/s, clients timed out and tried other nodes, attempts rose to 3.7 a write, and goodput halved. Admission control sees only the queue behind the socket.
+- **A saturated network collapses.** With 5,000 connections a packet carries one request, and the leader's tunnel used a whole core at 40,000 writes/s. At 60,000/s, clients timed out and tried other nodes, attempts rose to 3.7 and 9.1 a write in the worst second, and goodput halved (two runs). Admission control sees only the queue behind the socket.
 - **Latency alone triggers no relief.** A 2 GiB shard on disks capped at 60 MiB/s held 60,000 writes/s at a p99 of 100 to 260 ms. Nothing was refused, and in 65 s it neither split nor moved.
+- **A slow disk makes relief slow.** At 40 MiB/s and 90,000 writes/s the shard split by itself and began two moves. One had not ended after 75 s of surge, and goodput had fallen from about 75,000/s to 45,000/s, probably because snapshots and the children's compactions share the disk. At 40,000/s, `time_to_relief_seconds` reported 5.7 s although the last 35 s had a p99 above 400 ms: it takes the first 3 good seconds, not the last bad one.
 - **34 simultaneous splits at 30,000 writes/s each**, with `--verify` and several hot shards on some 4-core machines, failed a tenth of their requests, and one shard was nearly stalled for 9 s. The cause was not isolated. At 10,000/s each, none failed.
 - **Founding 1,020 nodes** takes 16 s, so the early nodes win the elections: 0 to 22 leaders a node. Balance made that 8 to 11 within 10 s.
