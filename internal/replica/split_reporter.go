@@ -32,7 +32,7 @@ func (s *splitReporter) tick() {
 	switch {
 	case s.isRetired:
 		r.shared.LifeCycle.Retire(r)
-	case s.hasChildren:
+	case s.hasChildren && r.applied.isFrozen(): // the record can be durable before the applier reports its batch
 		s.tickFrozen()
 	case split.IsRunning(r.applied.Split):
 		progress := s.measure()
