@@ -41,6 +41,8 @@ Wrong guess: the unfinished move was first blamed on leaders that step down when
 
 ## Time to relief: not met
 
+These are the first attempts. [relief.md](relief.md) has the later ones.
+
 Disk-bound, last run (85,000/s, 50 MB/s): the split began 15 s after the surge and took 6 s; the moves began 1 s later. Each waited 6 s for its checkpoint, copied 1.3 GB in 30 s, and replayed the backlog for 26 s. They ended 86 s after the surge, against a target of 60 s, and p99 did not stay under 25 ms afterwards. The offered rate was probably above 1.5 times the sustained capacity, which could not be measured on this machine.
 
 The copy and the replay are bound by the target's disk, which must write the child and all that arrives meanwhile. For a child of S bytes whose load takes a share u of a disk of B bytes/s, that is about S / (B (1 - u)). At 1.5 times the capacity u is 0.75, so 1 GB needs about 80 s at 50 MB/s and 40 s at 100 MB/s, less whatever compaction is put off. A faster decision cannot gain more than the first 15 s.

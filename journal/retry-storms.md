@@ -1,0 +1,65 @@
+# Retry storms and overload
+
+## Problem
+
+A cutover, a failover or an overload reaches thousands of clients at the same moment. [client-retries.md](client-retries.md) has the design: requests wait in the node during a cutover, routes ride on responses, and retries have a budget. This entry tests it at full size. It found one crash, which is fixed, and two failures that are open.
+
+All runs are `splitkv bench onsale --local-nodes 3 --freeze-automation --shard-size 64MiB` on 12 or 16 cores of a shared virtual machine, with data on tmpfs. Other jobs saturated the remaining cores, and the hypervisor took up to 10% of all CPU time. Counts are reliable, and latencies are upper bounds. Every finished run passed the checker.
+
+## What holds
+
+| Case, at 60,000 writes/s | Runs | Attempts per write, worst second | Failed | Latency |
+|---|---|---|---|---|
+| 5,000 clients through a cutover | 3 | 1.000 in each | 0 | |
+| The same clients replaced together (`--reconnect-at`) | 3 | 1.000 in each | 0 | all back in 0.85, 1.03 and 1.09 s; p99 of that second 483, 655 and 606 ms |
+| 5,000 clients, leader killed inside a split | 1 | 1.15 | 0 | writes resumed in 178 ms |
+| 64 clients, a follower paused for 3 s inside a split | 3 | 1.000 in each | 0 | see below |
+
+p99 of each second around the paused follower, in ms:
+
+| Before | Paused | Catching up |
+|---|---|---|
+| 7, 7, 9, 12 | 22, 17, 8 | 21, 29, 11 |
+| 6, 7, 112, 65 | 7, 7, 23 | 39, 14, 21 |
+| 7, 6, 6, 33 | 30, 26, 28 | 17, 7, 9 |
+
+The pause is not distinguishable from this machine's noise, but neither is "no effect" shown. The catch-up, which shares cores with the leader here, probably adds 10 to 30 ms.
+
+The driver holds a socket for each client and node. A fourth reconnection run ended at its limit of open files, and gave no result.
+
+## A crash
+
+In a run of naive clients with a killed leader, the restarted node panicked. It replayed the split's begin and commit entries in one batch. The children's record became durable before the applier had reported that batch, and the split reporter read a split that the Raft queue did not know yet. The reporter now waits for both (`TestReporterWaitsForTheAppliedCutover`). The simulation had not found this order of events.
+
+## Overload
+
+Two cores a node, `--no-split --request-timeout 1s`, three rounds in alternation. The machine grew quieter from round to round, so compare within a column.
+
+| Offered | Measure | Round 1 | Round 2 | Round 3 |
+|---|---|---|---|---|
+| 125,000/s | Applied per second (the capacity) | 93,700 | 114,600 | 121,500, not saturated |
+| 220,000/s | Applied per second | 70,000 (75%) | 100,200 (87%) | 131,600 |
+| | Attempts per write, worst second | 1.12 | 1.12 | 1.12 |
+| | Neighbor's p99 at 2,000/s, none failed | 55 ms | 42 ms | 23 ms |
+| 220,000/s, `--naive-clients` | Applied per second | 45,700 (49%) | 34,500 (30%) | 54,100 (under 45%) |
+| | Attempts per write, worst second | 8.6 | 8.6 | 4.8 |
+
+The storm is reproduced, and the budget prevents it: 1.12 attempts against up to 8.6. The servers do not keep their goodput against it. Part of that loss is the driver's: it fell 1.2 s behind its schedule, and an answer after the timeout counts as unknown.
+
+## Open: a refusal is not free
+
+A request is read, decoded, validated and routed before admission refuses it, on the cores that would serve it. Goodput under a CPU-bound overload therefore falls with the refused rate, and the neighbor waits in the same run queues. The probable fix is for a client to refuse locally in proportion to its recent refusals. That would not help against naive clients.
+
+## Open: 5,000 connections can starve Raft
+
+With 5,000 clients on two cores a node, one run each:
+
+| Clients | Offered | Applied per second | Elections |
+|---|---|---|---|
+| default | 90,000/s | 5,000 in the worst second, then 41,000 to 74,000 | not logged |
+| naive | 100,000/s | 11,500; none in the last 4 s | not logged |
+| naive | 90,000/s | 745 | at least 2 new leaders; "quorum is not active" twice |
+
+Clients then redial (24,000 dials), which adds load. In the last run another job may have shared two nodes' cores.
+
+The suspected cause, not confirmed by a trace: a busy Go process takes at most 128 sockets from the poller at a time, in order, so a peer's socket waits behind thousands of clients' sockets, and heartbeats are late. A semaphore around request execution was rejected on paper, because the wait is in the poller, before any of our code. Reading the control lane on a thread of its own, outside the poller, is the next thing to try.
