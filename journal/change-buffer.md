@@ -69,6 +69,40 @@ hardly needed. Merging runs first was not built, since compaction does the same 
 A link cut of the same parent (`-copy=false`) took 0.08, 0.29 and 0.14 s, and
 was ready 0.2 s later, after loading the children's table indexes.
 
+## The eight-minute cut on a cluster
+
+    splitkv bench onsale --local-nodes 3 --rate 60000 --shard-size 2GiB --share-preload \
+        --cut copy --copy-rate 4550KiB --duration 10m --split-at 10s --verify \
+        --freeze-automation --node-arg=--cache-size=512MiB
+
+Three processes and the driver on 16 cores and one disk, on a **shared** machine.
+
+| | Run 1 | Run 2 |
+|---|---|---|
+| Cut; end of the cut to cutover, s | 481; 26 | 477; 23 |
+| Writes applied during the split | 28.6 million | 29.2 million |
+| Peak buffer memory, MiB | 91 | 84 |
+| Peak buffer disk, GiB | 8.1 | 8.1 |
+| Longest pause at the cutover; anywhere, ms | 79; 336 | 54; 80 |
+| p99; worst second, ms | 311; 1,073 | 34; 125 |
+| Refused as overloaded | 1,028,351 | 0 |
+| Violations; replicas verified | 0; 3 | 0; 3 |
+
+Other jobs used the same cores in run 1. Its refusals fell within 103 s in
+which the driver, too, got half its usual CPU.
+
+Runs take 6 GiB here, not 3.4, because a flush of this workload shrinks only
+from 67 to 45 MB. In run 2 the median second had a p99 of 11 ms during the cut,
+but 35 to 70 ms during replay: each node then runs four compactions at once.
+Merging runs during the cut would reduce both costs, and is not built.
+
+These runs exposed two bugs:
+
+- The copy did not make up the time that it waited behind flushes, and ran a
+  fifth below `--copy-rate`.
+- Progress compared bytes of rows with bytes of files, and showed 100% for the
+  last 13 s. It now counts files, and ends at 98%.
+
 ## Crashes
 
 `TestStagingResumesAfterACrashAtEveryStep` clones the disk at every crash point
