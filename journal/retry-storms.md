@@ -13,6 +13,7 @@ All runs are `splitkv bench onsale --local-nodes 3 --freeze-automation --shard-s
 | 5,000 clients through a cutover | 3 | 1.000 in each | 0 | |
 | The same clients replaced together (`--reconnect-at`) | 3 | 1.000 in each | 0 | all back in 0.85, 1.03 and 1.09 s; p99 of that second 483, 655 and 606 ms |
 | 5,000 clients, leader killed inside a split | 1 | 1.15 | 0 | writes resumed in 178 ms |
+| The same with `--naive-clients` | 2 | 1.16, 1.17 | 0 | writes resumed in 193 and 162 ms |
 | 64 clients, a follower paused for 3 s inside a split | 3 | 1.000 in each | 0 | see below |
 
 p99 of each second around the paused follower, in ms:
