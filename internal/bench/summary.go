@@ -76,7 +76,7 @@ func (r *run) fillTraffic(result *Result) {
 	result.WorstSecondP99Ms, result.MaxWritePauseMs = toMilliseconds(surge.WorstSecondP99), toMilliseconds(whole.MaxWritePause)
 	result.RefusalP99Ms = toMilliseconds(recorder.GetRefusalP99())
 	result.SendDelayP99Ms = toMilliseconds(recorder.GetSendDelayP99())
-	result.TimeToReliefSeconds = r.findRecoverySeconds(surgeAt, reliefStableDuration)
+	result.TimeToReliefSeconds = toOptionalSeconds(r.traffic[0].recorder.FindReliefTime(surgeAt, r.stopTime, reliefStableDuration))
 	if len(r.traffic) > 1 {
 		surge, whole := r.traffic[1].recorder.Summarize(surgeAt, r.stopTime), r.traffic[1].recorder.Summarize(0, endOfRun)
 		result.Neighbor = &NeighborResult{
@@ -87,8 +87,8 @@ func (r *run) fillTraffic(result *Result) {
 	}
 }
 
-func (r *run) findRecoverySeconds(from, stableDuration time.Duration) *float64 {
-	if duration, hasRecovered := r.traffic[0].recorder.FindRecoveryTime(from, r.stopTime, stableDuration); hasRecovered {
+func toOptionalSeconds(duration time.Duration, isKnown bool) *float64 {
+	if isKnown {
 		return new(toSeconds(duration))
 	}
 	return nil
@@ -134,7 +134,7 @@ func (r *run) fillEvents(result *Result) {
 			Name: fault.name, NodeIndex: fault.nodeIndex, WasInsideSplit: fault.wasInsideSplit,
 			AtSeconds: toSeconds(fault.start), HealedAtSeconds: toSeconds(fault.end),
 			WritesResumedMs: getPauseMs(fault.start, fault.end),
-			P99BackSeconds:  r.findRecoverySeconds(fault.start, faultStableDuration),
+			P99BackSeconds:  toOptionalSeconds(r.traffic[0].recorder.FindRecoveryTime(fault.start, r.stopTime, faultStableDuration)),
 		})
 	}
 }

@@ -199,6 +199,27 @@ func (r *Recorder) FindRecoveryTime(from, to, stableDuration time.Duration) (tim
 	return 0, false
 }
 
+// FindReliefTime is FindRecoveryTime for a recovery that lasts: the p99 of all
+// requests from then until to is within the limit too.
+func (r *Recorder) FindReliefTime(from, to, stableDuration time.Duration) (time.Duration, bool) {
+	for start := from; ; start += slotDuration {
+		duration, hasRecovered := r.FindRecoveryTime(start, to, stableDuration)
+		if start += duration; !hasRecovered || r.isWithinLimit(start, to) {
+			return start - from, hasRecovered
+		}
+	}
+}
+
+func (r *Recorder) isWithinLimit(from, to time.Duration) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var slowCount, scheduledCount int64
+	for _, s := range r.slots[from/slotDuration : min(len(r.slots), int(to/slotDuration))] {
+		slowCount, scheduledCount = slowCount+s.slowCount, scheduledCount+s.scheduledCount
+	}
+	return slowCount*100 <= scheduledCount
+}
+
 // GetRefusalP99 returns the p99 of the time from sending a write to its refusal.
 func (r *Recorder) GetRefusalP99() time.Duration {
 	r.mutex.Lock()
