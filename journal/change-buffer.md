@@ -103,6 +103,22 @@ These runs exposed two bugs:
 - Progress compared bytes of rows with bytes of files, and showed 100% for the
   last 13 s. It now counts files, and ends at 98%.
 
+## Caps on a cluster
+
+The same cluster and rate, with
+`--shard-size 2GiB --share-preload --cut copy --surge-at 1s --split-at 4s --freeze-automation`, one run each, no violation:
+
+- `--disk-throttle 64MiB`: **the split did not finish** within the run's `--split-timeout` of 150 s. The cut reached
+  75% in 70 s and 90% in 150 s, because the log, flushes and the parent's compactions then took nearly all of the
+  disk. 54,000 writes/s applied, and 720,627 (8%) were refused as overloaded. The longest pause was 51 ms, and the
+  buffer peaked at 164 MiB of memory and 2.7 GiB of disk. Storage pressure slowed admission: the buffer was far
+  below its cap.
+- `--copy-rate 16MiB --duration 35s --node-arg=--split-buffer-disk-cap=256MiB`: admission slowed (84,717 refused),
+  and the split aborted after 20 s and named the cap. No staging file remained, and the full rate was back in the
+  next second. The buffer peaked at 286 MiB, because it grows by a flush at a time.
+- `--disk-throttle 96MiB`: the split completed in 39 s at the full rate, with no failed request, a pause of 100 ms
+  and a p99 of 65 ms.
+
 ## Crashes
 
 `TestStagingResumesAfterACrashAtEveryStep` clones the disk at every crash point
