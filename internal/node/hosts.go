@@ -26,14 +26,14 @@ func (h replicaHost) GetCPUUtilization() float64 { return h.options.GetCPUUtiliz
 func (h replicaHost) Fail(err error)             { h.options.OnFailure(err) }
 
 func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
-	storeCount := addedCount
+	storeCount := addedCount + h.shared.Snapshots.GetIncomingCount()
 	for _, r := range h.replicas.list() {
 		if storeCount++; split.IsRunning(r.View().Split) {
 			storeCount += 2 // the staging children
 		}
 	}
 	// The reserve is for stores that the node cannot refuse: the children of
-	// splits that other nodes lead, and snapshots that are already arriving.
+	// splits that other nodes lead.
 	reserve := h.options.MaxOpenFiles / 10
 	if err := diskio.CheckOpenFileLimit(uint64(storeCount), h.options.MaxOpenFiles-reserve); err != nil {
 		return fmt.Errorf("node %d %w", h.shared.NodeID, err)

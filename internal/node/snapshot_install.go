@@ -41,7 +41,8 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	}
 	// Repairing a replica that the node already holds adds no lasting store.
 	if record := s.shared.Catalog.Get(shard); record == nil || isTombstone(record) {
-		if err := s.shared.Host.CheckOpenFileLimit(1); err != nil {
+		// The offered snapshot already counts as incoming.
+		if err := s.shared.Host.CheckOpenFileLimit(0); err != nil {
 			s.shared.Logger.Warn("refusing a replica", "shard", shard, "error", err)
 			return err
 		}

@@ -132,6 +132,13 @@ func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 	}
 }
 
+// GetIncomingCount returns the number of snapshots that are offered or arriving.
+func (m *Manager) GetIncomingCount() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.incomingCount
+}
+
 func (m *Manager) newTransfer(id uint64, peer ids.NodeID, offer *peerpb.SnapshotOffer) *Transfer {
 	return &Transfer{Options: &m.options, manager: m, queue: env.NewQueue(m.options.Runtime), id: id, peer: peer, offer: offer}
 }
