@@ -58,3 +58,49 @@ No run gave a wrong answer or lost an acknowledged write.
 ## Can the audit fail?
 
 `TestModelDetectsViolations` and `TestScanCheckDetectsViolations` give the model 16 illegal histories. Real processes rarely hit a narrow race, though: one run of 16 splits and 8 faults caught none of `dropped-buffer-run`, `retry-table-not-inherited` and `no-ownership-check-of-read-snapshot` from `test/mutations`. Thirty kills did catch the second, as an illegal history. Narrow races need the scripted simulation.
+
+## The last audit
+
+A second review, independent of the code and of the audit above. It read the replica, node, gateway, evaluation, storage and client code, and then repeated the runs. The last commit audited is fa46c97.
+
+### One lost write, found by reading
+
+A paused leader of an earlier term could replace acknowledged writes. The other two replicas went on, truncated their logs, and then both lost their stores. The old leader resumed and sent each a snapshot. A snapshot from before the log's start was taken from any leader, so both logs were reset, and the shard committed other entries at the same indexes. Two lost stores are outside the assumptions, but the shard must then wait, not answer wrongly. The sender's term must now reach that of the log's last entry (a1c417f). `TestDeposedLeadersSnapshotDoesNotResetNewerLog` failed on 10 of 10 seeds before the fix, and passes them after it. Its first version passed at the default seed, because one receiver deposed the leader before the second transfer ended.
+
+Findings 3 to 5 above now have scripted tests in `scenario_damage_test.go`. Each fails with its fix removed.
+
+### Tests that were changed after they failed
+
+| Change | Verdict |
+|---|---|
+| The copy scenarios wait for every checkpoint, and one counts manifests instead of files | As strict. A copy that restarts from its beginning fails it: 28 against a limit of 22 |
+| `TestOnlyLiveEntriesPinSegments` writes 400 entries instead of 200 | As strict: the same assertions, with more spare segments |
+| The checker prefers an order that leaves a slow hold present, and keeps an unknown hold for 2 minutes | Both remove false alarms only |
+| The simulated client avoids a dead machine | As the Go client does; the 2 s limit is unchanged |
+| A wipe made the machine's clock right | **Weaker**, and still there after `simulation.md` called the harness strict again. Removed |
+| A write forwarded to a paused leader was no longer retried within the 2 s | **Weaker.** Restored |
+| Random seeds cut the power of all machines at 40% of the first rate, and the operator never removes a voter without a replacement | A lighter workload, with the same checks. Left as it is |
+
+### Runs
+
+On 24 cores of a shared machine, at load averages of 70 to 160. No run was repeated after a failure, because none failed.
+
+| Run | At f6e3bfc | At fa46c97 |
+|---|---|---|
+| `test/faults`, hits of each of ten faults | 9, then 21 | 12 |
+| Longest pause at the cutover with one fault | 1.94 s in 96 trials | 1.26 s in 32 trials |
+| 1,000 splits, as **four parallel clusters of 250**, because one cluster takes 22 minutes | 924 completed, 76 aborted; 163 hit by a fault; 354,055 applied writes | 912 completed, 88 aborted; 164 hit by a fault; 373,731 applied writes |
+| `bench onsale` at 60,000 writes/s with four faults, link and copy | On 8 cores: no violation; 40,113 and 31,974 requests refused as overloaded; longest pause 1.30 s | On 16 cores: no violation, no failed or unknown request, 1.7 million writes each; longest pause 1.06 s |
+| Fresh simulation seeds, in eight ranges 2,000 apart | 3,375 from 50,001 | 2,325 from 70,001 |
+
+### Still open
+
+- The 2 s pause has little slack on a busy machine: one partition of a leader took 1.94 s, and the other seven of its series 1.01 to 1.04 s. The cause was not isolated.
+- No history of real processes here checks the loss of unsynced writes, a failed fsync, a full disk or a wrong clock. The simulation does, without Pebble's compactions. No history checks an idempotency key in the last 3 of its 10 minutes.
+- By reading, untested: a leader whose virtual machine is frozen together with its clocks underestimates its peers' clocks until their next pings, so a TTL set then can end early by the length of the freeze. The manual now states that assumption.
+- By reading, untested: in a group of five, a confirmed leader does not rule out a candidate that holds a forgotten vote. No command or placement rule makes such a group; fix this before one does.
+- By reading, untested: a frozen parent's snapshot is older than the index that its leader then credits to the receiver. The receiver's recovery makes that safe, at the cost of an election.
+- A node that is short of disk, or whose log is far over its size, truncates the log of a damaged replica. If a second store is then lost, the shard waits where the logs could have restored it.
+- From above: damage in a shared file does not trigger a check of the stores that link it, and the last replica stops itself for damage outside its range (finding 3); a learner can be orphaned (4); restarts are slow with many shards (6).
+
+The manual claimed that versions never repeat across a restore, which holds only for those in the backup, and stated the TTL bounds without their assumption. Both are corrected.
