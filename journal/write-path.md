@@ -90,3 +90,11 @@ The first three were never on main.
 Reading a batch's rows in key order, decoding requests into one slab, and separating
 values from keys in the tables. The last is the only one that could close the gap to
 25 us.
+
+## Where it stands
+
+`docs/performance.md` has the current figures. A single-key write costs 16 to 29 us, so
+the default mix's multi-row holds and its reads are much of the distance to 25 us. Surge
+capacity is decided by the worst second, not by throughput. Still untraced: a slow second
+about four seconds after a cutover at 124,000 writes/s over 5,000 connections, in three
+runs of three.
