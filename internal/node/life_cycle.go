@@ -96,6 +96,11 @@ func (s *replicaSet) Damage(r *replica.Replica, err error) {
 	}
 	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
 	s.announceDamage(s.shared.Catalog.Get(r.ShardID()))
+	if path := storage.FindDamagedFile(err); path != "" {
+		for _, other := range s.list() {
+			other.VerifyLink(path)
+		}
+	}
 }
 
 // announceDamage tells a damaged replica's peers, which do not notice while

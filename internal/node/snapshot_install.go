@@ -30,6 +30,15 @@ func (s *replicaSet) canCreateLocked(shard ids.ShardID, id ids.ReplicaID) bool {
 	}
 }
 
+// wouldDropNewerLog reports whether a store at index is older than the start of
+// the local log, and so would replace writes that this node acknowledged. Only
+// a leader of their term, or of a later one, is sure to have them too.
+func (s *replicaSet) wouldDropNewerLog(offer *peerpb.SnapshotOffer, index ids.Index) bool {
+	log := s.shared.Log.Group(offer.Shard.ShardID())
+	first, _ := log.FirstIndex()
+	return uint64(index)+1 < first && ids.Term(offer.LeaderTerm) < log.LastEntry().Term
+}
+
 func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	shard, id := offer.Shard.ShardID(), ids.ReplicaID(offer.ToReplicaId)
 	needed := s.shared.Config.DiskReserveBytes
@@ -54,6 +63,9 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	}
 	if !s.canCreateLocked(shard, id) {
 		return errCannotCreate
+	}
+	if offer.Index != 0 && s.wouldDropNewerLog(offer, ids.Index(offer.Index)) {
+		return fmt.Errorf("the snapshot at index %d precedes the log of node %d", offer.Index, s.shared.NodeID)
 	}
 	// An ancestor that still hears from its leader will create the shard for
 	// free. One that does not is no obstacle, because stores share no keys.
@@ -107,13 +119,7 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	shard := state.Shard.ShardID()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	// A store older than the start of the local log would replace writes that
-	// this node acknowledged. Only a leader of their term, or of a later one, is
-	// sure to have them too.
-	log := s.shared.Log.Group(shard)
-	first, _ := log.FirstIndex()
-	if !s.canCreateLocked(shard, id) ||
-		uint64(state.Entry.Index)+1 < first && ids.Term(installation.Offer.LeaderTerm) < log.LastEntry().Term {
+	if !s.canCreateLocked(shard, id) || s.wouldDropNewerLog(installation.Offer, state.Entry.Index) {
 		return false
 	}
 	s.shared.Logger.Info("creating replica from a snapshot", "shard", shard, "index", state.Entry.Index)

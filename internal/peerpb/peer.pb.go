@@ -566,8 +566,10 @@ func (x *SplitReport) GetProgress() *v1.SplitProgress {
 }
 
 type RecoveryQuery struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Nonce         uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The sender needs no reply from a confirmed leader.
+	HasFloor      bool `protobuf:"varint,2,opt,name=has_floor,json=hasFloor,proto3" json:"has_floor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -609,6 +611,13 @@ func (x *RecoveryQuery) GetNonce() uint64 {
 	return 0
 }
 
+func (x *RecoveryQuery) GetHasFloor() bool {
+	if x != nil {
+		return x.HasFloor
+	}
+	return false
+}
+
 type RecoveryReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Nonce     uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
@@ -617,7 +626,7 @@ type RecoveryReply struct {
 	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// Unset if the node has never held the shard.
 	Shard *v1.Shard `protobuf:"bytes,5,opt,name=shard,proto3" json:"shard,omitempty"`
-	// The sender leads, as a quorum confirmed after the query arrived.
+	// The sender leads, and has committed an entry that it proposed after the query arrived.
 	ConfirmedLeader bool `protobuf:"varint,6,opt,name=confirmed_leader,json=confirmedLeader,proto3" json:"confirmed_leader,omitempty"`
 	// The sender's store is corrupt, so it cannot pass its entries on.
 	Damaged       bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
@@ -1386,8 +1395,10 @@ type SnapshotOffer struct {
 	FromReplicaId uint64                 `protobuf:"varint,2,opt,name=from_replica_id,json=fromReplicaId,proto3" json:"from_replica_id,omitempty"`
 	ToReplicaId   uint64                 `protobuf:"varint,3,opt,name=to_replica_id,json=toReplicaId,proto3" json:"to_replica_id,omitempty"`
 	// Zero if the sender does not lead. The snapshot can then only create a replica.
-	LeaderTerm    uint64          `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
-	Files         []*SnapshotFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	LeaderTerm uint64          `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
+	Files      []*SnapshotFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
+	// The log index of the store that files hold. Zero in an offer without files.
+	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1466,13 @@ func (x *SnapshotOffer) GetFiles() []*SnapshotFile {
 		return x.Files
 	}
 	return nil
+}
+
+func (x *SnapshotOffer) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
 }
 
 type SnapshotFile struct {
@@ -1662,9 +1680,10 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x04data\x18\x04 \x01(\fR\x04data\"_\n" +
 	"\vSplitReport\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x125\n" +
-	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\"%\n" +
+	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\"B\n" +
 	"\rRecoveryQuery\x12\x14\n" +
-	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\"\xe3\x01\n" +
+	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
+	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\"\xe3\x01\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1729,14 +1748,15 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x04pull\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x04pull\x124\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x05chunk\x12.\n" +
 	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\x12\x16\n" +
-	"\x06accept\x18\x06 \x01(\bR\x06accept\"\xda\x01\n" +
+	"\x06accept\x18\x06 \x01(\bR\x06accept\"\xf0\x01\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
 	"\rto_replica_id\x18\x03 \x01(\x04R\vtoReplicaId\x12\x1f\n" +
 	"\vleader_term\x18\x04 \x01(\x04R\n" +
 	"leaderTerm\x123\n" +
-	"\x05files\x18\x05 \x03(\v2\x1d.splitkv.peer.v1.SnapshotFileR\x05files\"6\n" +
+	"\x05files\x18\x05 \x03(\v2\x1d.splitkv.peer.v1.SnapshotFileR\x05files\x12\x14\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\"6\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"U\n" +

@@ -40,14 +40,14 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 	offer := &peerpb.SnapshotOffer{
 		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term),
 	}
-	index := r.applied.Entry.Index // the checkpoint flushes at least this far
-	state.snapshotIndex = index
+	state.snapshotIndex = r.applied.Entry.Index
 	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
 		r.post(func() {
 			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
 				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes,
 					"total_bytes", totalBytes, "error", err)
 			}
+			index := state.transfer.GetIndex()
 			state.transfer, state.nextSnapshotTime = nil, l.shared.Runtime.Elapsed()+snapshotBackoff
 			status := raft.SnapshotFinish
 			if err != nil {
@@ -77,9 +77,12 @@ func (f *followers) acknowledgeSnapshot(id ids.ReplicaID, index ids.Index) {
 }
 
 // checkpoint flushes first, so that the snapshot lists its receiver as a member.
-func (a *applier) checkpoint(directory string, done func(error)) {
+// Its index is below the applied one if the store is frozen, or the flush fails.
+func (a *applier) checkpoint(directory string, done func(ids.Index, error)) {
 	a.queue.Post(func() {
 		a.flush()
-		a.store.Checkpoint(directory, done)
+		store := a.store
+		// The callback runs on the I/O queue, before any later flush.
+		store.Checkpoint(directory, func(err error) { done(store.DurableIndex(), err) })
 	})
 }

@@ -69,7 +69,7 @@ func (r *Replica) startSplitVerification(record *pb.Split, parent *storage.Store
 func (a *applier) startChecksum(id uint64) {
 	spans, store := a.Shard.Range().Spans(), a.store
 	a.replica.runVerification(id, a.Entry.Index, []*storage.Store{store}, func(snapshots []*storage.Snapshot, result *pb.Verification) error {
-		if err := store.VerifyFiles(); err != nil {
+		if err := store.VerifyFiles(spans); err != nil {
 			a.replica.handleStoreError(err)
 			return err
 		}
@@ -89,4 +89,10 @@ func (a *applier) startChecksum(id uint64) {
 		result.Digest = digest.Sum(nil)
 		return nil
 	})
+}
+
+// VerifyLink checks, in the background, the replica's hard link to another
+// store's damaged table at path, if it has one.
+func (r *Replica) VerifyLink(path string) {
+	r.shared.Runtime.Go(func() { r.handleStoreError(r.store.Load().VerifyLink(path, r.View().Shard.Range().Spans())) })
 }

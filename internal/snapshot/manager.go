@@ -27,6 +27,7 @@ import (
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
@@ -58,7 +59,7 @@ type Options struct {
 	BytesPerSecond int64
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
 	// VerifyFile keeps a sender from passing latent corruption on to its peers.
-	VerifyFile func(path string) error
+	VerifyFile func(path string, spans []keys.Span) error
 	// CheckOffer returns why the node refuses a snapshot. It sees the offer
 	// without files, then with them.
 	CheckOffer func(*peerpb.SnapshotOffer) error
@@ -84,11 +85,11 @@ func NewManager(options Options) *Manager {
 	return &Manager{options: options, transfers: make(map[uint64]*Transfer)}
 }
 
-// Send offers a snapshot to a node. checkpoint writes the store's files to a
-// new directory. done runs once, from a task.
-func (m *Manager) Send(
-	to ids.NodeID, offer *peerpb.SnapshotOffer, checkpoint func(directory string, done func(error)), done func(error),
-) *Transfer {
+// Checkpoint writes a store's files to a new directory, and passes their log index to done.
+type Checkpoint func(directory string, done func(ids.Index, error))
+
+// Send offers a snapshot to a node. done runs once, from a task.
+func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, checkpoint Checkpoint, done func(error)) *Transfer {
 	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
 	t.end = &sender{Transfer: t, checkpoint: checkpoint, done: done}
 	m.mu.Lock()

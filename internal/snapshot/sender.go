@@ -5,12 +5,13 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
 type sender struct {
 	*Transfer
-	checkpoint func(directory string, done func(error))
+	checkpoint Checkpoint
 	done       func(error)
 	isAccepted bool
 }
@@ -24,7 +25,7 @@ func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	switch {
 	case message.Accept && !s.isAccepted:
 		s.isAccepted = true
-		s.runBusy(func(done func(error)) { s.checkpoint(s.getDirectory(), done) }, func(err error) {
+		s.runBusy(s.writeCheckpoint, func(err error) {
 			if err == nil && !s.isFinished {
 				err = s.offerFiles()
 			}
@@ -38,6 +39,13 @@ func (s *sender) handle(message *peerpb.SnapshotMessage) error {
 	return nil
 }
 
+func (s *sender) writeCheckpoint(done func(error)) {
+	s.checkpoint(s.getDirectory(), func(index ids.Index, err error) {
+		s.index.Store(uint64(index))
+		done(err)
+	})
+}
+
 func (s *sender) offerFiles() error {
 	names, err := s.FS.List(s.getDirectory())
 	if err != nil {
@@ -45,6 +53,7 @@ func (s *sender) offerFiles() error {
 	}
 	slices.Sort(names)
 	offer := s.offer.CloneVT()
+	offer.Index = s.index.Load()
 	for _, name := range names {
 		info, err := s.FS.Stat(s.FS.PathJoin(s.getDirectory(), name))
 		if err != nil {
@@ -61,7 +70,7 @@ func (s *sender) sendChunk(index uint64) error {
 	described, offset, size := s.locateChunk(index)
 	path := s.FS.PathJoin(s.getDirectory(), described.Name)
 	if offset == 0 {
-		if err := s.VerifyFile(path); err != nil {
+		if err := s.VerifyFile(path, s.offer.Shard.Range().Spans()); err != nil {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/diskio"
 	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/sim"
 )
@@ -64,7 +65,7 @@ func (f *fixture) newManager(self ids.NodeID) *Manager {
 	return NewManager(Options{
 		Runtime: f.NewProcess("node"), Logger: slog.New(slog.DiscardHandler), FS: disk, Layout: layout, BytesPerSecond: 64 << 20,
 		Send:       func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
-		VerifyFile: func(string) error { return nil },
+		VerifyFile: func(string, []keys.Span) error { return nil },
 		CheckOffer: func(*peerpb.SnapshotOffer) error { return nil },
 		Install: func(_ ids.NodeID, _ *peerpb.SnapshotOffer, name string, done func(error)) {
 			if f.installErr == nil {
@@ -83,7 +84,7 @@ func (f *fixture) deliver(from, to ids.NodeID, message *peerpb.SnapshotMessage) 
 }
 
 // writeCheckpoint writes its files only after a delay, during which the transfer may end.
-func (f *fixture) writeCheckpoint(directory string, done func(error)) {
+func (f *fixture) writeCheckpoint(directory string, done func(ids.Index, error)) {
 	f.checkpointCount++
 	f.After(50*time.Millisecond, func() {
 		err := f.sender.options.FS.MkdirAll(directory, 0o700)
@@ -93,7 +94,7 @@ func (f *fixture) writeCheckpoint(directory string, done func(error)) {
 			_, writeErr := file.Write(content)
 			err = errors.Join(err, writeErr, file.Close())
 		}
-		done(errors.Join(err, f.checkpointErr))
+		done(1, errors.Join(err, f.checkpointErr))
 	})
 }
 
@@ -198,7 +199,7 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 			f.receiver.options.CheckOffer = func(*peerpb.SnapshotOffer) error { return injected }
 		}, injected.Error()},
 		"corrupt source": {func(f *fixture) {
-			f.sender.options.VerifyFile = func(string) error { return injected }
+			f.sender.options.VerifyFile = func(string, []keys.Span) error { return injected }
 		}, injected.Error()},
 		"checkpoint fails": {func(f *fixture) { f.checkpointErr = injected }, injected.Error()},
 		"install fails":    {func(f *fixture) { f.installErr = injected }, injected.Error()},

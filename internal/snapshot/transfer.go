@@ -19,7 +19,7 @@ type Transfer struct {
 	id      uint64
 	peer    ids.NodeID
 
-	byteCount, totalBytes atomic.Uint64
+	byteCount, totalBytes, index atomic.Uint64
 
 	// The queue owns the rest.
 	end   end
@@ -48,6 +48,9 @@ func (t *Transfer) Cancel() { t.post(func() { t.finish(errClosed) }) }
 func (t *Transfer) GetProgress() (byteCount, totalBytes uint64) {
 	return min(t.byteCount.Load(), t.totalBytes.Load()), t.totalBytes.Load()
 }
+
+// GetIndex returns the log index of the store that is being sent, or zero before its checkpoint.
+func (t *Transfer) GetIndex() ids.Index { return ids.Index(t.index.Load()) }
 
 func (t *Transfer) post(task func()) {
 	t.queue.Post(func() {

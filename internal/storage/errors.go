@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,4 +21,19 @@ func IsCorruption(err error) bool {
 	return errors.Is(err, errCorruption) || errors.Is(err, fs.ErrNotExist) ||
 		errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
 		pebble.IsCorruptionError(err)
+}
+
+func newTableError(path string, err error) error {
+	return fmt.Errorf("%w: %w", errCorruption, &fs.PathError{Op: "read", Path: path, Err: err})
+}
+
+// FindDamagedFile returns the path of the file that a corruption error names, or "".
+func FindDamagedFile(err error) string {
+	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
+		return info.Path
+	}
+	if pathError := (*fs.PathError)(nil); errors.As(err, &pathError) {
+		return pathError.Path
+	}
+	return ""
 }

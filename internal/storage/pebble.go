@@ -68,7 +68,7 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
 			s.hasBadBlock.Store(true)
 			// Pebble may hold its locks here.
-			err := fmt.Errorf("%w: %s: %w", errCorruption, info.Path, info.Details)
+			err := newTableError(info.Path, info.Details)
 			e.options.Runtime.Go(func() { s.reportCorruption(err) })
 		},
 		CompactionEnd: func(info pebble.CompactionInfo) {

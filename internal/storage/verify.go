@@ -3,16 +3,21 @@ package storage
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
+
+	"github.com/finchline/splitkv/internal/keys"
 )
 
-// VerifyFile checks the block checksums of a checkpoint's file, if it is a
-// table. Open checks the other files.
-func (e *Engine) VerifyFile(path string) error {
+// VerifyFile checks a table's blocks that a store with the rows in spans can
+// read. After a link cut, its other blocks hold only a sibling's rows, and
+// damage to them must not cost the store. Open checks the files that are not tables.
+func (e *Engine) VerifyFile(path string, spans []keys.Span) error {
 	if !strings.HasSuffix(path, ".sst") {
 		return nil
 	}
@@ -25,29 +30,85 @@ func (e *Engine) VerifyFile(path string) error {
 		return errors.Join(err, file.Close())
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
-	if err == nil {
-		err = errors.Join(reader.ValidateBlockChecksums(), reader.Close())
-	} else {
-		err = errors.Join(err, readable.Close())
-	}
 	if err != nil {
-		return fmt.Errorf("%w: %s: %w", errCorruption, path, err)
+		return newTableError(path, errors.Join(err, readable.Close()))
+	}
+	defer reader.Close() // it was only read
+	checksumErr := reader.ValidateBlockChecksums()
+	if checksumErr == nil {
+		return nil
+	}
+	if err := readReachableBlocks(reader, spans); err != nil {
+		return newTableError(path, err)
+	}
+	e.options.Logger.Warn("table is damaged outside its store's range", "path", path, "error", checksumErr.Error())
+	return nil
+}
+
+// readReachableBlocks reads the indexes, the filters, the rows in spans and the state row.
+func readReachableBlocks(reader *sstable.Reader, spans []keys.Span) error {
+	layout, err := reader.Layout() // reads the indexes
+	if err != nil {
+		return err
+	}
+	handles := []block.Handle{layout.Properties, layout.RangeDel}
+	for _, filter := range layout.Filter {
+		handles = append(handles, filter.Handle)
+	}
+	for _, handle := range slices.DeleteFunc(handles, func(handle block.Handle) bool { return handle.Length == 0 }) {
+		buffer, err := reader.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.Metadata,
+			func(*block.Metadata, []byte) error { return nil })
+		if err != nil {
+			return err
+		}
+		buffer.Release()
+	}
+	for _, span := range append(slices.Clip(spans), keys.Span{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())}) {
+		iterator, err := reader.NewIter(sstable.NoTransforms, span.Start, span.End, sstable.AssertNoBlobHandles)
+		if err != nil {
+			return err
+		}
+		for row := iterator.SeekGE(span.Start, 0); row != nil; {
+			row = iterator.Next()
+		}
+		if err := errors.Join(iterator.Error(), iterator.Close()); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// VerifyFiles checks every block of the store's tables. After a link cut, that
-// includes blocks outside its range, which no read visits but a snapshot sends.
-func (s *Store) VerifyFiles() error {
+// VerifyFiles runs VerifyFile on each of the store's tables.
+func (s *Store) VerifyFiles(spans []keys.Span) error {
 	names, err := s.engine.fs.List(s.directory)
 	for _, name := range names {
-		// A compaction may have deleted the file.
-		if err := s.engine.VerifyFile(s.engine.fs.PathJoin(s.directory, name)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := s.verifyTable(name, spans); err != nil {
 			return err
 		}
 	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return ErrClosed
+	}
+	return err
+}
+
+// VerifyLink runs VerifyFile on the store's hard link, if it has one, to
+// another store's table at path. A link cut keeps a table's name.
+func (s *Store) VerifyLink(path string, spans []keys.Span) error {
+	files := s.engine.fs
+	name := files.PathBase(path)
+	own, ownErr := files.Stat(files.PathJoin(s.directory, name))
+	// A snapshot may have replaced the other store already.
+	if other, err := files.Stat(path); ownErr != nil || err == nil && other.Size() != own.Size() {
+		return nil
+	}
+	return s.verifyTable(name, spans)
+}
+
+func (s *Store) verifyTable(name string, spans []keys.Span) error {
+	err := s.engine.VerifyFile(s.engine.fs.PathJoin(s.directory, name), spans)
+	if errors.Is(err, fs.ErrNotExist) { // a compaction has deleted the file
+		return nil
 	}
 	return err
 }

@@ -2,10 +2,12 @@ package simulation
 
 import (
 	"fmt"
-	"path"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
@@ -42,9 +44,15 @@ func TestDeposedLeadersSnapshotDoesNotResetNewerLog(t *testing.T) {
 
 	// The old leader has not heard of the new term, and offers its store to both.
 	newTerm := s.Network.Drop(matchShards(s.parentID).to(s.leader).and(func(p *Packet) bool { return p.Message.Replica.GetRaft() != nil }))
+	hasOffer, hasEndedTransfer := map[*Machine]bool{}, map[*Machine]bool{}
+	s.Network.Drop(func(p *Packet) bool {
+		hasOffer[p.To] = hasOffer[p.To] || len(p.Message.Snapshot.GetOffer().GetFiles()) > 0
+		hasEndedTransfer[p.From] = hasEndedTransfer[p.From] || hasOffer[p.From] && p.Message.Snapshot.GetEnd() != nil
+		return false
+	})
 	s.Network.Heal()
 	resume()
-	s.WaitUntil("both receive a snapshot", func() bool { return s.countSnapshots(s.follower) > 0 && s.countSnapshots(s.other) > 0 })
+	s.WaitUntil("both have ended a transfer", func() bool { return hasEndedTransfer[s.follower] && hasEndedTransfer[s.other] })
 	newTerm.Release()
 	s.RunFor(10 * time.Second)
 	for _, m := range s.Machines {
@@ -53,37 +61,100 @@ func TestDeposedLeadersSnapshotDoesNotResetNewerLog(t *testing.T) {
 	}
 }
 
-func TestChecksumFindsDamageOutsideRangeOfLinkCutChild(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		// One table holds the rows of both children, and its first block only the left child's.
-		rows := NewPut(leftKey, "1")
+var withLargeTables = withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = 1 << 20 })
+
+// splitOneTable returns a split whose children share a table. The table's first
+// block holds rows of the left child only, and rightMarker is in a block of the right child only.
+func (s *scenario) splitOneTable() *pb.Split {
+	for _, key := range []string{leftKey, rightKey} {
+		rows := NewPut(key, "1")
 		for index := range 64 {
-			rows.Txn.Mutations = append(rows.Txn.Mutations, NewPut(fmt.Sprint(leftKey, index), strings.Repeat("x", 1<<10)).Txn.Mutations...)
+			value := fmt.Sprint(key, " value ", index, strings.Repeat("x", 1<<10))
+			rows.Txn.Mutations = append(rows.Txn.Mutations, NewPut(fmt.Sprint(key, index), value).Txn.Mutations...)
 		}
 		s.executeOnce(s.leader, rows)
-		split := s.completeSplit()
-		s.waitForParentDeletion(s.Machines...)
-		s.transferLeader(split.RightId, s.leader)
+	}
+	split := s.completeSplit()
+	s.waitForParentDeletion(s.leader, s.follower, s.other)
+	s.transferLeader(split.LeftId, s.leader)
+	s.transferLeader(split.RightId, s.leader)
+	return split
+}
 
-		directory := s.listStores(s.follower, split.RightId)[0]
-		names, err := s.follower.Disk.List(directory)
-		s.NoError(err)
-		var largestPath string
-		var largestSize int64
-		for _, name := range names {
-			info, err := s.follower.Disk.Stat(path.Join(directory, name))
-			s.NoError(err)
-			if strings.HasSuffix(name, ".sst") && info.Size() > largestSize {
-				largestPath, largestSize = path.Join(directory, name), info.Size()
-			}
+const (
+	leftMarker  = leftKey + " value 33x"
+	rightMarker = rightKey + " value 33x"
+)
+
+// runChecksum returns the error of m's replica.
+func (s *scenario) runChecksum(m *Machine, shardID uint64) string {
+	checksumID := s.Rand().Uint64() | 1<<63
+	s.executeCommandThrough(s.leader, &peerpb.Command{ShardId: shardID, Action: &peerpb.Command_ChecksumId{ChecksumId: checksumID}})
+	s.WaitUntil("the checksum ends", func() bool { return m.Node().GetVerification(checksumID).GetFinished() })
+	return m.Node().GetVerification(checksumID).Error
+}
+
+func TestDamageOutsideRangeOfLinkCutChildStopsNoReplica(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitOneTable()
+		// Each repair of the left child leaves the damaged block in the right child's link.
+		for _, m := range []*Machine{s.follower, s.other, s.leader} {
+			s.corruptMarker(m, s.listStores(m, split.RightId)[0], leftMarker)
+			s.NotEmpty(s.runChecksum(m, split.LeftId))
+			s.waitForReach(m, "snapshot.install.after")
+			s.waitUntilHealthy()
+			s.Empty(s.runChecksum(m, split.RightId))
+			s.Equal(1, s.countSnapshots(m))
 		}
-		s.NoError(s.follower.Disk.CorruptByte(largestPath, 10))
+		s.moveReplica(split.RightId, s.other, s.spare)
+		s.transferLeader(split.RightId, s.spare)
+		s.Contains(string(s.get(rightKey+"33").Value), rightMarker)
+	}, withNodeCount(4), withLargeTables)
+}
 
-		const checksumID = 1 << 62
-		s.executeCommandThrough(s.leader, &peerpb.Command{ShardId: split.RightId, Action: &peerpb.Command_ChecksumId{ChecksumId: checksumID}})
-		s.WaitUntil("the checksum ends", func() bool { return s.follower.Node().GetVerification(checksumID).GetFinished() })
-		s.NotEmpty(s.follower.Node().GetVerification(checksumID).Error)
-	}, withNodeOptions(func(options *node.Options) { options.Storage.TableBytes = 1 << 20 }))
+func TestDamageInSharedTableTriggersCheckOfSibling(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitOneTable()
+		for _, marker := range []string{leftMarker, rightMarker} {
+			s.corruptMarker(s.follower, s.listStores(s.follower, split.LeftId)[0], marker)
+		}
+		snapshots := s.Network.Drop(isSnapshot)
+		s.NotEmpty(s.runChecksum(s.follower, split.LeftId))
+		s.RunFor(time.Second)
+		s.Contains(s.findUnavailableReason(s.follower, split.RightId), "corrupt")
+		snapshots.Release()
+	}, withLargeTables)
+}
+
+func TestLeaderCreditsOnlyIndexOfFrozenParentsSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.removeStore(s.other, s.parentID)
+		s.keepParent()
+		split := s.completeSplit()
+		s.Network.Drop(matchChildren(split).to(s.other))
+		s.forgetPackets()
+		s.other.Start()
+		s.waitForReach(s.other, "cutover.record.after")
+		s.Nil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgVote)), "the leader had to reset a match index")
+	})
+}
+
+func TestOfferOlderThanLogIsRefusedBeforeTransfer(t *testing.T) {
+	t.Parallel()
+	c := loseCurrentStores(t, 1)
+	offerCount := 0
+	chunks := c.Network.Hold(func(p *Packet) bool {
+		if len(p.Message.Snapshot.GetOffer().GetFiles()) > 0 {
+			offerCount++
+		}
+		return p.Message.Snapshot.GetChunk() != nil
+	})
+	for _, m := range c.Machines {
+		m.Start()
+	}
+	c.RunFor(10 * time.Second)
+	require.NotZero(t, offerCount)
+	require.Zero(t, len(chunks.Packets))
 }
 
 func TestRemovedReplicaIsDestroyedThoughItsShardHasSplit(t *testing.T) {

@@ -855,7 +855,11 @@ type WriteID struct {
 	// the same in every attempt.
 	DeadlineMicros int64 `protobuf:"varint,5,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
 	// Must be set once the outcome of any earlier attempt is unknown.
-	InDoubt       bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
+	// Optional: the client's own wall clock when it sent this attempt. If the
+	// leader's time agrees with it, a write with a TTL or an idempotency key
+	// saves a round trip between the replicas.
+	SentMicros    int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -930,6 +934,13 @@ func (x *WriteID) GetInDoubt() bool {
 		return x.InDoubt
 	}
 	return false
+}
+
+func (x *WriteID) GetSentMicros() int64 {
+	if x != nil {
+		return x.SentMicros
+	}
+	return 0
 }
 
 type PutRequest struct {
@@ -2142,7 +2153,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0eKIND_INCREMENT\x10\x03\x12\x10\n" +
 	"\fKIND_SET_TTL\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xc7\x01\n" +
+	"\x04_max\"\xe8\x01\n" +
 	"\aWriteID\x12\x1f\n" +
 	"\vclient_high\x18\x01 \x01(\x06R\n" +
 	"clientHigh\x12\x1d\n" +
@@ -2151,7 +2162,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1c\n" +
 	"\twatermark\x18\x04 \x01(\x04R\twatermark\x12'\n" +
 	"\x0fdeadline_micros\x18\x05 \x01(\x03R\x0edeadlineMicros\x12\x19\n" +
-	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\"\xd9\x01\n" +
+	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12\x1f\n" +
+	"\vsent_micros\x18\a \x01(\x10R\n" +
+	"sentMicros\"\xd9\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

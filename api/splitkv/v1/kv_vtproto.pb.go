@@ -266,6 +266,7 @@ func (m *WriteID) CloneVT() *WriteID {
 	r.Watermark = m.Watermark
 	r.DeadlineMicros = m.DeadlineMicros
 	r.InDoubt = m.InDoubt
+	r.SentMicros = m.SentMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -998,6 +999,9 @@ func (this *WriteID) EqualVT(that *WriteID) bool {
 		return false
 	}
 	if this.InDoubt != that.InDoubt {
+		return false
+	}
+	if this.SentMicros != that.SentMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2106,6 +2110,12 @@ func (m *WriteID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SentMicros != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.SentMicros))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.InDoubt {
 		i--
@@ -3432,6 +3442,9 @@ func (m *WriteID) SizeVT() (n int) {
 	}
 	if m.InDoubt {
 		n += 2
+	}
+	if m.SentMicros != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5131,6 +5144,16 @@ func (m *WriteID) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.InDoubt = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMicros", wireType)
+			}
+			m.SentMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9262,6 +9285,16 @@ func (m *WriteID) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.InDoubt = bool(v != 0)
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentMicros", wireType)
+			}
+			m.SentMicros = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SentMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
