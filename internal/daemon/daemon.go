@@ -115,17 +115,15 @@ func (d *daemon) dial(address string) (*grpc.ClientConn, error) {
 
 func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usage *usageMonitor) node.Options {
 	config := d.config
-	fs := diskio.ReclaimGradually(vfs.Default)
-	if config.DiskBytesPerSecond > 0 {
-		fs = diskio.Throttle(fs, config.DiskBytesPerSecond)
-	}
+	fs := diskio.NewScheduler(diskio.ReclaimGradually(vfs.Default), config.DiskBytesPerSecond)
 	return node.Options{
 		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
 		Network: d.transport, Witness: witness,
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
-		GetCPUUtilization: usage.getCPUUtilization,
-		MaxOpenFiles:      d.maxOpenFiles,
-		OnFailure:         d.exit,
+		GetCPUUtilization:  usage.getCPUUtilization,
+		GetDiskUtilization: fs.GetUtilization,
+		MaxOpenFiles:       d.maxOpenFiles,
+		OnFailure:          d.exit,
 		Storage: storage.Options{
 			BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4,
 			TableIndexBytes: config.TableIndexBytes,

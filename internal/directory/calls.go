@@ -60,16 +60,6 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 			return &directorypb.Answer{Split: state.split}
 		}
 		return newRefusal(codes.NotFound, "split %d is not among the last %d splits", request.GetSplitId, maxSplitHistory)
-	case *directorypb.Call_PinShardId:
-		l.controller.Pin(now, ids.ShardID(request.PinShardId))
-		return &directorypb.Answer{}
-	case *directorypb.Call_Scatter:
-		span := keys.Range{Start: request.Scatter.GetStart(), End: request.Scatter.GetEnd()}
-		if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
-			return newRefusal(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
-		}
-		l.nextRoundTime = 0
-		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, l.buildCluster(now), span))}
 	default:
 		return nil
 	}
@@ -90,6 +80,17 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		l.isFrozen = request.SetAutomation.GetFrozen()
 		l.store.publish(&directorypb.Entry{Settings: &directorypb.Settings{AutomationFrozen: l.isFrozen}})
 		return &directorypb.Answer{}
+	case *directorypb.Call_PinShardId:
+		l.controller.Pin(now, placement.Pin{Shard: ids.ShardID(request.PinShardId), Duration: placement.PinDuration})
+		l.recordPins()
+		return &directorypb.Answer{}
+	case *directorypb.Call_Scatter:
+		span := keys.Range{Start: request.Scatter.GetStart(), End: request.Scatter.GetEnd()}
+		if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
+			return newRefusal(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
+		}
+		defer l.recordPins()
+		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, l.buildCluster(now), span))}
 	default:
 		return newRefusal(codes.Unimplemented, "the system shard's leader does not know this directory call")
 	}

@@ -284,13 +284,18 @@ func TestHotLeadersThenReplicasMoveToIdleNodes(t *testing.T) {
 	require.Equal(t, 3, c.commandCount, "one transfer, then one follower off each leader's node")
 }
 
-func TestPinnedShardKeepsItsLeader(t *testing.T) {
+func TestPinnedShardKeepsItsLeaderAcrossSystemLeaders(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: 3, shardCount: 6})
 	for _, s := range c.shards.values[1:] {
 		c.nodes[1].service.PinShard(s.descriptor.ShardID())
 		s.execute(&peerpb.Command{Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: 1}})
 	}
-	c.scheduler.RunFor(9 * time.Minute)
+	c.scheduler.RunFor(time.Minute)
+	system := c.shards.get(ids.SystemShard)
+	nextLeaderID := system.leader.service.selfID%3 + 1
+	system.execute(&peerpb.Command{Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(nextLeaderID)}})
+	c.scheduler.RunFor(8 * time.Minute)
+	require.Equal(t, nextLeaderID, system.leader.service.selfID)
 	require.Zero(t, c.commandCount)
 	c.scheduler.RunFor(2 * time.Minute)
 	require.NotZero(t, c.commandCount)

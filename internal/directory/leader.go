@@ -72,6 +72,7 @@ func (l *leader) load(stored *contents) {
 			l.isFrozen = entry.Settings.GetAutomationFrozen()
 		}
 	}
+	l.loadPins()
 	l.isLoaded = true
 	s.options.Logger.Info("leading the directory", "term", l.store.term, "node_count", len(l.registry.members),
 		"shard_count", len(l.shards.records.keys)-1)
@@ -96,7 +97,7 @@ func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, r
 		isUrgent := report.Node != nil || placement.IsUnderPressure(report.Load)
 		for _, status := range report.Shards {
 			l.splits.record(status.Split)
-			isUrgent = l.shards.recordStatus(report, status) || placement.IsRefusing(status.Load) || isUrgent
+			isUrgent = l.shards.recordStatus(report, status) || placement.IsOverloaded(status.Load) || isUrgent
 		}
 		if isUrgent {
 			l.nextRoundTime = 0
@@ -127,6 +128,7 @@ func (l *leader) tick() {
 		return
 	}
 	l.nextRoundTime = now + roundInterval
+	l.dropExpiredPins()
 	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
 		l.execute(action)
 	}

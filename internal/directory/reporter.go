@@ -49,7 +49,7 @@ func newReporter(options *Options) *reporter {
 func (r *reporter) isUrgent() bool {
 	return placement.IsUnderPressure(r.options.Host.GetLoad()) ||
 		slices.ContainsFunc(r.options.Host.ListLeaders(), func(status *pb.ShardStatus) bool {
-			return placement.IsRefusing(status.Load)
+			return placement.IsOverloaded(status.Load)
 		})
 }
 
@@ -88,7 +88,8 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 		old.Route.Shard.Generation != current.Route.Shard.Generation || old.Route.Term != current.Route.Term ||
 		old.Split.GetId() != current.Split.GetId() || old.Split.GetState() != current.Split.GetState() ||
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
-		placement.IsRefusing(old.Load) != placement.IsRefusing(current.Load) ||
+		placement.IsOverloaded(old.Load) != placement.IsOverloaded(current.Load) ||
+		old.Load.GetSaturated() != current.Load.GetSaturated() ||
 		hasValueChanged(getRequestRate(old.Load), getRequestRate(current.Load), urgentRateChange)
 }
 

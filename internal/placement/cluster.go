@@ -62,12 +62,12 @@ type Node struct {
 
 	// The Controller fills in the rest.
 
-	// isRefusing means that a shard led by the node refuses requests.
-	isRefusing bool
 	// hadPressure means that the node is under pressure, or was a moment ago.
 	hadPressure bool
 	// isDiskBound means that a recent reading, taken after the node's last relief, showed storage pressure.
 	isDiskBound bool
+	// isSaturated means the same of an overloaded shard that the node led.
+	isSaturated bool
 	// pressureDuration is how long the pressure has lasted. It is zero while the node's last relief takes effect.
 	pressureDuration time.Duration
 }
@@ -116,7 +116,7 @@ const (
 	ReasonDiversity       Reason = "shared machine or zone"
 	ReasonCPUPressure     Reason = "CPU pressure"
 	ReasonStoragePressure Reason = "storage pressure"
-	ReasonRefusals        Reason = "refused requests"
+	ReasonSaturation      Reason = "saturated shard"
 	ReasonDiskSpace       Reason = "disk space"
 	ReasonBalance         Reason = "balance"
 	ReasonScatter         Reason = "scatter"

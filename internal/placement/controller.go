@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 	"time"
 
@@ -32,7 +33,7 @@ const (
 // Controller turns successive views of a cluster into actions. It does no I/O
 // and is not safe for concurrent use. All times are from one monotonic clock.
 // Its memory is only advisory: a new Controller recovers running moves from
-// the shard descriptors.
+// the shard descriptors, and the caller restores the pins.
 type Controller struct {
 	shards   map[ids.ShardID]*shardHistory
 	nodes    map[ids.NodeID]*nodeHistory
@@ -40,8 +41,9 @@ type Controller struct {
 }
 
 type nodeHistory struct {
-	pressureStart, pressureEnd    time.Duration
-	diskBoundUntil, settlingUntil time.Duration
+	pressureStart, pressureEnd     time.Duration
+	diskBoundUntil, saturatedUntil time.Duration
+	settlingUntil                  time.Duration
 }
 
 type shardHistory struct {
@@ -90,9 +92,25 @@ func (c *Controller) Fail(now time.Duration, action Action) {
 	}
 }
 
-// Pin exempts a shard from relief, balance and diversity moves for PinDuration.
-func (c *Controller) Pin(now time.Duration, id ids.ShardID) {
-	c.getHistory(id).pinnedUntil = now + PinDuration
+// Pin exempts a shard from relief, balance and diversity moves for Duration.
+type Pin struct {
+	Shard    ids.ShardID
+	Duration time.Duration
+}
+
+// Pin replaces any earlier pin of the same shard.
+func (c *Controller) Pin(now time.Duration, pin Pin) {
+	c.getHistory(pin.Shard).pinnedUntil = now + pin.Duration
+}
+
+// ListPins returns what remains of each pin, in order of shard ID.
+func (c *Controller) ListPins(now time.Duration) (pins []Pin) {
+	for _, id := range slices.Sorted(maps.Keys(c.shards)) {
+		if duration := c.shards[id].pinnedUntil - now; duration > 0 {
+			pins = append(pins, Pin{id, duration})
+		}
+	}
+	return pins
 }
 
 // Scatter makes later rounds spread the shards that overlap scope, even while
@@ -121,7 +139,7 @@ func (c *Controller) continueScatter(now time.Duration, cluster *Cluster, scope 
 		if !s.inScope {
 			continue
 		}
-		c.Pin(now, s.ShardID())
+		c.Pin(now, Pin{s.ShardID(), PinDuration})
 		if s.busy {
 			pendingCount++
 		}
@@ -168,13 +186,15 @@ func (c *Controller) observe(now time.Duration, cluster *Cluster) {
 			delete(c.shards, id)
 		}
 	}
+	overloads := map[ids.NodeID]*pb.ShardLoad{}
 	for _, s := range cluster.Shards {
-		if s.Leader != 0 && IsRefusing(s.Load) {
-			cluster.Nodes[s.Leader-1].isRefusing = true
+		if IsOverloaded(s.Load) && !overloads[s.Leader].GetSaturated() {
+			overloads[s.Leader] = s.Load
 		}
 	}
 	for index := range cluster.Nodes {
-		c.observeNode(now, &cluster.Nodes[index])
+		n := &cluster.Nodes[index]
+		c.observeNode(now, n, overloads[ids.NodeID(n.Id)])
 	}
 }
 
@@ -229,7 +249,7 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 		history.loadUntil = now + settleDuration
 	}
 	if source := c.nodes[action.From]; source != nil {
-		source.settlingUntil, source.diskBoundUntil = now+settleDuration, 0
+		source.settlingUntil, source.diskBoundUntil, source.saturatedUntil = now+settleDuration, 0, 0
 	}
 }
 
@@ -239,11 +259,12 @@ func (h *shardHistory) fail(now time.Duration) {
 	h.retryTime = now + h.backOff
 }
 
-func (c *Controller) observeNode(now time.Duration, n *Node) {
+// observeNode takes the load of an overloaded shard that n leads, or nil.
+func (c *Controller) observeNode(now time.Duration, n *Node, overload *pb.ShardLoad) {
 	id := ids.NodeID(n.Id)
 	history := c.nodes[id]
 	switch {
-	case IsUnderPressure(n.Load) || n.isRefusing:
+	case IsUnderPressure(n.Load) || overload != nil:
 		if history == nil {
 			history = &nodeHistory{pressureStart: now}
 			c.nodes[id] = history
@@ -256,8 +277,12 @@ func (c *Controller) observeNode(now time.Duration, n *Node) {
 	if n.hadPressure = true; now < history.settlingUntil {
 		return
 	}
-	if n.Load.GetStoragePressure() >= storagePressureLevel {
+	if isDiskBound(n.Load) {
 		history.diskBoundUntil = now + maxPressureGap
 	}
-	n.pressureDuration, n.isDiskBound = history.pressureEnd-history.pressureStart, now < history.diskBoundUntil
+	if overload.GetSaturated() {
+		history.pressureStart, history.saturatedUntil = min(history.pressureStart, now-moveDelay), now+maxPressureGap
+	}
+	n.pressureDuration = history.pressureEnd - history.pressureStart
+	n.isDiskBound, n.isSaturated = now < history.diskBoundUntil, overload != nil || now < history.saturatedUntil
 }

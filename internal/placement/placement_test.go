@@ -64,7 +64,7 @@ func (m *model) observe() *Cluster {
 		factor := m.noise()
 		view.Shards[index].Load = &pb.ShardLoad{
 			WritesPerSecond: s.Load.WritesPerSecond * factor, WriteBytesPerSecond: s.Load.WriteBytesPerSecond * factor, DiskBytes: s.Load.DiskBytes,
-			RejectionsPerSecond: s.Load.RejectionsPerSecond,
+			RejectionsPerSecond: s.Load.RejectionsPerSecond, Saturated: s.Load.Saturated,
 		}
 	}
 	for index := range view.Nodes {
@@ -270,7 +270,7 @@ func TestRefusalsAloneSeparateTwoChildren(t *testing.T) {
 	m.addShard(5000, 1, 2, 3)
 	m.addShard(5000, 2, 1, 3)
 	m.Shards[0].Load.RejectionsPerSecond = 1000
-	require.Equal(t, []Action{{MoveReplica, 3, 1, 4, ReasonRefusals}}, m.run(t, time.Minute))
+	require.Equal(t, []Action{{MoveReplica, 3, 1, 4, ReasonSaturation}, {MoveReplica, 2, 2, 5, ReasonSaturation}}, m.run(t, time.Minute))
 }
 
 func TestNewNodeGetsReplicasAndLeaders(t *testing.T) {

@@ -8,11 +8,13 @@ import (
 )
 
 // Pacing. A node sends at most moveSlots' worth of snapshots at once, and
-// receives as many: two large shards or eight small ones.
+// receives as many: two large shards or eight small ones. The nodes of one
+// machine share its disk and network, and together have machineMoveSlots.
 const (
-	moveSlots       = 8
-	largeShardSlots = 4
-	largeShardBytes = 64 << 20
+	moveSlots        = 8
+	machineMoveSlots = 2 * moveSlots
+	largeShardSlots  = 4
+	largeShardBytes  = 64 << 20
 	// maxTransfers bounds the concurrent leader transfers from or to a node.
 	maxTransfers = 8
 )
@@ -50,6 +52,14 @@ type node struct {
 	incomingBytes uint64
 
 	receiveSlots, sendSlots, transferCount, leavingCount int
+	machine                                              *machine
+	// isFull means that the node, or its machine, has no slot to receive a snapshot.
+	isFull bool
+}
+
+type machine struct {
+	nodes                   []*node
+	receiveSlots, sendSlots int
 }
 
 type shard struct {
@@ -76,9 +86,15 @@ func decide(cluster *Cluster) []Action {
 func newPlanner(cluster *Cluster) *planner {
 	p := &planner{frozen: cluster.Frozen, nodes: make([]*node, len(cluster.Nodes)), shards: make([]*shard, len(cluster.Shards))}
 	nodes := make([]node, len(cluster.Nodes))
+	machines := map[string]*machine{}
 	for index := range nodes {
-		nodes[index].Node = &cluster.Nodes[index]
-		p.nodes[index] = &nodes[index]
+		n := &nodes[index]
+		p.nodes[index], n.Node = n, &cluster.Nodes[index]
+		if n.machine = machines[n.Machine]; n.machine == nil || n.Machine == "" {
+			n.machine = &machine{}
+			machines[n.Machine] = n.machine
+		}
+		n.machine.nodes = append(n.machine.nodes, n)
 	}
 	shards := make([]shard, len(cluster.Shards))
 	voters := make([]*node, ReplicationFactor*len(shards))
@@ -173,7 +189,7 @@ func (s *shard) hasCapacity(kind Kind, to *node) bool {
 	case kind == TransferLeader:
 		return s.leader.transferCount < maxTransfers && to.transferCount < maxTransfers
 	case kind == MoveReplica && to != nil:
-		return s.leader.sendSlots < moveSlots && to.receiveSlots < moveSlots
+		return s.leader.sendSlots < moveSlots && s.leader.machine.sendSlots < machineMoveSlots && !to.isFull
 	default:
 		return true
 	}
@@ -182,6 +198,9 @@ func (s *shard) hasCapacity(kind Kind, to *node) bool {
 // project updates the layout as if the action had finished.
 func (p *planner) project(s *shard, kind Kind, from, to *node) {
 	s.busy = true
+	if kind == MoveReplica && to != nil {
+		p.takeSlots(s, to)
+	}
 	p.targets.remove(from, to)
 	defer p.targets.insert(from, to)
 	switch {
@@ -197,19 +216,31 @@ func (p *planner) project(s *shard, kind Kind, from, to *node) {
 			from.addReplica(s, -1)
 			from.leavingCount++
 		}
-		if to == nil {
-			return
+		if to != nil {
+			s.voters = append(s.voters, to)
+			to.addReplica(s, 1)
+			to.incomingBytes += s.Load.GetDiskBytes()
 		}
-		slots := 1
-		if s.Load.GetDiskBytes() >= largeShardBytes {
-			slots = largeShardSlots
-		}
-		s.voters = append(s.voters, to)
-		to.addReplica(s, 1)
-		to.incomingBytes += s.Load.GetDiskBytes()
-		to.receiveSlots += slots
-		if s.leader != nil {
-			s.leader.sendSlots += slots
+	}
+}
+
+// takeSlots charges the snapshot of s to its sender and its receiver.
+func (p *planner) takeSlots(s *shard, to *node) {
+	slots := 1
+	if s.Load.GetDiskBytes() >= largeShardBytes {
+		slots = largeShardSlots
+	}
+	if s.leader != nil {
+		s.leader.sendSlots += slots
+		s.leader.machine.sendSlots += slots
+	}
+	to.receiveSlots += slots
+	to.machine.receiveSlots += slots
+	for _, n := range to.machine.nodes {
+		if !n.isFull && (n.receiveSlots >= moveSlots || n.machine.receiveSlots >= machineMoveSlots) {
+			p.targets.remove(n)
+			n.isFull = true
+			p.targets.insert(n)
 		}
 	}
 }

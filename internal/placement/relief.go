@@ -9,13 +9,15 @@ import (
 )
 
 const (
-	// A node at or above either level is under pressure.
+	// A node at or above one of these levels is under pressure.
 	cpuPressureLevel     = 0.7
+	diskPressureLevel    = 0.7
 	storagePressureLevel = 0.25
-	// So is the leader of a shard that refuses this share of its requests. That
-	// covers the limits that neither reading shows, such as a slow log fsync.
+	// So is the leader of a shard that is saturated, or refuses this share of its
+	// requests. That covers the limits that no reading shows.
 	refusalShare = 0.01
-	// Pressure must last this long before it moves a leader, and a replica.
+	// Pressure must last this long before it moves a leader, and a replica. A
+	// shard that reports saturation has waited already.
 	transferDelay = 500 * time.Millisecond
 	moveDelay     = 2 * time.Second
 	// After a relief action, the target's load stays below this share of the source's load before it.
@@ -26,12 +28,16 @@ const (
 
 // IsUnderPressure reports whether a node with this load needs relief.
 func IsUnderPressure(load *pb.NodeLoad) bool {
-	return load.GetCpuUtilization() >= cpuPressureLevel || load.GetStoragePressure() >= storagePressureLevel
+	return load.GetCpuUtilization() >= cpuPressureLevel || isDiskBound(load)
 }
 
-// IsRefusing reports whether a shard with this load puts its leader under pressure.
-func IsRefusing(load *pb.ShardLoad) bool {
-	return load.GetRejectionsPerSecond() > refusalShare*(load.GetWritesPerSecond()+load.GetReadsPerSecond())
+func isDiskBound(load *pb.NodeLoad) bool {
+	return load.GetStoragePressure() >= storagePressureLevel || load.GetDiskUtilization() >= diskPressureLevel
+}
+
+// IsOverloaded reports whether a shard with this load puts its leader under pressure.
+func IsOverloaded(load *pb.ShardLoad) bool {
+	return load.GetSaturated() || load.GetRejectionsPerSecond() > refusalShare*(load.GetWritesPerSecond()+load.GetReadsPerSecond())
 }
 
 // relieve sheds work from the nodes under pressure, busiest first. All leader
@@ -87,6 +93,7 @@ func (p *planner) propagatePressure() {
 	for _, l := range links {
 		l.peer.pressureDuration = max(l.peer.pressureDuration, l.source.pressureDuration)
 		l.peer.isDiskBound = l.peer.isDiskBound || l.source.isDiskBound
+		l.peer.isSaturated = l.peer.isSaturated || l.source.isSaturated
 		l.peer.hadPressure = true
 	}
 }
@@ -158,8 +165,8 @@ func (n *node) getPressure() Reason {
 		return ReasonStoragePressure
 	case n.Load.GetCpuUtilization()*n.work/n.reportedWork >= cpuPressureLevel:
 		return ReasonCPUPressure
-	case n.isRefusing && n.leavingCount+n.transferCount == 0:
-		return ReasonRefusals
+	case n.isSaturated && n.leavingCount+n.transferCount == 0:
+		return ReasonSaturation
 	default:
 		return ""
 	}

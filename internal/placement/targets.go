@@ -54,8 +54,8 @@ func (t *targetIndex) getZone(n *node) *[]*node {
 }
 
 func (t *targetIndex) compare(a, b *node) int {
-	if isFull := a.receiveSlots >= moveSlots; !t.unpaced && isFull != (b.receiveSlots >= moveSlots) {
-		if isFull {
+	if !t.unpaced && a.isFull != b.isFull {
+		if a.isFull {
 			return 1
 		}
 		return -1

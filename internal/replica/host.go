@@ -40,6 +40,7 @@ type Host interface {
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
 	GetDiskFreeBytes() int64
 	GetCPUUtilization() float64
+	GetDiskUtilization() float64
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
 	CheckOpenFileLimit(addedCount int) error
 	AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error))

@@ -14,16 +14,6 @@ const (
 	loadWindow        = 500 * time.Millisecond
 	hotPartitionCount = 5
 
-	// A shard is saturated in a window if it refuses requests, or its flushes
-	// are behind by busyStoragePressure, while it serves at least
-	// minRefusingRate; or if it serves at least minBusyRate on a node whose CPU
-	// is nearly used up. A quiet shard is not the cause of any of these.
-	minRefusingRate     = 1000
-	minBusyRate         = 10_000
-	busyUtilization     = 0.9
-	busyStoragePressure = 0.25
-	// saturatedWindows in a row start a split.
-	saturatedWindows = 3
 	// After a split or an abort, placement has splitCooldown to bring relief.
 	splitCooldown = time.Minute
 	// moveCooldown lets a move show its effect, and lets the next one start.
@@ -46,7 +36,7 @@ type loadMonitor struct {
 	windowStart time.Duration
 	load        *pb.ShardLoad // of the last window
 
-	saturatedCount int
+	saturation     saturationDetector
 	nextSplitTime  time.Duration
 	declinedReason string
 }
@@ -65,25 +55,25 @@ func (m *loadMonitor) tick() {
 		HotPartitions:       m.sampler.ListHotPartitions(hotPartitionCount),
 	}
 	m.window, m.windowStart = loadCounts{}, l.now
-	rate := m.load.WritesPerSecond + m.load.ReadsPerSecond
-	m.sampler.Adjust(rate+m.load.RejectionsPerSecond, l.now)
+	m.sampler.Adjust(m.load.WritesPerSecond+m.load.ReadsPerSecond+m.load.RejectionsPerSecond, l.now)
+	m.saturation.endWindow(m.load, nodeUsage{
+		cpuUtilization: l.shared.Host.GetCPUUtilization(), diskUtilization: l.shared.Host.GetDiskUtilization(),
+		storagePressure: l.replica.GetStoragePressure(),
+	})
+	m.load.Saturated = m.saturation.isSaturated()
 	l.replica.publishStatus()
 
 	if l.replica.applied.Shard.IsMoving() {
 		m.nextSplitTime = l.now + moveCooldown
 	}
-	isBehind := m.load.RejectionsPerSecond > 0 || l.replica.GetStoragePressure() >= busyStoragePressure
-	isOverloaded := isBehind && rate >= minRefusingRate
-	if !isOverloaded && (rate < minBusyRate || l.shared.Host.GetCPUUtilization() < busyUtilization) {
-		m.saturatedCount = 0
-	} else if m.saturatedCount++; m.saturatedCount >= saturatedWindows {
+	if m.load.Saturated {
 		m.startSplit()
 	}
 }
 
 // reset clears the load of a group that is about to quiesce.
 func (m *loadMonitor) reset() {
-	m.load, m.saturatedCount = nil, 0
+	m.load, m.saturation = nil, saturationDetector{}
 	m.leader.replica.publishStatus()
 }
 

@@ -64,8 +64,10 @@ type fetch struct {
 	// later effect until the fetch has been evaluated.
 	startIndex ids.Index
 	time       time.Duration
-	calls      []Call
-	writes     []kv.Write
+	// waitDuration is how long the oldest call was in the admission queue.
+	waitDuration time.Duration
+	calls        []Call
+	writes       []kv.Write
 	// expired holds the result of a sweep.
 	expired [][]byte
 	size    int
@@ -75,6 +77,7 @@ type fetch struct {
 type proposal struct {
 	index     ids.Index
 	time      time.Duration
+	arrival   time.Duration // of the oldest call
 	calls     []Call
 	responses []pb.Response
 }
@@ -124,8 +127,9 @@ func (w *writePipeline) advance() {
 func (w *writePipeline) startFetches() {
 	for len(w.queue.calls) > 0 && w.unevaluatedCalls < maxUnevaluatedCalls && w.unevaluatedBytes < maxUnevaluatedBytes &&
 		(w.runningCount == 0 || w.runningCount < maxFetchTasks && (len(w.queue.calls) >= minParallelFetchCalls || w.isHeadLate())) {
+		waitDuration := w.leader.now - w.queue.calls[0].arrival
 		calls, size := w.queue.pop(fetchCalls, eagerEntryBytes)
-		f := &fetch{calls: calls, size: size}
+		f := &fetch{calls: calls, size: size, waitDuration: waitDuration}
 		w.startFetch(f, func(source kv.RowSource, _ ids.Timestamp) error {
 			f.writes = make([]kv.Write, len(calls))
 			for index, call := range calls {
@@ -234,7 +238,7 @@ func (w *writePipeline) proposeEntry() bool {
 		w.wakeAfter(pacingInterval)
 		return false
 	}
-	next := proposal{time: l.now, calls: make([]Call, 0, callCount), responses: make([]pb.Response, callCount)}
+	next := proposal{time: l.now, arrival: l.now, calls: make([]Call, 0, callCount), responses: make([]pb.Response, callCount)}
 	for _, f := range fetched {
 		for index := range f.writes {
 			if err := l.evaluator.Evaluate(&f.writes[index], &next.responses[len(next.calls)+index]); err != nil {
@@ -243,6 +247,7 @@ func (w *writePipeline) proposeEntry() bool {
 			}
 		}
 		l.evaluator.Purge(f.expired)
+		next.arrival = min(next.arrival, f.time-f.waitDuration)
 		next.calls = append(next.calls, w.remove(f)...)
 	}
 	entryBytes := l.evaluator.EntryBytes()
@@ -271,6 +276,7 @@ func (w *writePipeline) respondCommitted() {
 	l := w.leader
 	for len(w.proposals) > 0 && w.proposals[0].index <= l.group.commit {
 		committed := w.popProposal()
+		l.load.saturation.observeCommit(len(committed.calls), l.now-committed.arrival, l.now-committed.time)
 		var appliedCount, conflictCount int64
 		for index, call := range committed.calls {
 			switch committed.responses[index].Outcome {

@@ -112,8 +112,9 @@ func (c *Cluster) AddMachine() *Machine {
 func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options := node.Options{
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name,
-		Logger:            c.newLogger().With("machine", m.Name),
-		GetCPUUtilization: func() float64 { return 0 },
+		Logger:             c.newLogger().With("machine", m.Name),
+		GetCPUUtilization:  func() float64 { return 0 },
+		GetDiskUtilization: func() float64 { return 0 },
 	}
 	options.Storage.Deterministic = true
 	options.Storage.TableBytes = 8 << 10

@@ -162,6 +162,9 @@ type NodeLoad struct {
 	DiskTotalBytes  uint64  `protobuf:"varint,4,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	ReplicaCount    uint32  `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount     uint32  `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
+	// The fraction of the disk's write bandwidth that the present rate of writes
+	// needs. 0 while bandwidth is not scarce.
+	DiskUtilization float64 `protobuf:"fixed64,7,opt,name=disk_utilization,json=diskUtilization,proto3" json:"disk_utilization,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -234,6 +237,13 @@ func (x *NodeLoad) GetReplicaCount() uint32 {
 func (x *NodeLoad) GetLeaderCount() uint32 {
 	if x != nil {
 		return x.LeaderCount
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetDiskUtilization() float64 {
+	if x != nil {
+		return x.DiskUtilization
 	}
 	return 0
 }
@@ -1769,14 +1779,15 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xf8\x01\n" +
+	"\rSTATE_REMOVED\x10\x03\"\xa3\x02\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x03 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
-	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\"p\n" +
+	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12)\n" +
+	"\x10disk_utilization\x18\a \x01(\x01R\x0fdiskUtilization\"p\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x12\n" +

@@ -54,6 +54,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.DiskTotalBytes = m.DiskTotalBytes
 	r.ReplicaCount = m.ReplicaCount
 	r.LeaderCount = m.LeaderCount
+	r.DiskUtilization = m.DiskUtilization
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -719,6 +720,9 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		return false
 	}
 	if this.LeaderCount != that.LeaderCount {
+		return false
+	}
+	if this.DiskUtilization != that.DiskUtilization {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1607,6 +1611,12 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiskUtilization != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.DiskUtilization))))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.LeaderCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaderCount))
@@ -3088,6 +3098,9 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if m.LeaderCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaderCount))
 	}
+	if m.DiskUtilization != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3921,6 +3934,17 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DiskUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7303,6 +7327,17 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.DiskUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

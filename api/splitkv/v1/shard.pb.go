@@ -563,8 +563,10 @@ type ShardLoad struct {
 	RejectionsPerSecond float64                `protobuf:"fixed64,4,opt,name=rejections_per_second,json=rejectionsPerSecond,proto3" json:"rejections_per_second,omitempty"`
 	DiskBytes           uint64                 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	HotPartitions       []*HotPartition        `protobuf:"bytes,6,rep,name=hot_partitions,json=hotPartitions,proto3" json:"hot_partitions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The shard's own load exhausts a resource of its leader, or makes its writes queue.
+	Saturated     bool `protobuf:"varint,7,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -637,6 +639,13 @@ func (x *ShardLoad) GetHotPartitions() []*HotPartition {
 		return x.HotPartitions
 	}
 	return nil
+}
+
+func (x *ShardLoad) GetSaturated() bool {
+	if x != nil {
+		return x.Saturated
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -1104,7 +1113,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\r_seconds_left\"B\n" +
 	"\fHotPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\xaa\x02\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xc8\x02\n" +
 	"\tShardLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
@@ -1112,7 +1121,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x15rejections_per_second\x18\x04 \x01(\x01R\x13rejectionsPerSecond\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12?\n" +
-	"\x0ehot_partitions\x18\x06 \x03(\v2\x18.splitkv.v1.HotPartitionR\rhotPartitions\"\xbc\x01\n" +
+	"\x0ehot_partitions\x18\x06 \x03(\v2\x18.splitkv.v1.HotPartitionR\rhotPartitions\x12\x1c\n" +
+	"\tsaturated\x18\a \x01(\bR\tsaturated\"\xbc\x01\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vmatch_index\x18\x02 \x01(\x04R\n" +

@@ -127,6 +127,7 @@ func (m *ShardLoad) CloneVT() *ShardLoad {
 	r.WriteBytesPerSecond = m.WriteBytesPerSecond
 	r.RejectionsPerSecond = m.RejectionsPerSecond
 	r.DiskBytes = m.DiskBytes
+	r.Saturated = m.Saturated
 	if rhs := m.HotPartitions; rhs != nil {
 		tmpContainer := make([]*HotPartition, len(rhs))
 		for k, v := range rhs {
@@ -463,6 +464,9 @@ func (this *ShardLoad) EqualVT(that *ShardLoad) bool {
 				return false
 			}
 		}
+	}
+	if this.Saturated != that.Saturated {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -994,6 +998,16 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Saturated {
+		i--
+		if m.Saturated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if len(m.HotPartitions) > 0 {
 		for iNdEx := len(m.HotPartitions) - 1; iNdEx >= 0; iNdEx-- {
@@ -1574,6 +1588,9 @@ func (m *ShardLoad) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Saturated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2707,6 +2724,26 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Saturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4662,6 +4699,26 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Saturated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Saturated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

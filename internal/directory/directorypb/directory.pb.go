@@ -76,7 +76,7 @@ func (x Update_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Verdict.Descriptor instead.
 func (Update_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Plan is the initial layout of a cluster.
@@ -336,6 +336,7 @@ type Head struct {
 	Revision      uint64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	LastShardId   uint64 `protobuf:"varint,5,opt,name=last_shard_id,json=lastShardId,proto3" json:"last_shard_id,omitempty"`
 	LastSplitId   uint64 `protobuf:"varint,6,opt,name=last_split_id,json=lastSplitId,proto3" json:"last_split_id,omitempty"`
+	Pins          []*Pin `protobuf:"bytes,7,rep,name=pins,proto3" json:"pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -412,6 +413,66 @@ func (x *Head) GetLastSplitId() uint64 {
 	return 0
 }
 
+func (x *Head) GetPins() []*Pin {
+	if x != nil {
+		return x.Pins
+	}
+	return nil
+}
+
+// Pin keeps placement from moving a shard that an operator has placed.
+type Pin struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	ShardId        uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	EndUnixSeconds int64                  `protobuf:"varint,2,opt,name=end_unix_seconds,json=endUnixSeconds,proto3" json:"end_unix_seconds,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *Pin) Reset() {
+	*x = Pin{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pin) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pin) ProtoMessage() {}
+
+func (x *Pin) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pin.ProtoReflect.Descriptor instead.
+func (*Pin) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Pin) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Pin) GetEndUnixSeconds() int64 {
+	if x != nil {
+		return x.EndUnixSeconds
+	}
+	return 0
+}
+
 // State is what a node saves locally, and what a joining node starts from.
 type State struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -427,7 +488,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +500,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[5]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +513,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{5}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *State) GetFormat() uint32 {
@@ -497,7 +558,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -509,7 +570,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[6]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -522,7 +583,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{6}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Message) GetFormat() uint32 {
@@ -577,7 +638,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +650,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[7]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +663,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{7}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -659,7 +720,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +732,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +745,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Report) GetNodeId() uint64 {
@@ -754,7 +815,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -766,7 +827,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -779,7 +840,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Update) GetVerdict() Update_Verdict {
@@ -839,7 +900,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -851,7 +912,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -864,7 +925,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1030,7 +1091,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1103,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1116,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Join) GetNode() *v1.Node {
@@ -1082,7 +1143,7 @@ type AllocateSplit struct {
 
 func (x *AllocateSplit) Reset() {
 	*x = AllocateSplit{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1155,7 @@ func (x *AllocateSplit) String() string {
 func (*AllocateSplit) ProtoMessage() {}
 
 func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1168,7 @@ func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateSplit.ProtoReflect.Descriptor instead.
 func (*AllocateSplit) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateSplit) GetParentId() uint64 {
@@ -1141,7 +1202,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1214,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1227,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1246,14 +1307,18 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x125\n" +
 	"\aentries\x18\x03 \x03(\v2\x1b.splitkv.directory.v1.EntryR\aentries\x12\x12\n" +
-	"\x04more\x18\x04 \x01(\bR\x04more\"\xb2\x01\n" +
+	"\x04more\x18\x04 \x01(\bR\x04more\"\xe1\x01\n" +
 	"\x04Head\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\x04R\bsequence\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12\"\n" +
 	"\rlast_shard_id\x18\x05 \x01(\x04R\vlastShardId\x12\"\n" +
-	"\rlast_split_id\x18\x06 \x01(\x04R\vlastSplitId\"\xb5\x01\n" +
+	"\rlast_split_id\x18\x06 \x01(\x04R\vlastSplitId\x12-\n" +
+	"\x04pins\x18\a \x03(\v2\x19.splitkv.directory.v1.PinR\x04pins\"J\n" +
+	"\x03Pin\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12(\n" +
+	"\x10end_unix_seconds\x18\x02 \x01(\x03R\x0eendUnixSeconds\"\xb5\x01\n" +
 	"\x05State\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
@@ -1337,7 +1402,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(Update_Verdict)(0),             // 0: splitkv.directory.v1.Update.Verdict
 	(*Plan)(nil),                    // 1: splitkv.directory.v1.Plan
@@ -1345,67 +1410,69 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Settings)(nil),                // 3: splitkv.directory.v1.Settings
 	(*Page)(nil),                    // 4: splitkv.directory.v1.Page
 	(*Head)(nil),                    // 5: splitkv.directory.v1.Head
-	(*State)(nil),                   // 6: splitkv.directory.v1.State
-	(*Message)(nil),                 // 7: splitkv.directory.v1.Message
-	(*ReportBatch)(nil),             // 8: splitkv.directory.v1.ReportBatch
-	(*Report)(nil),                  // 9: splitkv.directory.v1.Report
-	(*Update)(nil),                  // 10: splitkv.directory.v1.Update
-	(*Call)(nil),                    // 11: splitkv.directory.v1.Call
-	(*Join)(nil),                    // 12: splitkv.directory.v1.Join
-	(*AllocateSplit)(nil),           // 13: splitkv.directory.v1.AllocateSplit
-	(*Answer)(nil),                  // 14: splitkv.directory.v1.Answer
-	(*v1.Node)(nil),                 // 15: splitkv.v1.Node
-	(*v1.Shard)(nil),                // 16: splitkv.v1.Shard
-	(*v1.Route)(nil),                // 17: splitkv.v1.Route
-	(*v1.NodeLoad)(nil),             // 18: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 19: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 20: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 21: splitkv.v1.SetAutomationRequest
-	(*v1.ScatterRequest)(nil),       // 22: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 23: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 24: splitkv.v1.ListSplitsRequest
-	(*v1.NodeStatus)(nil),           // 25: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 26: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 27: splitkv.v1.Split
+	(*Pin)(nil),                     // 6: splitkv.directory.v1.Pin
+	(*State)(nil),                   // 7: splitkv.directory.v1.State
+	(*Message)(nil),                 // 8: splitkv.directory.v1.Message
+	(*ReportBatch)(nil),             // 9: splitkv.directory.v1.ReportBatch
+	(*Report)(nil),                  // 10: splitkv.directory.v1.Report
+	(*Update)(nil),                  // 11: splitkv.directory.v1.Update
+	(*Call)(nil),                    // 12: splitkv.directory.v1.Call
+	(*Join)(nil),                    // 13: splitkv.directory.v1.Join
+	(*AllocateSplit)(nil),           // 14: splitkv.directory.v1.AllocateSplit
+	(*Answer)(nil),                  // 15: splitkv.directory.v1.Answer
+	(*v1.Node)(nil),                 // 16: splitkv.v1.Node
+	(*v1.Shard)(nil),                // 17: splitkv.v1.Shard
+	(*v1.Route)(nil),                // 18: splitkv.v1.Route
+	(*v1.NodeLoad)(nil),             // 19: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 20: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 21: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 22: splitkv.v1.SetAutomationRequest
+	(*v1.ScatterRequest)(nil),       // 23: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 24: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 25: splitkv.v1.ListSplitsRequest
+	(*v1.NodeStatus)(nil),           // 26: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 27: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 28: splitkv.v1.Split
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
-	15, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
-	16, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
-	15, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
-	17, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
+	16, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
+	17, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
+	16, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
+	18, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
 	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
 	2,  // 5: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
-	4,  // 6: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	17, // 7: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	15, // 8: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
-	8,  // 9: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
-	10, // 10: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
-	11, // 11: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	14, // 12: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
-	9,  // 13: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	15, // 14: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	18, // 15: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	19, // 16: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	0,  // 17: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 18: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	17, // 19: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	12, // 20: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	13, // 21: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	20, // 22: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	21, // 23: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	22, // 24: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	23, // 25: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	24, // 26: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	15, // 27: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	25, // 28: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	26, // 29: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	27, // 30: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	27, // 31: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	6,  // 6: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
+	4,  // 7: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
+	18, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	16, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	9,  // 10: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
+	11, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
+	12, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
+	15, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	10, // 14: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
+	16, // 15: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	19, // 16: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	20, // 17: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	0,  // 18: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 19: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	18, // 20: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	13, // 21: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	14, // 22: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	21, // 23: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	22, // 24: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	23, // 25: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	24, // 26: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	25, // 27: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	16, // 28: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	26, // 29: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	27, // 30: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	28, // 31: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	28, // 32: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1413,7 +1480,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 	if File_internal_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_directory_directorypb_directory_proto_msgTypes[10].OneofWrappers = []any{
+	file_internal_directory_directorypb_directory_proto_msgTypes[11].OneofWrappers = []any{
 		(*Call_Join)(nil),
 		(*Call_AllocateSplit)(nil),
 		(*Call_SetNodeState)(nil),
@@ -1430,7 +1497,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

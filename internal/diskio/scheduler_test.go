@@ -12,10 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const (
-	testBytesPerSecond = 10_000_000
-	pieceDuration      = time.Second / piecesPerSecond
-)
+const testBytesPerSecond = 10_000_000
 
 // startBackgroundWrites writes one second's budget, divided among fileCount files.
 func startBackgroundWrites(t *testing.T, fs vfs.FS, writers *sync.WaitGroup, fileCount int) {
@@ -32,7 +29,7 @@ func startBackgroundWrites(t *testing.T, fs vfs.FS, writers *sync.WaitGroup, fil
 
 func TestAllWritesShareOneBudget(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := Throttle(vfs.NewMem(), testBytesPerSecond)
+		fs := NewScheduler(vfs.NewMem(), testBytesPerSecond)
 		start := time.Now()
 		var writers sync.WaitGroup
 		startBackgroundWrites(t, fs, &writers, 4)
@@ -41,13 +38,13 @@ func TestAllWritesShareOneBudget(t *testing.T) {
 		_, err = log.WriteAt(make([]byte, testBytesPerSecond), 0)
 		require.NoError(t, err)
 		writers.Wait()
-		require.InDelta(t, 2*time.Second-burstPieces*pieceDuration, time.Since(start), float64(pieceDuration))
+		require.InDelta(t, 2*time.Second, time.Since(start), float64(pieceDuration))
 	})
 }
 
 func TestLogWaitsBehindAtMostOnePiece(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		fs := Throttle(vfs.NewMem(), testBytesPerSecond)
+		fs := NewScheduler(vfs.NewMem(), testBytesPerSecond)
 		var writers sync.WaitGroup
 		startBackgroundWrites(t, fs, &writers, 20)
 		log, err := fs.Create("log", LogCategory)
@@ -56,7 +53,7 @@ func TestLogWaitsBehindAtMostOnePiece(t *testing.T) {
 		for range 100 {
 			synctest.Wait()
 			start := time.Now()
-			_, err = log.Write(make([]byte, logPieceCount*testBytesPerSecond/piecesPerSecond))
+			_, err = log.Write(make([]byte, logPieceCount*testBytesPerSecond/int(time.Second/pieceDuration)))
 			require.NoError(t, err)
 			require.LessOrEqual(t, time.Since(start), (logPieceCount+1)*pieceDuration+time.Microsecond)
 		}
