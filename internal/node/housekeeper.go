@@ -151,8 +151,8 @@ func (h *housekeeper) removeStaleReplicas() {
 	h.staleSince = staleSince
 }
 
-// hasEstablishedSuccessors reports whether shards that have had a leader, and
-// so exist on a majority, own all of shard's keys.
+// hasEstablishedSuccessors reports whether shards whose routes have a term, and
+// which so exist on a majority, own all of shard's keys.
 func (h *housekeeper) hasEstablishedSuccessors(shard *pb.Shard) bool {
 	if shard.ShardID() == ids.SystemShard || !h.node.routes.IsSuperseded(shard) {
 		return false

@@ -58,19 +58,19 @@ func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cu
 }
 
 // StartChild implements replica.LifeCycle.
-func (s *replicaSet) StartChild(store *storage.Store, state *replica.State, firstLeader ids.ReplicaID) {
-	shard := state.Shard.ShardID()
+func (s *replicaSet) StartChild(options replica.Options) {
+	shard := options.State.Shard.ShardID()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_PENDING {
-		store.Close(s.beginTaskLocked())
+		options.Store.Close(s.beginTaskLocked())
 		return
 	}
 	// A child that is rebuilt after a restart has had its first election.
-	if s.shared.Log.Group(shard).HardState().Term > state.Entry.Term {
-		firstLeader = 0
+	if s.shared.Log.Group(shard).HardState().Term > options.State.Entry.Term {
+		options.FirstLeader = 0
 	}
-	s.startLocked(replica.Options{Store: store, State: state, FirstLeader: firstLeader})
+	s.startLocked(options)
 }
 
 // Retire implements replica.LifeCycle.

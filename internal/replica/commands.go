@@ -26,7 +26,7 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	}
 	r.postToLeader(func(l *leader) {
 		// Until it has an evaluator, a leader's applied state may be far behind its log.
-		if l.evaluator == nil {
+		if l.evaluator == nil || r.isProvisional() {
 			finish(errNotLeader)
 			return
 		}
@@ -62,7 +62,7 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 // describe returns the shard's status, or nil unless the replica leads it.
 func (r *Replica) describe() *pb.ShardStatus {
 	l := r.leader
-	if l == nil || r.applied.isFrozen() {
+	if l == nil || r.applied.isFrozen() || r.isProvisional() {
 		return nil
 	}
 	load := &pb.ShardLoad{}

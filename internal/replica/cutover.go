@@ -72,7 +72,8 @@ func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging
 
 // cutOver turns the staging stores into the children's replicas. It waits for
 // no disk write: the record that creates the children precedes their first
-// votes in the node's log, and their rows can be rebuilt from the parent.
+// votes and entries in the node's log, and their rows can be rebuilt from the
+// parent.
 func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	r := a.replica
 	children := split.DescribeChildren(a.Shard, a.Split)
@@ -119,7 +120,10 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 		}
 		for index, store := range stores {
 			if store != nil {
-				a.shared.LifeCycle.StartChild(store, states[index], firstLeaders[states[index].Shard.Id])
+				a.shared.LifeCycle.StartChild(Options{
+					Store: store, State: states[index], FirstLeader: firstLeaders[states[index].Shard.Id],
+					IsAppointed: r.group.canAcceptAppointment(ids.Index(record.EndIndex)),
+				})
 			}
 		}
 	})

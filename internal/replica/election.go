@@ -60,7 +60,7 @@ func (e *election) start(firstLeader ids.ReplicaID) {
 	case r.applied.Split == nil:
 		e.timeoutTicks += foundingTicks
 	default:
-		// Take over from a child's named leader if its vote request does not come.
+		// Take over from a child's named leader if it stays silent.
 		firstTerm := r.group.term
 		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(firstLeader)), func() bool {
 			return r.group.term == firstTerm

@@ -28,6 +28,9 @@ type group struct {
 	// nodes locates senders that the applied descriptor may not list yet.
 	nodes map[ids.ReplicaID]ids.NodeID
 
+	// initialLastIndex is where the log ended when the replica started. It is constant.
+	initialLastIndex ids.Index
+
 	// As of the last Ready.
 	term     ids.Term
 	commit   ids.Index
@@ -41,17 +44,22 @@ type group struct {
 	incoming *Installation
 }
 
-func newGroup(r *Replica) *group {
+func newGroup(r *Replica, isAppointed bool) *group {
 	g := &group{replica: r, log: r.shared.Log.Group(r.shardID), nodes: make(map[ids.ReplicaID]ids.NodeID)}
 	g.term, g.lastIndex = g.log.HardState().Term, g.log.LastEntry().Index
+	g.initialLastIndex = g.lastIndex
 	// A commit index is not synced by itself, so the store may be ahead of it.
 	g.commit = max(g.log.HardState().Commit, r.applied.Entry.Index)
+	storage := raftStorage{Group: g.log, group: g, initialTerm: g.term}
+	if isAppointed {
+		storage.initialTerm-- // acceptAppointment raises it again
+	}
 	// NewRawNode never returns an error; it panics on an invalid Config.
 	g.raft, _ = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(r.id),
 		ElectionTick:              quorumCheckTicks,
 		HeartbeatTick:             heartbeatTicks,
-		Storage:                   raftStorage{g.log, g},
+		Storage:                   storage,
 		Applied:                   uint64(r.applied.Entry.Index),
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxMessageBytes,
@@ -69,12 +77,13 @@ func newGroup(r *Replica) *group {
 
 type raftStorage struct {
 	*raftlog.Group
-	group *group
+	group       *group
+	initialTerm ids.Term
 }
 
 func (s raftStorage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	hardState := &raftpb.HardState{
-		Term:   new(uint64(s.group.term)),
+		Term:   new(uint64(s.initialTerm)),
 		Vote:   new(uint64(s.HardState().Vote)),
 		Commit: new(uint64(s.group.commit)),
 	}

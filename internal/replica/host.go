@@ -58,7 +58,7 @@ type LifeCycle interface {
 	// build its store: a child that has local state is never created again.
 	CreateChildren(parent ids.ShardID, children []*pb.Shard, cutover ids.EntryID, durable func()) (needed []bool)
 	// StartChild starts a child that CreateChildren created.
-	StartChild(store *storage.Store, state *State, firstLeader ids.ReplicaID)
+	StartChild(options Options)
 	// Retire destroys a parent whose children exist on a majority, unless a
 	// local child still needs it.
 	Retire(parent *Replica)

@@ -70,7 +70,11 @@ func newLeader(r *Replica) *leader {
 
 	a := r.applier
 	endsCutover := r.cutoverEntry.Index != 0 && r.applied.Entry == r.cutoverEntry
-	r.runAfterApplied(r.group.lastIndex, func() {
+	baseIndex := r.group.lastIndex
+	if endsCutover && baseIndex == r.cutoverEntry.Index+1 && l.term == r.cutoverEntry.Term {
+		baseIndex-- // only the appointed leader's own empty entry follows the cutover
+	}
+	r.runAfterApplied(baseIndex, func() {
 		if endsCutover && !l.closed {
 			r.shared.Counters.CutoverPauses.Observe(r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros)), 1)
 		}

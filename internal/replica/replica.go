@@ -67,6 +67,8 @@ type Options struct {
 	State *State
 	// FirstLeader, for a new group, is the member that campaigns at once.
 	FirstLeader ids.ReplicaID
+	// IsAppointed lets FirstLeader lead without an election; see appointment.go.
+	IsAppointed bool
 }
 
 // Start runs a replica whose catalog record and log exist.
@@ -88,12 +90,17 @@ func Start(shared *Shared, options Options) *Replica {
 	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
 	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
-	r.group = newGroup(r)
+	isAppointed := options.IsAppointed && options.FirstLeader == r.id && !record.Recovering
+	r.group = newGroup(r, isAppointed)
 	r.applier = newApplier(r)
 	r.queue.Post(func() {
 		r.applier.install(options.Store, options.State, func() {})
 		r.recovery.start(record)
-		r.election.start(options.FirstLeader)
+		if isAppointed {
+			r.group.acceptAppointment()
+		} else {
+			r.election.start(options.FirstLeader)
+		}
 	})
 	return r
 }

@@ -14,14 +14,17 @@ type View struct {
 	Term     ids.Term
 	IsLeader bool
 	IsFrozen bool
+	// IsProvisional is set until a new child is known to exist on a majority.
+	IsProvisional bool
 	// RecoveryReason says why the replica cannot vote yet; empty if it can.
 	RecoveryReason string
 }
 
-// Route returns the view as a route. It has a term only once a leader is known.
+// Route returns the view as a route. It has a term only once a leader is known,
+// and the shard exists on a majority.
 func (v *View) Route() *pb.Route {
-	if v.Leader == 0 {
-		return &pb.Route{Shard: v.Shard}
+	if v.Leader == 0 || v.IsProvisional {
+		return &pb.Route{Shard: v.Shard, LeaderNodeId: uint64(v.Leader)}
 	}
 	return &pb.Route{Shard: v.Shard, LeaderNodeId: uint64(v.Leader), Term: uint64(v.Term)}
 }
@@ -34,6 +37,7 @@ func (r *Replica) publishView() {
 		Term:           r.group.term,
 		IsLeader:       r.leader != nil,
 		IsFrozen:       r.applied.isFrozen(),
+		IsProvisional:  r.isProvisional(),
 		RecoveryReason: r.recovery.reason,
 	}
 	if previous := r.View(); next != *previous {

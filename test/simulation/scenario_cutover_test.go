@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,6 +33,7 @@ func TestLeaderKilledAtEachHandoverStepLeavesOneOwner(t *testing.T) {
 			s.Zero(s.reachCounts[s.follower]["cutover.record.before"])
 		},
 		"child campaigns": func(s *scenario, split *pb.Split) {
+			defer s.silenceAppointedLeaders(split).Release()
 			s.waitForPacket("a child campaigns", matchChildren(split).ofType(raftpb.MsgVote))
 		},
 		"child replicates": func(s *scenario, split *pb.Split) {
@@ -92,13 +94,13 @@ func TestChildElectionSurvivesLostFirstVotes(t *testing.T) {
 	runScenarios(t, types, func(s *scenario, messageType raftpb.MessageType) {
 		s.StartWorkload()
 		split, release := s.prepareSplit()
-		firstTerm := s.FindRoute(splitKey).Term + 1
-		lost := s.Network.Drop(matchChildren(split).ofType(messageType).and(func(p *Packet) bool {
-			return p.Message.Replica.Raft.Term == firstTerm
-		}))
+		s.silenceAppointedLeaders(split)
+		lost := s.Network.Drop(matchChildren(split).ofType(messageType).ofTerm(s.FindRoute(splitKey).Term + 1))
 		release()
 		s.waitForChildren(split)
-		s.GreaterOrEqual(len(lost.Packets), 4)
+		for _, childID := range []uint64{split.LeftId, split.RightId} {
+			s.True(slices.ContainsFunc(lost.Packets, matchShards(childID)))
+		}
 		s.RunFor(maxWritePause)
 		s.requireWritePause(maxWritePause)
 	})
@@ -108,11 +110,16 @@ func TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.keepParent()
 		split, release := s.prepareSplit()
+		term := s.FindRoute(splitKey).Term
 		// With other cut off, the leader's child needs the vote of follower, which cuts over late.
 		s.follower.Stall("child.first-flush.before")
 		resume := s.suspendTask(s.follower, "apply.before", release)
 		s.Network.Drop(matchChildren(split).to(s.other))
 		s.Network.Drop(matchChildren(split).from(s.other))
+		s.waitForReach(s.leader, "cutover.record.after")
+		s.Network.Drop(matchChildren(split).ofTerm(term))
+		// An appointed leader requests no vote, so this makes the replica campaign in a later term.
+		s.injectMessage(s.other, s.leader, split.LeftId, &peerpb.Raft{Type: int32(raftpb.MsgTimeoutNow), Term: term + 1})
 		request := s.waitForPacket("the vote request is sent",
 			matchChildren(split).ofType(raftpb.MsgVote).from(s.leader).to(s.follower)).Message.Replica
 		s.RunFor(10 * time.Millisecond)

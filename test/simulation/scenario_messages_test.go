@@ -34,6 +34,10 @@ func (m matcher) ofType(types ...raftpb.MessageType) matcher {
 	})
 }
 
+func (m matcher) ofTerm(term uint64) matcher {
+	return m.and(func(p *Packet) bool { return p.Message.Replica.GetRaft().GetTerm() == term })
+}
+
 // matchShards selects the replica and snapshot messages of the given shards.
 func matchShards(shardIDs ...uint64) matcher {
 	return func(p *Packet) bool {
@@ -134,6 +138,11 @@ func (s *scenario) holdFrom(isFirst, match matcher) *Filter {
 		hasStarted = hasStarted || isFirst(p)
 		return hasStarted
 	}))
+}
+
+// silenceAppointedLeaders drops what the children's first leaders send, so that the children hold elections.
+func (s *scenario) silenceAppointedLeaders(split *pb.Split) *Filter {
+	return s.Network.Drop(matchChildren(split).ofType(raftpb.MsgApp, raftpb.MsgHeartbeat).ofTerm(s.FindRoute(splitKey).Term))
 }
 
 // keepParent keeps the frozen parent from retiring.

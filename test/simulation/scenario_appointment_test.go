@@ -1,0 +1,107 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/statepb"
+)
+
+// sendToBothChildren sends a write to each child, and allows time for their proposals.
+func (s *scenario) sendToBothChildren(m *Machine) []*Operation {
+	writes := []*Operation{s.sendOnce(m, NewIncrement(leftKey)), s.sendOnce(m, NewIncrement(rightKey))}
+	s.RunFor(20 * time.Millisecond)
+	return writes
+}
+
+func TestAppointedLeaderProposesBeforeAnyFollowerAnswers(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split, release := s.prepareSplit()
+		term := s.FindRoute(splitKey).Term
+		answers := s.Network.Hold(matchChildren(split).ofType(raftpb.MsgAppResp, raftpb.MsgHeartbeatResp))
+		release()
+		s.waitForCommitIndex()
+		writes := s.sendToBothChildren(s.leader)
+		proposal := s.waitForPacket("a write is proposed", matchChildren(split).from(s.leader).ofTerm(term).and(func(p *Packet) bool {
+			entries := p.Message.Replica.Raft.Entries
+			return len(entries) > 0 && len(entries[len(entries)-1].Data) > 0
+		}))
+		answers.Release()
+		for _, write := range writes {
+			s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+		}
+		s.Nil(s.findPacket(matchShards(proposal.Message.Replica.ShardId).ofType(raftpb.MsgVote)))
+	})
+}
+
+func TestAppointedLeaderNeverLeadsItsTermTwice(t *testing.T) {
+	runScenarios(t, map[string]bool{"witness kept": true, "rebooted": false}, func(s *scenario, keepWitness bool) {
+		s.keepParent()
+		split, release := s.prepareSplit()
+		term := s.FindRoute(splitKey).Term
+		// The leader's child sends entries while its own creation is not durable.
+		var releaseLog func()
+		s.OnReach(s.leader, "cutover.record.before", func(m *Machine) { releaseLog = m.Stall("raftlog.before-sync") })
+		release()
+		appends := matchChildren(split).from(s.leader).ofType(raftpb.MsgApp, raftpb.MsgHeartbeat).ofTerm(term)
+		s.waitForPacket("the appointed leader appends", appends)
+		s.sendToBothChildren(s.leader)
+		s.leader.LosePower(keepWitness)
+		releaseLog()
+
+		s.forgetPackets()
+		s.leader.Start()
+		s.waitForReach(s.leader, "cutover.record.after")
+		s.sendToBothChildren(s.leader)
+		s.waitForChildren(split)
+		s.Nil(s.findPacket(appends))
+	})
+}
+
+func TestRestoredDiskDeclinesAppointment(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.keepParent()
+		split, release := s.prepareSplit()
+		term, backup := s.FindRoute(splitKey).Term, s.leader.Disk.Clone()
+		release()
+		s.waitForChildren(split)
+		s.sendToBothChildren(s.leader)
+
+		// The restored log lacks the commit entry, as if the replica had never applied it.
+		s.leader.Kill()
+		s.leader.RestoreDisk(backup)
+		s.forgetPackets()
+		s.leader.Start()
+		s.WaitUntil("the cutover is replayed", func() bool { return s.reachCounts[s.leader]["cutover.record.after"] == 2 })
+		s.RunFor(time.Second)
+		s.Nil(s.findPacket(matchChildren(split).from(s.leader).ofType(raftpb.MsgApp, raftpb.MsgHeartbeat).ofTerm(term)))
+	})
+}
+
+func TestAppointedLeaderWithoutMajorityPublishesNoTerm(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split, release := s.prepareSplit()
+		release()
+		s.waitForCommitIndex()
+		releases := []func(){s.follower.Stall("apply.before"), s.other.Stall("apply.before")}
+		s.waitForPacket("the appointed leader appends", matchChildren(split).from(s.leader).and(hasEntries))
+		read := s.sendOnce(s.leader, NewGet(leftKey))
+		writes := s.sendToBothChildren(s.leader)
+
+		// A route with a term would let the followers delete the parent, which holds their only rows.
+		s.False(s.RunUntil(func() bool {
+			routes := s.leader.Node().Routes()
+			return routes.Get(ids.ShardID(split.LeftId)).Term+routes.Get(ids.ShardID(split.RightId)).Term != 0 ||
+				isDecided(read.Response) || isDecided(writes[0].Response) || isDecided(writes[1].Response)
+		}, 400*time.Millisecond))
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, s.parentID))
+		for _, release := range releases {
+			release()
+		}
+		s.waitForChildren(split)
+	})
+}
