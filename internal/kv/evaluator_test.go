@@ -362,12 +362,33 @@ func TestClonedRetryTableIsIndependent(t *testing.T) {
 	}
 }
 
-// BenchmarkInheritRetryTable is the work that a cutover does for 5,000 clients.
-func BenchmarkInheritRetryTable(b *testing.B) {
-	table := newBusyRetryTable(b, 5000)
-	for b.Loop() {
-		table.Encode()
-		table.Clone()
-		table.Clone().Clone()
-	}
+// TestRetryTableClonesMatchDeepCopies changes a family of clones, each beside a copy that shares nothing.
+func TestRetryTableClonesMatchDeepCopies(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		type pair struct{ table, expected *RetryTable }
+		copyTable := func(table *RetryTable) *RetryTable {
+			copied, err := DecodeRetryTable(table.Encode())
+			require.NoError(t, err)
+			copied.nextPrune = table.nextPrune
+			return copied
+		}
+		pairs := []pair{{copyTable(&RetryTable{}), copyTable(&RetryTable{})}}
+		var logTime ids.Timestamp
+		for sequence := range uint64(60) {
+			chosen := rapid.SampledFrom(pairs).Draw(t, "pair")
+			if rapid.IntRange(0, 4).Draw(t, "action") == 0 {
+				pairs = append(pairs, pair{chosen.table.Clone(), copyTable(chosen.expected)})
+				continue
+			}
+			logTime = logTime.Add(time.Duration(rapid.IntRange(0, 1000).Draw(t, "milliseconds")) * time.Millisecond)
+			results := appendResult(nil, clientID{low: rapid.Uint64Range(0, 3).Draw(t, "client")},
+				rapid.Uint64Range(0, sequence).Draw(t, "watermark"),
+				storedResult{sequence + 1, logTime.Add(3 * time.Second), result{version: ids.Version(sequence + 1)}})
+			require.NoError(t, chosen.table.Apply(results, logTime))
+			require.NoError(t, chosen.expected.Apply(results, logTime))
+			for _, p := range pairs {
+				require.Equal(t, p.expected.Encode(), p.table.Encode())
+			}
+		}
+	})
 }

@@ -83,7 +83,10 @@ func (s *session) search(sequence uint64) (int, bool) {
 // deadline. Either way later attempts are refused, so no write runs twice.
 // A RetryTable is not safe for concurrent use.
 type RetryTable struct {
-	sessions  map[clientID]*session
+	sessions map[clientID]*session
+	// shared holds, newest first, immutable sessions that clones may read too. A
+	// session is copied to sessions when it changes, or at the next prune.
+	shared    []map[clientID]*session
 	nextPrune ids.Timestamp
 }
 
@@ -112,16 +115,20 @@ func (t *RetryTable) Apply(results []byte, logTime ids.Timestamp) error {
 // Equal tables have equal encodings, so that a simulation repeats exactly.
 func (t *RetryTable) Encode() []byte {
 	const typicalSessionBytes = 80
-	data := make([]byte, 0, typicalSessionBytes*len(t.sessions))
 	clients := slices.AppendSeq(make([]clientID, 0, len(t.sessions)), maps.Keys(t.sessions))
+	for _, layer := range t.shared {
+		clients = slices.AppendSeq(clients, maps.Keys(layer))
+	}
 	slices.SortFunc(clients, func(a, b clientID) int {
 		if a.high != b.high {
 			return cmp.Compare(a.high, b.high)
 		}
 		return cmp.Compare(a.low, b.low)
 	})
+	clients = slices.Compact(clients)
+	data := make([]byte, 0, typicalSessionBytes*len(clients))
 	for _, client := range clients {
-		s := t.sessions[client]
+		s := t.getSession(client)
 		// Sequence 0 is no write. It carries the session's watermark and deadline.
 		data = appendResult(data, client, s.watermark, storedResult{deadline: s.deadline})
 		for _, stored := range s.results {
@@ -140,29 +147,39 @@ func appendResult(buffer []byte, client clientID, watermark uint64, stored store
 	return stored.appendTo(buffer)
 }
 
-// Clone returns an independent copy. It runs inside a cutover's pause, so it
-// allocates for all clients at once.
+// Clone returns an independent table. It runs inside a cutover's pause and an
+// election's, so it copies no session: both tables copy on write.
 func (t *RetryTable) Clone() *RetryTable {
-	clone := &RetryTable{sessions: make(map[clientID]*session, len(t.sessions)), nextPrune: t.nextPrune}
-	sessions := make([]session, 0, len(t.sessions))
-	var results []storedResult
-	for client, s := range t.sessions {
-		if len(results) < len(s.results) {
-			results = make([]storedResult, max(len(s.results), len(t.sessions)))
-		}
-		count := copy(results, s.results)
-		sessions = append(sessions, session{s.watermark, s.deadline, results[:count:count]})
-		clone.sessions[client], results = &sessions[len(sessions)-1], results[count:]
+	if len(t.sessions) > 0 {
+		t.shared = append([]map[clientID]*session{t.sessions}, t.shared...)
+		t.sessions = make(map[clientID]*session)
 	}
-	return clone
+	return &RetryTable{sessions: make(map[clientID]*session), shared: t.shared, nextPrune: t.nextPrune}
 }
 
-func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult) {
+// getSession returns nil for an unknown client. The caller must not change the session.
+func (t *RetryTable) getSession(client clientID) *session {
+	s := t.sessions[client]
+	for index := 0; s == nil && index < len(t.shared); index++ {
+		s = t.shared[index][client]
+	}
+	return s
+}
+
+func (t *RetryTable) getMutableSession(client clientID) *session {
 	s := t.sessions[client]
 	if s == nil {
 		s = &session{}
+		if shared := t.getSession(client); shared != nil {
+			*s = session{shared.watermark, shared.deadline, slices.Clone(shared.results)}
+		}
 		t.sessions[client] = s
 	}
+	return s
+}
+
+func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult) {
+	s := t.getMutableSession(client)
 	s.deadline = max(s.deadline, stored.deadline)
 	if watermark > s.watermark {
 		s.watermark = watermark
@@ -181,7 +198,7 @@ func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult)
 // find returns the write's result if the table has it, and whether the client
 // has acknowledged the write.
 func (t *RetryTable) find(id *pb.WriteID) (stored *result, acknowledged bool) {
-	s := t.sessions[clientID{id.ClientHigh, id.ClientLow}]
+	s := t.getSession(clientID{id.ClientHigh, id.ClientLow})
 	if s == nil {
 		return nil, false
 	}
@@ -196,6 +213,12 @@ func (t *RetryTable) prune(logTime ids.Timestamp) {
 		return
 	}
 	t.nextPrune = logTime.Add(pruneInterval)
+	for _, layer := range t.shared {
+		for client := range layer {
+			t.getMutableSession(client)
+		}
+	}
+	t.shared = nil
 	for client, s := range t.sessions {
 		if s.deadline < logTime {
 			delete(t.sessions, client)

@@ -89,17 +89,16 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 
 	// One element for each child of the staging; nil if the child is not needed.
 	var states []*State
-	var encodedStates [][]byte
+	var encoders []split.StateEncoder
 	var deferred []*pb.Shard
-	retryTable := a.retries.Encode()
 	for index, child := range children {
 		if needed[index] {
 			state := &State{Applied: a.Applied, Retries: a.retries.Clone()}
 			state.Shard = child
-			states, encodedStates = append(states, state), append(encodedStates, state.encode(retryTable))
+			states, encoders = append(states, state), append(encoders, state.newEncoder())
 			deferred = append(deferred, child)
 		} else if a.staging != nil {
-			states, encodedStates = append(states, nil), append(encodedStates, nil)
+			states, encoders = append(states, nil), append(encoders, nil)
 		}
 	}
 	if len(states) == 0 {
@@ -110,7 +109,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	}
 
 	parent, record := a.store, a.Split
-	a.staging.Activate(encodedStates, func(stores []*storage.Store, err error) {
+	a.staging.Activate(encoders, func(stores []*storage.Store, err error) {
 		if err != nil {
 			r.handleStoreError(err)
 			return

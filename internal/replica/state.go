@@ -54,6 +54,12 @@ func (a *Applied) encode(retryTable []byte) []byte {
 	return data
 }
 
+// newEncoder returns a function that encodes the state as it is now, from any task.
+func (s *State) newEncoder() split.StateEncoder {
+	applied, retries := s.Applied, s.Retries.Clone()
+	return func() []byte { return applied.encode(retries.Encode()) }
+}
+
 // LoadState returns the durable state of store.
 func LoadState(store *storage.Store) (*State, error) {
 	mark, data := store.DurableState()

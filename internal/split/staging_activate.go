@@ -9,15 +9,18 @@ import (
 
 const activationRetryDelay = 250 * time.Millisecond
 
+// StateEncoder returns a child's state at the cutover. It runs after the pause.
+type StateEncoder func() []byte
+
 // Activate freezes the parent at its last applied mark and passes the
 // children's stores to done. It must be called once, by the parent's writer.
-// states[i] is the state of child i. A nil state deletes that child's staging
-// store, and yields a nil store.
+// states[i] encodes the state of child i. A nil element yields a nil store.
+// Discard deletes all else that was staged.
 //
 // In StageReady it does no I/O and calls done before it returns. Otherwise it
 // cuts the parent's files anew by link, and retries until that succeeds, the
 // parent is found corrupt, or the staging is closed.
-func (s *Staging) Activate(states [][]byte, done func(children []*storage.Store, err error)) {
+func (s *Staging) Activate(states []StateEncoder, done func(children []*storage.Store, err error)) {
 	// Under the lock, no failed replay can let a table leave the parent's
 	// memory between the check and Freeze.
 	s.mu.Lock()
@@ -35,7 +38,7 @@ func (s *Staging) Activate(states [][]byte, done func(children []*storage.Store,
 	done(children, nil)
 }
 
-func (s *Staging) handOver(handover *storage.Handover, states [][]byte) []*storage.Store {
+func (s *Staging) handOver(handover *storage.Handover, states []StateEncoder) []*storage.Store {
 	children := make([]*storage.Store, len(states))
 	for index, state := range states {
 		if state != nil {
@@ -46,18 +49,20 @@ func (s *Staging) handOver(handover *storage.Handover, states [][]byte) []*stora
 	return children
 }
 
-// releaseChildren deletes everything but the activated children.
-func (s *Staging) releaseChildren(states [][]byte) {
+// releaseChildren stops the staging, and leaves the activated children to their
+// replicas. It deletes nothing: syncing a directory now would slow the log's
+// syncs, for which the children's first writes wait.
+func (s *Staging) releaseChildren(states []StateEncoder) {
 	s.released = make([]bool, len(states))
 	for index, state := range states {
 		if state != nil {
 			s.released[index], s.children[index] = true, nil
 		}
 	}
-	s.stopAndRemove()
+	s.stop()
 }
 
-func (s *Staging) activateByLink(handover *storage.Handover, states [][]byte, done func([]*storage.Store, error)) {
+func (s *Staging) activateByLink(handover *storage.Handover, states []StateEncoder, done func([]*storage.Store, error)) {
 	s.mu.Lock()
 	ended := s.ended
 	s.mu.Unlock()

@@ -15,7 +15,7 @@ import (
 
 const stagingBeginIndex = 40
 
-var childStates = [][]byte{[]byte("left"), []byte("right")}
+var childStates = []StateEncoder{func() []byte { return []byte("left") }, func() []byte { return []byte("right") }}
 
 // stagingFixture is a parent store on a simulated node, and its split.
 type stagingFixture struct {
@@ -87,7 +87,7 @@ func (f *stagingFixture) waitForStage(stage Stage) {
 }
 
 // activate applies the cutover entry and verifies the children against the parent.
-func (f *stagingFixture) activate(states [][]byte) (children []*storage.Store) {
+func (f *stagingFixture) activate(states []StateEncoder) (children []*storage.Store) {
 	f.applyThrough(f.applied+1, 0)
 	wasReady := f.staging.Progress().Stage == StageReady
 	f.staging.Activate(states, func(stores []*storage.Store, err error) {
@@ -130,7 +130,7 @@ func (f *stagingFixture) finish() {
 		store, err := node.Engine.Open(child.Directory)
 		require.NoError(f.t, err)
 		_, state := store.DurableState()
-		require.Equal(f.t, childStates[index], state)
+		require.Equal(f.t, childStates[index](), state)
 		f.log.RequireStore(f.t, store, f.applied, child.Range)
 		store.CloseUnused()
 	}

@@ -94,6 +94,7 @@ func TestRepeatedSplitsMatchModel(t *testing.T) {
 			return rapid.SampledFrom([]time.Duration{0, 300 * time.Microsecond, 10 * time.Millisecond}).Draw(t, "interval")
 		}
 		var stores []*storage.Store
+		var stagings []*Staging
 		var checks []func()
 		runChecks := func() {
 			for _, check := range checks {
@@ -124,6 +125,7 @@ func TestRepeatedSplitsMatchModel(t *testing.T) {
 			parent, parentRange, cutover := f.parent, f.parentRange, f.applied
 			sibling, siblingRange, siblingIndex := children[1-side], f.options.Children[1-side].Range, f.applied
 			stores = append(stores, parent, sibling)
+			stagings = append(stagings, f.staging)
 			checks = append(checks, func() {
 				for range 3 {
 					siblingIndex++
@@ -142,6 +144,9 @@ func TestRepeatedSplitsMatchModel(t *testing.T) {
 		}
 		f.Scheduler.RunFor(time.Second)
 		runChecks()
+		for _, staging := range stagings {
+			f.WaitForCallback(t, staging.Discard)
+		}
 		f.requireEmpty("/splits")
 		f.close(stores...)
 	})
@@ -206,14 +211,15 @@ func TestDiscardLeavesNoFilesAndTheParentServes(t *testing.T) {
 	})
 }
 
-func TestActivateDeletesAChildThatHasNoState(t *testing.T) {
+func TestDiscardDeletesAChildThatWasNotActivated(t *testing.T) {
 	for _, deferred := range []bool{false, true} {
 		f := createStagingFixture(t, 5, false)
 		f.options.Deferred = deferred
 		f.start()
 		f.Scheduler.RunFor(time.Second)
-		child := f.activate([][]byte{nil, childStates[1]})[1]
+		child := f.activate([]StateEncoder{nil, childStates[1]})[1]
 		f.Scheduler.RunFor(time.Second)
+		f.WaitForCallback(t, f.staging.Discard)
 		f.requireEmpty("/children/left")
 
 		var durable storage.Mark

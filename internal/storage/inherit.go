@@ -1,7 +1,6 @@
 package storage
 
 import (
-	"bytes"
 	"time"
 
 	"github.com/finchline/splitkv/internal/env"
@@ -48,14 +47,15 @@ func (s *Store) Freeze() *Handover {
 // Inherit makes s the owner of the parent's rows in spans, at the parent's
 // final mark, with no I/O. The files of s must hold those rows as of an index
 // at which the parent's files stood at or after Freeze. The first flush starts
-// shortly, after the parent's running flush, and makes state durable.
-func (s *Store) Inherit(handover *Handover, spans []keys.Span, state []byte) {
+// shortly, after the parent's running flush, and makes the result of
+// encodeState durable.
+func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func() []byte) {
 	s.mu.Lock()
 	s.inherited, s.inheriting = true, &inheritance{}
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
 	tables := &sealedTables{
 		views:       handover.views,
-		record:      stateRecord{handover.mark, bytes.Clone(state)},
+		record:      stateRecord{mark: handover.mark},
 		byteCount:   handover.byteCount / 2, // shared with the sibling
 		isInherited: true,
 	}
@@ -67,6 +67,7 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, state []byte) {
 	// The parent's running flush may still write to s and to the row cache.
 	runtime := s.engine.options.Runtime
 	runtime.After(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), func() {
+		tables.record.state = encodeState() // only the flush reads it
 		handover.parent.PostIO(func() {
 			s.queue.Post(s.flushOldest)
 			s.PostIO(s.ResumeCompactions)
