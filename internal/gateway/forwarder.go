@@ -40,10 +40,10 @@ type forwarder struct {
 }
 
 type forward struct {
-	id   uint64
-	node ids.NodeID
-	time time.Duration
-	term uint64 // of the route that calls followed
+	id    uint64
+	node  ids.NodeID
+	time  time.Duration
+	route *pb.Route // that calls followed
 	// calls holds nil where a call has been answered.
 	calls     []replica.Call
 	remaining int
@@ -68,7 +68,7 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
 		}
 		count := len(message.Requests)
-		if !f.send(&forward{node: node, term: route.Term, calls: calls[:count:count], remaining: count}, message) {
+		if !f.send(&forward{node: node, route: route, calls: calls[:count:count], remaining: count}, message) {
 			break
 		}
 		f.gateway.ForwardedCount.Add(int64(count))
@@ -183,15 +183,22 @@ func (f *forwarder) expire() {
 	})
 }
 
-// isDeposed reports whether pending went to a node that has fallen silent
-// and lost the shard. After a power loss, no broken connection says so.
+// isDeposed reports whether pending went to a node that has lost the shard and
+// fallen silent. After a power loss, no broken connection says so. Reads need
+// not wait for the silence, because they can be repeated.
 func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 	index := slices.IndexFunc(pending.calls, func(c replica.Call) bool { return c != nil })
-	if index < 0 || now-max(pending.time, f.lastReplies[pending.node]) <= deposedDelay {
+	if index < 0 {
 		return false
 	}
 	route := pending.calls[index].(*call).findRoute()
-	return route.Term > pending.term && route.LeaderNodeId != uint64(pending.node)
+	// A child's first leader has the term of its parent's last.
+	isNewer := route.Term > pending.route.Term || route.Shard.Id != pending.route.Shard.Id
+	if !isNewer || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(pending.node) {
+		return false
+	}
+	return now-max(pending.time, f.lastReplies[pending.node]) > deposedDelay ||
+		!slices.ContainsFunc(pending.calls, func(c replica.Call) bool { return c != nil && c.Request().IsWrite() })
 }
 
 // abandon ends the forwards for which isLost, called under the lock, is true.
@@ -221,5 +228,5 @@ func (f *forwarder) abandon(isLost func(*forward) bool) {
 			}
 		}
 	}
-	f.gateway.waiting.add(reads, false)
+	f.gateway.waiting.add(reads, true)
 }

@@ -163,6 +163,29 @@ func TestSilentLeaderLeavesWriteUnknown(t *testing.T) {
 	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_UNKNOWN})
 }
 
+func TestForwardToDeposedLeaderEndsEarly(t *testing.T) {
+	for name, route := range map[string]*pb.Route{
+		"later term":             newRoute(2, 1, 2, 2, "", ""),
+		"child of the same term": newRoute(3, 2, 2, 1, "", "m"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.submit(newPut(10, "a"))
+			f.submit(&pb.Request{Id: 11, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
+			f.takeMessage(1)
+			f.takeMessage(1)
+			f.Routes.Update(route)
+			f.Tick()
+			require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get, "the read is repeated at once")
+			require.Empty(t, f.responses)
+
+			f.RunFor(deposedDelay)
+			f.Tick()
+			require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, f.responses[0].Outcome)
+		})
+	}
+}
+
 func TestWriteThatWasNeverSentIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.unreachable = []ids.NodeID{1, 2, 3}

@@ -47,7 +47,6 @@ func (h *housekeeper) start() {
 	h.repeat(diskCheckInterval, func() {
 		h.measureDisk()
 		h.releaseLog()
-		h.node.gateway.Tick()
 		h.node.replicas.expireParked()
 	})
 	h.repeat(staleCheckInterval, h.removeStaleReplicas)
@@ -71,6 +70,7 @@ func (h *housekeeper) repeat(interval time.Duration, task func()) {
 // tick ticks all replicas together, so that their heartbeats share network frames.
 func (h *housekeeper) tick() {
 	h.shared.Peers.Tick(replica.TickInterval)
+	h.node.gateway.Tick()
 	for _, r := range h.node.replicas.list() {
 		r.Tick()
 	}
