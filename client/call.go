@@ -48,6 +48,8 @@ type call struct {
 
 	// failedNode could not serve the previous attempt.
 	failedNode *node
+	// suspect is set in a probe, which must go through another node.
+	suspect *node
 
 	needsConnection bool
 	wakeAt          time.Duration
@@ -168,9 +170,9 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		// The key may belong to a child of the shard that the node failed.
 		call.failedNode.avoidForShard(call.route, now)
 	}
-	node := c.pool.chooseNode(call.route, now)
+	node := c.chooseNode(call, now)
 	for node != nil && c.dropIfSilent(node.connection, now) {
-		node = c.pool.chooseNode(call.route, now)
+		node = c.chooseNode(call, now)
 	}
 	if call.needsConnection = node == nil || node.connection.isFull(); call.needsConnection {
 		c.schedule.wakeCallAt(call, now+connectionPollInterval)
@@ -180,12 +182,14 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.stats.AttemptCount++
 	call.connection, call.attemptID, call.sentAt = node.connection, c.stats.AttemptCount, now
 	request.Id, request.Generation = call.attemptID, unknownGeneration
-	if call.route != nil {
+	// Any other node may have become the leader, which only a route would say.
+	isLeader := node == c.pool.getLeader(call.route)
+	if isLeader {
 		request.Generation = call.route.Shard.Generation
 	}
 	inDoubt := call.retry.BeginAttempt()
 	call.timeout = call.retry.GetAttemptTimeout(c.config.AttemptTimeout)
-	if call.failedNode != nil && node != c.pool.getLeader(call.route) {
+	if call.failedNode != nil && !isLeader {
 		// The failed node may only have been forwarding to this one, which may be cut off.
 		call.timeout = c.config.AttemptTimeout / 2
 	}
@@ -205,23 +209,38 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	call.connection.enqueueRequest(request, now)
 	setWriteID(request, nil)
 	c.inFlight[call.attemptID] = call
-	c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)
+	c.schedule.wakeCallAt(call, now+c.getCheckInterval())
 }
 
-// checkAttempt runs twice per AttemptTimeout while an attempt is unanswered. It
+func (c *Client) chooseNode(call *call, now time.Duration) *node {
+	if call.suspect != nil {
+		return c.pool.chooseProbeNode(call.route, call.suspect, now)
+	}
+	return c.pool.chooseNode(call.route, now)
+}
+
+// checkAttempt runs periodically while an attempt is unanswered. It
 // tells a failed node from a busy one. Moving requests off a node that answers
 // no ping, or off a deposed leader, adds no load. Repeating requests that a busy
 // leader still holds does, so that needs budget.
 func (c *Client) checkAttempt(call *call, now time.Duration) {
 	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
-	switch age := now - call.sentAt; {
+	age, isStalled := now-call.sentAt, c.isStalled(call.connection, now)
+	switch {
 	case c.dropIfSilent(call.connection, now):
-	case (age >= c.config.AttemptTimeout || call.failedNode != nil) && c.hasLeaderChanged(call),
+	case (age >= c.config.AttemptTimeout || call.failedNode != nil || isStalled) && c.hasLeaderChanged(call),
 		age >= call.timeout && c.budget.Withdraw(retry.CauseFailover):
-		c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
+		c.abandonAttempt(call, now)
 	default:
-		c.schedule.wakeCallAt(call, now+c.config.AttemptTimeout/2)
+		c.schedule.wakeCallAt(call, now+c.getCheckInterval())
+		if isStalled {
+			c.probeLeader(call, now)
+		}
 	}
+}
+
+func (c *Client) abandonAttempt(call *call, now time.Duration) {
+	c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
 }
 
 // dropIfSilent drops connection, and returns true, if its node has stopped answering.
@@ -245,6 +264,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 	now := readClock()
 	c.recordContact(connection, batch, now)
 	connection.countResponses(len(batch.Responses))
+	updateCount := c.stats.RouteUpdateCount
 	for _, response := range batch.Responses {
 		for _, route := range response.Routes {
 			c.pool.learnAddresses(route)
@@ -258,6 +278,9 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 		if call := c.inFlight[response.Id]; call != nil {
 			c.endAttempt(call, response, now)
 		}
+	}
+	if c.stats.RouteUpdateCount != updateCount {
+		c.leaveDeposedLeaders(now)
 	}
 }
 

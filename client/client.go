@@ -42,7 +42,8 @@ type Config struct {
 	// Timeout bounds a call whose context has no deadline. The default is 10 s.
 	Timeout time.Duration
 	// AttemptTimeout is how long a node may leave a request unanswered before
-	// the client tries another node. The default is 1 s.
+	// the client tries another node. After a quarter of it, the client asks
+	// another replica whether the leader has changed. The default is 1 s.
 	AttemptTimeout time.Duration
 	// MaxPendingRequests and MaxPendingBytes bound the unfinished requests. A
 	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.

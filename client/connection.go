@@ -50,6 +50,8 @@ type connection struct {
 	unansweredSince time.Duration // the first attempt after the last batch received
 	unservedSince   time.Duration // the first attempt after the last success or conflict
 	pingedAt        time.Duration // the ping after the last batch received
+
+	nextProbeTimes map[ids.ShardID]time.Duration
 }
 
 func (c *connection) isFull() bool { return len(c.queue) >= maxQueuedBatchCount }

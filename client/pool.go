@@ -118,12 +118,8 @@ func (p *pool) chooseNode(route *pb.Route, now time.Duration) *node {
 		return forwarder
 	}
 
-	if now >= p.staggerUntil {
-		if candidate := p.findDialCandidate(route, now); candidate != nil {
-			p.scheduleDial(candidate, 0)
-			candidate.dialNow()
-			p.staggerUntil = now + dialStagger
-		}
+	if now >= p.staggerUntil && p.dialCandidate(route, now) {
+		p.staggerUntil = now + dialStagger
 	}
 	if now < p.staggerUntil || len(p.ready) == 0 {
 		return nil
@@ -146,6 +142,16 @@ func (p *pool) findForwarder(route *pb.Route, now time.Duration) *node {
 		}
 	}
 	return nil
+}
+
+// dialCandidate dials a node for route at once, and reports whether one qualified.
+func (p *pool) dialCandidate(route *pb.Route, now time.Duration) bool {
+	candidate := p.findDialCandidate(route, now)
+	if candidate != nil {
+		p.scheduleDial(candidate, 0)
+		candidate.dialNow()
+	}
+	return candidate != nil
 }
 
 // findDialCandidate returns a random one of the nodes with the fewest failures,

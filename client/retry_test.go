@@ -291,3 +291,52 @@ func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
 	defer c.unlock()
 	require.Equal(t, c.config.AttemptTimeout/2, c.inFlight[second.Id].timeout)
 }
+
+// stallCalls checks the unanswered attempts as if their connection had stalled.
+func stallCalls(c *Client) {
+	c.mutex.Lock()
+	defer c.unlock()
+	now := readClock()
+	for _, call := range c.schedule.listCalls() {
+		call.connection.unservedSince = -c.getCheckInterval()
+		c.checkAttempt(call, now)
+	}
+}
+
+func TestProbeMovesWritesOnlyFromDeposedLeader(t *testing.T) {
+	for name, isDeposed := range map[string]bool{"deposed": true, "busy": false} {
+		t.Run(name, func(t *testing.T) {
+			c, cluster, receive := connectToLeader(t)
+			const writeCount = 100 // more than the retry budget holds
+			for range writeCount {
+				submitPut(c, "z")
+				require.Equal(t, 1, receive().nodeIndex)
+			}
+			attemptCount := c.Stats().WriteAttemptCount
+			stallCalls(c)
+			probe := receive()
+			require.NotNil(t, probe.Get)
+			require.NotEqual(t, 1, probe.nodeIndex)
+
+			route := cluster.newRoute(2, 1, "", "", 1)
+			if isDeposed {
+				route.LeaderNodeId, route.Term = uint64(probe.nodeIndex+1), 2
+			}
+			probe.respond(newApplied(route))
+			if isDeposed {
+				for range writeCount {
+					retried := receive()
+					require.Equal(t, probe.nodeIndex, retried.nodeIndex)
+					require.True(t, retried.Txn.WriteId.InDoubt)
+				}
+				return
+			}
+			require.Eventually(t, func() bool {
+				c.mutex.Lock()
+				defer c.unlock()
+				return len(c.schedule.calls) == writeCount
+			}, testTimeout, time.Millisecond, "the only probe ends")
+			require.Equal(t, attemptCount, c.Stats().WriteAttemptCount)
+		})
+	}
+}

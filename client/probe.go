@@ -1,0 +1,70 @@
+package client
+
+import (
+	"bytes"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/retry"
+)
+
+// A client cannot tell a silent leader from a busy one, but the other replicas
+// can: they elect a successor. So a client whose connection has stalled sends
+// one read, a probe, through another replica. The new leader answers it, if
+// there is one, and the route in that answer moves the stalled requests. They
+// thus leave a failed leader as soon as the election ends, and never repeat on
+// a busy one.
+
+// isStalled reports whether connection has served nothing for a check interval.
+func (c *Client) isStalled(connection *connection, now time.Duration) bool {
+	return connection.unservedSince != 0 && now-connection.unservedSince >= c.getCheckInterval()
+}
+
+// getCheckInterval returns the time between two checks of an unanswered attempt.
+func (c *Client) getCheckInterval() time.Duration { return c.config.AttemptTimeout / 4 }
+
+// probeLeader starts at most one probe for each connection, shard and AttemptTimeout.
+func (c *Client) probeLeader(stalled *call, now time.Duration) {
+	connection, shard := stalled.connection, stalled.route.GetShard().ShardID()
+	if stalled.route == nil || stalled.suspect != nil || now < connection.nextProbeTimes[shard] ||
+		!c.budget.Withdraw(retry.CauseFailover) {
+		return
+	}
+	if connection.nextProbeTimes == nil {
+		connection.nextProbeTimes = map[ids.ShardID]time.Duration{}
+	}
+	connection.nextProbeTimes[shard] = now + c.config.AttemptTimeout
+	c.sendAttempt(&call{
+		request: &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{bytes.Clone(stalled.request.FirstKey())}}},
+		done:    func(*pb.Response) {},
+		suspect: connection.node, deadline: now + c.config.AttemptTimeout - c.getCheckInterval(), scheduleIndex: unscheduled,
+	}, now)
+}
+
+// leaveDeposedLeaders follows a change of routes.
+func (c *Client) leaveDeposedLeaders(now time.Duration) {
+	for _, call := range c.inFlight {
+		if c.isStalled(call.connection, now) && c.hasLeaderChanged(call) {
+			c.abandonAttempt(call, now)
+		}
+	}
+}
+
+// chooseProbeNode returns a connected replica other than suspect. If there is
+// none, it dials one and returns nil.
+func (p *pool) chooseProbeNode(route *pb.Route, suspect *node, now time.Duration) *node {
+	isDialing := false
+	for _, replica := range route.Shard.Replicas {
+		if n := p.byID[replica.NodeID()]; n != nil && n != suspect {
+			if n.isUsable(route.Shard.ShardID(), now) {
+				return n
+			}
+			isDialing = isDialing || n.dialing && n.expediteDial == nil
+		}
+	}
+	if !isDialing {
+		p.dialCandidate(route, now)
+	}
+	return nil
+}
