@@ -16,13 +16,19 @@ const TickInterval = 50 * time.Millisecond
 
 const (
 	heartbeatTicks = 2
-	// quorumCheckTicks is how often a leader checks that a majority answers.
+	// quorumCheckTicks is how often Raft checks that a majority answers its leader.
 	quorumCheckTicks = 20
 	// After leaderLeaseTicks of silence, a follower grants votes to others.
 	leaderLeaseTicks = 10
-	// A follower campaigns after electionTicks plus up to electionJitterTicks.
+	// The first follower campaigns after electionTicks of silence, and each
+	// other one rankTicks later. A replica that has heard no leader has no rank,
+	// and adds up to electionJitterTicks.
 	electionTicks       = 12
+	rankTicks           = 2
 	electionJitterTicks = 7
+	// A pre-vote disturbs nobody, so one that fails is repeated after
+	// preVoteRetryTicks. The delay doubles up to electionTicks.
+	preVoteRetryTicks = 3
 	// A campaign that outlasts its timeout widens the next one's jitter, up to
 	// maxElectionBackoff times, so that slow disks still finish an election.
 	maxElectionBackoff = 8
@@ -45,12 +51,16 @@ type election struct {
 	elapsedTicks int
 	timeoutTicks int
 	failedCount  uint64
+	// retryTicks is the timeout of the next pre-vote.
+	retryTicks int
 }
 
-func (e *election) start(firstLeader ids.ReplicaID) {
+func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
 	r := e.replica
 	e.reset()
 	switch {
+	case isAppointed:
+		r.group.acceptAppointment()
 	case firstLeader == r.id && !r.recovery.isActive():
 		r.group.campaignAtOnce()
 	case firstLeader == 0:
@@ -70,7 +80,11 @@ func (e *election) start(firstLeader ids.ReplicaID) {
 
 func (e *election) reset() {
 	jitter := electionJitterTicks * min(1+e.failedCount, maxElectionBackoff)
-	e.elapsedTicks, e.timeoutTicks = 0, electionTicks+int(e.replica.shared.Runtime.Uint64()%jitter)
+	e.setTimeout(electionTicks + int(e.replica.shared.Runtime.Uint64()%jitter))
+}
+
+func (e *election) setTimeout(ticks int) {
+	e.elapsedTicks, e.timeoutTicks, e.retryTicks = 0, ticks, preVoteRetryTicks
 }
 
 // getRank orders the voters other than excluded. The order differs between
@@ -103,7 +117,8 @@ func (e *election) campaignAfter(delay time.Duration, isNeeded func() bool) {
 
 func (e *election) campaign() {
 	r := e.replica
-	e.reset()
+	e.elapsedTicks, e.timeoutTicks = 0, e.retryTicks+int(r.shared.Runtime.Uint64()%uint64(e.retryTicks))
+	e.retryTicks = min(2*e.retryTicks, electionTicks)
 	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() {
 		r.shared.Counters.Campaigns.Add(1)
 		_ = r.group.raft.Campaign() // never fails
@@ -132,7 +147,7 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		e.failedCount = 0
-		e.reset()
+		e.setTimeout(electionTicks + rankTicks*e.getRank(ids.ReplicaID(message.GetFrom())))
 		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex
 		if quiesce && isCurrent && !r.recovery.isActive() && !split.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
 			r.quiescent.Store(true)

@@ -23,6 +23,10 @@ const (
 	// currentLagBytes of log and currentLagTicks of time.
 	currentLagBytes = 2 << 20
 	currentLagTicks = 10
+	// A leader steps down once a majority has been silent for isolationTimeout,
+	// and then for maxIsolatedTicks more, which a pause of its own does not count.
+	isolationTimeout = 200 * time.Millisecond
+	maxIsolatedTicks = 12
 	// probeInterval separates the probes that heartbeat responses cause.
 	probeInterval = 200 * time.Millisecond
 )
@@ -32,7 +36,8 @@ type followers struct {
 	leader *leader
 	byID   map[ids.ReplicaID]*follower
 	// tickCommits holds the commit index at each recent tick, newest first.
-	tickCommits [currentLagTicks]ids.Index
+	tickCommits   [currentLagTicks]ids.Index
+	isolatedTicks int
 }
 
 type follower struct {
@@ -105,6 +110,20 @@ func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
 func (f *followers) tick() {
 	copy(f.tickCommits[1:], f.tickCommits[:])
 	f.tickCommits[0] = f.leader.group.commit
+	f.checkQuorum()
+}
+
+// checkQuorum deposes a leader that is cut off. Raft's own check takes one to
+// two periods, and until then clients wait, as do followers that still hear the
+// leader. It remains the only check during a move, when a quorum is no simple majority.
+func (f *followers) checkQuorum() {
+	l := f.leader
+	if f.isolatedTicks++; f.hasHeardMajority(isolationTimeout) || l.replica.applied.Shard.IsMoving() {
+		f.isolatedTicks = 0
+	} else if f.isolatedTicks >= maxIsolatedTicks {
+		l.group.stepLocal(raftpb.MsgCheckQuorum, 0) // forgets who answered before
+		l.group.stepLocal(raftpb.MsgCheckQuorum, 0)
+	}
 }
 
 func (f *followers) isResponsive(id ids.ReplicaID) bool {

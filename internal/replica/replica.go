@@ -96,11 +96,7 @@ func Start(shared *Shared, options Options) *Replica {
 	r.queue.Post(func() {
 		r.applier.install(options.Store, options.State, func() {})
 		r.recovery.start(record)
-		if isAppointed {
-			r.group.acceptAppointment()
-		} else {
-			r.election.start(options.FirstLeader)
-		}
+		r.election.start(options.FirstLeader, isAppointed)
 	})
 	return r
 }

@@ -1,0 +1,37 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestSuccessorOfSilentLeaderIsElectedInTime(t *testing.T) {
+	type fault struct {
+		inject func(*scenario)
+		limit  time.Duration
+	}
+	faults := map[string]fault{
+		"isolated": {func(s *scenario) { s.Network.Isolate(s.leader) }, 900 * time.Millisecond},
+		"first pre-votes lost": {func(s *scenario) {
+			s.Network.Isolate(s.leader)
+			s.After(750*time.Millisecond, s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote)).Release)
+		}, 1400 * time.Millisecond},
+		// The followers still hear the leader, so they campaign only after it steps down.
+		"receives nothing": {func(s *scenario) {
+			s.Network.Block(s.follower, s.leader)
+			s.Network.Block(s.other, s.leader)
+		}, 1700 * time.Millisecond},
+	}
+	runScenarios(t, faults, func(s *scenario, f fault) {
+		s.StartWorkload()
+		s.RunFor(time.Duration(s.Rand().Int64N(int64(time.Second))))
+		f.inject(s)
+		start := s.Elapsed()
+		s.waitForLeader(s.parentID, s.follower, s.other)
+		s.Logf("elected after %v", (s.Elapsed() - start).Milliseconds())
+		s.Less(s.Elapsed()-start, f.limit)
+		s.Network.Heal()
+	})
+}
