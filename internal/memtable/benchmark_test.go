@@ -25,7 +25,7 @@ func BenchmarkTableLifeCycle(b *testing.B) {
 	}
 	output := make([]byte, len(value))
 	for b.Loop() {
-		table, sortedKeyCount := New(rowCount/2), 0
+		table := New(rowCount / 2)
 		var view View
 		for first := 0; first < rowCount; first += entryRowCount {
 			measure("put", func() {
@@ -34,11 +34,8 @@ func BenchmarkTableLifeCycle(b *testing.B) {
 				}
 				view = table.Commit()
 			})
-			if table.KeyCount()-sortedKeyCount >= RunKeyCount {
-				sortedKeyCount = table.KeyCount()
-				measure("sort", view.Sort)
-			}
 		}
+		measure("sort", view.Sort)
 		measure("merge", func() {
 			cursor := NewCursor([]View{view}, nil, []byte{0xff})
 			for key, value := cursor.Next(); key != nil; key, value = cursor.Next() {

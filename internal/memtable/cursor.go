@@ -2,13 +2,12 @@ package memtable
 
 import (
 	"bytes"
-	"slices"
+
+	"github.com/finchline/splitkv/internal/prefetch"
 )
 
-const (
-	cacheLineBytes     = 64
-	maxPrefetchedBytes = 8 * cacheLineBytes
-)
+// maxPrefetchedBytes is the length after which the processor prefetches a value by itself.
+const maxPrefetchedBytes = 512
 
 // Cursor iterates in key order over the union of several views.
 type Cursor struct {
@@ -19,7 +18,6 @@ type Cursor struct {
 	lastKey    []byte
 	batch      []cursorRow // the rows of batchArray that Next has not returned
 	batchArray [batchRowCount]cursorRow
-	prefetched byte // keeps the compiler from removing prefetching loads
 }
 
 type runCursor struct {
@@ -38,14 +36,14 @@ type cursorRow struct {
 func NewCursor(views []View, start, end []byte) *Cursor {
 	c := &Cursor{views: views, end: end}
 	for viewIndex, view := range views {
-		for _, run := range view.sortRuns() {
-			index, _ := slices.BinarySearchFunc(run, start, func(p position, start []byte) int {
-				return bytes.Compare(view.table.loadKey(p), start)
-			})
-			if index < len(run) {
-				c.heap = append(c.heap, &runCursor{view.table.loadKey(run[index]), run[index:], viewIndex})
+		view.visitRuns(start, end, func(run []position) {
+			if len(run) == 0 {
+				return
 			}
-		}
+			if key := view.table.loadKey(run[0]); bytes.Compare(key, end) < 0 {
+				c.heap = append(c.heap, &runCursor{key, run, viewIndex})
+			}
+		})
 	}
 	for index := len(c.heap)/2 - 1; index >= 0; index-- {
 		c.siftDown(index)
@@ -73,7 +71,12 @@ func (c *Cursor) fillBatch() {
 		// A run may hold keys that are newer than its view.
 		if p := minimum.positions[0]; p <= view.lastKey && !bytes.Equal(minimum.key, c.lastKey) {
 			c.lastKey = minimum.key
-			batch = append(batch, cursorRow{minimum.key, view.findVersion(view.table.keys.load(p))})
+			version := view.findVersion(view.table.keys.load(p))
+			prefetch.Value(&version[0])
+			batch = append(batch, cursorRow{minimum.key, version})
+		}
+		if len(minimum.positions) > prefetchDistance {
+			view.table.prefetchKey(minimum.positions[prefetchDistance])
 		}
 		if minimum.positions = minimum.positions[1:]; len(minimum.positions) > 0 {
 			minimum.key = view.table.loadKey(minimum.positions[0])
@@ -83,17 +86,11 @@ func (c *Cursor) fillBatch() {
 		c.siftDown(0)
 	}
 	// Values in key order are scattered in memory. Here their misses overlap.
-	var sum byte
-	for _, row := range batch {
-		sum += row.version[0]
-	}
 	for _, row := range batch {
 		value := getPayload(row.version)
-		for offset := min(len(value), maxPrefetchedBytes) - 1; offset >= 0; offset -= cacheLineBytes {
-			sum += value[offset]
-		}
+		prefetch.Bytes(value[:min(len(value), maxPrefetchedBytes)])
 	}
-	c.batch, c.prefetched = batch, sum
+	c.batch = batch
 }
 
 func (c *Cursor) siftDown(index int) {

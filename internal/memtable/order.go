@@ -2,114 +2,92 @@ package memtable
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
-// RunKeyCount is the number of keys that are sorted together. They fit in a
-// core's cache.
-const RunKeyCount = 16384
+// A cursor reads each unsorted key. From minSortCount of them on, a background
+// Sort is worthwhile, and beyond maxUnsortedCount the cursor calls Sort itself.
+const (
+	minSortCount     = 64
+	maxUnsortedCount = 4096
+	// runGrowthFactor is the least ratio of a run's length to the next one's.
+	runGrowthFactor = 4
+)
 
-// order holds every key up to last, in sorted runs.
+// order is built only on demand, so a table that nothing scans is sorted once,
+// by its flush.
 type order struct {
-	mu   sync.Mutex
-	last position
-	runs [][]position // immutable: a change replaces the outer slice
+	mu          sync.Mutex // held by Sort
+	sorted      atomic.Pointer[sortedKeys]
+	isScheduled atomic.Bool
 }
 
-// Sort orders the keys that no earlier call has ordered. A Cursor does so on
-// demand; calling Sort in the background bounds that delay.
-func (v View) Sort() { v.sortRuns() }
+// sortedKeys holds the first keyCount keys of a table, in sorted runs. It is immutable.
+type sortedKeys struct {
+	runs     [][]position
+	keyCount int
+	last     position
+}
 
-func (v View) sortRuns() [][]position {
-	if v.lastKey == 0 {
-		return nil
+// ScheduleSort passes Sort to schedule if that would make later cursors faster,
+// unless such a call is pending.
+func (v View) ScheduleSort(schedule func(task func())) {
+	if v.keyCount < minSortCount {
+		return
 	}
+	if o := &v.table.order; v.keyCount-o.sorted.Load().keyCount >= minSortCount && !o.isScheduled.Swap(true) {
+		schedule(func() {
+			v.Sort()
+			o.isScheduled.Store(false)
+		})
+	}
+}
+
+// Sort orders the keys that no earlier call has ordered.
+func (v View) Sort() {
 	o := &v.table.order
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	if o.last >= v.lastKey {
-		return o.runs
+	sorted := o.sorted.Load()
+	if sorted.keyCount >= v.keyCount {
+		return
 	}
-	runs := slices.Clone(o.runs)
-	var pending []position
-	for p := range v.walkKeys(o.last) {
-		// The margin keeps a slightly late call from leaving a short run.
-		if pending = append(pending, p); len(pending) == RunKeyCount*5/4 || p == v.lastKey {
-			runs, pending = v.table.appendRun(runs, pending), nil
-		}
+	runs, run := sorted.runs, make([]position, 0, v.keyCount-sorted.keyCount)
+	for p := range v.walkKeys(sorted.last) {
+		run = append(run, p)
 	}
-	o.last, o.runs = v.lastKey, runs
-	return runs
+	for len(runs) > 0 && len(runs[len(runs)-1]) < runGrowthFactor*len(run) {
+		runs, run = runs[:len(runs)-1], append(run, runs[len(runs)-1]...)
+	}
+	v.table.sortKeys(run)
+	o.sorted.Store(&sortedKeys{append(slices.Clip(runs), run), v.keyCount, v.lastKey})
 }
 
-// appendRun sorts run and appends it to runs. Frequent scans produce short
-// runs, which it merges like the digits of a binary counter.
-func (t *Table) appendRun(runs [][]position, run []position) [][]position {
-	items := make([]sortItem, len(run))
-	for index, p := range run {
-		items[index].key = p
+// visitRuns passes sorted runs that start at or after start, and together hold
+// each of the view's keys in [start, end). They may also hold newer keys.
+func (v View) visitRuns(start, end []byte, visit func(run []position)) {
+	if v.keyCount == 0 {
+		return
 	}
-	t.sortFromOffset(items, 0)
-	for index, item := range items {
-		run[index] = item.key
+	t := v.table
+	if v.keyCount-t.order.sorted.Load().keyCount > maxUnsortedCount {
+		v.Sort()
 	}
-	for len(runs) > 0 {
-		last := runs[len(runs)-1]
-		if len(last) > 2*len(run) || len(last) > RunKeyCount/2 {
-			break
+	sorted := t.order.sorted.Load()
+	for _, run := range sorted.runs {
+		index, _ := slices.BinarySearchFunc(run, start, func(p position, start []byte) int {
+			return bytes.Compare(t.loadKey(p), start)
+		})
+		visit(run[index:])
+	}
+	var unsorted []position
+	for p, entry := range v.walkKeys(sorted.last) {
+		if key := getPayload(entry); bytes.Compare(key, start) >= 0 && bytes.Compare(key, end) < 0 {
+			unsorted = append(unsorted, p)
 		}
-		runs, run = runs[:len(runs)-1], t.mergeRuns(last, run)
 	}
-	return append(runs, run)
-}
-
-// sortItem holds 8 bytes of a key, padded with zeros, so that a comparison
-// need not load the key.
-type sortItem struct {
-	digit uint64
-	key   position
-	width uint32 // the bytes of digit that are not padding
-}
-
-func compareItems(a, b sortItem) int {
-	if a.digit != b.digit {
-		return cmp.Compare(a.digit, b.digit)
-	}
-	return int(a.width) - int(b.width)
-}
-
-// sortFromOffset sorts distinct keys that are equal before offset.
-func (t *Table) sortFromOffset(items []sortItem, offset int) {
-	for index := range items {
-		var digit [8]byte
-		items[index].width = uint32(copy(digit[:], t.loadKey(items[index].key)[offset:]))
-		items[index].digit = binary.BigEndian.Uint64(digit[:])
-	}
-	slices.SortFunc(items, compareItems)
-	for len(items) > 0 {
-		tieCount := 1
-		for tieCount < len(items) && compareItems(items[0], items[tieCount]) == 0 {
-			tieCount++
-		}
-		if tieCount > 1 {
-			t.sortFromOffset(items[:tieCount], offset+8)
-		}
-		items = items[tieCount:]
-	}
-}
-
-func (t *Table) loadKey(p position) []byte { return getPayload(t.keys.load(p)) }
-
-func (t *Table) mergeRuns(a, b []position) []position {
-	merged := make([]position, 0, len(a)+len(b))
-	for len(a) > 0 && len(b) > 0 {
-		if bytes.Compare(t.loadKey(a[0]), t.loadKey(b[0])) > 0 {
-			a, b = b, a
-		}
-		merged, a = append(merged, a[0]), a[1:]
-	}
-	return append(append(merged, a...), b...)
+	t.sortKeys(unsorted)
+	visit(unsorted)
 }

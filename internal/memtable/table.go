@@ -20,6 +20,8 @@ import (
 	"math/bits"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/finchline/splitkv/internal/prefetch"
 )
 
 const (
@@ -47,7 +49,6 @@ type Table struct {
 	keyCount         int
 	expectedKeyCount int
 	batch            []pendingRow
-	prefetched       byte // keeps the compiler from removing prefetching loads
 }
 
 // pendingRow is a version that its key does not point to yet.
@@ -84,6 +85,7 @@ func (v version) previous() position      { return position(binary.LittleEndian.
 func New(expectedKeyCount int) *Table {
 	t := &Table{expectedKeyCount: expectedKeyCount}
 	t.slots.Store(new([]atomic.Uint64))
+	t.order.sorted.Store(&sortedKeys{})
 	return t
 }
 
@@ -99,7 +101,9 @@ func (t *Table) ByteCount() int64 {
 // before Commit. A table holds at least 2 GiB, and Put panics when it is full.
 func (t *Table) Put(key, value []byte) {
 	setPayload(t.versions.allocate(headerBytes+len(value)), value)
-	if t.batch = append(t.batch, pendingRow{key, hashKey(key), t.versions.last}); len(t.batch) == batchRowCount {
+	hash := hashKey(key)
+	t.prefetchSlot(hash)
+	if t.batch = append(t.batch, pendingRow{key, hash, t.versions.last}); len(t.batch) == batchRowCount {
 		t.indexBatch()
 	}
 }
@@ -107,7 +111,7 @@ func (t *Table) Put(key, value []byte) {
 // Commit returns the view that includes every Put so far.
 func (t *Table) Commit() View {
 	t.indexBatch()
-	return View{table: t, lastKey: t.keys.last, lastVersion: t.versions.last}
+	return View{table: t, keyCount: t.keyCount, lastKey: t.keys.last, lastVersion: t.versions.last}
 }
 
 func (t *Table) indexBatch() {
@@ -118,15 +122,10 @@ func (t *Table) indexBatch() {
 	if 2*(t.keyCount+len(t.batch)) > len(slots) {
 		slots = t.growIndex(slots)
 	}
-	// An atomic store waits for all earlier misses. These loops have none, so
-	// their loads run in parallel.
-	var entries [batchRowCount]uint64
-	for index, row := range t.batch {
-		entries[index] = slots[row.hash&uint32(len(slots)-1)].Load()
-	}
-	for index, row := range t.batch {
-		if entry := entries[index]; entry != 0 && uint32(entry>>32) == row.hash {
-			t.prefetched += t.keys.load(position(entry))[headerBytes]
+	// An atomic store waits for all earlier misses, so they must overlap before it.
+	for _, row := range t.batch {
+		if slot := slots[row.hash&uint32(len(slots)-1)].Load(); slot != 0 && uint32(slot>>32) == row.hash {
+			t.prefetchKey(position(slot))
 		}
 	}
 	for _, row := range t.batch {
@@ -165,6 +164,12 @@ func (t *Table) growIndex(old []atomic.Uint64) []atomic.Uint64 {
 
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
+func (t *Table) prefetchSlot(hash uint32) {
+	if slots := *t.slots.Load(); len(slots) > 0 {
+		prefetch.Value(&slots[hash&uint32(len(slots)-1)])
+	}
+}
+
 // findKey returns key's slot and entry, or a free slot and nil.
 func (t *Table) findKey(slots []atomic.Uint64, hash uint32, key []byte) (*atomic.Uint64, keyEntry) {
 	mask := uint32(len(slots) - 1)
@@ -185,14 +190,25 @@ func (t *Table) findKey(slots []atomic.Uint64, hash uint32, key []byte) (*atomic
 // slices that a View returns are immutable and remain valid indefinitely.
 type View struct {
 	table                *Table
+	keyCount             int
 	lastKey, lastVersion position
+}
+
+// Prefetch makes a Get of key that follows shortly faster.
+func Prefetch(views []View, key []byte) {
+	hash := hashKey(key)
+	for _, v := range views {
+		if v.keyCount > 0 {
+			v.table.prefetchSlot(hash)
+		}
+	}
 }
 
 // Get returns the value of key in the first of views that has it.
 func Get(views []View, key []byte) (value []byte, found bool) {
 	hash := hashKey(key)
 	for _, v := range views {
-		if v.lastKey == 0 {
+		if v.keyCount == 0 {
 			continue
 		}
 		if _, entry := v.table.findKey(*v.table.slots.Load(), hash, key); entry != nil {

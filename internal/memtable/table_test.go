@@ -55,6 +55,11 @@ func TestViewsMatchMaps(t *testing.T) {
 				history = append(history, state{slices.Clone(current.views), maps.Clone(current.rows)})
 			},
 			"start table": func(*rapid.T) { table, current.views = New(0), slices.Insert(current.views, 0, View{}) },
+			"sort": func(t *rapid.T) {
+				if view := history[rapid.IntRange(0, len(history)-1).Draw(t, "state")].views[0]; view.keyCount > 0 {
+					view.Sort()
+				}
+			},
 			"read": func(t *rapid.T) {
 				s := history[rapid.IntRange(0, len(history)-1).Draw(t, "state")]
 				requireRows(t, s.views, s.rows, drawKey.Draw(t, "start"), drawKey.Draw(t, "end"))
@@ -67,9 +72,11 @@ func TestViewsMatchMaps(t *testing.T) {
 func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
 	table, rows, rewritten := New(0), map[string]string{}, map[string]string{}
 	random := rand.New(rand.NewPCG(1, 1))
-	for index := range 5 * RunKeyCount {
-		key, value := fmt.Sprint("key", random.IntN(8*RunKeyCount)), fmt.Sprint(index)
-		if index%RunKeyCount < 2 {
+	const batchKeyCount = 4 * maxUnsortedCount
+	for index := range 5 * batchKeyCount {
+		key, value := fmt.Sprint("key", random.IntN(8*batchKeyCount)), fmt.Sprint(index)
+		if index%batchKeyCount < 2 {
+			table.Commit().ScheduleSort(func(sort func()) { sort() })
 			value += string(make([]byte, maxChunkBytes))
 		}
 		table.Put([]byte(key), []byte(value))
@@ -105,6 +112,7 @@ func TestReadersRaceTheWriter(t *testing.T) {
 				for index := range r.number + 1 {
 					rows[fmt.Sprint(index)] = fmt.Sprint(r.number)
 				}
+				r.view.ScheduleSort(readers.Go)
 				requireRows(t, []View{r.view}, rows, "", "a")
 			}
 		})

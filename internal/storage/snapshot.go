@@ -53,6 +53,9 @@ func (s *Snapshot) Get(storeKey []byte) ([]byte, error) {
 // Scan calls visit for each row of span in order, until visit returns false.
 // The slices are valid only during the call.
 func (s *Snapshot) Scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
+	for _, view := range s.views {
+		view.ScheduleSort(s.files.store.engine.options.Runtime.Go)
+	}
 	for _, part := range clipSpans(s.spans, span) {
 		if more, err := s.scanPart(part, visit); !more {
 			return err

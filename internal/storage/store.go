@@ -47,9 +47,8 @@ type Store struct {
 	diskBytes         atomic.Int64
 	readAmplification atomic.Int64
 
-	// Only the writer uses these fields.
-	active         *memtable.Table
-	sortedKeyCount int
+	// Only the writer uses this field.
+	active *memtable.Table
 
 	// Only the I/O queue's tasks use these fields.
 	queue           *env.Queue
@@ -149,11 +148,6 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 	s.appliedBytes += s.active.ByteCount() - previousBytes
 	s.addMemoryLocked(s.active.ByteCount() - previousBytes)
 	s.mu.Unlock()
-
-	if keyCount := s.active.KeyCount(); keyCount-s.sortedKeyCount >= memtable.RunKeyCount {
-		s.sortedKeyCount = keyCount
-		s.engine.options.Runtime.Go(view.Sort)
-	}
 	return nil
 }
 
@@ -186,8 +180,7 @@ func (s *Store) Seal(state []byte) {
 		record:    stateRecord{s.mark, bytes.Clone(state)},
 		byteCount: s.active.ByteCount(),
 	}))
-	s.active, s.sortedKeyCount = memtable.New(s.active.KeyCount()), 0
-	s.activeView = memtable.View{}
+	s.active, s.activeView = memtable.New(s.active.KeyCount()), memtable.View{}
 	// A longer list has a flush pending, which starts the next one.
 	if len(s.sealed) == 1 {
 		s.queue.Post(s.flushOldest)

@@ -1,0 +1,23 @@
+// Package prefetch starts to load memory into the processor's cache.
+//
+// A store's indexes are far larger than that cache, so most of the time of a
+// lookup is cache misses. A load blocks the instructions behind it, but a
+// prefetch does not, so dozens of misses can overlap.
+package prefetch
+
+import "unsafe"
+
+const lineBytes = 64
+
+// Value prefetches the cache line in which *pointer starts.
+func Value[T any](pointer *T) { prefetchLine(unsafe.Pointer(pointer)) }
+
+// Bytes prefetches every cache line of data.
+func Bytes(data []byte) {
+	for offset := 0; offset < len(data); offset += lineBytes {
+		Value(&data[offset])
+	}
+	if len(data) > 0 {
+		Value(&data[len(data)-1])
+	}
+}
