@@ -22,6 +22,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+
+	"github.com/finchline/splitkv/internal/prefetch"
 )
 
 // Namespace separates the keys of unrelated stores.
@@ -70,10 +72,13 @@ type shard struct {
 	chunkCount uint64
 	chunks     [][]byte // a ring; the byte at position p is in chunks[p/chunkBytes%chunkCount]
 	end        uint64   // the position of the next entry
-	buckets    []bucket // nil until the first entry
 	hitCount   uint64
 	missCount  uint64
-	_          [40]byte // pads the shard to two cache lines
+
+	// buckets has a cache line of its own, which Prefetch reads without the lock.
+	buckets  []bucket
+	isFilled atomic.Bool // buckets is set
+	_        [36]byte
 }
 
 type bucket [4]slot
@@ -98,6 +103,13 @@ func (c *Cache) NewNamespace() *Namespace { return &Namespace{id: c.lastID.Add(1
 
 // NewGeneration returns a generation greater than all earlier ones.
 func (c *Cache) NewGeneration() Generation { return Generation(c.lastID.Add(1)) }
+
+// Prefetch makes a call for key that follows shortly faster.
+func (c *Cache) Prefetch(namespace *Namespace, key []byte) {
+	if s, hash := c.findShard(namespace, key); s.isFilled.Load() {
+		prefetch.Value(s.findBucket(hash))
+	}
+}
 
 // Get returns the value of key at generation. The value is immutable.
 func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (value []byte, found bool) {
@@ -169,11 +181,15 @@ func (c *Cache) Stats() (stats Stats) {
 	return stats
 }
 
-// lockShard uses an unseeded hash, so that evictions repeat in a simulation.
+// findShard uses an unseeded hash, so that evictions repeat in a simulation.
 // Colliding keys only evict each other.
-func (c *Cache) lockShard(namespace *Namespace, key []byte) (*shard, uint64) {
+func (c *Cache) findShard(namespace *Namespace, key []byte) (*shard, uint64) {
 	hash := xxhash.Sum64(key) ^ namespace.id*0x9e3779b97f4a7c15
-	s := &c.shards[(hash>>32)*uint64(len(c.shards))>>32]
+	return &c.shards[(hash>>32)*uint64(len(c.shards))>>32], hash
+}
+
+func (c *Cache) lockShard(namespace *Namespace, key []byte) (*shard, uint64) {
+	s, hash := c.findShard(namespace, key)
 	s.mu.Lock()
 	return s, hash
 }
@@ -202,6 +218,7 @@ func (s *shard) claimSlot(hash uint64) *slot {
 	if s.buckets == nil {
 		s.buckets = make([]bucket, s.chunkCount*chunkBytes/bucketBytes)
 		s.chunks = make([][]byte, s.chunkCount)
+		s.isFilled.Store(true)
 	}
 	b := s.findBucket(hash)
 	oldest := &b[0]

@@ -67,7 +67,7 @@ func (s *Store) WriteCheckpoint(directory string, spans []keys.Span) error {
 // I/O queue.
 func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 	// A later index could list a file whose number the child gives to another.
-	index := s.shareLoadedTables()
+	index := s.acquireLastIndex()
 	child, err := s.openExcisedCheckpoint(directory, spans)
 	if err == nil {
 		child.replaceLastIndex(index)

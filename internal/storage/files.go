@@ -9,9 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/rowcache"
 	"github.com/finchline/splitkv/internal/tableindex"
 )
+
+// minPreloadedTables is the size of a large store's files, in multiples of Options.TableBytes.
+const minPreloadedTables = 2
 
 // fileSet is the content of Pebble between two ingestions. Compactions change
 // the tables, but not that content.
@@ -48,11 +52,13 @@ func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fi
 }
 
 // renewIndex replaces the table index of a store that has one, so that the
-// files which compactions have deleted get closed.
+// files which compactions have deleted get closed. A large store keeps its
+// index loaded even without reads, because loading it would stall a new leader.
 func (s *Store) renewIndex() {
+	isLarge := s.FileBytes() >= minPreloadedTables*s.engine.options.TableBytes
 	s.mu.Lock()
 	// While an ingestion is unpublished, its flush calls renewIndex later.
-	if s.lastIndex == nil || s.onClosed != nil || s.files.ingestCount != s.ingestCount {
+	if s.lastIndex == nil && !isLarge || s.onClosed != nil || s.files.ingestCount != s.ingestCount {
 		s.mu.Unlock()
 		return
 	}
@@ -60,39 +66,46 @@ func (s *Store) renewIndex() {
 	files := s.files
 	files.referenceCount.Add(1)
 	s.mu.Unlock()
-	files.indexOnce.Do(files.buildIndex)
+	if index := files.getIndex(); index != nil {
+		index.Preload(func() {})
+	}
 	files.releaseBlocking()
 	previous.releaseBlocking()
 }
 
 // LoadTableIndex prepares fast reads of all current files in the background,
-// and then calls done. Without it, a file is prepared after its first read.
+// and then calls done. Without it, the first read of a file prepares it.
 func (s *Store) LoadTableIndex(done func()) error {
 	snapshot, err := s.Snapshot()
 	if err != nil {
 		return err
 	}
 	defer snapshot.files.releaseBlocking()
-	if snapshot.files.indexOnce.Do(snapshot.files.buildIndex); snapshot.files.index == nil {
-		done()
+	if index := snapshot.files.getIndex(); index != nil {
+		index.Preload(done)
 	} else {
-		snapshot.files.index.LoadAll(done)
+		done()
 	}
 	return nil
+}
+
+func (f *fileSet) getIndex() *tableindex.Index {
+	f.indexOnce.Do(f.buildIndex)
+	return f.index
 }
 
 func (f *fileSet) buildIndex() {
 	s := f.store
 	levels, err := s.db.SSTables()
 	s.mu.Lock()
-	isCurrent, previous := s.ingestCount == f.ingestCount, s.lastIndex
-	if previous != nil {
-		previous.Acquire()
-		defer previous.Release()
-	}
+	isCurrent := s.ingestCount == f.ingestCount
 	s.mu.Unlock()
 	if err != nil || !isCurrent {
 		return
+	}
+	previous := s.acquireLastIndex()
+	if previous != nil {
+		defer previous.Release()
 	}
 	f.index = s.engine.tableLoader.NewIndex(s.directory, levels, previous)
 	f.index.Acquire()
@@ -110,17 +123,15 @@ func (s *Store) replaceLastIndex(index *tableindex.Index) {
 	}
 }
 
-// shareLoadedTables returns nil if the store has no table index.
-func (s *Store) shareLoadedTables() *tableindex.Index {
+// acquireLastIndex returns nil if the store has no table index.
+func (s *Store) acquireLastIndex() *tableindex.Index {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.lastIndex == nil {
-		return nil
+	if s.lastIndex != nil {
+		s.lastIndex.Acquire()
 	}
-	return s.lastIndex.ShareLoaded()
+	return s.lastIndex
 }
-
-var blockReaderPool = sync.Pool{New: func() any { return new(tableindex.BlockReader) }}
 
 // get returns an immutable value. An absent row is not cached, because the
 // filters prove its absence for about the cost of a cache hit.
@@ -129,22 +140,14 @@ func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, e
 	if value, found := cache.Get(namespace, f.generation, storeKey); found {
 		return value, nil
 	}
-	retain := func(value []byte) []byte {
-		if value == nil {
-			return nil
+	var retained []byte
+	retain := func(value []byte) {
+		if retained = cache.Fill(&f.store.cacheGate, namespace, f.generation, storeKey, value); retained == nil {
+			retained = bytes.Clone(value)
 		}
-		if cached := cache.Fill(&f.store.cacheGate, namespace, f.generation, storeKey, value); cached != nil {
-			return cached
-		}
-		return bytes.Clone(value)
 	}
-
-	if f.indexOnce.Do(f.buildIndex); f.index != nil {
-		reader := blockReaderPool.Get().(*tableindex.BlockReader)
-		defer blockReaderPool.Put(reader)
-		if value, ok := f.index.Get(reader, storeKey); ok {
-			return retain(value), nil
-		}
+	if index := f.getIndex(); index != nil && index.Get(storeKey, retain) {
+		return retained, nil
 	}
 	f.store.engine.pebbleGetCount.Add(1)
 	value, closer, err := f.reader.Get(storeKey)
@@ -154,7 +157,28 @@ func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, e
 	if err != nil {
 		return nil, err
 	}
-	return retain(value), closer.Close()
+	retain(value)
+	return retained, closer.Close()
+}
+
+// scan calls visit for each row of span in order, until visit returns false.
+func (f *fileSet) scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
+	if index := f.getIndex(); index != nil {
+		var ok bool
+		if span.Start, ok = index.Scan(span.Start, span.End, visit); ok {
+			return nil
+		}
+	}
+	iterator, err := f.reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
+	if err != nil {
+		return err
+	}
+	for hasRow := iterator.First(); hasRow; hasRow = iterator.Next() {
+		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
+			break
+		}
+	}
+	return iterator.Close() // returns the iterator's error
 }
 
 // release does not block. Closing a Pebble snapshot may wait for a manifest sync.

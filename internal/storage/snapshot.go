@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
-
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/memtable"
 	"github.com/finchline/splitkv/internal/rowcache"
@@ -38,6 +36,13 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // Mark returns the log position that the snapshot reflects.
 func (s *Snapshot) Mark() Mark { return s.mark }
 
+// Prefetch makes a Get of storeKey that follows shortly faster. Prefetching a
+// batch of keys first overlaps their cache misses.
+func (s *Snapshot) Prefetch(storeKey []byte) {
+	memtable.Prefetch(s.views, storeKey)
+	s.files.store.engine.rowCache.Prefetch(s.namespace, storeKey)
+}
+
 // Get returns the value of storeKey, or nil if there is none. The value is
 // immutable and remains valid after Close.
 func (s *Snapshot) Get(storeKey []byte) ([]byte, error) {
@@ -65,35 +70,31 @@ func (s *Snapshot) Scan(span keys.Span, visit func(key, value []byte) (more bool
 }
 
 func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) (more bool, err error) {
-	iterator, err := s.files.reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if err != nil {
-		return false, err
-	}
-	defer iterator.Close() // Close repeats the iterator's error
 	cursor := memtable.NewCursor(s.views, span.Start, span.End)
 	memoryKey, memoryValue := cursor.Next()
-	for hasFileRow := iterator.First(); ; {
-		order := -1 // of the memory row against the file row
-		switch {
-		case !hasFileRow && (memoryKey == nil || iterator.Error() != nil):
-			return iterator.Error() == nil, iterator.Error()
-		case memoryKey == nil:
-			order = 1
-		case hasFileRow:
-			order = bytes.Compare(memoryKey, iterator.Key())
-		}
-		if order <= 0 {
-			if len(memoryValue) > 0 && !visit(memoryKey, memoryValue) {
-				return false, nil
+	more = true
+	// visitMemoryRows passes the memory rows through limit, and reports whether limit was among them.
+	visitMemoryRows := func(limit []byte) (hasLimit bool) {
+		for more && !hasLimit && memoryKey != nil {
+			order := bytes.Compare(memoryKey, limit)
+			if order > 0 {
+				break
 			}
+			hasLimit, more = order == 0, len(memoryValue) == 0 || visit(memoryKey, memoryValue)
 			memoryKey, memoryValue = cursor.Next()
-		} else if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
-			return false, err
 		}
-		if order >= 0 {
-			hasFileRow = iterator.Next()
-		}
+		return hasLimit
 	}
+	if err := s.files.scan(span, func(key, value []byte) bool {
+		if isReplaced := visitMemoryRows(key); more && !isReplaced {
+			more = visit(key, value)
+		}
+		return more
+	}); err != nil {
+		return false, err
+	}
+	visitMemoryRows(span.End)
+	return more, nil
 }
 
 // Close releases the snapshot. It must be called once.

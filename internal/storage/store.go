@@ -85,13 +85,14 @@ type sealedTables struct {
 	isInherited bool
 }
 
-// SetHooks must be called once. It reports at once the events that the store
+// SetHooks puts the store into service, and must be called once. It reports at once the events that the store
 // had before the call: corruption, and the first flush of a split's child.
 func (s *Store) SetHooks(hooks Hooks) {
 	s.mu.Lock()
 	s.hooks = hooks
 	hasFlushed, mark, corruption := s.inherited && s.inheriting == nil, s.durable.mark, s.corruption
 	s.mu.Unlock()
+	s.engine.options.Runtime.Go(s.renewIndex)
 	if hasFlushed && hooks.OnDurable != nil {
 		hooks.OnDurable(mark)
 	}

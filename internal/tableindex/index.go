@@ -1,132 +1,131 @@
-// Package tableindex reads single keys directly from Pebble's table files.
+// Package tableindex reads rows directly from Pebble's table files.
 //
 // Every conditional write reads its key first. Pebble opens an iterator on one
-// table of each level for that read, and takes locks and reference counts in
-// two shared caches for each. An Index instead keeps each table's Bloom filter
-// and block index in memory, about 1.5% of the table's size. It proves a key
-// absent with one cache line per level, and reads a present key with one
-// system call.
+// table of each level for a read, and takes locks and reference counts in two
+// shared caches for each. An Index instead keeps each table's Bloom filter and
+// block index in memory, under 1% of the table's size. It proves a key absent
+// with one cache line per level, and reads a block with one system call.
 //
-// An Index is only a shortcut. If a table is not loaded yet, is damaged or
+// An Index is only a shortcut. If a table does not fit in memory, is damaged or
 // holds anything unexpected, it declines, and the caller asks Pebble.
 // It supports databases that hold only sets and point deletions.
 package tableindex
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
+	"sort"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// Index reads the newest row of a key in one version of a Pebble database.
-// It is safe for concurrent use.
+// Index reads the newest rows in one version of a Pebble database. It is safe
+// for concurrent use.
 type Index struct {
-	loader *Loader
-	// runs is ordered from newest to oldest. Each is disjoint and in key order.
-	runs           [][]boundedTable
-	tables         map[string]*table // by file name
+	loader    *Loader
+	directory string
+	// intervals divide the key space at every bound of a table, so one search
+	// finds the tables of a key in all levels. The first starts at the empty key.
+	intervals      []interval
+	tables         []*table // in order of file number
 	referenceCount atomic.Int64
 }
 
-// boundedTable is the part of a file that is live: the keys in [start, end).
-type boundedTable struct {
-	start, end []byte
-	table      *table
+type interval struct {
+	start  []byte
+	tables []*table // newest first; those that are live in the whole interval
 }
 
 // NewIndex returns an index, with one reference, of the tables that
-// DB.SSTables listed for the database in directory. It shares loaded tables
-// with previous, which is nil, an index of the same open database, or the
-// result of ShareLoaded.
+// DB.SSTables listed for the database in directory. It shares tables with
+// previous, which is nil or an index in which no file number names another
+// file: one of the same open database, or of the source of its checkpoint
+// before that was taken.
 func (l *Loader) NewIndex(directory string, levels [][]pebble.SSTableInfo, previous *Index) *Index {
-	x := &Index{loader: l, tables: map[string]*table{}}
-	x.referenceCount.Store(1)
-	for level, infos := range levels {
-		var run []boundedTable
-		for _, info := range infos {
-			name := info.BackingSSTNum.String() + ".sst"
-			if x.tables[name] == nil {
-				var t *table
-				if previous != nil {
-					t = previous.tables[name]
-				}
-				t = cmp.Or(t, &table{loader: l, directory: directory, name: name})
-				t.referenceCount.Add(1)
-				x.tables[name] = t
-			}
-			end := slices.Clip(info.Largest.UserKey)
-			if !info.Largest.IsExclusiveSentinel() {
-				end = append(end, 0)
-			}
-			run = append(run, boundedTable{info.Smallest.UserKey, end, x.tables[name]})
-		}
-		if level == 0 {
-			x.runs = divideLevelZero(run)
-		} else if len(run) > 0 {
-			x.runs = append(x.runs, run)
-		}
+	var infos []pebble.SSTableInfo // newest first
+	for _, level := range levels {
+		infos = append(infos, level...)
+		slices.Reverse(infos[len(infos)-len(level):]) // level 0 is listed oldest first
 	}
+	x := &Index{loader: l, directory: directory}
+	x.referenceCount.Store(1)
+	x.acquireTables(infos, previous)
+	x.divideKeySpace(infos)
 	return x
 }
 
-// divideLevelZero puts each of tables, which are ordered from oldest to
-// newest, in a later run than every newer table that it overlaps.
-func divideLevelZero(tables []boundedTable) (runs [][]boundedTable) {
-	for _, t := range slices.Backward(tables) {
-		depth := len(runs)
-		for ; depth > 0; depth-- {
-			run := runs[depth-1]
-			if index := searchRun(run, t.start); index < len(run) && bytes.Compare(run[index].start, t.end) < 0 {
-				break
-			}
-		}
-		if depth == len(runs) {
-			runs = append(runs, nil)
-		}
-		runs[depth] = slices.Insert(runs[depth], searchRun(runs[depth], t.start), t)
+func (x *Index) acquireTables(infos []pebble.SSTableInfo, previous *Index) {
+	numbers := make([]uint64, len(infos))
+	for index, info := range infos {
+		numbers[index] = uint64(info.BackingSSTNum)
 	}
-	return runs
+	slices.Sort(numbers)
+	for _, number := range slices.Compact(numbers) {
+		t := previous.findTable(number)
+		if t == nil {
+			t = &table{loader: x.loader, number: number}
+		}
+		t.referenceCount.Add(1)
+		x.tables = append(x.tables, t)
+	}
 }
 
-// searchRun returns the index of the first table that ends after key.
-func searchRun(run []boundedTable, key []byte) int {
-	low, high := 0, len(run)
-	for low < high {
-		if middle := (low + high) / 2; bytes.Compare(run[middle].end, key) > 0 {
-			high = middle
-		} else {
-			low = middle + 1
-		}
+func (x *Index) findTable(number uint64) *table {
+	if x == nil {
+		return nil
 	}
-	return low
+	index := sort.Search(len(x.tables), func(index int) bool { return x.tables[index].number >= number })
+	if index == len(x.tables) || x.tables[index].number != number {
+		return nil
+	}
+	return x.tables[index]
 }
 
-// ShareLoaded returns an index, with one reference, that serves only as the
-// previous index of a later checkpoint of the database. A checkpoint keeps the
-// files' names, and gives none of them to a new file. Unloaded tables are
-// omitted, because their directory may be deleted before they are loaded.
-func (x *Index) ShareLoaded() *Index {
-	shared := &Index{loader: x.loader, tables: map[string]*table{}}
-	shared.referenceCount.Store(1)
-	for name, t := range x.tables {
-		if t.loaded.Load() != nil {
-			t.referenceCount.Add(1)
-			shared.tables[name] = t
+func (x *Index) divideKeySpace(infos []pebble.SSTableInfo) {
+	bounds := [][]byte{nil}
+	for _, info := range infos {
+		bounds = append(bounds, info.Smallest.UserKey, getEndKey(info))
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	bounds = slices.CompactFunc(bounds, bytes.Equal)
+	packed := slices.Concat(bounds...) // a search touches few cache lines
+	x.intervals = make([]interval, len(bounds))
+	for index, bound := range bounds {
+		x.intervals[index].start, packed = packed[:len(bound):len(bound)], packed[len(bound):]
+	}
+	for _, info := range infos {
+		t := x.findTable(uint64(info.BackingSSTNum))
+		for index, end := x.findInterval(info.Smallest.UserKey), x.findInterval(getEndKey(info)); index < end; index++ {
+			x.intervals[index].tables = append(x.intervals[index].tables, t)
 		}
 	}
-	return shared
 }
 
-// LoadAll starts to load every table, and calls done from the loader's task
-// once it has tried them all.
-func (x *Index) LoadAll(done func()) {
-	for _, run := range x.runs {
-		for _, t := range run {
-			t.table.getLoaded()
+// getEndKey returns the exclusive end of the part of a file that is live.
+func getEndKey(info pebble.SSTableInfo) []byte {
+	if info.Largest.IsExclusiveSentinel() {
+		return info.Largest.UserKey
+	}
+	return append(slices.Clip(info.Largest.UserKey), 0)
+}
+
+func (x *Index) findInterval(key []byte) int {
+	return sort.Search(len(x.intervals)-1, func(index int) bool { return bytes.Compare(x.intervals[index+1].start, key) > 0 })
+}
+
+// Preload loads tables in the background while the loader's budget has room,
+// and calls done from the loader's task once it has tried them all.
+func (x *Index) Preload(done func()) {
+	for _, t := range x.tables {
+		if t.loaded.Load() == nil {
+			x.Acquire()
+			x.loader.queue.Post(func() {
+				defer x.Release()
+				if x.loader.hasRoom() {
+					t.load(x.directory)
+				}
+			})
 		}
 	}
 	x.loader.queue.Post(done)
@@ -142,42 +141,4 @@ func (x *Index) Release() {
 			t.release()
 		}
 	}
-}
-
-// Get returns the value of key, or nil if it has none. The value is valid
-// until reader is used again. If ok is false, the caller must ask Pebble.
-func (x *Index) Get(reader *BlockReader, key []byte) (value []byte, ok bool) {
-	type candidate struct {
-		table       *loadedTable // nil if it is not loaded
-		line        *[lineBytes]byte
-		missingBits uint64
-	}
-	p := newProbe(xxhash.Sum64(key))
-	candidates := make([]candidate, 0, 24)
-	for _, run := range x.runs {
-		if index := searchRun(run, key); index < len(run) && bytes.Compare(run[index].start, key) <= 0 {
-			c := candidate{table: run[index].table.getLoaded()}
-			if c.table != nil {
-				c.line = p.selectLine(c.table.filter)
-			}
-			candidates = append(candidates, c)
-		}
-	}
-	// No branch here depends on a line, so the cache misses overlap.
-	for index := range candidates {
-		if c := &candidates[index]; c.line != nil {
-			c.missingBits = p.findMissingBits(c.line)
-		}
-	}
-	for _, c := range candidates {
-		if c.table == nil {
-			return nil, false
-		}
-		if c.missingBits == 0 {
-			if value, found, err := c.table.get(reader, key); found || err != nil {
-				return value, err == nil
-			}
-		}
-	}
-	return nil, true
 }
