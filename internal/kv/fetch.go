@@ -9,6 +9,8 @@ import (
 type RowSource interface {
 	// Get returns nil if storeKey is absent.
 	Get(storeKey []byte) ([]byte, error)
+	// Prefetch makes a Get of storeKey that follows shortly faster.
+	Prefetch(storeKey []byte)
 	Scan(span keys.Span, visit func(storeKey, row []byte) (more bool)) error
 }
 
@@ -28,9 +30,13 @@ func Fetch(source RowSource, writes []Write) error {
 		rowCount += countRows(write.Request.Txn)
 	}
 	rows := make([]record, rowCount)
-	storeKey := make([]byte, 0, 128)
+	for index := range writes {
+		count := countRows(writes[index].Request.Txn)
+		writes[index].rows, rows = rows[:count], rows[count:]
+	}
+	visitRows(writes, func(storeKey []byte, _ *record) { source.Prefetch(storeKey) })
 	var err error
-	fetchRow := func(target *record) {
+	visitRows(writes, func(storeKey []byte, target *record) {
 		if err != nil {
 			return
 		}
@@ -38,30 +44,31 @@ func Fetch(source RowSource, writes []Write) error {
 		if row, err = source.Get(storeKey); err == nil {
 			*target, err = decodeRecord(row)
 		}
-	}
+	})
+	return err
+}
+
+// visitRows passes each row that the evaluation of writes reads.
+func visitRows(writes []Write, visit func(storeKey []byte, target *record)) {
+	storeKey := make([]byte, 0, 128)
 	for index := range writes {
 		txn := writes[index].Request.Txn
 		if txn == nil {
 			continue
 		}
-		writes[index].rows, rows = rows[:countRows(txn)], rows[countRows(txn):]
 		conditionRows, mutationRows, idempotencyRow := writes[index].splitRows()
 		for index, condition := range txn.Conditions {
-			storeKey = keys.AppendRecordKey(storeKey[:0], condition.Key)
-			fetchRow(&conditionRows[index])
+			visit(keys.AppendRecordKey(storeKey, condition.Key), &conditionRows[index])
 		}
 		for index, mutation := range txn.Mutations {
 			if readsRecord(mutation) {
-				storeKey = keys.AppendRecordKey(storeKey[:0], mutation.Key)
-				fetchRow(&mutationRows[index])
+				visit(keys.AppendRecordKey(storeKey, mutation.Key), &mutationRows[index])
 			}
 		}
 		if len(txn.IdempotencyKey) > 0 {
-			storeKey = appendIdempotencyKey(storeKey[:0], txn)
-			fetchRow(idempotencyRow)
+			visit(appendIdempotencyKey(storeKey, txn), idempotencyRow)
 		}
 	}
-	return err
 }
 
 func countRows(txn *pb.TxnRequest) int {

@@ -9,9 +9,6 @@ import (
 
 // compactionBudget limits the compactions that run on a node at once. Stores
 // that wait for it are served round-robin.
-//
-// One steady compaction disturbs requests less than a burst of several, so a
-// store may start more than baseLimit, up to limit, only as it falls behind.
 type compactionBudget struct {
 	baseLimit, limit int
 
@@ -53,24 +50,25 @@ func (b *compactionBudget) grant() {
 // compactionClient is one store's pebble.CompactionScheduler, and the
 // pebble.CompactionGrantHandle of each of its compactions.
 type compactionClient struct {
-	budget               *compactionBudget
-	getReadAmplification func() int
-	onDone               func() // called after each compaction, while the database is open
-	paused               bool   // guarded by budget.mu
+	budget *compactionBudget
+	onDone func()           // called after each compaction, while the database is open
+	demand compactionDemand // guarded by budget.mu
 
 	dbMu sync.RWMutex // ordered before Pebble's locks
 	db   pebble.DBForCompaction
 }
 
 func (c *compactionClient) canStartLocked() bool {
-	extraCount := max(c.getReadAmplification()-urgentReadAmplification+sublevelsPerCompaction, 0) / sublevelsPerCompaction
-	return !c.paused && c.budget.runningCount < min(c.budget.baseLimit+extraCount, c.budget.limit)
+	return c.budget.runningCount < min(c.demand.getLimit(c.budget.baseLimit), c.budget.limit)
 }
 
-func (c *compactionClient) setPaused(paused bool) {
+// updateDemand reports whether update lets the store start a compaction that it could not before.
+func (c *compactionClient) updateDemand(update func(*compactionDemand)) (needsGrant bool) {
 	c.budget.mu.Lock()
 	defer c.budget.mu.Unlock()
-	c.paused = paused
+	couldStart := c.canStartLocked()
+	update(&c.demand)
+	return !couldStart && c.canStartLocked()
 }
 
 func (c *compactionClient) enqueueLocked() {
@@ -122,9 +120,3 @@ func (*compactionClient) UpdateGetAllowedWithoutPermission()                {}
 func (*compactionClient) Started()                                          {}
 func (*compactionClient) MeasureCPU(pebble.CompactionGoroutineKind)         {}
 func (*compactionClient) CumulativeStats(pebble.CompactionGrantHandleStats) {}
-
-// ResumeCompactions lets a store compact after OpenStaged or CutByLink.
-func (s *Store) ResumeCompactions() {
-	s.compactions.setPaused(false)
-	s.engine.compactions.grant()
-}

@@ -61,3 +61,35 @@ func TestReadersRaceFlushesAndCompactions(t *testing.T) {
 	require.Positive(t, stats.CompactedBytes)
 	require.Positive(t, stats.RowCacheHitCount)
 }
+
+func TestLevelZeroRestsUntilScansPayForACompaction(t *testing.T) {
+	const flushCount = 16
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
+	defer engine.Close()
+	workload := storagetest.NewWorkload(1, 4<<20, 0.5)
+	store, err := engine.Create(storeDirectory, storage.Mark{}, nil, workload.WriteSeedTables(t, engine, "/"))
+	require.NoError(t, err)
+	defer storagetest.WaitForCallback(store.Close)
+	for index := ids.Index(1); index <= flushCount; index++ {
+		require.NoError(t, store.Apply(workload.AppendEffects(nil, 50), storage.Mark{Index: index}))
+		store.Seal(nil)
+		storagetest.WaitForCallback(store.PostIO)
+	}
+	require.Equal(t, flushCount, store.ReadAmplification())
+
+	resume := store.DeferCompactions()
+	snapshot, err := store.Snapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+	scan := func() {
+		for range 20_000 {
+			require.NoError(t, snapshot.Scan(keys.Span{Start: []byte("a"), End: []byte("b")}, func(_, _ []byte) bool { return true }))
+		}
+	}
+	scan()
+	require.Zero(t, engine.Stats().CompactedBytes)
+	resume()
+	require.Eventually(t, func() bool { scan(); return store.ReadAmplification() < flushCount/2 }, time.Minute, time.Millisecond)
+}

@@ -46,13 +46,13 @@ type Options struct {
 
 // Defaults of the Options that an operator can set.
 const (
-	DefaultBlockCacheBytes = 128 << 20 // serves mostly scans
+	DefaultBlockCacheBytes = 128 << 20 // serves the reads that the table index declines
 	DefaultRowCacheBytes   = 512 << 20
-	DefaultTableIndexBytes = 2 << 30 // covers about 130 GB of tables
+	DefaultTableIndexBytes = 2 << 30 // covers about 250 GB of tables
 )
 
 const (
-	defaultTableBytes  = 64 << 20
+	defaultTableBytes  = 128 << 20
 	defaultMemoryBytes = 1 << 30
 	maxOpenFileCount   = 8192
 	maxCompactionCount = 4
@@ -193,10 +193,11 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 		queue:     env.NewQueue(e.options.Runtime),
 		active:    memtable.New(0),
 		namespace: e.rowCache.NewNamespace(),
+
+		cancelIdleTimeout: func() {},
 	}
 	s.compactions = &compactionClient{
-		budget: e.compactions, getReadAmplification: s.ReadAmplification, onDone: s.completeCompaction,
-		paused: mode.pauseCompactions,
+		budget: e.compactions, onDone: s.completeCompaction, demand: compactionDemand{isPaused: mode.pauseCompactions},
 	}
 	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
 		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,7 @@ func (s *Store) ingest(paths []string) error {
 	s.mu.Lock()
 	s.ingestCount++
 	s.mu.Unlock()
+	s.markBusy()
 	return s.db.Ingest(context.Background(), paths)
 }
 
@@ -103,6 +105,12 @@ func (f *fileSet) buildIndex() {
 	if err != nil || !isCurrent {
 		return
 	}
+	for level := range levels {
+		// Each flush adds a table that holds only the state.
+		levels[level] = slices.DeleteFunc(levels[level], func(info pebble.SSTableInfo) bool {
+			return !rowSpan.Contains(info.Smallest.UserKey)
+		})
+	}
 	previous := s.acquireLastIndex()
 	if previous != nil {
 		defer previous.Release()
@@ -163,6 +171,7 @@ func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, e
 
 // scan calls visit for each row of span in order, until visit returns false.
 func (f *fileSet) scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
+	f.store.countScan()
 	if index := f.getIndex(); index != nil {
 		var ok bool
 		if span.Start, ok = index.Scan(span.Start, span.End, visit); ok {

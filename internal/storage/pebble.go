@@ -32,9 +32,9 @@ func newTuningOptions() *pebble.Options {
 		DisableWAL:                 true,
 		MemTableSize:               32 << 10, // never written
 		BytesPerSync:               bytesPerSync,
-		MaxManifestFileSize:        1 << 20, // a checkpoint copies the manifest
-		L0CompactionThreshold:      20,      // Pebble compacts at half as many sublevels
-		L0StopWritesThreshold:      1 << 20, // Pressure limits writes instead
+		MaxManifestFileSize:        1 << 20,                // a checkpoint copies the manifest
+		L0CompactionThreshold:      2 * minCompactionDepth, // Pebble compacts at half as many sublevels
+		L0StopWritesThreshold:      1 << 20,                // Pressure limits writes instead
 		LBaseMaxBytes:              512 << 20,
 		CompactionConcurrencyRange: func() (int, int) { return maxCompactionCount, maxCompactionCount },
 	}
@@ -73,7 +73,7 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if info.Err != nil {
-				s.compactions.setPaused(true)
+				s.compactions.updateDemand(func(d *compactionDemand) { d.isPaused = true })
 				e.options.Runtime.After(compactionRetryDelay, s.ResumeCompactions)
 			} else if info.Reason != "move" {
 				for _, table := range info.Output.Tables {

@@ -10,16 +10,6 @@ const (
 	maxSealedCount = 8
 )
 
-// Limits on read amplification, in level-0 sublevels.
-const (
-	// HealthyReadAmplification is the most that causes no Pressure.
-	HealthyReadAmplification = 28
-	maxReadAmplification     = 48
-	// From urgentReadAmplification on, each sublevelsPerCompaction allow one more compaction.
-	urgentReadAmplification = 20
-	sublevelsPerCompaction  = 3
-)
-
 // IsBacklogged reports whether the caller must stop applying until OnDurable.
 func (s *Store) IsBacklogged() bool {
 	s.mu.Lock()
@@ -58,11 +48,6 @@ func (s *Store) FileBytes() int64 { return s.diskBytes.Load() }
 // DiskBytes estimates the size of the store once its memory tables are flushed.
 func (s *Store) DiskBytes() int64 { return s.FileBytes() + s.MemoryBytes() }
 
-func (s *Store) completeCompaction() {
-	s.updateDiskStats()
-	s.renewIndex()
-}
-
 func (s *Store) updateDiskStats() {
 	if !s.opened.Load() {
 		return // a compaction ended before openStore did
@@ -71,7 +56,12 @@ func (s *Store) updateDiskStats() {
 	defer s.statsMu.Unlock()
 	metrics := s.db.Metrics()
 	s.diskBytes.Store(metrics.Total().TablesSize)
-	if !s.engine.options.Deterministic {
-		s.readAmplification.Store(int64(metrics.Levels[0].Sublevels))
+	if s.engine.options.Deterministic {
+		return
 	}
+	levelZero := metrics.Levels[0]
+	s.readAmplification.Store(int64(levelZero.Sublevels))
+	s.raiseDemand(func(d *compactionDemand) {
+		d.depth, d.levelZeroBytes, d.lowerBytes = int(levelZero.Sublevels), levelZero.TablesSize, s.FileBytes()-levelZero.TablesSize
+	})
 }

@@ -51,11 +51,12 @@ type Store struct {
 	active *memtable.Table
 
 	// Only the I/O queue's tasks use these fields.
-	queue           *env.Queue
-	observer        FlushObserver
-	observedSpans   []keys.Span
-	flushRetryCount int
-	flushBounds     [][]byte // in order; where the next flush prefers to end files
+	queue             *env.Queue
+	observer          FlushObserver
+	observedSpans     []keys.Span
+	flushRetryCount   int
+	cancelIdleTimeout func()
+	flushBounds       [][]byte // in order; where the next flush prefers to end files
 
 	mu           sync.Mutex
 	mark         Mark
@@ -228,6 +229,7 @@ func (s *Store) beginClose(done func()) *fileSet {
 func (s *Store) closeDB() {
 	defer s.onClosed()
 	defer s.replaceLastIndex(nil)
+	s.cancelIdleTimeout()
 	if err := s.db.Close(); err != nil {
 		s.engine.options.Logger.Warn("closing a store failed", "directory", s.directory, "error", err)
 	}

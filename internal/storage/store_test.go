@@ -342,8 +342,6 @@ func TestLoadedTablesAreReadWithoutPebble(t *testing.T) {
 		}
 		return node.Engine.Stats().PebbleGetCount - before
 	}
-	require.Positive(t, readAll(), "the table is not loaded yet")
-	node.Scheduler.RunFor(time.Second)
 	require.Zero(t, readAll())
 }
 

@@ -1,0 +1,29 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestCompactionLimitFollowsTheDemand(t *testing.T) {
+	type d = compactionDemand
+	for name, testCase := range map[string]struct {
+		change   func(*d)
+		expected int
+	}{
+		"resting":             {func(*d) {}, 0},
+		"deep":                {func(d *d) { d.depth = maxRestingDepth }, 1},
+		"half of the space":   {func(d *d) { d.levelZeroBytes = d.lowerBytes }, 1},
+		"scanned":             {func(d *d) { d.excessSeekCount = maxExcessSeekCount }, 1},
+		"idle":                {func(d *d) { d.isBusy = false }, 1},
+		"deferred":            {func(d *d) { d.depth, d.deferralCount = urgentDepth-1, 1 }, 0},
+		"deferred but urgent": {func(d *d) { d.depth, d.deferralCount = urgentDepth, 1 }, 2},
+		"near pressure":       {func(d *d) { d.depth = HealthyReadAmplification }, 4},
+		"paused":              {func(d *d) { d.depth, d.isPaused = maxReadAmplification, true }, 0},
+	} {
+		demand := d{depth: maxRestingDepth - 1, levelZeroBytes: 99, lowerBytes: 100, isBusy: true}
+		testCase.change(&demand)
+		require.Equal(t, testCase.expected, demand.getLimit(1), name)
+	}
+}
