@@ -38,6 +38,7 @@ type call struct {
 	// The WriteID's fixed part, chosen at the first attempt.
 	sequence       uint64
 	deadlineMicros int64
+	sentMicros     int64
 
 	// The current attempt; connection is nil if there is none.
 	connection *connection
@@ -198,12 +199,14 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		if call.sequence == 0 {
 			call.sequence = c.window.BeginWrite()
 			call.deadlineMicros = int64(c.clusterEpoch.Add(call.deadline + deadlineSlack))
+			call.sentMicros = int64(c.wallEpoch.Add(now))
 		}
 		id := &c.writeID
 		id.Sequence = call.sequence
 		id.Watermark = c.window.GetWatermark()
 		id.DeadlineMicros = call.deadlineMicros
 		id.InDoubt = inDoubt
+		id.SentMicros = call.sentMicros
 		setWriteID(request, id)
 	}
 	call.connection.enqueueRequest(request, now)

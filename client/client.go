@@ -90,6 +90,7 @@ type Client struct {
 	window          retry.Window
 	budget          retry.Budget
 	clusterEpoch    ids.Timestamp // the cluster's time when readClock returned zero
+	wallEpoch       ids.Timestamp // the same by the local wall clock, which no node can mislead
 	lastDialError   error
 	stats           Stats
 	signalConnected func()
@@ -111,6 +112,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c := &Client{
 		config:    config,
 		writeID:   pb.WriteID{ClientHigh: binary.BigEndian.Uint64(id[:8]), ClientLow: binary.BigEndian.Uint64(id[8:])},
+		wallEpoch: readWallEpoch(),
 		routes:    routing.NewTable(),
 		connected: make(chan struct{}),
 		inFlight:  map[uint64]*call{},
@@ -213,5 +215,11 @@ func (c *Client) unlock() {
 var clockEpoch = time.Now()
 
 // readClock reads the monotonic clock. Every instant in this package is one of
-// its readings; the wall clock is never used.
+// its readings.
 func readClock() time.Duration { return time.Since(clockEpoch) }
+
+// readWallEpoch returns the wall clock's time when readClock returned zero.
+func readWallEpoch() ids.Timestamp {
+	now := time.Now()
+	return ids.NewTimestamp(now).Add(-now.Sub(clockEpoch))
+}

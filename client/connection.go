@@ -229,6 +229,7 @@ func (c *Client) addConnection(connection *connection, greeting *pb.ResponseBatc
 
 func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, now time.Duration) {
 	connection.unansweredSince, connection.pingedAt = 0, 0
+	c.wallEpoch = readWallEpoch()
 	if batch.ClusterTimeMicros != 0 {
 		c.clusterEpoch = ids.Timestamp(batch.ClusterTimeMicros).Add(-now)
 	}

@@ -16,6 +16,8 @@ const sampleLifetime = 10 * time.Second
 type clockSample struct {
 	low, high ids.Timestamp
 	expiry    time.Duration
+	// lastSent is when the latest ping that confirmed the sample was sent.
+	lastSent time.Duration
 }
 
 func (s clockSample) isValid(elapsed time.Duration) bool { return elapsed < s.expiry }
@@ -28,6 +30,7 @@ func (s *clockSample) observe(wall ids.Timestamp, sent, received time.Duration) 
 	if !agrees || next.high-next.low <= s.high-s.low || !s.isValid(received+sampleLifetime/2) {
 		*s = next
 	}
+	s.lastSent = max(s.lastSent, sent)
 }
 
 // BoundTime returns the latest time that a majority of shard's voters have
@@ -35,10 +38,16 @@ func (s *clockSample) observe(wall ids.Timestamp, sent, received time.Duration) 
 // of wrong clocks can widen the interval but not move it off the present. ok is
 // false while no majority of clocks is known.
 func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok bool) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.boundTimeLocked(shard, 0)
+}
+
+// boundTimeLocked uses only the samples of pings that were sent at or after since.
+func (t *Tracker) boundTimeLocked(shard *pb.Shard, since time.Duration) (earliest, latest ids.Timestamp, ok bool) {
 	lows, highs := make([]ids.Timestamp, 0, 8), make([]ids.Timestamp, 0, 8)
 	voterCount := 0
 	elapsed := t.Runtime.Elapsed()
-	t.mu.RLock()
 	for _, replica := range shard.Replicas {
 		if !replica.IsVoter() {
 			continue
@@ -47,12 +56,11 @@ func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok
 		if replica.NodeID() == t.Self {
 			now := t.Runtime.Now()
 			lows, highs = append(lows, now), append(highs, now)
-		} else if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.isValid(elapsed) {
+		} else if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.isValid(elapsed) && p.clock.lastSent >= since {
 			// A dead node's clock has no vote: its machine may be back as another node.
 			lows, highs = append(lows, p.clock.low.Add(elapsed)), append(highs, p.clock.high.Add(elapsed))
 		}
 	}
-	t.mu.RUnlock()
 	majority := voterCount/2 + 1
 	if len(lows) < majority {
 		return 0, 0, false

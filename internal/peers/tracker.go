@@ -46,6 +46,8 @@ type Tracker struct {
 	peers map[ids.NodeID]*peer
 	// clusterOffset is cluster time minus the monotonic clock, if known.
 	clusterOffset ids.Timestamp
+	lastPingTime  time.Duration
+	confirmations []confirmation
 }
 
 type peer struct {
@@ -135,16 +137,22 @@ func (t *Tracker) Tick(interval time.Duration) {
 	if len(due) > 0 {
 		t.updateClusterOffset(slices.Collect(maps.Values(t.peers)), elapsed)
 	}
+	sent := t.stampPingLocked()
 	t.mu.Unlock()
 
 	slices.Sort(due)
 	slices.Sort(suspected)
 	for _, id := range due {
-		t.Send(id, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(elapsed), IsDraining: t.isDraining.Load()})
+		t.sendPing(id, sent)
 	}
 	for _, id := range suspected {
 		t.OnChange(id)
 	}
+	t.finishConfirmations()
+}
+
+func (t *Tracker) sendPing(to ids.NodeID, sent time.Duration) {
+	t.Send(to, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load()})
 }
 
 // MarkDown suspects node at once, because a connection to it broke.
@@ -182,5 +190,8 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	t.mu.Unlock()
 	if changed {
 		t.OnChange(from)
+	}
+	if ping.IsReply {
+		t.finishConfirmations()
 	}
 }

@@ -36,6 +36,7 @@ type leader struct {
 	controls    []control
 	controlBusy bool
 
+	clockGate   clockGate
 	writes      writePipeline
 	reads       readPipeline
 	followers   followers
@@ -59,7 +60,7 @@ type control struct {
 func newLeader(r *Replica) *leader {
 	l := &leader{replica: r, shared: r.shared, group: r.group, term: r.group.term, start: r.shared.Runtime.Elapsed()}
 	l.now = l.start
-	l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l
+	l.clockGate.leader, l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l, l
 	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
 	l.load = loadMonitor{leader: l, sampler: split.NewSampler(r.shared.Runtime), windowStart: l.start}
@@ -92,10 +93,10 @@ func (l *leader) admit(calls []Call) {
 	for _, call := range calls {
 		request := call.Request()
 		l.load.sampler.Observe(request.FirstKey(), l.now)
-		if request.IsWrite() {
-			l.writes.admit(call, isDiskFull)
-		} else {
+		if !request.IsWrite() {
 			l.reads.admit(call)
+		} else if isDiskFull || !l.clockGate.hold(call) {
+			l.writes.admit(call, isDiskFull)
 		}
 	}
 }
@@ -104,8 +105,10 @@ func (l *leader) advance() {
 	l.now = l.shared.Runtime.Elapsed()
 	l.writes.respondCommitted()
 	if l.replica.applied.isFrozen() {
+		l.clockGate.rerouteAll()
 		l.writes.rerouteUnevaluated()
 	} else {
+		l.clockGate.advance()
 		l.proposeControl()
 		l.writes.advance()
 	}
@@ -201,6 +204,7 @@ func (l *leader) close() {
 	l.closed = true
 	l.replica.quiescent.Store(l.replica.closed)
 	l.replica.election.reset()
+	l.clockGate.rerouteAll()
 	l.writes.close()
 	l.reads.close()
 	l.followers.close()

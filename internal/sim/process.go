@@ -78,6 +78,9 @@ func (p *Process) Sleep(duration time.Duration) bool {
 // Pause holds back the process's tasks until Resume, like SIGSTOP.
 func (p *Process) Pause() { p.paused = true }
 
+// SetBack makes the monotonic clock lose duration, as if it had stood still during a pause.
+func (p *Process) SetBack(duration time.Duration) { p.startTime += duration }
+
 // Resume runs the tasks that came due during the pause, in random order.
 func (p *Process) Resume() {
 	p.paused = false

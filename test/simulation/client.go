@@ -107,6 +107,7 @@ func (k *call) sendAttempt() {
 		return
 	}
 	if inDoubt := k.state.BeginAttempt(); request.IsWrite() {
+		request.Txn.WriteId.SentMicros = int64(c.Now())
 		request.Txn.WriteId.InDoubt, request.Txn.WriteId.Watermark = inDoubt, k.client.window.GetWatermark()
 	}
 	isCurrent := true

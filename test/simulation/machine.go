@@ -168,6 +168,17 @@ func (m *Machine) Pause() (resume func()) {
 	return m.running.process.Resume
 }
 
+// Freeze is Pause for a virtual machine whose clocks stand still too.
+func (m *Machine) Freeze() (resume func()) {
+	start, process, resumeProcess := m.cluster.Elapsed(), m.running.process, m.Pause()
+	return func() {
+		duration := m.cluster.Elapsed() - start
+		process.SetBack(duration)
+		m.SetClockOffset(m.clockOffset - duration)
+		resumeProcess()
+	}
+}
+
 // SetClockOffset makes the wall clock jump to offset from the true time.
 func (m *Machine) SetClockOffset(offset time.Duration) {
 	m.cluster.Logf("%s: clock offset %v", m.Name, offset)

@@ -192,3 +192,50 @@ func TestExpiredRecordIsNotServedWhileClocksAreUnknown(t *testing.T) {
 		s.Zero(s.waitForResponse(read).Records[0].Version)
 	})
 }
+
+func TestLeaderFrozenWithItsClocksDoesNotShortenTTL(t *testing.T) {
+	type variant struct{ hasWriterClock, isOtherDown bool }
+	variants := map[string]variant{
+		"writer sends its clock": {true, false}, "writer sends no clock": {false, false}, "one voter is silent": {false, true},
+	}
+	runScenarios(t, variants, func(s *scenario, v variant) {
+		const ttl, freezeDuration = 5 * time.Second, 1200 * time.Millisecond
+		s.RunFor(3 * time.Second) // a quiescent shard keeps its leader through the freeze
+		resume := s.leader.Freeze()
+		if v.isOtherDown {
+			s.Network.Isolate(s.other)
+		}
+		s.RunFor(freezeDuration)
+		start, hold := s.Elapsed(), s.begin(newPutIfAbsent(seatKey, "held", ttl))
+		if v.hasWriterClock {
+			hold.Request.Txn.WriteId.SentMicros = int64(s.Now())
+		}
+		s.leader.Send(hold.Request, hold.Finish)
+		// The pings that would correct the leader's time are overtaken by the write.
+		replies := s.Network.Hold(func(p *Packet) bool { return p.Message.Ping.GetIsReply() })
+		resume()
+		s.RunFor(20 * time.Millisecond)
+		replies.Release()
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
+		s.leader.SetClockOffset(0)
+
+		s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
+		s.NotZero(s.executeOnce(s.leader, NewGet(seatKey)).Records[0].Version)
+		s.RunFor(maxExpiryDelay)
+		s.Zero(s.executeOnce(s.leader, NewGet(seatKey)).Records[0].Version)
+	})
+}
+
+func TestTTLWriteWaitsForNoPingIfWritersClockAgrees(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		pings := s.Network.Drop(func(p *Packet) bool { return p.Message.Ping != nil })
+		start := s.Elapsed()
+		s.executeThrough(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
+		s.Less(s.Elapsed()-start, 200*time.Millisecond)
+
+		withoutClock := s.sendOnce(s.leader, newPutIfAbsent(leftKey+"hold", "held", time.Minute))
+		s.requireUndecided(withoutClock, 500*time.Millisecond)
+		pings.Release()
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(withoutClock).Outcome)
+	})
+}

@@ -1,0 +1,89 @@
+package peers
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
+)
+
+const (
+	// ClockTolerance is the difference up to which two clocks agree. It is
+	// within the grace that each TTL gets.
+	ClockTolerance = 50 * time.Millisecond
+	// disagreementTimeout is how long a confirmation waits for a third clock
+	// to decide between two that disagree.
+	disagreementTimeout = 200 * time.Millisecond
+	confirmationTimeout = 3 * time.Second
+)
+
+// confirmation is a call of ConfirmTime that waits for replies to pings.
+type confirmation struct {
+	shard *pb.Shard
+	since time.Duration
+	done  func(isConfirmed bool)
+}
+
+// ConfirmTime runs done, from any task, once the upper bound of BoundTime is
+// no earlier than a majority's clocks were after the call, within ClockTolerance.
+//
+// BoundTime extrapolates samples by the local monotonic clock. If a virtual
+// machine is frozen together with that clock, all of them fall behind, and
+// nothing local shows it.
+func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(isConfirmed bool)) {
+	t.mu.Lock()
+	c := confirmation{shard, t.stampPingLocked(), done}
+	t.confirmations = append(t.confirmations, c)
+	t.mu.Unlock()
+	for _, replica := range shard.Replicas {
+		if replica.IsVoter() && replica.NodeID() != t.Self {
+			t.sendPing(replica.NodeID(), c.since)
+		}
+	}
+	t.finishConfirmations()
+}
+
+// stampPingLocked returns the monotonic time, and never the same value twice.
+func (t *Tracker) stampPingLocked() time.Duration {
+	t.lastPingTime = max(t.lastPingTime+1, t.Runtime.Elapsed())
+	return t.lastPingTime
+}
+
+func (t *Tracker) finishConfirmations() {
+	var callbacks []func()
+	t.mu.Lock()
+	t.confirmations = slices.DeleteFunc(t.confirmations, func(c confirmation) bool {
+		age := t.Runtime.Elapsed() - c.since
+		isConfirmed := t.confirmLocked(c, age)
+		if !isConfirmed && age < confirmationTimeout {
+			return false
+		}
+		callbacks = append(callbacks, func() { c.done(isConfirmed) })
+		return true
+	})
+	t.mu.Unlock()
+	for _, callback := range callbacks {
+		callback()
+	}
+}
+
+func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
+	var confirmedLatest ids.Timestamp
+	var ok bool
+	if _, confirmedLatest, ok = t.boundTimeLocked(c.shard, c.since); ok {
+		if _, latest, _ := t.boundTimeLocked(c.shard, 0); confirmedLatest.Sub(latest) <= ClockTolerance {
+			return true
+		}
+	}
+	if age < disagreementTimeout {
+		return false
+	}
+	// Tick pings a peer without a valid sample every retryInterval.
+	for _, replica := range c.shard.Replicas {
+		if p := t.peers[replica.NodeID()]; p != nil && p.clock.lastSent < c.since {
+			p.clock = clockSample{}
+		}
+	}
+	return ok
+}
