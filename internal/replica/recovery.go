@@ -21,9 +21,13 @@ const recoveryQueryTicks = 4
 //
 // Whatever the replica once promised, another voter witnessed. So it first
 // takes no part in Raft, and learns the highest term and last entry from every
-// other voter, or from a leader that a quorum of others confirms. It then
+// other voter, or from a leader that commits a new entry without it. It then
 // follows the leader, but votes as if its log ended at that entry, and never in
 // that term. Recovery ends when its log has reached the entry.
+//
+// A silent candidate may hold a forgotten vote. Its log lacks the new entry,
+// so the quorum that has the entry keeps it from winning, whatever the
+// configuration. A quorum that only confirmed the leader would not.
 type recovery struct {
 	replica *Replica
 	// reason is empty once recovery has ended.
@@ -69,7 +73,7 @@ func (c *recovery) query() {
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.nodes)) {
 		if id != c.replica.id && (c.floor == nil || g.leaderID == 0 || id == g.leaderID) {
-			g.send(id, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce}})
+			g.send(id, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce, HasFloor: c.floor != nil}})
 		}
 	}
 }
@@ -94,11 +98,13 @@ func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 		if ids.Index(l.followers.getProgress(sender).Match) == r.group.lastIndex {
 			r.group.raft.ReportUnreachable(uint64(sender))
 		}
-		l.reads.addBarrier(func(confirmed bool) {
-			if confirmed {
-				reply(true)
-			}
-		})
+		if !query.HasFloor && !r.applied.isFrozen() {
+			l.submitControl(&statepb.Control{}, nil, func(applied bool) {
+				if applied {
+					reply(true)
+				}
+			})
+		}
 	}
 }
 

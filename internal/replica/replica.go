@@ -43,15 +43,16 @@ type Replica struct {
 	quiescent atomic.Bool
 
 	// The Raft queue owns the rest.
-	applied  appliedReport
-	waiters  []appliedWaiter
-	group    *group
-	election election
-	recovery recovery
-	reporter splitReporter
-	seeder   seeder
-	leader   *leader // nil unless leading
-	closed   bool
+	applied    appliedReport
+	waiters    []appliedWaiter
+	group      *group
+	election   election
+	recovery   recovery
+	jointVotes jointVotes
+	reporter   splitReporter
+	seeder     seeder
+	leader     *leader // nil unless leading
+	closed     bool
 }
 
 // appliedWaiter runs once the replica has applied index.
@@ -90,6 +91,7 @@ func Start(shared *Shared, options Options) *Replica {
 	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
 	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
+	r.jointVotes.replica = r
 	isAppointed := options.IsAppointed && options.FirstLeader == r.id && !record.Recovering
 	r.group = newGroup(r, isAppointed)
 	r.applier = newApplier(r)
@@ -172,7 +174,7 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 
 func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	message := decodeRaftMessage(sender, r.id, envelope)
-	if !r.recovery.permit(message) || !r.group.hasRoomFor(message) {
+	if !r.recovery.permit(message) || !r.jointVotes.permit(message) || !r.group.hasRoomFor(message) {
 		return
 	}
 	if r.leader != nil {

@@ -1,13 +1,16 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/peerpb"
 )
 
 func (s *scenario) waitForRecovery(m *Machine, shardID uint64) {
@@ -193,4 +196,82 @@ func TestRestartWithStoreAheadOfCommitIndex(t *testing.T) {
 		s.Len(s.get(leftKey).Value, 16<<10)
 		s.Zero(s.countSnapshots(s.follower))
 	})
+}
+
+// forgetVote makes s.other, a member of shard, a candidate that holds a vote
+// which s.follower has forgotten. The leader does not hear of its term. It
+// returns the function that delivers the request for lastVoter's vote.
+func (s *scenario) forgetVote(shard *pb.Shard, lastVoter *Machine) (finishElection func()) {
+	backup, candidateID := s.follower.Disk.Clone(), shard.FindReplicaOnNode(s.other.ID).ReplicaId
+	parent := matchShards(s.parentID)
+	requests := s.Network.Hold(parent.ofType(raftpb.MsgVote).from(s.other).to(lastVoter))
+	s.Network.Drop(parent.from(s.other).and(func(p *Packet) bool {
+		return p.To != s.follower && p.To != lastVoter || !parent.ofType(raftpb.MsgVote)(p)
+	}))
+	newTerm := s.Network.Drop(parent.from(s.follower).to(s.leader))
+	s.forgetPackets()
+	s.other.Call(func(n *node.Node) {
+		n.Receive(s.other.ID, []*peerpb.Message{{Replica: &peerpb.ReplicaMessage{
+			ShardId: s.parentID, FromReplicaId: candidateID, ToReplicaId: candidateID,
+			Raft: &peerpb.Raft{Type: int32(raftpb.MsgTimeoutNow)},
+		}}})
+	})
+	s.waitForPacket("follower votes", parent.ofType(raftpb.MsgVoteResp).and(isGranted).from(s.follower))
+	s.RunFor(10 * time.Millisecond)
+	resume := s.other.Pause()
+	s.follower.RestoreDisk(backup)
+	newTerm.Release()
+	s.follower.Start()
+	return func() {
+		requests.Release()
+		resume()
+	}
+}
+
+// requireCandidateLoses commits a write, and lets s.other's election continue.
+// appends must drop the entries for the last voter.
+func (s *scenario) requireCandidateLoses(appends *Filter, finishElection func()) {
+	s.executeOnce(s.leader, NewPut(leftKey, "1"))
+	s.follower.Kill() // it may vote in the candidate's term again, which is harmless but fails the monitor
+	finishElection()
+	s.False(s.RunUntil(func() bool { return s.getLeaderStatus(s.other, s.parentID) != nil }, 500*time.Millisecond),
+		"the new leader lacks an acknowledged write")
+	appends.Release()
+	s.executeThrough(s.leader, NewPut(leftKey, "2"))
+}
+
+func TestForgottenVoteElectsNoLeaderAmongFiveVoters(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, m := range s.Machines {
+			if !slices.Contains([]*Machine{s.leader, s.follower, s.other}, m) {
+				s.moveReplica(s.parentID, &Machine{}, m)
+			}
+		}
+		s.RunFor(500 * time.Millisecond)
+		finishElection := s.forgetVote(s.FindRoute(splitKey).Shard, s.spare)
+		s.waitForRecovery(s.follower, s.parentID)
+		s.requireCandidateLoses(s.Network.Drop(matchShards(s.parentID).and(hasEntries).to(s.spare)), finishElection)
+	}, withNodeCount(5))
+}
+
+func TestForgottenVoteDoesNotElectRemovedVoter(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// other stores the third change, which removes it, and never hears that it has committed.
+		shard, changes := s.FindRoute(splitKey).Shard, map[uint64]bool{}
+		s.Network.Drop(matchShards(s.parentID).from(s.leader).to(s.other).and(func(p *Packet) bool {
+			isCutOff := len(changes) == 3
+			for _, entry := range p.Message.Replica.GetRaft().GetEntries() {
+				if raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2 {
+					changes[entry.Index] = true
+				}
+			}
+			return isCutOff
+		}))
+		s.moveReplica(s.parentID, s.other, s.spare)
+		s.RunFor(100 * time.Millisecond)
+		appends := s.Network.Drop(matchShards(s.parentID).and(hasEntries).to(s.spare))
+		finishElection := s.forgetVote(shard, s.spare)
+		s.waitForRecovery(s.follower, s.parentID)
+		s.requireCandidateLoses(appends, finishElection)
+	}, withNodeCount(4))
 }
