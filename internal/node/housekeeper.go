@@ -2,13 +2,12 @@ package node
 
 import (
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/raftlog"
 	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/statepb"
 )
@@ -95,17 +94,10 @@ func (h *housekeeper) releaseLog() {
 	for _, blocker := range log.ListBlockers(keepBytes) {
 		if r := h.node.replicas.get(blocker.Shard); r != nil {
 			r.ReleaseLog(blocker.Through, retention)
-			continue
+		} else if record := h.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED &&
+			retention != replica.RetainForAll {
+			h.node.replicas.askToReleaseLog(record)
 		}
-		h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-			// A leader's snapshot can replace a damaged store without this log.
-			if batch.Get(blocker.Shard).GetState() == statepb.Catalog_STATE_DAMAGED && retention != replica.RetainForAll {
-				batch.Write(raftlog.Write{
-					Shard:           blocker.Shard,
-					TruncateThrough: min(blocker.Through, log.Group(blocker.Shard).LastEntry().Index),
-				})
-			}
-		})
 	}
 }
 
@@ -130,6 +122,8 @@ func (h *housekeeper) removeStaleReplicas() {
 			if r != nil { // A damaged parent can neither reach the cutover nor help another member to.
 				delay += h.shared.Config.RetireTimeout
 			}
+		case route == nil && h.isAbsentFromSuccessors(record):
+			// It left before the split, or the children have had leaders that removed it.
 		case route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil ||
 			record.ReplicaId >= route.Shard.NextReplicaId:
 			continue
@@ -163,4 +157,13 @@ func (h *housekeeper) hasEstablishedSuccessors(shard *pb.Shard) bool {
 		}
 	}
 	return true
+}
+
+// isAbsentFromSuccessors reports whether other shards own all the keys of
+// record's shard, and none lists its replica. Children keep their parent's replica IDs.
+func (h *housekeeper) isAbsentFromSuccessors(record *statepb.Catalog) bool {
+	return h.node.routes.IsSuperseded(record.Shard) &&
+		!slices.ContainsFunc(h.node.routes.List(record.Shard.Range()), func(route *pb.Route) bool {
+			return route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)).NodeID() == h.shared.NodeID
+		})
 }

@@ -1,16 +1,12 @@
 package node
 
 import (
-	"fmt"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/raftlog"
 	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/statepb"
-	"github.com/finchline/splitkv/internal/storage"
 )
 
 // A replica's catalog record moves through these states:
@@ -83,37 +79,6 @@ func (s *replicaSet) Retire(parent *replica.Replica) {
 		}
 	}
 	s.destroy(parent, statepb.Catalog_STATE_RETIRED)
-}
-
-// Damage implements replica.LifeCycle.
-func (s *replicaSet) Damage(r *replica.Replica, err error) {
-	if len(r.View().Shard.Replicas) == 1 {
-		s.node.options.OnFailure(fmt.Errorf("the only replica of shard %d is corrupt: %w", r.ShardID(), err))
-		return
-	}
-	if !s.destroy(r, statepb.Catalog_STATE_DAMAGED) {
-		return
-	}
-	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
-	s.announceDamage(s.shared.Catalog.Get(r.ShardID()))
-	if path := storage.FindDamagedFile(err); path != "" {
-		for _, other := range s.list() {
-			other.VerifyLink(path)
-		}
-	}
-}
-
-// announceDamage tells a damaged replica's peers, which do not notice while
-// they are quiescent. The housekeeper repeats it.
-func (s *replicaSet) announceDamage(record *statepb.Catalog) {
-	for _, member := range record.Shard.Replicas {
-		if member.ReplicaId != record.ReplicaId {
-			s.shared.Host.Send(member.NodeID(), &peerpb.ReplicaMessage{
-				ShardId: record.Shard.Id, FromReplicaId: record.ReplicaId, ToReplicaId: member.ReplicaId,
-				Absence: &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING},
-			})
-		}
-	}
 }
 
 // destroy stops r, unless it has stopped already, and records state.

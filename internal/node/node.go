@@ -117,8 +117,8 @@ func Open(options Options) (_ *Node, err error) {
 	// The witness is read first, because opening the log may sync it.
 	epoch, position, hasWitness := options.Witness.Load()
 	if n.shared.Log, err = raftlog.Open(logOptions); errors.Is(err, raftlog.ErrCorrupt) {
-		return nil, fmt.Errorf("%w; start the node with an empty directory and --join, "+
-			"and its replicas will be rebuilt from their peers", err)
+		return nil, fmt.Errorf("%w; move the directory aside, start the node with an empty directory and --join, "+
+			"and keep the old one until its replicas have been rebuilt from their peers", err)
 	} else if err != nil {
 		return nil, err
 	}

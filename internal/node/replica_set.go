@@ -148,6 +148,9 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 			Nonce: message.RecoveryQuery.Nonce, Shard: record.Shard, Damaged: true,
 			Term: uint64(log.HardState().Term), LastTerm: uint64(log.LastEntry().Term), LastIndex: uint64(log.LastEntry().Index),
 		}
+	case message.RecoveryReply != nil:
+		s.releaseDamagedLog(shard, message.RecoveryReply)
+		return nil
 	case message.Raft == nil:
 		return nil
 	case messageType == raftpb.MsgHeartbeat && isMissing:

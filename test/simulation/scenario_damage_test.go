@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -184,4 +185,54 @@ func TestDamagedParentRetiresWithoutRetireTimeout(t *testing.T) {
 		s.RunFor(10 * time.Second)
 		s.Empty(s.findUnavailableReason(s.follower, s.parentID))
 	})
+}
+
+func TestLowDiskKeepsDamagedReplicasLogUntilOthersHoldIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		getFirstIndex := func() uint64 {
+			index, _ := s.openLogCopy(s.follower).Group(ids.ShardID(s.parentID)).FirstIndex()
+			return index
+		}
+		s.other.Kill()
+		for range 10 {
+			s.executeOnce(s.leader, NewPut(leftKey, string(make([]byte, 64<<10))))
+		}
+		s.removeStore(s.follower, s.parentID)
+		firstIndex := getFirstIndex()
+		s.Network.Drop(matchShards(s.parentID).and(isSnapshot).to(s.follower))
+		s.follower.FillDisk(768 << 20) // less than twice the reserve
+		s.follower.Start()
+		s.RunFor(5 * time.Second)
+		s.Equal(firstIndex, getFirstIndex(), "only leader has another copy of the writes")
+
+		s.other.Start()
+		s.RunFor(10 * time.Second)
+		s.Greater(getFirstIndex(), firstIndex+10)
+	}, withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = 2 << 20 }))
+}
+
+func TestLearnerThatMissedItsRemovalAndSplitIsDestroyed(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		system := s.Routes().Get(ids.SystemShard).Shard
+		s.transferLeader(system.Id, s.Machines[slices.IndexFunc(s.Machines, func(m *Machine) bool {
+			return m != s.spare && system.FindReplicaOnNode(m.ID) != nil
+		})])
+		// The learner gets its snapshot, and then neither entries nor routes.
+		s.Network.Drop(func(p *Packet) bool {
+			return p.To == s.spare && s.countSnapshots(s.spare) > 0 && (p.Message.Directory != nil || matchShards(s.parentID)(p))
+		})
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.follower, s.spare))
+		s.waitForReach(s.spare, "snapshot.install.after")
+		s.executeCommandThrough(s.leader, &peerpb.Command{
+			ShardId: s.parentID, Action: &peerpb.Command_Move{Move: &peerpb.Move{Cancel: true}},
+		})
+		s.completeSplit()
+		s.waitForParentDeletion(s.leader, s.follower, s.other)
+		s.NotEmpty(s.listStores(s.spare, s.parentID))
+		// As after a restart in an idle cluster, the node knows the children but not their terms.
+		for _, key := range []string{leftKey, rightKey} {
+			s.spare.Node().Routes().Update(&pb.Route{Shard: s.FindRoute(key).Shard})
+		}
+		s.waitForParentDeletion(s.spare)
+	}, withNodeCount(4))
 }

@@ -1,0 +1,69 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/raftlog"
+	"github.com/finchline/splitkv/internal/replica"
+	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// Damage implements replica.LifeCycle.
+func (s *replicaSet) Damage(r *replica.Replica, err error) {
+	if len(r.View().Shard.Replicas) == 1 {
+		s.node.options.OnFailure(fmt.Errorf("the only replica of shard %d is corrupt: %w", r.ShardID(), err))
+		return
+	}
+	if !s.destroy(r, statepb.Catalog_STATE_DAMAGED) {
+		return
+	}
+	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
+	s.announceDamage(s.shared.Catalog.Get(r.ShardID()))
+	if path := storage.FindDamagedFile(err); path != "" {
+		for _, other := range s.list() {
+			other.VerifyLink(path)
+		}
+	}
+}
+
+// announceDamage tells a damaged replica's peers, which do not notice while
+// they are quiescent. The housekeeper repeats it.
+func (s *replicaSet) announceDamage(record *statepb.Catalog) {
+	s.sendToMembers(record, &peerpb.ReplicaMessage{Absence: &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}})
+}
+
+// askToReleaseLog asks the leader of a damaged replica's shard to commit an
+// entry. Until it has, the local log may be one of a write's only two copies.
+// The nonce is the log's last index, which ties the reply to this log.
+func (s *replicaSet) askToReleaseLog(record *statepb.Catalog) {
+	lastIndex := s.shared.Log.Group(record.Shard.ShardID()).LastEntry().Index
+	s.sendToMembers(record, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: uint64(lastIndex)}})
+}
+
+// releaseDamagedLog handles a reply to askToReleaseLog. An entry that committed
+// without the damaged replica shows that a quorum of others holds all earlier ones.
+func (s *replicaSet) releaseDamagedLog(shard ids.ShardID, reply *peerpb.RecoveryReply) {
+	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		if batch.Get(shard).GetState() != statepb.Catalog_STATE_DAMAGED || !reply.ConfirmedLeader {
+			return
+		}
+		if lastIndex := s.shared.Log.Group(shard).LastEntry().Index; reply.Nonce == uint64(lastIndex) {
+			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: lastIndex})
+		}
+	})
+}
+
+// sendToMembers sends a copy of body from record's replica to each other member.
+func (s *replicaSet) sendToMembers(record *statepb.Catalog, body *peerpb.ReplicaMessage) {
+	for _, member := range record.Shard.Replicas {
+		if member.ReplicaId != record.ReplicaId {
+			message := body.CloneVT()
+			message.ShardId, message.FromReplicaId, message.ToReplicaId = record.Shard.Id, record.ReplicaId, member.ReplicaId
+			s.shared.Host.Send(member.NodeID(), message)
+		}
+	}
+}
