@@ -266,7 +266,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 	defer c.unlock()
 	now := readClock()
 	c.recordContact(connection, batch, now)
-	connection.countResponses(len(batch.Responses))
+	connection.countResponses(len(batch.Responses), now)
 	updateCount := c.stats.RouteUpdateCount
 	for _, response := range batch.Responses {
 		for _, route := range response.Routes {

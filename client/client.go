@@ -49,6 +49,12 @@ type Config struct {
 	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.
 	MaxPendingRequests int
 	MaxPendingBytes    int
+	// ShareEventLoops receives on a few goroutines that all such Clients of the
+	// process share, instead of one for each connection. Set it in a process with
+	// thousands of connections, whose garbage collections otherwise stall every
+	// request. It is off because a slow Submit callback then delays other Clients
+	// too (journal/transport.md). It has an effect only on Linux.
+	ShareEventLoops bool
 	// NaiveRetries retries at once, without delay, jitter or budget. It gains
 	// nothing and multiplies an overload; set it only to test a cluster against
 	// a retry storm (journal/client-retries.md).
@@ -85,6 +91,7 @@ type Client struct {
 	schedule        schedule         // every unfinished call
 	inFlight        map[uint64]*call // by the ID of the current attempt
 	finished        callList
+	inlineSender    *sender // whose batch unlock sends
 	pendingBytes    int
 	writeID         pb.WriteID // the identity; the rest is overwritten for each attempt
 	window          retry.Window
@@ -201,11 +208,14 @@ func (c *Client) Close() {
 
 const closedMessage = "the client is closed"
 
-// unlock releases the mutex, then reports the results that were decided under
-// it, so that a callback may submit again.
+// unlock releases the mutex, then does the sending and reports the results that
+// were decided under it, so that a callback may submit again.
 func (c *Client) unlock() {
-	call := c.finished.first
-	c.finished = callList{}
+	call, sender := c.finished.first, c.inlineSender
+	c.finished, c.inlineSender = callList{}, nil
+	if sender != nil {
+		sender.sendInline()
+	}
 	c.mutex.Unlock()
 	for ; call != nil; call = call.next {
 		call.done(call.result)

@@ -237,7 +237,7 @@ func BenchmarkSubmit(b *testing.B) {
 	route := cluster.newRoute(2, 1, "", "", 0)
 	c.routes.Update(route)
 	c.pool.learnAddresses(route)
-	unsent := &connection{node: c.pool.ready[0], close: func() {}}
+	unsent := &connection{node: c.pool.ready[0], sender: sender{close: func() {}, isSending: true}}
 	unsent.node.connection = unsent
 	request := newPut("seat/e42/sec101#r7s12")
 	request.Txn.Mutations[0].Value = make([]byte, 256)

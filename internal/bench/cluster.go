@@ -66,10 +66,17 @@ func (c *cluster) releaseResources() (err error) {
 	return err
 }
 
+// From minSharedLoopClients on, a goroutine for each client would make the
+// driver's runtime the bottleneck, which independent clients do not share.
+const minSharedLoopClients = 500
+
 func (c *cluster) getTarget() Target {
 	connectStream := func(isNaive bool) Connect {
 		return func(ctx context.Context, _ int) (Connection, error) {
-			return client.New(ctx, client.Config{Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive})
+			return client.New(ctx, client.Config{
+				Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive,
+				ShareEventLoops: c.options.ConnectionCount >= minSharedLoopClients,
+			})
 		}
 	}
 	target := Target{

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,14 +19,16 @@ import (
 	"github.com/finchline/splitkv/internal/bench/checker"
 	"github.com/finchline/splitkv/internal/bench/driver"
 	"github.com/finchline/splitkv/internal/bench/workload"
+	"github.com/finchline/splitkv/internal/heap"
 	"github.com/finchline/splitkv/internal/keys"
 )
 
 const (
 	neighborMix          = "single-key"
 	neighborPreloadBytes = 16 << 20
-	// gcHeadroomBytes of garbage may accumulate in the driver between collections.
-	gcHeadroomBytes = 2 << 30
+	// The driver allocates about garbageBytesPerWrite, and collects after maxHeadroomBytes at the latest.
+	garbageBytesPerWrite = 2 << 10
+	maxHeadroomBytes     = 2 << 30
 )
 
 // traffic is a set of sales that share connections and statistics.
@@ -234,7 +235,7 @@ func (r *run) preloadSales(ctx context.Context, bulk *pool, result *Result) erro
 
 // offerLoad runs the load for Duration, and beyond it until splits and faults have ended.
 func (r *run) offerLoad(ctx context.Context, result *Result) error {
-	defer debug.SetGCPercent(relaxGarbageCollector())
+	defer heap.Reserve(r.getHeadroomBytes())()
 	if !r.options.StartTime.IsZero() {
 		wait := time.Until(r.options.StartTime)
 		if wait < 0 {
@@ -299,12 +300,9 @@ func (r *run) runEvents(ctx context.Context, result *Result) error {
 	return group.Wait()
 }
 
-// relaxGarbageCollector makes collections in the driver rare, because each one
-// adds to the measured latency. It returns the previous setting.
-func relaxGarbageCollector() (previousPercent int) {
-	runtime.GC()
-	var stats runtime.MemStats
-	runtime.ReadMemStats(&stats)
-	return debug.SetGCPercent(max(int(100*min(gcHeadroomBytes,
-		uint64(runtime.GOMAXPROCS(0))*gcHeadroomBytes/8)/stats.HeapAlloc), 50))
+// getHeadroomBytes returns how much garbage may accumulate in the driver. Each
+// collection and each page fault there adds to the measured latency.
+func (r *run) getHeadroomBytes() uint64 {
+	expectedBytes := r.options.Rate * float64(r.options.SaleCount) * r.options.Duration.Seconds() * garbageBytesPerWrite
+	return uint64(min(expectedBytes, maxHeadroomBytes, float64(runtime.GOMAXPROCS(0))*maxHeadroomBytes/8))
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/bench"
 	"github.com/finchline/splitkv/internal/bench/workload"
 	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/hugepage"
+	"github.com/finchline/splitkv/internal/heap"
 )
 
 const (
@@ -122,7 +122,7 @@ func (f *onSaleFlags) addLocalFlags(flags *pflag.FlagSet) {
 }
 
 func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) (err error) {
-	hugepage.ManageHeap(command.Context())
+	heap.UseHugePages()
 	diskio.GrowFileTable()
 	if f.Cut, err = parseCut(f.cut, byteSize(f.CopyBytesPerSecond)); err != nil {
 		return err

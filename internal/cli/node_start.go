@@ -8,7 +8,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/daemon"
 	"github.com/finchline/splitkv/internal/directory"
-	"github.com/finchline/splitkv/internal/hugepage"
+	"github.com/finchline/splitkv/internal/heap"
 	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -38,7 +38,7 @@ leaderships, finishes its requests and exits.`,
 			if err := errors.Join(validateAddresses("--join", config.JoinAddresses...), config.Complete()); err != nil {
 				return withExitCode(exitUsage, err)
 			}
-			hugepage.ManageHeap(command.Context())
+			heap.FollowAllocation(command.Context())
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
 			}

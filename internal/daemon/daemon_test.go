@@ -37,18 +37,3 @@ func TestCompleteGuardsListeners(t *testing.T) {
 		}
 	}
 }
-
-func TestGCHeadroomFollowsAllocation(t *testing.T) {
-	const liveBytes, coreCount = 64 << 20, 8
-	pacer := gcPacer{percent: defaultGCPercent}
-	require.False(t, pacer.update(1<<20, liveBytes, coreCount), "an idle node keeps the default")
-
-	require.True(t, pacer.update(10<<30, liveBytes, coreCount))
-	require.Equal(t, 100*coreCount*headroomBytesPerCore/liveBytes, pacer.percent, "a surge reaches the cap in one sample")
-	require.False(t, pacer.update(10<<30, liveBytes, coreCount), "one quiet sample changes nothing")
-
-	for range 60 * samplesPerSecond {
-		pacer.update(10<<30, liveBytes, coreCount)
-	}
-	require.Equal(t, defaultGCPercent, pacer.percent)
-}

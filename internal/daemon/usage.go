@@ -3,10 +3,7 @@ package daemon
 import (
 	"context"
 	"math"
-	"os"
 	"runtime"
-	"runtime/debug"
-	"runtime/metrics"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +16,7 @@ const (
 	samplesPerSecond = int(time.Second / sampleInterval)
 )
 
-// usageMonitor samples the process's CPU time, and paces the garbage collector.
+// usageMonitor samples the process's CPU time.
 type usageMonitor struct {
 	cpuUtilization atomic.Uint64 // the bits of a float64
 	stop           func()
@@ -43,11 +40,6 @@ func (m *usageMonitor) run(ctx context.Context) {
 		cpuTime time.Duration
 	}
 	window := []cpuSample{{time.Now(), cputime.Read()}}
-	pacer := gcPacer{percent: defaultGCPercent}
-	isPaced := os.Getenv("GOGC") == ""
-	heap := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(heap)
-	pacer.allocatedBytes = heap[0].Value.Uint64()
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
@@ -61,10 +53,5 @@ func (m *usageMonitor) run(ctx context.Context) {
 		window = append(window[max(0, len(window)-samplesPerSecond):], latest)
 		utilization := float64(latest.cpuTime-window[0].cpuTime) / float64(latest.time.Sub(window[0].time)) / float64(coreCount)
 		m.cpuUtilization.Store(math.Float64bits(min(utilization, 1)))
-
-		metrics.Read(heap)
-		if isPaced && pacer.update(heap[0].Value.Uint64(), heap[1].Value.Uint64(), coreCount) {
-			debug.SetGCPercent(pacer.percent)
-		}
 	}
 }

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,6 +10,8 @@ import (
 	"io"
 	"net"
 	"sync"
+
+	"github.com/finchline/splitkv/internal/eventloop"
 )
 
 // frameHeaderBytes covers the payload's length and its CRC-32C, both
@@ -22,14 +25,24 @@ var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Conn carries one protobuf message in each frame. One goroutine may send
 // while another receives; Close and the deadline methods are always safe. After
-// an error the connection must be closed.
+// an error that is not temporary, the connection must be closed.
 type Conn struct {
 	net.Conn
+	// Socket is Conn itself, or the connection below its TLS.
+	Socket *eventloop.Socket
 	reader *bufio.Reader
+	// payload is the received part of a frame, and its capacity the frame's size.
+	payload  []byte
+	checksum uint32
 }
 
 func newConn(connection net.Conn, readBufferBytes int) *Conn {
-	return &Conn{Conn: connection, reader: bufio.NewReaderSize(connection, readBufferBytes)}
+	transport := connection
+	if secured, ok := connection.(*tls.Conn); ok {
+		transport = secured.NetConn()
+	}
+	socket, _ := transport.(*eventloop.Socket)
+	return &Conn{Conn: connection, Socket: socket, reader: bufio.NewReaderSize(connection, readBufferBytes)}
 }
 
 // Send writes message as one frame. It does not retain message.
@@ -55,27 +68,41 @@ func (c *Conn) Send(message Message) error {
 }
 
 // Receive merges the next frame into message, whose byte fields then alias one
-// new buffer. It returns io.EOF if the other end closed between frames.
+// new buffer. It returns io.EOF if the other end closed between frames. After a
+// temporary error, the next call continues the same frame.
 func (c *Conn) Receive(message Message) error {
+	if c.payload == nil {
+		if err := c.receiveHeader(); err != nil {
+			return err
+		}
+	}
+	count, err := io.ReadFull(c.reader, c.payload[len(c.payload):cap(c.payload)])
+	payload := c.payload[:len(c.payload)+count]
+	if err != nil {
+		c.payload = payload
+		return newTruncationError(err)
+	}
+	c.payload = nil
+	if crc32.Checksum(payload, castagnoli) != c.checksum {
+		return errors.New("frame checksum mismatch")
+	}
+	return message.UnmarshalVTUnsafe(payload)
+}
+
+func (c *Conn) receiveHeader() error {
 	header, err := c.reader.Peek(frameHeaderBytes)
 	if err != nil && len(header) == 0 {
 		return err
 	} else if err != nil {
 		return newTruncationError(err)
 	}
-	size, checksum := binary.LittleEndian.Uint32(header), binary.LittleEndian.Uint32(header[4:])
+	size := binary.LittleEndian.Uint32(header)
 	if size > MaxMessageBytes {
 		return newFrameSizeError(int(size))
 	}
+	c.payload, c.checksum = make([]byte, 0, size), binary.LittleEndian.Uint32(header[4:])
 	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
-	payload := make([]byte, size)
-	if _, err := io.ReadFull(c.reader, payload); err != nil {
-		return newTruncationError(err)
-	}
-	if crc32.Checksum(payload, castagnoli) != checksum {
-		return errors.New("frame checksum mismatch")
-	}
-	return message.UnmarshalVTUnsafe(payload)
+	return nil
 }
 
 // newTruncationError keeps an end inside a frame from looking like a clean close.

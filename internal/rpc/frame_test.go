@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
 	"hash/crc32"
 	"io"
 	"net"
@@ -15,6 +16,7 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/eventloop"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
@@ -38,18 +40,39 @@ func encodeFrames(t require.TestingT, messages ...Message) []byte {
 
 func newReceiver(data []byte) *Conn { return newConn(&memoryConn{input: bytes.NewReader(data)}, 16) }
 
+// interruptedReader fails every second call with a temporary error.
+type interruptedReader struct {
+	io.Reader
+	isReady bool
+}
+
+func (r *interruptedReader) Read(buffer []byte) (int, error) {
+	if r.isReady = !r.isReady; !r.isReady {
+		return 0, eventloop.ErrWouldBlock
+	}
+	return r.Reader.Read(buffer)
+}
+
 func TestFramesRoundTrip(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var messages []Message
 		for _, value := range rapid.SliceOf(rapid.SliceOf(rapid.Byte())).Draw(t, "values") {
 			messages = append(messages, &pb.Record{Value: value})
 		}
-		conn := newConn(&memoryConn{input: iotest.OneByteReader(bytes.NewReader(encodeFrames(t, messages...)))}, 16)
+		conn := newConn(&memoryConn{
+			input: &interruptedReader{Reader: iotest.OneByteReader(bytes.NewReader(encodeFrames(t, messages...)))},
+		}, 16)
+		receive := func(record *pb.Record) (err error) {
+			for err = conn.Receive(record); errors.Is(err, eventloop.ErrWouldBlock); {
+				err = conn.Receive(record)
+			}
+			return err
+		}
 		received := make([]pb.Record, len(messages))
 		for index := range received {
-			require.NoError(t, conn.Receive(&received[index]))
+			require.NoError(t, receive(&received[index]))
 		}
-		require.Equal(t, io.EOF, conn.Receive(&pb.Record{}))
+		require.Equal(t, io.EOF, receive(&pb.Record{}))
 		for index, expected := range messages {
 			require.True(t, received[index].EqualVT(expected.(*pb.Record)))
 		}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/finchline/splitkv/internal/eventloop"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
@@ -62,23 +63,26 @@ func DialKV(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, 
 func DialFrames(
 	ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello,
 ) (*Conn, error) {
-	dialer := &net.Dialer{KeepAliveConfig: handshakeKeepAlive}
-	dial := dialer.DialContext
-	if tlsConfig != nil {
-		dial = (&tls.Dialer{NetDialer: dialer, Config: tlsConfig}).DialContext
-	}
-	connection, err := dial(ctx, "tcp", address)
+	connection, err := (&net.Dialer{KeepAliveConfig: handshakeKeepAlive}).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
+	tcp := connection.(*net.TCPConn)
+	stop := context.AfterFunc(ctx, func() { tcp.Close() })
+	if connection = eventloop.NewSocket(tcp); tlsConfig != nil {
+		secured := tls.Client(connection, addServerName(tlsConfig, address))
+		connection, err = secured, secured.Handshake()
+	}
 	conn := newConn(connection, protocol.getReadBufferBytes())
-	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	err = conn.sendHello(protocol, hello)
+	if err == nil {
+		err = conn.sendHello(protocol, hello)
+	}
 	if !stop() {
 		err = ctx.Err()
 	}
 	if err == nil {
-		err = restoreKeepAlive(connection)
+		// Go's default intervals suit thousands of idle connections.
+		err = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 	}
 	if err != nil {
 		conn.Close()
@@ -87,12 +91,13 @@ func DialFrames(
 	return conn, nil
 }
 
-// restoreKeepAlive sets Go's default intervals, which suit thousands of idle connections.
-func restoreKeepAlive(connection net.Conn) error {
-	if secured, ok := connection.(*tls.Conn); ok {
-		connection = secured.NetConn()
+// addServerName does what tls.Dialer does, which cannot dial an eventloop.Socket.
+func addServerName(config *tls.Config, address string) *tls.Config {
+	if config.ServerName == "" {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // The dial has accepted address.
 	}
-	return connection.(*net.TCPConn).SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
+	return config
 }
 
 func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {

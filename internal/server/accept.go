@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/finchline/splitkv/internal/eventloop"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/rpc"
 	"github.com/finchline/splitkv/internal/security"
@@ -25,7 +26,7 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
-// Serve accepts connections until Shutdown, and then returns nil. It closes
+// Serve accepts TCP connections until Shutdown, and then returns nil. It closes
 // listener, and must be called at most once.
 func (s *Server) Serve(listener net.Listener) error {
 	defer listener.Close()
@@ -39,7 +40,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		connection, err := listener.Accept()
 		switch {
 		case err == nil:
-			go s.serveConnection(connection, handoff)
+			go s.serveConnection(eventloop.NewSocket(connection.(*net.TCPConn)), handoff)
 		case s.draining.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):

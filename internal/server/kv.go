@@ -19,11 +19,7 @@ type kvService struct {
 }
 
 func (k *kvService) Stream(grpcStream pb.KV_StreamServer) error {
-	stream, err := k.server.newStream(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
-	if err != nil {
-		return err
-	}
-	return stream.serve()
+	return k.server.serveBlocking(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
 }
 
 func (k *kvService) GetRoutes(_ context.Context, request *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {

@@ -69,6 +69,7 @@ type Server struct {
 	node      atomic.Pointer[Node]
 	counters  counters
 	refusals  refusalLog
+	loops     frameLoops
 
 	// draining ends when Shutdown begins, and stopped when it waits no longer.
 	draining, stopped context.Context
@@ -83,7 +84,7 @@ type Server struct {
 func New(options Options) *Server {
 	s := &Server{
 		options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert),
-		refusals: newRefusalLog(options.Logger),
+		refusals: newRefusalLog(options.Logger), loops: newFrameLoops(),
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)

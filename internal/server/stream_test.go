@@ -3,6 +3,8 @@ package server
 import (
 	"context"
 	"io"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 
@@ -13,6 +15,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/histogram"
 	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/security/securitytest"
 )
 
 func runOnEachStream(t *testing.T, test func(*testing.T, *fakeNode, *testServer, testStream)) {
@@ -73,8 +76,35 @@ func TestStreamStopsReadingAtItsWindow(t *testing.T) {
 	}
 }
 
+func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
+	const requestCount, valueBytes = 48, 1 << 20
+	authority := securitytest.NewAuthority(t)
+	node := newFakeNode()
+	node.records["large"] = make([]byte, valueBytes)
+	server := startServer(t, node, authority.Node)
+	openStream := func() testStream { return streamKinds["frames"](t, server.address, authority.Node.ClientTLS()) }
+	stuck := openStream()
+	for id := range uint64(requestCount) {
+		sendRequests(t, stuck, newGet(id, "large"))
+	}
+	// Some of these share the stuck client's loop, and all use the same request ID.
+	others := make([]testStream, 2*runtime.GOMAXPROCS(0))
+	for index := range others {
+		others[index] = openStream()
+	}
+	for index, other := range others {
+		sendRequests(t, other, newGet(7, strconv.Itoa(index)))
+	}
+	for index, other := range others {
+		require.Equal(t, strconv.Itoa(index), string(receiveResponses(t, other, 1)[7].Records[0].Key))
+	}
+	for _, response := range receiveResponses(t, stuck, requestCount) {
+		require.Len(t, response.Records[0].Value, valueBytes)
+	}
+}
+
 func TestWindowBoundsQueuedResponses(t *testing.T) {
-	w := newWindow(&histogram.Durations{})
+	w := newWindow(&histogram.Durations{}, func() {})
 	requests := make([]*pb.Request, 200)
 	admitted := w.admit(requests)
 	record := &pb.Record{Value: make([]byte, 1<<20)}
@@ -87,7 +117,7 @@ func TestWindowBoundsQueuedResponses(t *testing.T) {
 
 	var responses []*pb.Response
 	for len(responses) < len(requests) {
-		responses = w.takeResponses(responses)
+		responses, _, _ = w.takeResponses(responses)
 	}
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, responses[0].Outcome)
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, responses[197].Outcome, "a read")

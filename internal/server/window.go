@@ -2,6 +2,8 @@ package server
 
 import (
 	"cmp"
+	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -27,13 +29,14 @@ const (
 )
 
 // window holds a stream's requests from admission until their responses are
-// taken for sending. One goroutine admits, one takes, and any may respond.
+// taken for sending. One reader admits, one writer takes, and any goroutine may respond.
 type window struct {
 	durations *histogram.Durations
+	// wakeWriter is called, under mutex, when takeResponses has something new to say.
+	wakeWriter func()
 
-	mutex sync.Mutex
-	// hasRoom wakes the reader, and hasWork the writer.
-	hasRoom, hasWork sync.Cond
+	mutex   sync.Mutex
+	hasRoom sync.Cond
 
 	executingCount, executingBytes int
 	queue                          []queuedResponse
@@ -51,9 +54,9 @@ type queuedResponse struct {
 	size     int
 }
 
-func newWindow(durations *histogram.Durations) *window {
-	w := &window{durations: durations}
-	w.hasRoom.L, w.hasWork.L = &w.mutex, &w.mutex
+func newWindow(durations *histogram.Durations, wakeWriter func()) *window {
+	w := &window{durations: durations, wakeWriter: wakeWriter}
+	w.hasRoom.L = &w.mutex
 	return w
 }
 
@@ -74,7 +77,7 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for !w.closed && (w.executingCount+len(w.queue) >= maxWindowRequests || w.executingBytes+w.queuedBytes >= maxWindowBytes) {
+	for w.isFullLocked() {
 		w.hasRoom.Wait()
 	}
 	if w.closed {
@@ -83,6 +86,17 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	w.executingCount += len(requests)
 	w.executingBytes += admitted.byteCount
 	return admitted
+}
+
+// isFull reports whether admit would wait. Room appears only with a response.
+func (w *window) isFull() bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.isFullLocked()
+}
+
+func (w *window) isFullLocked() bool {
+	return !w.closed && (w.executingCount+len(w.queue) >= maxWindowRequests || w.executingBytes+w.queuedBytes >= maxWindowBytes)
 }
 
 func (a *admission) Respond(response *pb.Response) {
@@ -104,7 +118,7 @@ func (a *admission) Respond(response *pb.Response) {
 	w.queue = append(w.queue, queuedResponse{response, size})
 	w.queuedBytes += size
 	if len(w.queue) == 1 {
-		w.hasWork.Signal()
+		w.wakeWriter()
 	}
 }
 
@@ -119,37 +133,24 @@ func newOverflowResponse(response *pb.Response) *pb.Response {
 	return replacement
 }
 
-// requestClock makes the writer send a batch, unless the window has closed.
-func (w *window) requestClock() bool {
+// requestClock makes the writer send a batch.
+func (w *window) requestClock() {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.clockRequested = true
-	w.hasWork.Signal()
-	return !w.closed
-}
-
-// waitForResponses returns once there is a batch to send, and says whether
-// further requests are executing; or it returns why the stream has ended.
-func (w *window) waitForResponses() (expectsMore bool, err error) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	for !w.closed {
-		switch {
-		case len(w.queue) > 0 || w.clockRequested:
-			return w.executingCount > 0, nil
-		case w.cause != nil && w.executingCount == 0:
-			w.closed = true
-		default:
-			w.hasWork.Wait()
-		}
-	}
-	return false, w.cause
+	w.wakeWriter()
 }
 
 // takeResponses appends the oldest responses, up to one batch, to responses.
-func (w *window) takeResponses(responses []*pb.Response) []*pb.Response {
+// isDue says whether to send a batch, which may be empty. An error says why the
+// stream has ended.
+func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDue bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	isDue = len(w.queue) > 0 || w.clockRequested
+	if w.closed = w.closed || !isDue && w.cause != nil && w.executingCount == 0; w.closed {
+		return responses, false, w.cause
+	}
 	count, size := 0, 0
 	for _, queued := range w.queue {
 		if count > 0 && size+queued.size > maxBatchBytes {
@@ -162,7 +163,19 @@ func (w *window) takeResponses(responses []*pb.Response) []*pb.Response {
 	w.queuedBytes -= size
 	w.clockRequested = false
 	w.hasRoom.Signal()
-	return responses
+	if isDue && (len(w.queue) > 0 || w.cause != nil) {
+		w.wakeWriter()
+	}
+	return responses, isDue, nil
+}
+
+// endReading lets a client that has closed its side still get its responses.
+func (w *window) endReading(cause error) {
+	if errors.Is(cause, io.EOF) {
+		w.finish(cause)
+	} else {
+		w.abort(cause)
+	}
 }
 
 // finish ends the stream with cause once every admitted request is answered.
@@ -170,7 +183,7 @@ func (w *window) finish(cause error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.cause = cmp.Or(w.cause, cause)
-	w.hasWork.Signal()
+	w.wakeWriter()
 }
 
 // abort ends the stream with cause now. Later responses are discarded.
@@ -178,6 +191,6 @@ func (w *window) abort(cause error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.cause, w.closed = cause, true
-	w.hasWork.Signal()
+	w.wakeWriter()
 	w.hasRoom.Signal()
 }

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/hugepage"
+	"github.com/finchline/splitkv/internal/heap"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/storage"
@@ -33,7 +33,7 @@ const entryRowCount = 250
 var adviseHugePages = sync.OnceFunc(func() {
 	ctx, cancel := context.WithCancel(context.Background())
 	cancel()
-	hugepage.ManageHeap(ctx)
+	heap.FollowAllocation(ctx)
 })
 
 func createSeededStore(b *testing.B, workload *storagetest.Workload) (*storage.Engine, *storage.Store) {

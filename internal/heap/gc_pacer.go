@@ -1,8 +1,6 @@
-package daemon
+package heap
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// The collector gets enough headroom to run once per gcInterval at the
@@ -11,7 +9,7 @@ const (
 	headroomBytesPerCore = 128 << 20
 	maxHeadroomBytes     = 1 << 30
 	// allocationDecay makes the headroom outlast a few idle seconds.
-	allocationDecay  = 0.95
+	allocationDecay  = 0.98
 	defaultGCPercent = 100
 	// minHeapBytes is the live heap that the Go runtime assumes at the least.
 	minHeapBytes = 4 << 20
@@ -25,16 +23,14 @@ const (
 // therefore follows the allocation rate. Setting GOGC turns this off. See
 // journal/gc-pacing.md.
 type gcPacer struct {
-	allocatedBytes uint64
-	headroomBytes  float64
-	percent        int
+	headroomBytes float64
+	percent       int
 }
 
 // update reports whether percent changed. It ignores a change of less than a
 // quarter, because setting GOGC stops the world.
-func (p *gcPacer) update(allocatedBytes, liveBytes uint64, coreCount int) bool {
-	demand := float64(allocatedBytes-p.allocatedBytes) * float64(gcInterval/sampleInterval)
-	p.allocatedBytes = allocatedBytes
+func (p *gcPacer) update(bytesPerSecond, liveBytes uint64, coreCount int) bool {
+	demand := float64(bytesPerSecond) * gcInterval.Seconds()
 	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay),
 		float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
 	percent := max(defaultGCPercent, int(100*p.headroomBytes/float64(max(liveBytes, minHeapBytes))))

@@ -1,0 +1,52 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// The sizes select inline writes, gathered batches, and writes that outgrow the socket's buffer.
+func TestRequestsOfEverySizeSurviveLostConnections(t *testing.T) {
+	for _, isShared := range []bool{false, true} {
+		t.Run(fmt.Sprint("ShareEventLoops=", isShared), func(t *testing.T) {
+			cluster := startMock(t, func(e exchange) *pb.Response {
+				return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(len(e.Txn.Mutations[0].Value))}
+			})
+			c := cluster.connect(Config{ShareEventLoops: isShared})
+			var callers sync.WaitGroup
+			for seed := range uint64(8) {
+				callers.Go(func() {
+					random := rand.New(rand.NewPCG(seed, 0))
+					for index := range 100 {
+						request, size := newPut("key"), 1<<random.IntN(21)
+						request.Txn.Mutations[0].Value = make([]byte, size)
+						response, err := c.execute(t.Context(), request)
+						assert.NoError(t, err)
+						assert.EqualValues(t, size, response.Version)
+						if seed == 0 && index%40 == 0 {
+							cluster.nodes[0].closeConnections()
+						}
+					}
+				})
+			}
+			callers.Wait()
+		})
+	}
+}
+
+func TestGatheredRequestLeavesWithoutAResponse(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{})
+	for _, key := range []string{"a", "b", "c"} {
+		c.Submit(newPut(key), time.Hour, func(*pb.Response) {})
+		require.Equal(t, key, string(receive().FirstKey()))
+	}
+}

@@ -1,0 +1,23 @@
+package heap
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGCHeadroomFollowsAllocation(t *testing.T) {
+	const liveBytes, coreCount = 64 << 20, 8
+	pacer := gcPacer{percent: defaultGCPercent}
+	require.False(t, pacer.update(4<<20, liveBytes, coreCount), "an idle node keeps the default")
+
+	require.True(t, pacer.update(1<<30, liveBytes, coreCount))
+	require.Equal(t, 100*coreCount*headroomBytesPerCore/liveBytes, pacer.percent, "a surge reaches the cap in one sample")
+	require.False(t, pacer.update(0, liveBytes, coreCount), "one quiet sample changes nothing")
+
+	for range time.Minute / sampleInterval {
+		pacer.update(0, liveBytes, coreCount)
+	}
+	require.Equal(t, defaultGCPercent, pacer.percent)
+}

@@ -1,0 +1,83 @@
+// Package heap keeps garbage collections, page faults and TLB misses off the
+// request path.
+//
+// Most Linux distributions give transparent huge pages only to memory that asks
+// for them, and the Go runtime does not ask. In a virtual machine, the first
+// touch of a small page costs 4 to 20 microseconds, and each TLB miss two page
+// walks. The first touch of a huge page stalls its goroutine for up to 10
+// milliseconds, so a busy process touches pages before it needs them. See
+// journal/write-path.md and journal/gc-pacing.md.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync"
+	"time"
+)
+
+const (
+	sampleInterval = 100 * time.Millisecond
+	// The heap is populated beyond its size by what the process allocates in
+	// marginDuration, up to maxMarginBytes. An idle process populates nothing.
+	marginDuration        = 4 * time.Second
+	maxMarginBytes        = 512 << 20
+	minBusyBytesPerSecond = 4 << 20
+)
+
+// getHugePages is cheap only before the heap has grown.
+var getHugePages = sync.OnceValue(adviseHugePages)
+
+// UseHugePages backs the heap with huge pages. Call it at start-up.
+func UseHugePages() { getHugePages() }
+
+// FollowAllocation calls UseHugePages. Until ctx ends, it then paces the
+// collector by the allocation rate, and populates pages ahead of the heap's growth.
+func FollowAllocation(ctx context.Context) {
+	pages := getHugePages()
+	go func() {
+		pacer, isPaced := gcPacer{percent: defaultGCPercent}, os.Getenv("GOGC") == ""
+		current := readUsage()
+		for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
+			previous := current
+			current = readUsage()
+			bytesPerSecond := (current.allocatedBytes - previous.allocatedBytes) * uint64(time.Second/sampleInterval)
+			if isPaced && pacer.update(bytesPerSecond, current.liveBytes, runtime.GOMAXPROCS(0)) {
+				debug.SetGCPercent(pacer.percent)
+			}
+			if bytesPerSecond >= minBusyBytesPerSecond {
+				pages.populate(current.mappedBytes + min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes))
+			}
+		}
+	}()
+}
+
+// Reserve prepares for a known burst of allocation. It collects, lets about
+// headroomBytes of garbage accumulate between collections from then on, and
+// populates that memory now. restore returns to the previous setting.
+func Reserve(headroomBytes uint64) (restore func()) {
+	runtime.GC()
+	liveBytes := readUsage().liveBytes
+	previous := debug.SetGCPercent(max(int(100*headroomBytes/liveBytes), defaultGCPercent/2))
+	getHugePages().populate(liveBytes + headroomBytes + headroomBytes/8)
+	return func() { debug.SetGCPercent(previous) }
+}
+
+type usage struct{ allocatedBytes, liveBytes, mappedBytes uint64 }
+
+func readUsage() usage {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/free:bytes"},
+	}
+	metrics.Read(samples)
+	result := usage{allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64()}
+	for _, sample := range samples[2:] {
+		result.mappedBytes += sample.Value.Uint64()
+	}
+	return result
+}

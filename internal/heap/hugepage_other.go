@@ -1,0 +1,9 @@
+//go:build !linux
+
+package heap
+
+// hugePages does nothing outside Linux.
+type hugePages struct{}
+
+func adviseHugePages() hugePages  { return hugePages{} }
+func (hugePages) populate(uint64) {}

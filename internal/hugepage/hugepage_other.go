@@ -1,8 +1,0 @@
-//go:build !linux
-
-package hugepage
-
-import "context"
-
-// ManageHeap does nothing outside Linux.
-func ManageHeap(context.Context) {}

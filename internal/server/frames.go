@@ -1,0 +1,136 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"runtime"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/eventloop"
+	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/security"
+)
+
+// lingerTimeout gives a client time to read its last responses.
+const lingerTimeout = time.Second
+
+// frameLoops serve the ProtocolKV connections.
+type frameLoops struct {
+	*eventloop.Group
+	mergers []requestMerger // by loop
+}
+
+// newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
+func newFrameLoops() frameLoops {
+	mergers := make([]requestMerger, max(1, runtime.GOMAXPROCS(0)*3/4))
+	return frameLoops{eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() }), mergers}
+}
+
+// frameStream drives a stream in the turns of its socket.
+type frameStream struct {
+	*stream
+	frames *rpc.Conn
+	// merger and release are set in the first turn.
+	merger  *requestMerger
+	release func()
+
+	// waiting has been received, and waits for room in the window.
+	waiting   []*pb.Request
+	readError error
+	// lingerDeadline is set once the last response of a draining server is sent.
+	lingerDeadline time.Time
+}
+
+// serveFrames takes ownership of a ProtocolKV connection.
+func (s *Server) serveFrames(frames *rpc.Conn, identity security.Identity) {
+	stream, err := s.newStream(frames, identity, frames.Socket.Wake)
+	if err != nil || !s.addTask() {
+		frames.Close()
+		return
+	}
+	if eventloop.IsSupported {
+		if err = s.loops.Adopt(frames.Socket, (&frameStream{stream: stream, frames: frames}).takeTurn); err == nil {
+			return
+		}
+		s.refusals.warn("cannot serve a connection", "error", err)
+	} else if frames.Send(&pb.ResponseBatch{ClusterTimeMicros: int64(stream.node.ClusterTime())}) == nil {
+		_ = s.serveBlocking(frames, identity)
+	}
+	frames.Close()
+	s.tasks.Done()
+}
+
+func (f *frameStream) takeTurn(loopIndex int) (isDone bool) {
+	if f.merger == nil {
+		f.begin(&f.server.loops.mergers[loopIndex])
+	}
+	err := f.server.stopped.Err()
+	if err == nil && f.lingerDeadline.IsZero() {
+		err = f.exchangeBatches()
+	}
+	if err == nil && !f.lingerDeadline.IsZero() {
+		err = f.linger()
+	}
+	if err != nil {
+		f.end(err)
+	}
+	return err != nil
+}
+
+func (f *frameStream) begin(merger *requestMerger) {
+	unregister, cancelWake := f.register(), context.AfterFunc(f.server.stopped, f.frames.Socket.Wake)
+	f.merger, f.release = merger, func() {
+		unregister()
+		cancelWake()
+	}
+	f.window.requestClock()
+}
+
+func (f *frameStream) exchangeBatches() error {
+	if !f.frames.Socket.HasBacklog() {
+		if err := f.sendResponses(); errors.Is(err, errDraining) {
+			f.lingerDeadline = time.Now().Add(lingerTimeout)
+			time.AfterFunc(lingerTimeout, f.frames.Socket.Wake)
+			return f.frames.CloseWrite()
+		} else if err != nil {
+			return err
+		}
+	}
+	for f.readError == nil && !f.window.isFull() {
+		var err error
+		if len(f.waiting) > 0 {
+			f.waiting = f.admitRequests(f.waiting, f.mergeRequests)
+		} else if f.waiting, err = f.receiveRequests(); errors.Is(err, eventloop.ErrWouldBlock) {
+			break
+		} else if err != nil {
+			f.readError = err
+			f.window.endReading(err)
+		}
+	}
+	return nil
+}
+
+func (f *frameStream) mergeRequests(requests []*pb.Request, responder Responder) {
+	f.merger.add(f.node, requests, responder)
+}
+
+// linger discards requests until the client closes. Closing a socket with unread
+// bytes resets it, which can destroy responses in transit.
+func (f *frameStream) linger() (err error) {
+	for buffer := make([]byte, 4<<10); err == nil; {
+		_, err = f.frames.Socket.Read(buffer)
+	}
+	if errors.Is(err, eventloop.ErrWouldBlock) && time.Now().Before(f.lingerDeadline) {
+		return nil
+	}
+	return errDraining
+}
+
+func (f *frameStream) end(cause error) {
+	f.server.options.Logger.Debug("client connection ended", "remote", f.frames.RemoteAddr(), "error", cause)
+	f.window.abort(cause)
+	f.release()
+	f.frames.Close()
+	f.server.tasks.Done()
+}

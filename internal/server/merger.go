@@ -1,0 +1,54 @@
+package server
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// maxMergedRequests keeps a long round from delaying its first requests.
+const maxMergedRequests = 128
+
+// requestMerger joins the batches of many connections into one. With thousands
+// of connections a batch holds one request, and each Execute wakes a replica.
+type requestMerger struct {
+	node     Node
+	requests []*pb.Request
+	senders  mergedSenders
+}
+
+// mergedSenders is the Responder of a merged batch, whose request IDs are indexes into it.
+type mergedSenders []mergedSender
+
+type mergedSender struct {
+	responder Responder
+	requestID uint64
+}
+
+func (m mergedSenders) Respond(response *pb.Response) {
+	sender := m[response.Id]
+	response.Id = sender.requestID
+	sender.responder.Respond(response)
+}
+
+func (m *requestMerger) add(node Node, requests []*pb.Request, responder Responder) {
+	m.node = node
+	for _, request := range requests {
+		m.senders = append(m.senders, mergedSender{responder, request.Id})
+		request.Id = uint64(len(m.requests))
+		m.requests = append(m.requests, request)
+	}
+	if len(m.requests) >= maxMergedRequests {
+		m.flush()
+	}
+}
+
+func (m *requestMerger) flush() {
+	if len(m.requests) == 0 {
+		return
+	}
+	m.node.Execute(m.requests, slices.Clone(m.senders))
+	clear(m.requests)
+	clear(m.senders)
+	m.requests, m.senders = m.requests[:0], m.senders[:0]
+}
