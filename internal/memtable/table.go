@@ -232,18 +232,24 @@ func (v View) findVersion(entry keyEntry) version {
 	return v.table.versions.load(p)
 }
 
-// AllKeys yields each key once, in order of first insertion. The value is the
-// key's newest if the view has several versions of it, and otherwise nil.
-func (v View) AllKeys() iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, rewrittenValue []byte) bool) {
-		for _, entry := range v.walkKeys(0) {
-			var value []byte
-			if newest := v.findVersion(entry); newest.previous() != 0 {
-				value = getPayload(newest)
+// AllRows yields each key once with its newest value, in order of first insertion.
+// It calls prepare, which may prefetch, some rows before it yields the key.
+func (v View) AllRows(prepare func(key []byte)) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		batch := make([]cursorRow, 0, batchRowCount)
+		for p, entry := range v.walkKeys(0) {
+			row := cursorRow{getPayload(entry), v.findVersion(entry)}
+			prefetch.Value(&row.version[0])
+			prepare(row.key)
+			if batch = append(batch, row); len(batch) < batchRowCount && p < v.lastKey {
+				continue
 			}
-			if !yield(getPayload(entry), value) {
-				return
+			for _, row := range batch {
+				if !yield(row.key, getPayload(row.version)) {
+					return
+				}
 			}
+			batch = batch[:0]
 		}
 	}
 }

@@ -70,7 +70,7 @@ func TestViewsMatchMaps(t *testing.T) {
 }
 
 func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
-	table, rows, rewritten := New(0), map[string]string{}, map[string]string{}
+	table, rows := New(0), map[string]string{}
 	random := rand.New(rand.NewPCG(1, 1))
 	const batchKeyCount = 4 * maxUnsortedCount
 	for index := range 5 * batchKeyCount {
@@ -80,16 +80,13 @@ func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
 			value += string(make([]byte, maxChunkBytes))
 		}
 		table.Put([]byte(key), []byte(value))
-		if rows[key] != "" {
-			rewritten[key] = value
-		}
 		rows[key] = value
 	}
 	view := table.Commit()
 	require.Equal(t, len(rows), table.KeyCount())
 	requireRows(t, []View{view}, rows, "", "l")
-	for key, value := range view.AllKeys() {
-		require.Equal(t, rewritten[string(key)], string(value))
+	for key, value := range view.AllRows(func([]byte) {}) {
+		require.Equal(t, rows[string(key)], string(value))
 		delete(rows, string(key))
 	}
 	require.Empty(t, rows)

@@ -10,6 +10,10 @@
 //   - A reader adds an entry only while its generation is the Gate's. A flush
 //     closes the Gate before it starts to refresh.
 //
+// Most rows are read once, or are read only to be overwritten. A key's first
+// Fill therefore just records its hash, and the row is admitted by the next
+// Fill or by the Refresh that follows its write.
+//
 // Entries are appended to immutable chunks that hold no pointers, so the
 // garbage collector does not scan them, and a hit copies nothing. The oldest
 // chunk is evicted whole; a hit in an old chunk appends the entry again.
@@ -83,8 +87,11 @@ type shard struct {
 
 type bucket [4]slot
 
-// slot is free if its position has been evicted.
+// slot is free if its position has been evicted. The lowest bit of hash is
+// replaced by hasEntryBit. Without an entry, position records the slot's age.
 type slot struct{ hash, position uint64 }
+
+const hasEntryBit = 1
 
 // New returns a cache of about capacityBytes.
 func New(capacityBytes int64) *Cache {
@@ -111,13 +118,14 @@ func (c *Cache) Prefetch(namespace *Namespace, key []byte) {
 	}
 }
 
-// Get returns the value of key at generation. The value is immutable.
+// Get returns the value of key at generation. The value is immutable, and is
+// empty for a deleted key.
 func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (value []byte, found bool) {
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
 	var e entry
 	slot := s.findSlot(hash)
-	if slot != nil {
+	if slot != nil && slot.hash&hasEntryBit != 0 {
 		e = s.loadEntry(slot.position)
 	}
 	if e == nil || e.namespaceID() != namespace.id || !bytes.Equal(e.key(), key) || e.generation() > generation {
@@ -131,7 +139,7 @@ func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (va
 	return e.value(), true
 }
 
-// Fill adds the value that key has at generation, if gate admits generation.
+// Fill offers the value that key has at generation, if gate admits generation.
 // It returns the cache's immutable copy of value, or nil if it made none.
 func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, key, value []byte) []byte {
 	if !namespace.IsUsed() {
@@ -144,15 +152,15 @@ func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, ke
 	if generation == 0 || gate.generation.Load() != uint64(generation) {
 		return nil
 	}
-	slot := s.findSlot(hash)
-	if slot == nil {
-		slot = s.claimSlot(hash)
+	if slot := s.findSlot(hash); slot != nil {
+		return s.appendEntry(slot, namespace, generation, key, value)
 	}
-	return s.appendEntry(slot, namespace, generation, key, value)
+	s.claimSlot(hash)
+	return nil
 }
 
-// Refresh replaces the entry of key, if there is one, with the value that key
-// has from generation on. An empty value evicts the entry.
+// Refresh sets the value that key has from generation on, if the cache has an
+// entry of key or has recorded its hash.
 func (c *Cache) Refresh(namespace *Namespace, generation Generation, key, value []byte) {
 	s, hash := c.lockShard(namespace, key)
 	defer s.mu.Unlock()
@@ -206,15 +214,15 @@ func (s *shard) findSlot(hash uint64) *slot {
 	}
 	b := s.findBucket(hash)
 	for index := range b {
-		if b[index].hash == hash && b[index].position/chunkBytes+s.chunkCount > s.end/chunkBytes {
+		if b[index].hash|hasEntryBit == hash|hasEntryBit && b[index].position/chunkBytes+s.chunkCount > s.end/chunkBytes {
 			return &b[index]
 		}
 	}
 	return nil
 }
 
-// claimSlot takes the oldest slot in the bucket of hash.
-func (s *shard) claimSlot(hash uint64) *slot {
+// claimSlot records hash in the oldest slot of its bucket.
+func (s *shard) claimSlot(hash uint64) {
 	if s.buckets == nil {
 		s.buckets = make([]bucket, s.chunkCount*chunkBytes/bucketBytes)
 		s.chunks = make([][]byte, s.chunkCount)
@@ -227,15 +235,14 @@ func (s *shard) claimSlot(hash uint64) *slot {
 			oldest = &b[index]
 		}
 	}
-	oldest.hash = hash
-	return oldest
+	*oldest = slot{hash &^ hasEntryBit, s.end}
 }
 
 // appendEntry points slot at a new entry and returns its value. It frees slot
-// and returns nil if value is empty or too large.
+// and returns nil if value is too large.
 func (s *shard) appendEntry(slot *slot, namespace *Namespace, generation Generation, key, value []byte) []byte {
 	size := uint64(entryHeaderBytes + len(key) + len(value))
-	if len(value) == 0 || size > maxEntryBytes {
+	if size > maxEntryBytes {
 		slot.position = 0
 		return nil
 	}
@@ -252,7 +259,7 @@ func (s *shard) appendEntry(slot *slot, namespace *Namespace, generation Generat
 	binary.LittleEndian.PutUint16(e[18:], uint16(len(value)))
 	copy(e[entryHeaderBytes:], key)
 	copy(e[entryHeaderBytes+len(key):], value)
-	slot.position = s.end
+	slot.hash, slot.position = slot.hash|hasEntryBit, s.end
 	s.end += size
 	return e.value()
 }

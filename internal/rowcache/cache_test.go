@@ -26,7 +26,7 @@ func TestHitsMatchTheirGeneration(t *testing.T) {
 		f, index := &history[max(0, len(history)-1-random.IntN(3))], random.IntN(keyCount)
 		key := fmt.Append(nil, index)
 		if value, found := cache.Get(namespace, f.generation, key); found {
-			require.Equal(t, f.values[index], value)
+			require.Equal(t, string(f.values[index]), string(value))
 		} else {
 			cache.Fill(&gate, namespace, f.generation, key, f.values[index])
 		}
@@ -60,14 +60,35 @@ func TestHotKeySurvivesEvictionAndNamespacesAreSeparate(t *testing.T) {
 	namespace, generation := cache.NewNamespace(), cache.NewGeneration()
 	var gate Gate
 	gate.Open(generation)
-	cache.Fill(&gate, namespace, generation, []byte("hot"), []byte("value"))
+	fillTwice := func(key, value []byte) {
+		require.Nil(t, cache.Fill(&gate, namespace, generation, key, value))
+		require.Equal(t, value, cache.Fill(&gate, namespace, generation, key, value))
+	}
+	fillTwice([]byte("hot"), []byte("value"))
 	for index := range 1000 {
-		cache.Fill(&gate, namespace, generation, fmt.Append(nil, index), make([]byte, 4000))
+		fillTwice(fmt.Append(nil, index), make([]byte, 4000))
 		value, _ := cache.Get(namespace, generation, []byte("hot"))
 		require.Equal(t, "value", string(value))
 	}
 	_, found := cache.Get(namespace, generation, []byte("0"))
 	require.False(t, found)
 	_, found = cache.Get(cache.NewNamespace(), generation, []byte("hot"))
+	require.False(t, found)
+}
+
+func TestRefreshAdmitsOnlyKeysThatWereRead(t *testing.T) {
+	cache := New(16 * chunkBytes)
+	namespace, generation := cache.NewNamespace(), cache.NewGeneration()
+	var gate Gate
+	gate.Open(generation)
+	cache.Fill(&gate, namespace, generation, []byte("read"), []byte("old"))
+	require.Zero(t, cache.Stats().Bytes)
+	gate.Close()
+	generation = cache.NewGeneration()
+	cache.Refresh(namespace, generation, []byte("read"), []byte("new"))
+	cache.Refresh(namespace, generation, []byte("unread"), []byte("new"))
+	value, _ := cache.Get(namespace, generation, []byte("read"))
+	require.Equal(t, "new", string(value))
+	_, found := cache.Get(namespace, generation, []byte("unread"))
 	require.False(t, found)
 }

@@ -25,6 +25,8 @@ const (
 )
 
 const (
+	// maxLevelZeroRatio bounds the size of level 0 over that of the other levels.
+	maxLevelZeroRatio = 2
 	// maxExcessSeekCount seeks of scans cost about as much CPU as one compaction.
 	maxExcessSeekCount = 200_000
 	// idleTimeout after its last flush, a store runs every compaction that Pebble asks for.
@@ -47,7 +49,7 @@ type compactionDemand struct {
 // which the store may start one. One steady compaction disturbs requests less
 // than a burst of several, so it exceeds baseLimit only as the store falls behind.
 func (d compactionDemand) getLimit(baseLimit int) int {
-	isDue := !d.isBusy || d.depth >= maxRestingDepth || d.levelZeroBytes >= d.lowerBytes ||
+	isDue := !d.isBusy || d.depth >= maxRestingDepth || d.levelZeroBytes >= maxLevelZeroRatio*d.lowerBytes ||
 		d.excessSeekCount >= maxExcessSeekCount
 	switch {
 	case d.isPaused:

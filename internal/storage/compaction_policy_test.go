@@ -14,7 +14,7 @@ func TestCompactionLimitFollowsTheDemand(t *testing.T) {
 	}{
 		"resting":             {func(*d) {}, 0},
 		"deep":                {func(d *d) { d.depth = maxRestingDepth }, 1},
-		"half of the space":   {func(d *d) { d.levelZeroBytes = d.lowerBytes }, 1},
+		"large":               {func(d *d) { d.levelZeroBytes = maxLevelZeroRatio * d.lowerBytes }, 1},
 		"scanned":             {func(d *d) { d.excessSeekCount = maxExcessSeekCount }, 1},
 		"idle":                {func(d *d) { d.isBusy = false }, 1},
 		"deferred":            {func(d *d) { d.depth, d.deferralCount = urgentDepth-1, 1 }, 0},

@@ -141,8 +141,8 @@ func (s *Store) acquireLastIndex() *tableindex.Index {
 	return s.lastIndex
 }
 
-// get returns an immutable value. An absent row is not cached, because the
-// filters prove its absence for about the cost of a cache hit.
+// get returns an immutable value, which is empty if there is no row. A key that
+// no table has is not cached, as the filters prove that for the cost of a hit.
 func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, error) {
 	cache := f.store.engine.rowCache
 	if value, found := cache.Get(namespace, f.generation, storeKey); found {

@@ -114,9 +114,8 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 }
 
 // refreshCache updates the row cache for the flushed keys and returns the
-// generation of the new files. It only evicts a key that was written once,
-// which is unlikely to be read again soon. A frozen store has passed its cache
-// entries to its children, and gets generation zero.
+// generation of the new files. A frozen store has passed its cache entries
+// to its children, and gets generation zero.
 func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.Generation {
 	s.mu.Lock()
 	frozen, namespace := s.frozen, s.namespace
@@ -129,8 +128,9 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 	if !namespace.IsUsed() {
 		return generation
 	}
+	prefetch := func(key []byte) { s.engine.rowCache.Prefetch(namespace, key) }
 	for _, view := range slices.Backward(tables.views) {
-		for key, value := range view.AllKeys() {
+		for key, value := range view.AllRows(prefetch) {
 			if containsKey(spans, key) {
 				s.engine.rowCache.Refresh(namespace, generation, key, value)
 			}

@@ -52,7 +52,8 @@ func (s *Snapshot) Get(storeKey []byte) ([]byte, error) {
 	if value, found := memtable.Get(s.views, storeKey); found {
 		return nilIfEmpty(value), nil
 	}
-	return s.files.get(s.namespace, storeKey)
+	value, err := s.files.get(s.namespace, storeKey)
+	return nilIfEmpty(value), err
 }
 
 // Scan calls visit for each row of span in order, until visit returns false.

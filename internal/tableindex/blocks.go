@@ -4,12 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
-	"sort"
 
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+
+	"github.com/finchline/splitkv/internal/prefetch"
 )
 
-const groupBlockCount = 16
+const (
+	groupBlockCount   = 16
+	typicalGroupBytes = 192
+)
 
 // blockIndex finds the data block of a key, in about 10 bytes for each block.
 // A block's separator is at least its last key and at most the next block's first.
@@ -64,10 +68,10 @@ func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) {
 func (b *blockIndexBuilder) finish() blockIndex {
 	x := b.index
 	x.entries = bytes.Clone(x.entries) // without spare capacity
-	first := x.getFirstSeparator(0)
-	x.prefix = bytes.Clone(first[:countSharedBytes(first, x.getFirstSeparator(len(x.groups)-1))])
-	for index := range x.groups {
-		x.groups[index].digits = readDigits(x.getFirstSeparator(index)[len(x.prefix):])
+	first := x.getFirstSeparator(x.groups[0])
+	x.prefix = bytes.Clone(first[:countSharedBytes(first, x.getFirstSeparator(x.groups[len(x.groups)-1]))])
+	for index, group := range x.groups {
+		x.groups[index].digits = readDigits(x.getFirstSeparator(group)[len(x.prefix):])
 	}
 	return x
 }
@@ -81,8 +85,8 @@ func countSharedBytes(a, b []byte) (count int) {
 
 func (x *blockIndex) getMemoryBytes() int { return cap(x.entries) + 24*cap(x.groups) }
 
-func (x *blockIndex) getFirstSeparator(groupIndex int) []byte {
-	position := blockPosition{entries: x.entries[x.groups[groupIndex].entryOffset:]}
+func (x *blockIndex) getFirstSeparator(group blockGroup) []byte {
+	position := blockPosition{entries: x.entries[group.entryOffset:]}
 	_, separator, _ := position.advance()
 	return separator
 }
@@ -98,19 +102,26 @@ func (x *blockIndex) findGroup(key []byte) blockGroup {
 		return x.groups[len(x.groups)-1]
 	}
 	d := readDigits(suffix)
-	return x.groups[sort.Search(len(x.groups)-1, func(index int) bool {
-		next := x.groups[index+1].digits
-		if next == d {
-			return bytes.Compare(x.getFirstSeparator(index+1), key) >= 0
+	groups := x.groups
+	for len(groups) > 1 {
+		middle := len(groups) / 2
+		prefetch.Value(&groups[middle/2])
+		prefetch.Value(&groups[middle+middle/2])
+		order := cmp.Or(cmp.Compare(groups[middle].digits.high, d.high), cmp.Compare(groups[middle].digits.low, d.low))
+		if order > 0 || order == 0 && bytes.Compare(x.getFirstSeparator(groups[middle]), key) >= 0 {
+			groups = groups[:middle]
+		} else {
+			groups = groups[middle:]
 		}
-		return cmp.Or(cmp.Compare(next.high, d.high), cmp.Compare(next.low, d.low)) > 0
-	})]
+	}
+	return groups[0]
 }
 
 // seek returns the position of the first block that can hold key or a later key.
 func (x *blockIndex) seek(key []byte) blockPosition {
 	group := x.findGroup(key)
 	position := blockPosition{entries: x.entries[group.entryOffset:], fileOffset: uint64(group.fileOffset)}
+	prefetch.Bytes(position.entries[:min(len(position.entries), typicalGroupBytes)])
 	separator := make([]byte, 0, 128)
 	for next := position; !next.isAtEnd(); position = next {
 		sharedCount, rest, _ := next.advance()

@@ -10,8 +10,8 @@ import (
 	"github.com/finchline/splitkv/internal/prefetch"
 )
 
-// Get passes the value of key, if it has one, to visit. The value is valid
-// only during the call. If ok is false, the caller must ask Pebble.
+// Get calls visit if a table has key, with a nil value for a deletion. The value
+// is valid only during the call. If ok is false, the caller must ask Pebble.
 func (x *Index) Get(key []byte, visit func(value []byte)) (ok bool) {
 	p, tables := newProbe(xxhash.Sum64(key)), x.intervals[x.findInterval(key)].tables
 	for _, t := range tables {
@@ -33,7 +33,6 @@ func (x *Index) Get(key []byte, visit func(value []byte)) (ok bool) {
 	return true
 }
 
-// get does not call visit for a deletion.
 func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err error) {
 	cursor := cursorPool.Get().(*tableCursor)
 	defer cursor.release()
@@ -41,7 +40,7 @@ func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err
 		return false, err
 	}
 	value, err := cursor.getValue()
-	if value != nil {
+	if err == nil {
 		visit(value)
 	}
 	return true, err
