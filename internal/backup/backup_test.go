@@ -32,7 +32,7 @@ func newFilledCluster(t testing.TB, random *rand.Rand, recordCount int) *fakeClu
 
 func createBackup(t testing.TB, source Source) (string, *Manifest) {
 	directory := filepath.Join(t.TempDir(), "backup")
-	manifest, err := Create(t.Context(), source, directory, new(Progress))
+	manifest, err := Create(t.Context(), source, directory, false, new(Progress))
 	require.NoError(t, err)
 	return directory, manifest
 }
@@ -55,7 +55,7 @@ func TestRestoreMatchesSourceThatSplitsAndBreaksStreams(t *testing.T) {
 		}
 		var progress Progress
 		directory := t.TempDir()
-		manifest, err := Create(t.Context(), source, directory, &progress)
+		manifest, err := Create(t.Context(), source, directory, false, &progress)
 		require.NoError(t, err)
 		require.Greater(t, len(manifest.Pieces), 3)
 		require.EqualValues(t, len(source.records), progress.RecordCount.Load())
@@ -117,7 +117,7 @@ func TestManifestChecks(t *testing.T) {
 		require.ErrorContains(t, incomplete.checkTiling(), "do not tile")
 	}
 
-	_, err = Create(t.Context(), source, directory, new(Progress))
+	_, err = Create(t.Context(), source, directory, false, new(Progress))
 	require.ErrorIs(t, err, os.ErrExist)
 	_, err = Verify(t.Context(), t.TempDir(), new(Progress))
 	require.ErrorContains(t, err, "holds no finished backup")

@@ -3,13 +3,12 @@ package backup
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"path/filepath"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
@@ -30,6 +29,7 @@ const (
 
 // Source is the cluster that a backup reads.
 type Source interface {
+	GetClusterID(ctx context.Context) (string, error)
 	// ListRoutes returns the routes that overlap span. They may be stale.
 	ListRoutes(ctx context.Context, span keys.Range) ([]*pb.Route, error)
 	// ReadShard passes each message of Admin.ReadShard at address to visit.
@@ -37,81 +37,78 @@ type Source interface {
 }
 
 // Create writes a backup of source into directory, which must be new or empty.
-// It holds every write acknowledged before the call.
-func Create(ctx context.Context, source Source, directory string, progress *Progress) (*Manifest, error) {
-	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: time.Now().UTC()}
-	spans, err := listSpans(ctx, source)
+// It holds every write acknowledged before the call. With resume, directory may
+// hold an unfinished backup, and the result holds every write acknowledged before that began.
+func Create(ctx context.Context, source Source, directory string, resume bool, progress *Progress) (*Manifest, error) {
+	clusterID, err := source.GetClusterID(ctx)
 	if err != nil {
 		return nil, err
 	}
-	if err := createEmptyDirectory(directory); err != nil {
-		return nil, err
-	}
-	pieces := make([][]Piece, len(spans))
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelPieceCount)
-	for index, span := range spans {
-		group.Go(func() (err error) {
-			writer := spanWriter{source: source, directory: directory, spanIndex: index, progress: progress}
-			pieces[index], err = writer.writePieces(ctx, span)
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
-		return nil, err
-	}
-	manifest.Pieces = slices.Concat(pieces...)
-	return manifest, writeManifest(directory, manifest)
-}
-
-func createEmptyDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
-	entries, err := os.ReadDir(directory)
-	if len(entries) > 0 {
-		return fmt.Errorf("backup directory %s is not empty: %w", directory, os.ErrExist)
-	}
-	return err
-}
-
-// listSpans cuts the key space at the known shard boundaries, only to work in
-// parallel. Shards never merge, so even a stale boundary is still one.
-func listSpans(ctx context.Context, source Source) ([]keys.Range, error) {
 	routes, err := source.ListRoutes(ctx, keys.Range{})
 	if err != nil {
 		return nil, err
 	}
-	spans := []keys.Range{{}}
-	for _, route := range routes {
-		if last, start := &spans[len(spans)-1], route.GetShard().GetStart(); bytes.Compare(start, last.Start) > 0 {
-			last.End = start
-			spans = append(spans, keys.Range{Start: start})
-		}
+	unfinished, err := openUnfinishedBackup(directory, clusterID, resume)
+	if err != nil {
+		return nil, err
 	}
-	return spans, nil
+	defer unfinished.file.Close()
+	for _, piece := range unfinished.pieces {
+		progress.add(piece.RecordCount, piece.ByteCount)
+	}
+	writer := spanWriter{source: source, backup: unfinished, progress: progress}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelPieceCount)
+	for _, span := range cutAtRoutes(unfinished.listGaps(), routes) {
+		group.Go(func() error { return writer.writePieces(ctx, span) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return unfinished.finish()
 }
 
-// spanWriter writes the pieces of one span, one for each shard that it finds there.
+// cutAtRoutes cuts spans at the known shard boundaries, only to work in
+// parallel. Shards never merge, so even a stale boundary is still one.
+func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
+	for _, span := range spans {
+		for _, route := range routes {
+			if start := route.GetShard().GetStart(); span.Contains(start) && !bytes.Equal(start, span.Start) {
+				parts, span.Start = append(parts, keys.Range{Start: span.Start, End: start}), start
+			}
+		}
+		parts = append(parts, span)
+	}
+	return parts
+}
+
+// spanWriter writes the pieces of a span, one for each shard that it finds there.
 type spanWriter struct {
-	source    Source
-	directory string
-	spanIndex int
-	progress  *Progress
+	source   Source
+	backup   *unfinishedBackup
+	progress *Progress
 }
 
-func (w spanWriter) writePieces(ctx context.Context, span keys.Range) ([]Piece, error) {
-	var pieces []Piece
+func (w spanWriter) writePieces(ctx context.Context, span keys.Range) error {
 	for start := span.Start; ; {
-		piece, err := w.writePiece(ctx, fmt.Sprintf("%06d-%d.piece", w.spanIndex, len(pieces)), start)
-		if err != nil {
-			return nil, fmt.Errorf("back up the shard that owns key %.100q: %w", start, err)
+		piece, err := w.writePiece(ctx, namePiece(start), start)
+		if err == nil {
+			err = w.backup.addPiece(piece)
 		}
-		pieces = append(pieces, piece)
+		if err != nil {
+			return fmt.Errorf("back up the shard that owns key %.100q: %w", start, err)
+		}
 		if start = piece.End; len(start) == 0 || !span.Contains(start) {
-			return pieces, nil
+			return nil
 		}
 	}
+}
+
+// namePiece depends only on the piece's first key, so that a resumed backup
+// overwrites the files of the pieces that were interrupted.
+func namePiece(start []byte) string {
+	digest := sha256.Sum256(start)
+	return fmt.Sprintf("%x.piece", digest[:12])
 }
 
 // writePiece finds the leader for start, and retries while there is none. A
@@ -127,7 +124,7 @@ func (w spanWriter) writePiece(ctx context.Context, name string, start []byte) (
 		err = status.Error(codes.Unavailable, "no route is known")
 		for _, address := range listAddresses(routes) {
 			piece = Piece{File: name, Start: start}
-			err = replaceFile(filepath.Join(w.directory, name), func(output io.Writer) error {
+			err = replaceFile(filepath.Join(w.backup.directory, name), func(output io.Writer) error {
 				return w.copyShard(ctx, address, &piece, output)
 			})
 			if err == nil {

@@ -25,6 +25,7 @@ type fakeCluster struct {
 	beforeRead func() error
 	// listedStarts is what ListRoutes reports, however the shards split later.
 	listedStarts []string
+	id           string
 }
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {
@@ -95,6 +96,8 @@ func (c *fakeCluster) ScanPage(_ context.Context, start, end string, limit int) 
 	}
 	return page, nil
 }
+
+func (c *fakeCluster) GetClusterID(context.Context) (string, error) { return c.id, nil }
 
 func (c *fakeCluster) ListRoutes(_ context.Context, span keys.Range) ([]*pb.Route, error) {
 	var routes []*pb.Route

@@ -44,3 +44,9 @@ func (s ClusterSource) ReadShard(
 	}
 	return err
 }
+
+// GetClusterID implements Source.
+func (s ClusterSource) GetClusterID(ctx context.Context) (string, error) {
+	response, err := s.Admin.GetNode(ctx, &pb.GetNodeRequest{})
+	return response.GetClusterId(), err
+}

@@ -154,7 +154,8 @@ that import reads. An export is not a snapshot; a backup is one for each shard.`
 }
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
+	var resume bool
+	command := &cobra.Command{
 		Use:   "backup DIRECTORY",
 		Short: "Back up a running cluster",
 		Long: `Write one snapshot of each shard into a new or empty DIRECTORY. The cluster
@@ -163,7 +164,7 @@ keeps serving, and shards may split or move meanwhile. It needs the admin role.`
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
 				_, err := backup.Create(command.Context(), backup.ClusterSource{Admin: admin, Dial: options.dialAdmin},
-					arguments[0], progress)
+					arguments[0], resume, progress)
 				return err
 			})
 			if err != nil {
@@ -172,6 +173,8 @@ keeps serving, and shards may split or move meanwhile. It needs the admin role.`
 			return options.printSummary(command, summary)
 		}),
 	}
+	command.Flags().BoolVar(&resume, "resume", false, "if DIRECTORY holds an unfinished backup, keep its finished shards")
+	return command
 }
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {
@@ -183,6 +186,7 @@ number of nodes and shards. Keep other writers away until it has finished.`,
 		Args: cobra.ExactArgs(1),
 	}
 	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
+	resume := command.Flags().Bool("resume", false, "accept a cluster that holds part of this backup, and write the rest")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ctx := command.Context()
 		var verified *backup.Verified
@@ -199,13 +203,16 @@ number of nodes and shards. Keep other writers away until it has finished.`,
 		}
 		return options.withClient(ctx, bulkClientConfig, func(store *client.Client) error {
 			// Restore checks this too, but verification can take hours.
-			if err := backup.CheckEmpty(ctx, store); err != nil {
+			if err := backup.CheckEmpty(ctx, store); err != nil && !*resume {
 				return classifyTransferError(err)
 			}
 			if _, err := runTransfer(command, "verified", verify); err != nil {
 				return err
 			}
 			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error {
+				if *resume {
+					return verified.Resume(ctx, store, progress)
+				}
 				return verified.Restore(ctx, store, progress)
 			})
 			if err != nil {

@@ -98,8 +98,10 @@ func TestRestoreIntoClusterOfAnotherSize(t *testing.T) {
 	restored := connect(t, target.Endpoints()...)
 	damaged := filepath.Join(t.TempDir(), "damaged")
 	require.NoError(t, os.CopyFS(damaged, os.DirFS(directory)))
-	require.NoError(t, os.Truncate(filepath.Join(damaged, "000001-0.piece"), 1000))
-	harness.RunOn(t, target, "restore", damaged).RequireFailure(t, exitViolation, "000001-0.piece")
+	pieces, err := filepath.Glob(filepath.Join(damaged, "*.piece"))
+	require.NoError(t, err)
+	require.NoError(t, os.Truncate(pieces[0], 1000))
+	harness.RunOn(t, target, "restore", damaged).RequireFailure(t, exitViolation, filepath.Base(pieces[0]))
 	require.Empty(t, scanAll(t, restored))
 
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
@@ -150,7 +152,7 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 	source, directory := newGatedSource(cluster), t.TempDir()
 	group, ctx := errgroup.WithContext(harness.NewContext(t))
 	group.Go(func() error {
-		_, err := backup.Create(ctx, source, directory, new(backup.Progress))
+		_, err := backup.Create(ctx, source, directory, false, new(backup.Progress))
 		return err
 	})
 	waitForSignal := func(signal chan struct{}) {
@@ -173,6 +175,8 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 
 	target := startCluster(t, 1)
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
+	harness.RunOn(t, target, "delete", getCounterKey(3, "a")).RequireSuccess(t)
+	harness.RunOn(t, target, "restore", directory, "--resume").RequireSuccess(t)
 	records := scanAll(t, connect(t, target.Endpoints()...))
 	require.Len(t, records, 100_000+2*len(load.counts))
 	for pair := range slices.Chunk(records[:2*len(load.counts)], 2) {

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"errors"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/client"
+)
+
+var errInterrupted = errors.New("interrupted")
+
+// failAfter returns a hook that succeeds successCount times, and then always fails.
+func failAfter(successCount int) func() error {
+	return func() error {
+		if successCount--; successCount < 0 {
+			return errInterrupted
+		}
+		return nil
+	}
+}
+
+func TestBackupResumesWithFinishedPieces(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		source, directory := newFilledCluster(t, random, 200), t.TempDir()
+		source.beforeRead = failAfter(1 + random.IntN(2))
+		_, err := Create(t.Context(), source, directory, true, new(Progress))
+		require.ErrorIs(t, err, errInterrupted)
+		_, err = Create(t.Context(), source, directory, false, new(Progress))
+		require.ErrorContains(t, err, "--resume")
+		_, err = Create(t.Context(), &fakeCluster{id: "other"}, directory, true, new(Progress))
+		require.ErrorContains(t, err, "not of cluster other")
+
+		file, err := os.OpenFile(filepath.Join(directory, progressName), os.O_WRONLY|os.O_APPEND, fileMode)
+		require.NoError(t, err)
+		_, err = file.WriteString(`{"file": "a torn li`)
+		require.NoError(t, errors.Join(err, file.Close()))
+		// Finished and unfinished shards split meanwhile.
+		for range 4 {
+			source.split(newRandomKey(random))
+		}
+		source.listedStarts = slices.Sorted(maps.Keys(source.lastVersions))
+		readCount := 0
+		source.beforeRead = func() error { readCount++; return nil }
+		var progress Progress
+		manifest, err := Create(t.Context(), source, directory, true, &progress)
+		require.NoError(t, err)
+		require.Less(t, readCount, len(manifest.Pieces))
+		require.EqualValues(t, len(source.records), progress.RecordCount.Load())
+		entries, err := os.ReadDir(directory)
+		require.NoError(t, err)
+		require.Len(t, entries, len(manifest.Pieces)+1, "only the pieces and the manifest remain")
+
+		verified, err := Verify(t.Context(), directory, new(Progress))
+		require.NoError(t, err)
+		target := newFakeCluster()
+		require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))
+		require.Equal(t, source.listContents(), target.listContents())
+	}
+}
+
+func TestRestoreResumesAndKeepsRestoredRecords(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		source := newFilledCluster(t, random, 200)
+		directory, _ := createBackup(t, source)
+		verified, err := Verify(t.Context(), directory, new(Progress))
+		require.NoError(t, err)
+		target := newFakeCluster("\x10", "\xc0")
+		target.beforeLoad = failAfter(random.IntN(60))
+		require.ErrorIs(t, verified.Restore(t.Context(), target, new(Progress)), errInterrupted)
+
+		restored := target.listRecords("", "")
+		target.beforeLoad = failAfter(1000)
+		require.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
+		require.Equal(t, source.listContents(), target.listContents())
+		for _, record := range restored {
+			require.Equal(t, record.Version, target.records[record.Key].Version)
+		}
+	}
+}
+
+func TestResumeRefusesClusterWithOtherRecord(t *testing.T) {
+	source := newFilledCluster(t, rand.New(rand.NewPCG(1, 0)), 50)
+	directory, _ := createBackup(t, source)
+	verified, err := Verify(t.Context(), directory, new(Progress))
+	require.NoError(t, err)
+	changed := source.listContents()[49]
+	changed.Value = []byte("changed")
+	for _, record := range []client.Record{{Key: "\x00"}, {Key: "\x80 other"}, {Key: "\xff\xff\xff"}, changed} {
+		target := newFakeCluster()
+		require.NoError(t, target.Load(t.Context(), []client.Record{record}))
+		target.beforeLoad = failAfter(0)
+		require.ErrorIs(t, verified.Resume(t.Context(), target, new(Progress)), ErrNotEmpty)
+	}
+}
