@@ -79,10 +79,12 @@ func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
 	if age < disagreementTimeout {
 		return false
 	}
-	// Tick pings a peer without a valid sample every retryInterval.
 	for _, replica := range c.shard.Replicas {
 		if p := t.peers[replica.NodeID()]; p != nil && p.clock.lastSent < c.since {
-			p.clock = clockSample{}
+			// A ping may have been lost. An older sample must not outvote the confirmed time.
+			if p.sincePing = pingInterval; ok {
+				p.clock = clockSample{}
+			}
 		}
 	}
 	return ok

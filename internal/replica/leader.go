@@ -151,7 +151,10 @@ func (l *leader) proposeControl() {
 	}
 	next := l.controls[0]
 	command, _ := next.command.MarshalVT() // cannot fail
-	l.beginEntry()                         // a control entry needs no time
+	// A control entry needs no time, but due reads take the next entry to have raised log time.
+	if !l.beginEntry() && len(l.reads.due) > 0 {
+		return
+	}
 	index := l.propose(command, next.change)
 	if index == 0 {
 		return

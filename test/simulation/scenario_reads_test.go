@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/peerpb"
 )
 
 func TestReadsFindEveryKeyDuringCutoverAndCleanUp(t *testing.T) {
@@ -187,6 +188,10 @@ func TestExpiredRecordIsNotServedWhileClocksAreUnknown(t *testing.T) {
 		}
 		var read *Operation
 		s.suspendTask(s.leader, "read.before", func() { read = s.sendOnce(s.leader, NewGet(seatKey)) })()
+		s.RunFor(20 * time.Millisecond)
+		// An entry that carries no time must not end the read's wait.
+		s.leader.SendCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: 1 << 62}},
+			func(*peerpb.CommandResult) {})
 		s.RunFor(100 * time.Millisecond)
 		pings.Release()
 		s.Zero(s.waitForResponse(read).Records[0].Version)
