@@ -26,6 +26,37 @@ clocks. A leader without a majority of readings proposes no write.
 With one replica down and another's clock wrong, the two remaining clocks cannot
 outvote each other, and expiry may be late by their difference.
 
+## A leader frozen with its clocks
+
+The readings are extrapolated by the leader's monotonic clock. If a hypervisor stops
+that clock too, all three estimates are behind by the freeze until the next pings,
+and a TTL that starts then ends early. `TestLeaderFrozenWithItsClocksDoesNotShortenTTL`
+reproduced it on 15 of 15 schedules with a freeze of 1.2 s.
+
+Nothing local shows the freeze, and a message from a peer may have waited through it.
+Only a clock that was read *after the request was made* helps. The options, of which
+only the last was built:
+
+| Option | Verdict |
+|---|---|
+| Followers refuse an entry whose time is behind their clocks | A slow catch-up looks the same. And the entry stays in the leader's log, and commits if that node is elected again |
+| The leader checks the clocks in the acknowledgements, and repairs the expiry | The entry has committed by then. If the leader dies before the repair, the retry returns the short TTL |
+| Ping before every entry with a TTL | Sound, but every hold pays a round trip |
+| The writer sends its clock; ping only if that is absent or disagrees | Built (`replica/clock_gate.go`) |
+
+The writer's clock only decides whether to ping, so a wrong one costs latency. It must be
+the client's own wall clock: its estimate of cluster time comes from the same leader. It
+agrees if it is at most 50 ms ahead, which the 100 ms of grace covers, and at most 1 s
+behind, so that queued and retried requests pass. That second bounds the error when the
+writer's clock is slow and the leader was frozen as well.
+
+One fresh reading is not enough. With the leader's own clock and one old reading, the two
+stale values outvote it. A confirmation therefore waits up to 200 ms for the third clock,
+and then discards the old reading.
+
+Reads carry no clock, so for up to a second after the freeze an expiry can be late. Sending
+clocks with heartbeat responses would cover reads, but not conditional writes. Not built.
+
 ## Expiry does no work
 
 An index of expiries would add a row to every hold and a burst of deletions to
@@ -45,3 +76,6 @@ stay on disk for minutes on a small shard, and hours on a 25 GB one.
 - A machine with a fast clock was wiped and joined again. The old node's last
   reading stayed valid for ten seconds, so that one clock had two of three votes
   (`simulation.md`, seed 2577). A reading now counts only while its node is live.
+- A due read took the next entry to have raised log time. A control entry is proposed even
+  while the time is unknown, so the read then served the expired hold. It was found by reading,
+  once recovery began to propose such entries; they now wait for the time if a read is due.

@@ -19,9 +19,31 @@ voters are up, and a wait when one of them is down.
 ## Recovering
 
 The replica asks for a term and a last entry, from every other voter or from a
-leader that the others confirm after the question arrived. A majority of answers is
+leader that commits an entry after the question arrived. A majority of answers is
 not enough in a group of five: the candidate that holds the forgotten vote may be
 among the silent.
+
+At first the leader only confirmed itself, as for a read. That has the same hole: the
+candidate gets its last vote from a member of the confirming quorum, after the recovered
+replica has helped the old leader to commit a write. Allowing the shortcut only where the
+quorum must contain every other voter would have taken a case analysis of joint
+configurations, and made a group of five wait for all. An entry needs none: the candidate's
+log was fixed before the entry existed, so the quorum that holds the entry refuses it. The
+replica may still vote a second time in that term, but its first vote can no longer win.
+
+Working through those cases showed a second hole, with only three voters. "Every other
+voter" means those of the newest descriptor that the replica hears of. A voter that a move
+has just removed is not among them, yet it can campaign, because it never learned that its
+removal committed. By the same reasoning, so can one that has just been promoted.
+
+| Option | Verdict |
+|---|---|
+| An outgoing voter never campaigns, or gets no votes | If it has the longest log and one other voter is down, nobody can win |
+| Ask the voters of every descriptor | The removed one may be gone, so a power loss of all could need an operator |
+| An incoming or outgoing candidate collects its votes twice | Built (`replica/joint_votes.go`). After the first round, a voter that the replica does ask is in the candidate's term. It costs such a candidate one round trip |
+
+Both holes elected a leader without an acknowledged write on 5 of 5 scripted schedules
+(`TestForgottenVote...`). The promoted voter's case has no script. Random seeds had found neither.
 
 Three consequences were not obvious:
 
@@ -41,6 +63,20 @@ A corrupt store uses the same path: the replica stops, keeps its files and its l
 and a snapshot creates it again. A corrupt log stops the node. Treating it as an old
 disk would be automatic, but the catalog is in that log, and start-up deletes what
 the catalog does not claim; one bug on three nodes could then delete everything.
+
+That was weighed a second time, with the directory kept aside by hard links. The valid
+prefix of a log is not an old disk: its stores are newer, so those that have flushed since
+no longer fit it and need a snapshot anyway, and the prefix may lack the checkpoint that
+holds the node's identity. The repair would move about as many bytes as a new node does,
+and the dead-node timeout already starts that. So it stays manual. The message and the
+manual used to say "empty the directory"; they now say to keep it until the repair is done.
+
+A damaged replica's log pins the node's shared log, and a node short of disk used to
+truncate it. With one other voter behind, that left acknowledged writes on one disk.
+Copying the entries to the head of the log would free the segments, but an append replaces
+a suffix, so the copy would have to be one record of any size. The node instead sends the
+recovery query: once the leader has committed an entry without it, a quorum of others holds
+the log. The price is that the disk keeps filling while the shard has no majority.
 
 ## What went wrong
 

@@ -104,3 +104,30 @@ On 24 cores of a shared machine, at load averages of 70 to 160. No run was repea
 - From above: damage in a shared file does not trigger a check of the stores that link it, and the last replica stops itself for damage outside its range (finding 3); a learner can be orphaned (4); restarts are slow with many shards (6).
 
 The manual claimed that versions never repeat across a restore, which holds only for those in the backup, and stated the TTL bounds without their assumption. Both are corrected.
+
+## The open weaknesses, afterwards
+
+Each was reproduced by a scripted simulation, which fails with its fix removed: on every one of five seeds, or on the one seed that it has. The designs are in `log-time.md` and `old-disks.md`.
+
+| Weakness | Fix | Test |
+|---|---|---|
+| A frozen leader ends a TTL early | a clock read after the request must confirm the leader's time | `TestLeaderFrozenWithItsClocksDoesNotShortenTTL` |
+| A forgotten vote among five voters | the leader commits an entry before it vouches | `TestForgottenVoteElectsNoLeaderAmongFiveVoters` |
+| New: a forgotten vote for a removed voter, among three | that candidate collects its votes twice | `TestForgottenVoteDoesNotElectRemovedVoter` |
+| New: a control entry ends a due read's wait, and an expired record is served | the entry waits for the time | `TestExpiredRecordIsNotServedWhileClocksAreUnknown`, extended |
+| A frozen parent's snapshot overstates the match index | the leader credits the checkpoint's own index | `TestLeaderCreditsOnlyIndexOfFrozenParentsSnapshot` |
+| A snapshot older than the log is refused only after the transfer | the offer carries that index | `TestOfferOlderThanLogIsRefusedBeforeTransfer` |
+| Low disk truncates a damaged replica's log | only after the others have committed without it | `TestLowDiskKeepsDamagedReplicasLogUntilOthersHoldIt` |
+| Damage outside the range stops a replica | a failed checksum counts only if a read of the range fails too | `TestDamageOutsideRangeOfLinkCutChildStopsNoReplica` |
+| Damage in a shared table goes unnoticed in siblings | the node checks each link to the file | `TestDamageInSharedTableTriggersCheckOfSibling` |
+| A learner lingers | a replica that no successor lists is destroyed | `TestLearnerThatMissedItsRemovalAndSplitIsDestroyed` |
+
+The audit had said that nothing makes a group of five. The simulation's operator does, with a move that names no source.
+
+Rewriting a table that is damaged outside the range was considered first. Pebble's manual compaction does not rewrite a file that is alone in the last level, and an ingestion with excise would change open snapshots. Tolerating the block needs neither, at the price that a snapshot copies bytes that nobody reads.
+
+Two tests changed. `TestChecksumFindsDamageOutsideRangeOfLinkCutChild` required the behaviour that was removed; its successor damages all three replicas in turn, and then moves one. `TestDeposedLeadersSnapshotDoesNotResetNewerLog` now waits for both transfers to end instead of for both installations to begin, and still fails without its fix.
+
+**Restarts** are not faster. With 900 idle shards on four nodes that share four cores, every shard took a write 4.1 s after a kill of all nodes and 3.6 s after a simulated reboot (`go test ./test/operations -v -run EveryShardServes -restart-shards 900` under `taskset`; one run, on a shared machine). The guess was elections and recovery, but they took 0.6 and 0.8 s. The rest is opening 2,700 stores. Opening 640 empty ones on one core cost 3.8 ms of CPU each, 46% of it in creating the files that Pebble writes at every open. Only opening a store read-only until its first flush would remove that. The 6 to 12 s of the audit, under load and after 900 splits, were not reproduced.
+
+Still open: an expiry can be late for a second after the leader was frozen with its clocks; a corrupt log needs an operator; a damaged replica of a shard without a majority lets its node's log grow.
