@@ -73,10 +73,12 @@ manual used to say "empty the directory"; they now say to keep it until the repa
 
 A damaged replica's log pins the node's shared log, and a node short of disk used to
 truncate it. With one other voter behind, that left acknowledged writes on one disk.
-Copying the entries to the head of the log would free the segments, but an append replaces
-a suffix, so the copy would have to be one record of any size. The node instead sends the
-recovery query: once the leader has committed an entry without it, a quorum of others holds
-the log. The price is that the disk keeps filling while the shard has no majority.
+The node now sends the recovery query instead: once the leader has committed an entry
+without it, a quorum of others holds the log. That alone traded one failure for another,
+because a shard that never regains a majority would fill the disk and stop the node's
+other shards. So the node also appends the entries again, which frees their old segments.
+An append replaces a suffix, so the copy must be one record; it is made only once the
+node's log is four times its size.
 
 ## What went wrong
 

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"math"
 
 	"github.com/finchline/splitkv/internal/catalog"
 	"github.com/finchline/splitkv/internal/ids"
@@ -11,6 +12,10 @@ import (
 	"github.com/finchline/splitkv/internal/statepb"
 	"github.com/finchline/splitkv/internal/storage"
 )
+
+// minRewriteGain is the least ratio of the node's log to the entries that
+// rewriteDamagedLog copies, which bounds the copies' share of all writes.
+const minRewriteGain = 4
 
 // Damage implements replica.LifeCycle.
 func (s *replicaSet) Damage(r *replica.Replica, err error) {
@@ -53,6 +58,25 @@ func (s *replicaSet) releaseDamagedLog(shard ids.ShardID, reply *peerpb.Recovery
 		}
 		if lastIndex := s.shared.Log.Group(shard).LastEntry().Index; reply.Nonce == uint64(lastIndex) {
 			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: lastIndex})
+		}
+	})
+}
+
+// rewriteDamagedLog appends a damaged replica's entries again, so that they
+// pin no old segment while the shard has no quorum to release them. It blocks.
+func (s *replicaSet) rewriteDamagedLog(shard ids.ShardID) {
+	record, log := s.shared.Catalog.Get(shard), s.shared.Log.Group(shard)
+	if byteCount := log.BytesAfter(0); minRewriteGain*byteCount > s.shared.Log.DiskBytes() ||
+		2*byteCount > s.shared.Host.GetDiskFreeBytes() {
+		return
+	}
+	first, _ := log.FirstIndex()
+	entries, err := log.Entries(first, uint64(log.LastEntry().Index)+1, math.MaxUint64)
+	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		// Any other change of a damaged replica's log replaces its record, or truncates it.
+		if currentFirst, _ := log.FirstIndex(); err == nil && currentFirst == first && batch.Get(shard) == record &&
+			record.State == statepb.Catalog_STATE_DAMAGED {
+			batch.Write(raftlog.Write{Shard: shard, Entries: entries})
 		}
 	})
 }

@@ -131,6 +131,9 @@ func (w *writer) syncBatch() {
 	}
 	clear(w.records)
 	w.records = w.records[:0]
+	if cap(w.buffer) > 4*maxBatchBytes { // one record was larger than any batch
+		w.buffer = nil
+	}
 	if w.header.IsSealed {
 		if err := w.switchSegment(); err != nil {
 			l.fail(err)

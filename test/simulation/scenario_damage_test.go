@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
@@ -235,4 +237,34 @@ func TestLearnerThatMissedItsRemovalAndSplitIsDestroyed(t *testing.T) {
 		}
 		s.waitForParentDeletion(s.spare)
 	}, withNodeCount(4))
+}
+
+func TestDamagedReplicaWithoutQuorumDoesNotPinNodesLog(t *testing.T) {
+	const logRetainBytes, valueBytes = 128 << 10, 64 << 10
+	runScenario(t, func(s *scenario) {
+		split := s.completeSplit()
+		s.waitForParentDeletion(s.Machines...)
+		s.other.Kill()
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.removeStore(s.follower, split.LeftId)
+		readEntries := func() []*raftpb.Entry {
+			log := s.openLogCopy(s.follower).Group(ids.ShardID(split.LeftId))
+			first, _ := log.FirstIndex()
+			entries, err := log.Entries(first, uint64(log.LastEntry().Index)+1, math.MaxUint64)
+			s.NoError(err)
+			return entries
+		}
+		entries := readEntries()
+		s.NotEmpty(entries)
+		s.Network.Drop(matchShards(split.LeftId).and(isSnapshot).to(s.follower))
+		s.follower.Start()
+
+		const writeCount = 200
+		for range writeCount {
+			s.executeThrough(s.leader, NewPut(rightKey, string(make([]byte, valueBytes))))
+			s.RunFor(100 * time.Millisecond)
+		}
+		s.Less(s.follower.Node().Stats().LogBytes, int64(writeCount*valueBytes/2))
+		s.True(slices.EqualFunc(entries, readEntries(), func(a, b *raftpb.Entry) bool { return proto.Equal(a, b) }))
+	}, withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = logRetainBytes }))
 }
