@@ -70,6 +70,7 @@ func TestRestoredDiskDeclinesAppointment(t *testing.T) {
 		release()
 		s.waitForChildren(split)
 		s.sendToBothChildren(s.leader)
+		s.waitForReach(s.leader, "cutover.record.after")
 
 		// The restored log lacks the commit entry, as if the replica had never applied it.
 		s.leader.Kill()
