@@ -52,7 +52,10 @@ func (s *Staging) copyNextFile() error {
 	if !found {
 		return s.completeCopy()
 	}
-	start := max(s.nextCopyTime, s.options.Runtime.Elapsed()-maxCopyLag)
+	earliest := s.options.Runtime.Elapsed() - maxCopyLag
+	start := max(s.nextCopyTime, earliest)
+	// A copy that keeps its rate leaves room for the compactions that the parent's scans need.
+	s.deferCompactions(start == earliest)
 	s.options.Runtime.Reach("copy.file.before")
 	path := s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex])
 	byteCount, nextKey, err := s.writeCopyFile(path, span)

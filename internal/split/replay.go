@@ -16,6 +16,7 @@ const (
 )
 
 func (s *Staging) startReplay() error {
+	s.deferCompactions(true)
 	if err := s.removeDurably(s.makePath(copyName)); err != nil {
 		return err
 	}

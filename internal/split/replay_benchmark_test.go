@@ -56,7 +56,7 @@ func startBusyParent(b *testing.B) *busyParent {
 	splitKey := keys.Partition(keys.UserKey(storagetest.AppendSeedKey(nil, newArrivalWorkload().SeedRowCount/2)))
 
 	p := &busyParent{StagingOptions: StagingOptions{
-		FS:                 diskio.Throttle(vfs.Default, *diskMebibytes<<20),
+		FS:                 diskio.NewScheduler(vfs.Default, *diskMebibytes<<20),
 		Runtime:            runtime,
 		Directory:          directory + "/split",
 		Children:           makeChildren(directory, keys.Range{}, splitKey),

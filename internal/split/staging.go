@@ -94,6 +94,8 @@ type Staging struct {
 	ingestedBytes int64
 	ingestedCount int64
 	released      []bool // per child: its directory belongs to the caller of Activate
+	// resumeCompactions is set while the parent's compactions are deferred.
+	resumeCompactions func()
 
 	warmingCount atomic.Int32 // children whose table index is loading
 
@@ -206,7 +208,19 @@ func (s *Staging) stop() {
 		s.stopped = true
 		s.options.Parent.SetFlushObserver(nil, nil)
 	}
+	s.deferCompactions(false)
 	s.closeStores()
+}
+
+// deferCompactions leaves the disk to the split. The cutover discards what the
+// parent compacts after the cut.
+func (s *Staging) deferCompactions(isDeferred bool) {
+	if isDeferred && s.resumeCompactions == nil {
+		s.resumeCompactions = s.options.Parent.DeferCompactions()
+	} else if !isDeferred && s.resumeCompactions != nil {
+		s.resumeCompactions()
+		s.resumeCompactions = nil
+	}
 }
 
 func (s *Staging) closeStores() {
@@ -227,6 +241,7 @@ func (s *Staging) stopAndRemove() {
 
 // begin resumes or cuts, once the parent's files include the split's first entry.
 func (s *Staging) begin() error {
+	s.deferCompactions(true)
 	if s.options.Parent.DurableIndex() < s.options.BeginIndex {
 		s.postStepAfter(pollInterval, s.begin)
 		return nil
