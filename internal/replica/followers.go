@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -23,6 +24,7 @@ const (
 	// currentLagBytes of log and currentLagTicks of time.
 	currentLagBytes = 2 << 20
 	currentLagTicks = 10
+	lagAverageTicks = 8
 	// A leader steps down once a majority has been silent for isolationTimeout,
 	// and then for maxIsolatedTicks more, which a pause of its own does not count.
 	isolationTimeout = 200 * time.Millisecond
@@ -45,6 +47,8 @@ type follower struct {
 	lastHeard    time.Duration
 	hasResponded bool
 	applied      ids.Index
+	// meanLag is the recent average of the committed entries that it had not applied.
+	meanLag      float64
 	isRecovering bool
 	missingSince time.Duration
 	// nextProbeTime is when a heartbeat response may next cause a probe.
@@ -110,7 +114,21 @@ func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
 func (f *followers) tick() {
 	copy(f.tickCommits[1:], f.tickCommits[:])
 	f.tickCommits[0] = f.leader.group.commit
+	for _, state := range f.byID {
+		if state.hasResponded {
+			state.meanLag += (max(float64(f.tickCommits[0])-float64(state.applied), 0) - state.meanLag) / lagAverageTicks
+		}
+	}
 	f.checkQuorum()
+}
+
+// removeSlow returns those of the followers that keep up about as well as the best.
+func (f *followers) removeSlow(followerIDs []ids.ReplicaID) []ids.ReplicaID {
+	leastLag := math.Inf(1)
+	for _, id := range followerIDs {
+		leastLag = min(leastLag, f.get(id).meanLag)
+	}
+	return slices.DeleteFunc(followerIDs, func(id ids.ReplicaID) bool { return f.get(id).meanLag > 2*leastLag+1 })
 }
 
 // checkQuorum deposes a leader that is cut off. Raft's own check takes one to

@@ -248,7 +248,7 @@ func (c *splitCoordinator) tick() {
 }
 
 // chooseLeaders keeps the busier child on this node, where the clients are
-// connected, and gives the other to a different ready member.
+// connected, and gives the other to a different ready member that is not slow.
 func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) *statepb.SplitCommit {
 	l := c.leader
 	record := l.replica.applied.Split
@@ -257,7 +257,8 @@ func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) *statepb.SplitCo
 		first = l.replica.id
 	}
 	second := first
-	if others := slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first }); len(others) > 0 {
+	others := slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first })
+	if others = l.followers.removeSlow(others); len(others) > 0 {
 		second = others[l.shared.Runtime.Uint64()%uint64(len(others))]
 	}
 	if share, ok := l.load.sampler.GetLeftShare(record.Key); ok && share < 0.5 {

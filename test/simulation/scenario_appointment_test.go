@@ -106,3 +106,25 @@ func TestAppointedLeaderWithoutMajorityPublishesNoTerm(t *testing.T) {
 		s.waitForChildren(split)
 	})
 }
+
+func TestSlowFollowerIsNotAppointed(t *testing.T) {
+	runScenarios(t, map[string]int{"first": 0, "second": 1}, func(s *scenario, index int) {
+		slow, prompt := []*Machine{s.follower, s.other}[index], []*Machine{s.other, s.follower}[index]
+		// This lag still counts as current.
+		s.Network.Drop(matchShards(s.parentID).to(slow).and(func(p *Packet) bool {
+			s.After(40*time.Millisecond, func() { s.Network.Deliver(p) })
+			return true
+		}))
+		isStopped := false
+		s.repeat(4*time.Millisecond, &isStopped, func() { s.sendOnce(s.leader, NewIncrement(rightKey)) })
+		split, release := s.prepareSplit()
+		term := s.FindRoute(splitKey).Term
+		s.RunFor(time.Second)
+		release()
+		s.waitForChildren(split)
+		isStopped = true
+		appends := matchChildren(split).ofType(raftpb.MsgApp).ofTerm(term)
+		s.Nil(s.findPacket(appends.from(slow)))
+		s.NotNil(s.findPacket(appends.from(prompt)))
+	})
+}
