@@ -162,8 +162,14 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 			e.retrySplitVote()
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
-		if ids.Term(message.GetTerm()) == r.group.term {
+		term := ids.Term(message.GetTerm())
+		if term == r.group.term {
 			return
+		}
+		// A candidate whose pre-vote passed just before the leader's next append has
+		// deposed the leader, and cannot win: the others' logs have grown.
+		if r.leader != nil {
+			e.campaignAfter(candidateStagger, func() bool { return r.group.term == term })
 		}
 	}
 	r.wake()

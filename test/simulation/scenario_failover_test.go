@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/peerpb"
 )
 
 func TestSuccessorOfSilentLeaderIsElectedInTime(t *testing.T) {
@@ -33,5 +35,17 @@ func TestSuccessorOfSilentLeaderIsElectedInTime(t *testing.T) {
 		s.Logf("elected after %v", (s.Elapsed() - start).Milliseconds())
 		s.Less(s.Elapsed()-start, f.limit)
 		s.Network.Heal()
+	})
+}
+
+func TestLeaderDeposedByFailedCandidateIsReplacedAtOnce(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		// Nobody hears the candidate's requests, as when the others hear their leader again.
+		s.Network.Drop(matchShards(s.parentID).from(s.follower).ofType(raftpb.MsgVote))
+		term, start := s.FindRoute(splitKey).Term, s.Elapsed()
+		s.injectMessage(s.leader, s.follower, s.parentID, &peerpb.Raft{Type: int32(raftpb.MsgTimeoutNow), Term: term})
+		s.waitForPacket("a later term begins", matchShards(s.parentID).ofType(raftpb.MsgApp).ofTerm(term+2))
+		s.Less(s.Elapsed()-start, 400*time.Millisecond)
 	})
 }
