@@ -93,7 +93,7 @@ func (e *Evaluator) FinishEntry(control []byte) []byte {
 // Trim frees the buffers that a burst of writes has grown.
 func (e *Evaluator) Trim() {
 	e.buffer, e.entry.Results, e.staged = make([]byte, entryHeaderBytes), nil, nil
-	if len(e.records.rows) == 0 {
+	if e.records.isEmpty() {
 		e.records = newOverlay()
 	}
 }

@@ -178,7 +178,7 @@ func TestPipelinedCountersMatchSerialExecution(t *testing.T) {
 			require.Equal(t, strconv.FormatInt(sum, 10), string(s.get(key).Value))
 		}
 		s.evaluator.Release(ids.Index(len(s.log)))
-		require.Empty(t, s.evaluator.records.rows)
+		require.True(t, s.evaluator.records.isEmpty())
 	})
 }
 
