@@ -23,13 +23,24 @@ func (s *Staging) startReplay() error {
 	var cutBytes int64
 	for _, child := range s.children {
 		cutBytes += child.FileBytes()
+	}
+	if err := s.warmChildren(); err != nil {
+		return err
+	}
+	s.updateProgress(func(p *Progress) { p.Stage, p.CutBytes, p.CutTotalBytes = StageReplaying, cutBytes, cutBytes })
+	return s.replayBacklog()
+}
+
+// warmChildren loads the indexes of the children's files, which their first
+// reads would otherwise do inside the pause.
+func (s *Staging) warmChildren() error {
+	for _, child := range s.children {
 		s.warmingCount.Add(1)
 		if err := child.LoadTableIndex(func() { s.warmingCount.Add(-1) }); err != nil {
 			return err
 		}
 	}
-	s.updateProgress(func(p *Progress) { p.Stage, p.CutBytes, p.CutTotalBytes = StageReplaying, cutBytes, cutBytes })
-	return s.replayBacklog()
+	return nil
 }
 
 // replayBacklog repeats until no run is left and the children's reads are as
@@ -80,7 +91,10 @@ func (s *Staging) replayOldestRun() error {
 	s.ingestedCount++
 	s.reviewChildren()
 	// If a crash undoes the removal, loadBacklog repeats it.
-	return s.options.FS.RemoveAll(s.makePath(directory))
+	if err := s.options.FS.RemoveAll(s.makePath(directory)); err != nil || len(s.backlog) > 0 {
+		return err
+	}
+	return s.warmChildren()
 }
 
 // reviewChildren starts the compactions that the children need, publishes the
