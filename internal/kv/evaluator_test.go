@@ -21,7 +21,7 @@ type mapSource map[string][]byte
 
 func (m mapSource) Get(key []byte) ([]byte, error) { return m[string(key)], nil }
 
-func (mapSource) Prefetch([]byte) {}
+func (mapSource) Prefetch([][]byte) {}
 
 func (m mapSource) Scan(span keys.Span, visit func(key, row []byte) bool) error {
 	for _, key := range slices.Sorted(maps.Keys(m)) {

@@ -5,12 +5,14 @@ import (
 	"github.com/finchline/splitkv/internal/keys"
 )
 
+const typicalKeyBytes = 48
+
 // RowSource is a consistent view of a store's rows.
 type RowSource interface {
 	// Get returns nil if storeKey is absent.
 	Get(storeKey []byte) ([]byte, error)
-	// Prefetch makes a Get of storeKey that follows shortly faster.
-	Prefetch(storeKey []byte)
+	// Prefetch makes a Get of each of storeKeys that follows shortly faster.
+	Prefetch(storeKeys [][]byte)
 	Scan(span keys.Span, visit func(storeKey, row []byte) (more bool)) error
 }
 
@@ -30,45 +32,42 @@ func Fetch(source RowSource, writes []Write) error {
 		rowCount += countRows(write.Request.Txn)
 	}
 	rows := make([]record, rowCount)
-	for index := range writes {
-		count := countRows(writes[index].Request.Txn)
-		writes[index].rows, rows = rows[:count], rows[count:]
+	// About half of the rows are read. Keys that do not fit in buffer are allocated apart.
+	buffer := make([]byte, 0, typicalKeyBytes*rowCount/2)
+	storeKeys, targets := make([][]byte, 0, rowCount), make([]*record, 0, rowCount)
+	addRow := func(storeKey []byte, target *record) {
+		buffer, storeKeys, targets = storeKey[len(storeKey):], append(storeKeys, storeKey), append(targets, target)
 	}
-	visitRows(writes, func(storeKey []byte, _ *record) { source.Prefetch(storeKey) })
-	var err error
-	visitRows(writes, func(storeKey []byte, target *record) {
-		if err != nil {
-			return
-		}
-		var row []byte
-		if row, err = source.Get(storeKey); err == nil {
-			*target, err = decodeRecord(row)
-		}
-	})
-	return err
-}
-
-// visitRows passes each row that the evaluation of writes reads.
-func visitRows(writes []Write, visit func(storeKey []byte, target *record)) {
-	storeKey := make([]byte, 0, 128)
 	for index := range writes {
 		txn := writes[index].Request.Txn
 		if txn == nil {
 			continue
 		}
+		writes[index].rows, rows = rows[:countRows(txn)], rows[countRows(txn):]
 		conditionRows, mutationRows, idempotencyRow := writes[index].splitRows()
 		for index, condition := range txn.Conditions {
-			visit(keys.AppendRecordKey(storeKey, condition.Key), &conditionRows[index])
+			addRow(keys.AppendRecordKey(buffer, condition.Key), &conditionRows[index])
 		}
 		for index, mutation := range txn.Mutations {
 			if readsRecord(mutation) {
-				visit(keys.AppendRecordKey(storeKey, mutation.Key), &mutationRows[index])
+				addRow(keys.AppendRecordKey(buffer, mutation.Key), &mutationRows[index])
 			}
 		}
 		if len(txn.IdempotencyKey) > 0 {
-			visit(appendIdempotencyKey(storeKey, txn), idempotencyRow)
+			addRow(appendIdempotencyKey(buffer, txn), idempotencyRow)
 		}
 	}
+	source.Prefetch(storeKeys)
+	for index, storeKey := range storeKeys {
+		row, err := source.Get(storeKey)
+		if err == nil {
+			*targets[index], err = decodeRecord(row)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func countRows(txn *pb.TxnRequest) int {

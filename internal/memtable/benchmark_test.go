@@ -43,7 +43,7 @@ func BenchmarkTableLifeCycle(b *testing.B) {
 			}
 		})
 		measure("all", func() {
-			for key := range view.AllRows(func([]byte) {}) {
+			for key := range view.AllRows(func([][]byte) {}) {
 				output[0] = key[0]
 			}
 		})

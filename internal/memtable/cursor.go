@@ -71,9 +71,7 @@ func (c *Cursor) fillBatch() {
 		// A run may hold keys that are newer than its view.
 		if p := minimum.positions[0]; p <= view.lastKey && !bytes.Equal(minimum.key, c.lastKey) {
 			c.lastKey = minimum.key
-			version := view.findVersion(view.table.keys.load(p))
-			prefetch.Value(&version[0])
-			batch = append(batch, cursorRow{minimum.key, version})
+			batch = append(batch, cursorRow{minimum.key, view.findVersion(view.table.keys.load(p))})
 		}
 		if len(minimum.positions) > prefetchDistance {
 			view.table.prefetchKey(minimum.positions[prefetchDistance])
@@ -86,6 +84,9 @@ func (c *Cursor) fillBatch() {
 		c.siftDown(0)
 	}
 	// Values in key order are scattered in memory. Here their misses overlap.
+	for _, row := range batch {
+		prefetch.Value(&row.version[0])
+	}
 	for _, row := range batch {
 		value := getPayload(row.version)
 		prefetch.Bytes(value[:min(len(value), maxPrefetchedBytes)])

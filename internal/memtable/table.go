@@ -18,6 +18,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -101,9 +102,7 @@ func (t *Table) ByteCount() int64 {
 // before Commit. A table holds at least 2 GiB, and Put panics when it is full.
 func (t *Table) Put(key, value []byte) {
 	setPayload(t.versions.allocate(headerBytes+len(value)), value)
-	hash := hashKey(key)
-	t.prefetchSlot(hash)
-	if t.batch = append(t.batch, pendingRow{key, hash, t.versions.last}); len(t.batch) == batchRowCount {
+	if t.batch = append(t.batch, pendingRow{key, hashKey(key), t.versions.last}); len(t.batch) == batchRowCount {
 		t.indexBatch()
 	}
 }
@@ -123,11 +122,11 @@ func (t *Table) indexBatch() {
 		slots = t.growIndex(slots)
 	}
 	// An atomic store waits for all earlier misses, so they must overlap before it.
-	for _, row := range t.batch {
-		if slot := slots[row.hash&uint32(len(slots)-1)].Load(); slot != 0 && uint32(slot>>32) == row.hash {
-			t.prefetchKey(position(slot))
-		}
+	var hashes [batchRowCount]uint32
+	for index, row := range t.batch {
+		hashes[index] = row.hash
 	}
+	t.prefetchKeys(hashes[:len(t.batch)], make([]position, 0, batchRowCount))
 	for _, row := range t.batch {
 		slot, entry := t.findKey(slots, row.hash, row.key)
 		if entry != nil {
@@ -164,10 +163,21 @@ func (t *Table) growIndex(old []atomic.Uint64) []atomic.Uint64 {
 
 func hashKey(key []byte) uint32 { return uint32(maphash.Bytes(hashSeed, key)) }
 
-func (t *Table) prefetchSlot(hash uint32) {
-	if slots := *t.slots.Load(); len(slots) > 0 {
-		prefetch.Value(&slots[hash&uint32(len(slots)-1)])
+// prefetchKeys prefetches the slots of hashes, and then the keys in them, whose
+// positions it appends to found. Only the misses of a tight loop overlap.
+func (t *Table) prefetchKeys(hashes []uint32, found []position) []position {
+	slots := *t.slots.Load()
+	mask := uint32(len(slots) - 1)
+	for _, hash := range hashes {
+		prefetch.Value(&slots[hash&mask])
 	}
+	for _, hash := range hashes {
+		if slot := slots[hash&mask].Load(); slot != 0 && uint32(slot>>32) == hash {
+			t.prefetchKey(position(slot))
+			found = append(found, position(slot))
+		}
+	}
+	return found
 }
 
 // findKey returns key's slot and entry, or a free slot and nil.
@@ -194,12 +204,21 @@ type View struct {
 	lastKey, lastVersion position
 }
 
-// Prefetch makes a Get of key that follows shortly faster.
-func Prefetch(views []View, key []byte) {
-	hash := hashKey(key)
-	for _, v := range views {
-		if v.keyCount > 0 {
-			v.table.prefetchSlot(hash)
+// Prefetch makes a Get of each of keys that follows shortly faster.
+func Prefetch(views []View, keys [][]byte) {
+	hashes, found := make([]uint32, 0, batchRowCount), make([]position, 0, batchRowCount)
+	for batch := range slices.Chunk(keys, batchRowCount) {
+		hashes = hashes[:0]
+		for _, key := range batch {
+			hashes = append(hashes, hashKey(key))
+		}
+		for _, v := range views {
+			if v.keyCount == 0 {
+				continue
+			}
+			for _, p := range v.table.prefetchKeys(hashes, found) {
+				prefetch.Value(&v.table.versions.load(position(keyEntry(v.table.keys.load(p)).newest().Load()))[0])
+			}
 		}
 	}
 }
@@ -233,23 +252,26 @@ func (v View) findVersion(entry keyEntry) version {
 }
 
 // AllRows yields each key once with its newest value, in order of first insertion.
-// It calls prepare, which may prefetch, some rows before it yields the key.
-func (v View) AllRows(prepare func(key []byte)) iter.Seq2[[]byte, []byte] {
+// It first passes each batch of keys to prepare, which may prefetch.
+func (v View) AllRows(prepare func(keys [][]byte)) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		batch := make([]cursorRow, 0, batchRowCount)
+		var keys [][]byte
+		var versions []version
 		for p, entry := range v.walkKeys(0) {
-			row := cursorRow{getPayload(entry), v.findVersion(entry)}
-			prefetch.Value(&row.version[0])
-			prepare(row.key)
-			if batch = append(batch, row); len(batch) < batchRowCount && p < v.lastKey {
+			keys, versions = append(keys, getPayload(entry)), append(versions, v.findVersion(entry))
+			if len(keys) < batchRowCount && p < v.lastKey {
 				continue
 			}
-			for _, row := range batch {
-				if !yield(row.key, getPayload(row.version)) {
+			for _, version := range versions {
+				prefetch.Value(&version[0])
+			}
+			prepare(keys)
+			for index, key := range keys {
+				if !yield(key, getPayload(versions[index])) {
 					return
 				}
 			}
-			batch = batch[:0]
+			keys, versions = keys[:0], versions[:0]
 		}
 	}
 }

@@ -17,6 +17,7 @@ import (
 func requireRows(t require.TestingT, views []View, rows map[string]string, start, end string) {
 	var expected, actual []string
 	for _, key := range slices.Sorted(maps.Keys(rows)) {
+		Prefetch(views, [][]byte{[]byte(key)})
 		value, found := Get(views, []byte(key))
 		require.True(t, found && string(value) == rows[key], "Get(%q)", key)
 		if start <= key && key < end {
@@ -85,7 +86,7 @@ func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
 	view := table.Commit()
 	require.Equal(t, len(rows), table.KeyCount())
 	requireRows(t, []View{view}, rows, "", "l")
-	for key, value := range view.AllRows(func([]byte) {}) {
+	for key, value := range view.AllRows(func([][]byte) {}) {
 		require.Equal(t, rows[string(key)], string(value))
 		delete(rows, string(key))
 	}

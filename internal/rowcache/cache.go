@@ -22,6 +22,7 @@ package rowcache
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -111,10 +112,19 @@ func (c *Cache) NewNamespace() *Namespace { return &Namespace{id: c.lastID.Add(1
 // NewGeneration returns a generation greater than all earlier ones.
 func (c *Cache) NewGeneration() Generation { return Generation(c.lastID.Add(1)) }
 
-// Prefetch makes a call for key that follows shortly faster.
-func (c *Cache) Prefetch(namespace *Namespace, key []byte) {
-	if s, hash := c.findShard(namespace, key); s.isFilled.Load() {
-		prefetch.Value(s.findBucket(hash))
+// Prefetch makes a call for each of keys that follows shortly faster.
+func (c *Cache) Prefetch(namespace *Namespace, keys [][]byte) {
+	const batchKeyCount = 32
+	for batch := range slices.Chunk(keys, batchKeyCount) {
+		buckets := make([]*bucket, 0, batchKeyCount)
+		for _, key := range batch {
+			if s, hash := c.findShard(namespace, key); s.isFilled.Load() {
+				buckets = append(buckets, s.findBucket(hash))
+			}
+		}
+		for _, b := range buckets {
+			prefetch.Value(b)
+		}
 	}
 }
 

@@ -128,7 +128,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 	if !namespace.IsUsed() {
 		return generation
 	}
-	prefetch := func(key []byte) { s.engine.rowCache.Prefetch(namespace, key) }
+	prefetch := func(keys [][]byte) { s.engine.rowCache.Prefetch(namespace, keys) }
 	for _, view := range slices.Backward(tables.views) {
 		for key, value := range view.AllRows(prefetch) {
 			if containsKey(spans, key) {

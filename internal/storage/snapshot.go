@@ -36,11 +36,10 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // Mark returns the log position that the snapshot reflects.
 func (s *Snapshot) Mark() Mark { return s.mark }
 
-// Prefetch makes a Get of storeKey that follows shortly faster. Prefetching a
-// batch of keys first overlaps their cache misses.
-func (s *Snapshot) Prefetch(storeKey []byte) {
-	memtable.Prefetch(s.views, storeKey)
-	s.files.store.engine.rowCache.Prefetch(s.namespace, storeKey)
+// Prefetch overlaps the cache misses of a Get of each of storeKeys.
+func (s *Snapshot) Prefetch(storeKeys [][]byte) {
+	memtable.Prefetch(s.views, storeKeys)
+	s.files.store.engine.rowCache.Prefetch(s.namespace, storeKeys)
 }
 
 // Get returns the value of storeKey, or nil if there is none. The value is

@@ -13,9 +13,13 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/memtable"
+	"github.com/finchline/splitkv/internal/prefetch"
 	"github.com/finchline/splitkv/internal/rowcache"
 	"github.com/finchline/splitkv/internal/tableindex"
 )
+
+// maxPrefetchedEffectBytes fit in a core's cache.
+const maxPrefetchedEffectBytes = 256 << 10
 
 // Hooks receive a store's events. They run on any task and must not block.
 type Hooks struct {
@@ -129,6 +133,7 @@ func (s *Store) DurableIndex() ids.Index {
 // Apply copies effects into the store and advances it to mark. Snapshots see
 // all of the effects or none. Malformed effects change nothing.
 func (s *Store) Apply(effects []byte, mark Mark) error {
+	prefetch.Bytes(effects[:min(len(effects), maxPrefetchedEffectBytes)])
 	var reservedKey []byte
 	err := RangeEffects(effects, func(key, _ []byte) {
 		if key[0] >= rowSpan.End[0] {
