@@ -44,14 +44,18 @@ func readDigits(suffix []byte) digits {
 	return digits{binary.BigEndian.Uint64(padded[:]), binary.BigEndian.Uint64(padded[8:])}
 }
 
-// blockIndexBuilder takes blocks that are adjacent in the file.
 type blockIndexBuilder struct {
 	index         blockIndex
 	blockCount    int
 	lastSeparator []byte
+	endOffset     uint64
 }
 
-func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) {
+// add takes the block that follows the previous one in the file.
+func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) error {
+	if handle.Offset != b.endOffset {
+		return errUnsupported
+	}
 	x, sharedCount := &b.index, 0
 	if b.blockCount%groupBlockCount == 0 {
 		x.groups = append(x.groups, blockGroup{entryOffset: uint32(len(x.entries)), fileOffset: uint32(handle.Offset)})
@@ -63,6 +67,8 @@ func (b *blockIndexBuilder) add(separator []byte, handle block.Handle) {
 	x.entries = append(binary.AppendUvarint(x.entries, handle.Length), separator[sharedCount:]...)
 	b.lastSeparator = append(b.lastSeparator[:0], separator...)
 	b.blockCount++
+	b.endOffset += handle.Length + block.TrailerLen
+	return nil
 }
 
 func (b *blockIndexBuilder) finish() blockIndex {
@@ -77,6 +83,9 @@ func (b *blockIndexBuilder) finish() blockIndex {
 }
 
 func countSharedBytes(a, b []byte) (count int) {
+	for count+8 <= min(len(a), len(b)) && [8]byte(a[count:]) == [8]byte(b[count:]) {
+		count += 8
+	}
 	for count < min(len(a), len(b)) && a[count] == b[count] {
 		count++
 	}

@@ -61,13 +61,13 @@ type tableCursor struct {
 var cursorPool = sync.Pool{New: func() any { return new(tableCursor) }}
 
 func (c *tableCursor) release() {
-	c.table, c.nextBlock = nil, blockPosition{}
+	c.table, c.buffer, c.nextBlock = nil, c.buffer[:0], blockPosition{}
 	cursorPool.Put(c)
 }
 
-// seek moves to the first row of table at or after key.
+// seek moves a new cursor to the first row of table at or after key.
 func (c *tableCursor) seek(table *loadedTable, key []byte) error {
-	c.table, c.buffer, c.nextBlock = table, c.buffer[:0], table.blocks.seek(key)
+	c.table, c.nextBlock = table, table.blocks.seek(key)
 	c.startOffset = c.nextBlock.fileOffset
 	return c.seekInNextBlocks(key)
 }

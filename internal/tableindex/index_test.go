@@ -202,7 +202,8 @@ func TestBlockIndexFindsTheFirstSeparatorAtOrAfterAKey(t *testing.T) {
 		separators := slices.Sorted(slices.Values(rapid.SliceOfN(drawKey, count, count).Draw(t, "separators")))
 		var builder blockIndexBuilder
 		for index, separator := range separators {
-			builder.add([]byte(separator), block.Handle{Offset: uint64(index * blockBytes), Length: blockBytes - block.TrailerLen})
+			handle := block.Handle{Offset: uint64(index * blockBytes), Length: blockBytes - block.TrailerLen}
+			require.NoError(t, builder.add([]byte(separator), handle))
 		}
 		blocks := builder.finish()
 		for _, key := range append(rapid.SliceOf(drawKey).Draw(t, "keys"), separators...) {

@@ -1,6 +1,8 @@
 package tableindex
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -9,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
+	"github.com/cockroachdb/pebble/v2/sstable/rowblk"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -74,40 +77,75 @@ func (t *loadedTable) readMetadata() error {
 	if err != nil {
 		return err
 	}
-	layout, err := reader.Layout()
+	format, err := reader.TableFormat()
+	attributes := reader.Attributes
 	if err = errors.Join(err, reader.Close()); err != nil {
 		return err
 	}
-	filterHandle, hasFilter := layout.FilterByName("fullfilter." + FilterPolicy{}.Name())
-	if !hasFilter || filterHandle.Length < lineBytes || layout.Format != TableFormat ||
-		layout.RangeDel.Length > 0 || len(layout.Data) == 0 || readable.Size() > math.MaxUint32 {
+	if format != TableFormat || attributes.Has(sstable.AttributeRangeDels) || readable.Size() > math.MaxUint32 {
 		return errUnsupported
 	}
-	if t.filter, err = (&blockReader{table: t}).readBlock(filterHandle, 0); err != nil {
+	// Reader.Layout has these handles too, but allocates ten times the loaded size.
+	footer := make([]byte, format.FooterSize())
+	if err := t.readAt(footer, uint64(readable.Size())-uint64(len(footer))); err != nil {
 		return err
 	}
-	return t.readBlockIndex(layout)
+	metaindexHandle, width := block.DecodeHandle(footer[1:]) // after the checksum type
+	indexHandle, _ := block.DecodeHandle(footer[1+width:])
+	if err := t.readFilter(metaindexHandle); err != nil {
+		return err
+	}
+	return t.readBlockIndex(indexHandle, attributes.Has(sstable.AttributeTwoLevelIndex))
 }
 
-func (t *loadedTable) readBlockIndex(layout *sstable.Layout) error {
-	var builder blockIndexBuilder
-	reader, data, offset := blockReader{table: t}, layout.Data, layout.Data[0].Offset
-	for _, handle := range layout.Index {
-		if err := reader.openBlock(handle, 0); err != nil {
+func (t *loadedTable) readFilter(metaindexHandle block.Handle) error {
+	metaindex, err := (&blockReader{table: t}).readBlock(metaindexHandle, 0)
+	if err != nil {
+		return err
+	}
+	iterator, err := rowblk.NewRawIter(bytes.Compare, metaindex)
+	if err != nil {
+		return err
+	}
+	for hasEntry := iterator.First(); hasEntry; hasEntry = iterator.Next() {
+		if handle, _ := block.DecodeHandle(iterator.Value()); handle.Length >= lineBytes &&
+			string(iterator.Key().UserKey) == "fullfilter."+(FilterPolicy{}).Name() {
+			t.filter, err = (&blockReader{table: t}).readBlock(handle, 0)
 			return err
 		}
-		// Layout lists the data blocks in the order of these same entries.
-		for entry := reader.iterator.First(); entry != nil; entry = reader.iterator.Next() {
-			if len(data) == 0 || data[0].Offset != offset {
-				return errUnsupported
-			}
-			builder.add(entry.K.UserKey, data[0].Handle)
-			data, offset = data[1:], offset+data[0].Length+block.TrailerLen
+	}
+	return errUnsupported
+}
+
+func (t *loadedTable) readBlockIndex(handle block.Handle, isTwoLevel bool) (err error) {
+	var builder blockIndexBuilder
+	if isTwoLevel {
+		err = t.visitIndexBlock(handle, func(_ []byte, handle block.Handle) error { return t.visitIndexBlock(handle, builder.add) })
+	} else {
+		err = t.visitIndexBlock(handle, builder.add)
+	}
+	if err != nil || builder.blockCount == 0 {
+		return cmp.Or(err, errUnsupported)
+	}
+	t.blocks = builder.finish()
+	return nil
+}
+
+func (t *loadedTable) visitIndexBlock(handle block.Handle, visit func(separator []byte, handle block.Handle) error) error {
+	cursor := cursorPool.Get().(*tableCursor)
+	defer cursor.release()
+	cursor.table = t
+	if err := cursor.openBlock(handle, 0); err != nil {
+		return err
+	}
+	for entry := cursor.iterator.First(); entry != nil; entry = cursor.iterator.Next() {
+		child, err := block.DecodeHandleWithProperties(entry.InPlaceValue())
+		if err != nil {
+			return err
+		}
+		if err := visit(entry.K.UserKey, child.Handle); err != nil {
+			return err
 		}
 	}
-	if len(data) > 0 {
-		return errUnsupported
-	}
-	t.blocks, t.dataEnd = builder.finish(), offset
 	return nil
 }
