@@ -34,6 +34,9 @@ const (
 	maxElectionBackoff = 8
 	// candidateStagger separates candidates that would all campaign at once.
 	candidateStagger = 30 * time.Millisecond
+	// appointmentTimeout lets a child's named leader start late. An election
+	// would leave its first writes in doubt.
+	appointmentTimeout = 200 * time.Millisecond
 	// splitVoteDelay lets a third voter decide between two candidates. It grows
 	// with each failed campaign, so that slow disks still finish an election.
 	splitVoteDelay = 75 * time.Millisecond
@@ -70,12 +73,18 @@ func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
 	case r.applied.Split == nil:
 		e.timeoutTicks += foundingTicks
 	default:
-		// Take over from a child's named leader if it stays silent.
-		firstTerm := r.group.term
-		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(firstLeader)), func() bool {
-			return r.group.term == firstTerm
-		})
+		e.awaitFirstLeader(firstLeader)
 	}
+}
+
+// awaitFirstLeader takes over from a child's named leader if it stays silent.
+func (e *election) awaitFirstLeader(firstLeader ids.ReplicaID) {
+	r := e.replica
+	term, delay := r.group.term, candidateStagger*time.Duration(1+e.getRank(firstLeader))
+	if r.shared.Peers.IsLive(r.group.findNode(firstLeader)) {
+		delay += appointmentTimeout
+	}
+	e.campaignAfter(delay, func() bool { return r.group.term == term })
 }
 
 func (e *election) reset() {
