@@ -261,29 +261,38 @@ func (c *Client) hasLeaderChanged(call *call) bool {
 	return call.route != nil && leader != 0 && leader != call.route.LeaderNodeId
 }
 
+// hasNodeBeenElected reports whether the attempt's node has become the leader
+// since the attempt was sent, and so failed only to forward it.
+func (c *Client) hasNodeBeenElected(call *call) bool {
+	route := c.routes.Lookup(call.request.FirstKey())
+	return route.GetTerm() > call.route.GetTerm() && c.pool.getLeader(route) == call.connection.node
+}
+
 func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch) {
 	c.mutex.Lock()
 	defer c.unlock()
 	now := readClock()
 	c.recordContact(connection, batch, now)
 	connection.countResponses(len(batch.Responses), now)
-	updateCount := c.stats.RouteUpdateCount
+	hasNews := false
 	for _, response := range batch.Responses {
 		for _, route := range response.Routes {
 			c.pool.learnAddresses(route)
 			if c.routes.Update(route) {
 				c.stats.RouteUpdateCount++
+				hasNews = true
 			}
 		}
 		if response.Failure == nil {
 			connection.unservedSince = 0
 		}
 		if call := c.inFlight[response.Id]; call != nil {
+			hasNews = hasNews || call.suspect != nil && response.Failure == nil
 			c.endAttempt(call, response, now)
 		}
 	}
-	if c.stats.RouteUpdateCount != updateCount {
-		c.leaveDeposedLeaders(now)
+	if hasNews {
+		c.reviewStalledAttempts(now)
 	}
 }
 
@@ -297,7 +306,7 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
 	call.failedNode = nil
-	if decision.AvoidNode {
+	if decision.AvoidNode && !c.hasNodeBeenElected(call) {
 		call.failedNode = call.connection.node
 		call.failedNode.avoidForShard(call.route, now)
 	}

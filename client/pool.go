@@ -128,6 +128,14 @@ func (p *pool) chooseNode(route *pb.Route, now time.Duration) *node {
 	return slices.MinFunc(p.ready, func(a, b *node) int { return cmp.Compare(a.avoidedUntil[shard], b.avoidedUntil[shard]) })
 }
 
+// listReplicas returns nil for each replica whose address is unknown.
+func (p *pool) listReplicas(route *pb.Route) (nodes []*node) {
+	for _, replica := range route.GetShard().GetReplicas() {
+		nodes = append(nodes, p.byID[replica.NodeID()])
+	}
+	return nodes
+}
+
 // findForwarder prefers a replica, which is the first to hear of a new leader.
 func (p *pool) findForwarder(route *pb.Route, now time.Duration) *node {
 	shard := route.GetShard()
@@ -163,11 +171,7 @@ func (p *pool) findDialCandidate(route *pb.Route, now time.Duration) *node {
 		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
 		candidates = append(candidates, nodes...)
 	}
-	var replicas []*node
-	for _, replica := range route.GetShard().GetReplicas() {
-		replicas = append(replicas, p.byID[replica.NodeID()])
-	}
-	addShuffled(replicas)
+	addShuffled(p.listReplicas(route))
 	if len(p.ready) == 0 || route == nil && len(p.ready) < maxProbedNodeCount {
 		addShuffled(slices.Collect(maps.Values(p.byAddress)))
 	}

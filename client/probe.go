@@ -2,6 +2,8 @@ package client
 
 import (
 	"bytes"
+	"maps"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -26,9 +28,8 @@ func (c *Client) getCheckInterval() time.Duration { return c.config.AttemptTimeo
 
 // probeLeader starts at most one probe for each connection, shard and AttemptTimeout.
 func (c *Client) probeLeader(stalled *call, now time.Duration) {
-	connection, shard := stalled.connection, stalled.route.GetShard().ShardID()
-	if stalled.route == nil || stalled.suspect != nil || now < connection.nextProbeTimes[shard] ||
-		!c.budget.Withdraw(retry.CauseFailover) {
+	connection, shard := stalled.connection, c.routes.Lookup(stalled.request.FirstKey()).GetShard().ShardID()
+	if stalled.suspect != nil || now < connection.nextProbeTimes[shard] || !c.budget.Withdraw(retry.CauseFailover) {
 		return
 	}
 	if connection.nextProbeTimes == nil {
@@ -42,26 +43,36 @@ func (c *Client) probeLeader(stalled *call, now time.Duration) {
 	}, now)
 }
 
-// leaveDeposedLeaders follows a change of routes.
-func (c *Client) leaveDeposedLeaders(now time.Duration) {
+// reviewStalledAttempts follows a new route or a probe's answer. It moves the
+// attempts whose node does not lead their shard. The others may now belong to
+// a child that has had no probe.
+func (c *Client) reviewStalledAttempts(now time.Duration) {
 	for _, call := range c.inFlight {
-		if c.isStalled(call.connection, now) && c.hasLeaderChanged(call) {
+		if !c.isStalled(call.connection, now) {
+			continue
+		}
+		leader := c.pool.getLeader(c.routes.Lookup(call.request.FirstKey()))
+		if leader != nil && leader != call.connection.node && call.suspect == nil {
 			c.abandonAttempt(call, now)
+		} else {
+			c.probeLeader(call, now)
 		}
 	}
 }
 
-// chooseProbeNode returns a connected replica other than suspect. If there is
-// none, it dials one and returns nil.
+// chooseProbeNode returns a connected node other than suspect: a replica, if
+// route is known. If there is none, it dials one and returns nil.
 func (p *pool) chooseProbeNode(route *pb.Route, suspect *node, now time.Duration) *node {
+	candidates := p.listReplicas(route)
+	if route == nil {
+		candidates = slices.Collect(maps.Values(p.byAddress))
+	}
 	isDialing := false
-	for _, replica := range route.Shard.Replicas {
-		if n := p.byID[replica.NodeID()]; n != nil && n != suspect {
-			if n.isUsable(route.Shard.ShardID(), now) {
-				return n
-			}
-			isDialing = isDialing || n.dialing && n.expediteDial == nil
+	for _, n := range candidates {
+		if n != suspect && n.isUsable(route.GetShard().ShardID(), now) {
+			return n
 		}
+		isDialing = isDialing || n != nil && n.dialing && n.expediteDial == nil
 	}
 	if !isDialing {
 		p.dialCandidate(route, now)

@@ -340,3 +340,31 @@ func TestProbeMovesWritesOnlyFromDeposedLeader(t *testing.T) {
 		})
 	}
 }
+
+func TestProbeMovesWriteWithoutRouteFromSilentForwarder(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{})
+	c.mutex.Lock()
+	c.pool.addNode(cluster.nodes[1].listener.Addr().String())
+	c.unlock()
+	submitPut(c, "z")
+	require.Equal(t, 0, receive().nodeIndex)
+	stallCalls(c)
+	receive().respond(newApplied(cluster.newRoute(2, 1, "", "", 1)))
+	retried := receive()
+	require.NotNil(t, retried.Txn)
+	require.Equal(t, 1, retried.nodeIndex)
+}
+
+func TestRetryStaysOnForwarderThatBecameLeader(t *testing.T) {
+	c, cluster, receive := connectToLeader(t)
+	submitPut(c, "z")
+	receive().respond(newRejection(ReasonUnavailable, "draining"))
+	forwarded := receive()
+	route := cluster.newRoute(2, 1, "", "", forwarded.nodeIndex)
+	route.Term++
+	lost := retry.NewLostResponse("the shard's leader did not answer")
+	lost.Routes = []*pb.Route{route}
+	forwarded.respond(lost)
+	require.Equal(t, forwarded.nodeIndex, receive().nodeIndex)
+}
