@@ -29,6 +29,8 @@ const (
 	// A pre-vote disturbs nobody, so one that fails is repeated after
 	// preVoteRetryTicks. The delay doubles up to electionTicks.
 	preVoteRetryTicks = 3
+	// A quiescent follower that forwards a request campaigns unless its leader wakes in wakeTicks.
+	wakeTicks = 2 * heartbeatTicks
 	// A campaign that outlasts its timeout widens the next one's jitter, up to
 	// maxElectionBackoff times, so that slow disks still finish an election.
 	maxElectionBackoff = 8
@@ -205,5 +207,19 @@ func (e *election) suspectLeader(isLive bool) {
 	// The second round covers a voter that learned of the failure later.
 	for _, delay := range []time.Duration{candidateStagger / 3, 5 * candidateStagger} {
 		e.campaignAfter(delay+candidateStagger*time.Duration(rank), func() bool { return r.group.term == term })
+	}
+}
+
+// ExpectHeartbeat reports that a request is on its way to the leader. If that
+// does not wake a quiescent leader, the follower's pre-vote wakes the others,
+// seconds before the silence of the leader's node would.
+func (r *Replica) ExpectHeartbeat() {
+	if r.quiescent.Load() {
+		r.post(func() {
+			if r.leader == nil && r.quiescent.Load() {
+				r.wake()
+				r.election.setTimeout(wakeTicks)
+			}
+		})
 	}
 }

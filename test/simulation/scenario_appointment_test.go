@@ -112,7 +112,7 @@ func TestSlowFollowerIsNotAppointed(t *testing.T) {
 		slow, prompt := []*Machine{s.follower, s.other}[index], []*Machine{s.other, s.follower}[index]
 		// This lag still counts as current.
 		s.Network.Drop(matchShards(s.parentID).to(slow).and(func(p *Packet) bool {
-			s.After(40*time.Millisecond, func() { s.Network.Deliver(p) })
+			s.After(60*time.Millisecond, func() { s.Network.Deliver(p) })
 			return true
 		}))
 		isStopped := false

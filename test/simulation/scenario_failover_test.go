@@ -49,3 +49,19 @@ func TestLeaderDeposedByFailedCandidateIsReplacedAtOnce(t *testing.T) {
 		s.Less(s.Elapsed()-start, 400*time.Millisecond)
 	})
 }
+
+func TestForwardedRequestWakesFollowersOfQuiescentLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.RunFor(3 * time.Second)
+		s.forgetPackets()
+		s.executeOnce(s.follower, NewGet(leftKey))
+		s.RunFor(3 * time.Second)
+		s.Nil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgPreVote)), "a live leader was suspected")
+
+		s.Network.Isolate(s.leader)
+		start := s.Elapsed()
+		s.executeOnce(s.follower, NewGet(leftKey))
+		s.Less(s.Elapsed()-start, 1200*time.Millisecond)
+		s.Network.Heal()
+	})
+}
