@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -50,15 +52,21 @@ type queuedCall struct {
 	size    int
 }
 
+func (q *admissionQueue) isLate(now time.Duration) bool {
+	return len(q.calls) > 0 && now-q.calls[0].arrival >= targetDelay
+}
+
+func (q *admissionQueue) isRefusing(now time.Duration) bool {
+	isOverloaded := now-q.lastHealthy > burstTolerance || q.lastRefusal != 0 && now-q.lastRefusal < burstTolerance
+	return len(q.calls) >= maxQueuedCalls || q.bytes >= maxQueuedBytes || isOverloaded && q.isLate(now)
+}
+
 // push returns false if the call must be refused.
 func (q *admissionQueue) push(call Call, size int, now time.Duration) bool {
-	isRefused := len(q.calls) >= maxQueuedCalls || q.bytes >= maxQueuedBytes
-	if len(q.calls) == 0 || now-q.calls[0].arrival < targetDelay {
+	if !q.isLate(now) {
 		q.lastHealthy = now
-	} else if now-q.lastHealthy > burstTolerance || q.lastRefusal != 0 && now-q.lastRefusal < burstTolerance {
-		isRefused = true
 	}
-	if isRefused {
+	if q.isRefusing(now) {
 		q.lastRefusal = now
 		return false
 	}
@@ -100,9 +108,13 @@ func (q *admissionQueue) popAll() []Call {
 	return calls
 }
 
+func (l *leader) countRejections(count int) {
+	l.shared.Counters.Rejections.Add(int64(count))
+	l.load.window.rejectionCount += count
+}
+
 func (l *leader) reject(failure *pb.Failure, calls ...Call) {
-	l.shared.Counters.Rejections.Add(int64(len(calls)))
-	l.load.window.rejectionCount += len(calls)
+	l.countRejections(len(calls))
 	for _, call := range calls {
 		call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
 	}
@@ -116,6 +128,41 @@ func (l *leader) rejectExcess(call Call) {
 		l.reject(overloaded, call)
 	} else {
 		l.reject(stalled, call)
+	}
+}
+
+// writeShedder refuses writes on their submitters' tasks while the leader's
+// queue would refuse them, so that the excess costs the Raft queue nothing.
+type writeShedder struct {
+	isOn      atomic.Bool
+	shedCount atomic.Int64
+}
+
+// shedWrites returns the calls that it has not refused.
+func (s *writeShedder) shedWrites(calls []Call) []Call {
+	if !s.isOn.Load() {
+		return calls
+	}
+	kept := slices.DeleteFunc(calls, func(call Call) bool {
+		isWrite := call.Request().IsWrite()
+		if isWrite {
+			call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: overloaded})
+		}
+		return isWrite
+	})
+	s.shedCount.Add(int64(len(calls) - len(kept)))
+	return kept
+}
+
+func (l *leader) updateShedder() {
+	shedder, queue := &l.replica.shedder, &l.writes.queue
+	if shedder.shedCount.Load() > 0 {
+		l.countRejections(int(shedder.shedCount.Swap(0)))
+		queue.lastRefusal = l.now
+	}
+	// A store on every call would take the cache line from the submitters.
+	if isOn := queue.isRefusing(l.now) && l.followers.hasHeardMajority(burstTolerance); isOn != shedder.isOn.Load() {
+		shedder.isOn.Store(isOn)
 	}
 }
 

@@ -112,6 +112,7 @@ func (l *leader) advance() {
 		l.proposeControl()
 		l.writes.advance()
 	}
+	l.updateShedder()
 	l.reads.advance()
 	l.transfer.advance()
 }
@@ -205,6 +206,7 @@ func (l *leader) isIdle() bool {
 
 func (l *leader) close() {
 	l.closed = true
+	l.replica.shedder.isOn.Store(false)
 	l.replica.quiescent.Store(l.replica.closed)
 	l.replica.election.reset()
 	l.clockGate.rerouteAll()

@@ -41,6 +41,7 @@ type Replica struct {
 	status    atomic.Pointer[pb.ShardStatus] // nil unless leading
 	store     atomic.Pointer[storage.Store]
 	quiescent atomic.Bool
+	shedder   writeShedder
 
 	// The Raft queue owns the rest.
 	applied    appliedReport
@@ -141,7 +142,9 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 
 // Submit takes ownership of calls.
 func (r *Replica) Submit(calls []Call) {
-	r.postToLeader(func(l *leader) { l.admit(calls) }, func() { reroute(calls) })
+	if kept := r.shedder.shedWrites(calls); len(kept) > 0 {
+		r.postToLeader(func(l *leader) { l.admit(kept) }, func() { reroute(kept) })
+	}
 }
 
 // Receive handles a message from another replica of the shard.

@@ -26,17 +26,11 @@ const (
 	minPipelineDepth = 2
 	maxPipelineDepth = 16
 	eagerEntryBytes  = 128 << 10
-	// An entry costs three syncs and a dozen socket calls whatever it holds. So
-	// each write delays the next entry by spacingPerWrite, up to maxSpacing,
-	// which has no effect below 1/spacingPerWrite writes a second.
-	spacingPerWrite = 8 * time.Microsecond
-	maxSpacing      = time.Millisecond
 	// maxUnappliedBytes bounds the overlay, and the wait of a read.
 	maxUnappliedBytes = 16 << 20
-
-	// Under pressure p, entries are paced to unpacedBytesPerSecond * (1-p)^3.
-	unpacedBytesPerSecond = 512 << 20
-	pacingInterval        = 2 * time.Millisecond
+	// From minHandoffCalls on, another task sends an entry's responses, because
+	// the Raft queue is the one thread that all of a shard's writes pass.
+	minHandoffCalls = 64
 )
 
 // writePipeline takes writes from admission to their responses.
@@ -52,10 +46,8 @@ type writePipeline struct {
 	// needsEntry asks for an entry, even an empty one, to raise log time.
 	needsEntry bool
 
-	// No entry is proposed before pacedTime, and none but a full one before spacedTime.
-	pacedTime, spacedTime time.Duration
-	pacedRate             float64 // the bytes per second from which pacedTime follows
-	isTimerSet            bool
+	pacer      entryPacer
+	isTimerSet bool
 }
 
 // fetch is one task's reading of rows.
@@ -113,6 +105,7 @@ func (w *writePipeline) advance() {
 		w.queue.ignoreDelay(l.now)
 		return
 	}
+	w.pacer.setPressure(max(l.replica.applied.store.Pressure(), l.coordinator.pressure), l.now)
 	for l.canPropose() && w.isProposalDue() && w.proposeEntry() {
 		continue
 	}
@@ -201,24 +194,11 @@ func (w *writePipeline) isProposalDue() bool {
 	if !hasWork || len(w.proposals) >= maxPipelineDepth || len(w.proposals) >= minPipelineDepth && size < eagerEntryBytes {
 		return false
 	}
-	// A delay that a brief peak of pressure set must end with the peak.
-	if _, rate := w.getPacing(); l.now < w.pacedTime && rate > w.pacedRate {
-		w.pacedTime, w.pacedRate = l.now+time.Duration(float64(w.pacedTime-l.now)*w.pacedRate/rate), rate
-	}
-	due := w.pacedTime
-	if size < maxEntryBytes {
-		due = max(due, w.spacedTime)
-	}
-	if l.now < due {
+	if due := w.pacer.getDueTime(size); l.now < due {
 		w.wakeAfter(min(due-l.now, pacingInterval))
 		return false
 	}
 	return l.group.log.BytesAfter(l.replica.applied.Entry.Index) < maxUnappliedBytes
-}
-
-func (w *writePipeline) getPacing() (pressure, bytesPerSecond float64) {
-	pressure = max(w.leader.replica.applied.store.Pressure(), w.leader.coordinator.pressure)
-	return pressure, unpacedBytesPerSecond * (1 - pressure) * (1 - pressure) * (1 - pressure)
 }
 
 func (w *writePipeline) wakeAfter(delay time.Duration) {
@@ -232,9 +212,8 @@ func (w *writePipeline) wakeAfter(delay time.Duration) {
 // its commit confirms both the leadership and the effects that they saw.
 func (w *writePipeline) proposeEntry() bool {
 	l := w.leader
-	pressure, rate := w.getPacing()
-	fetched, callCount := w.listFetched(min(maxEntryBytes, 1+int(rate*pacingInterval.Seconds())))
-	if pressure >= 1 || !l.beginEntry() {
+	fetched, callCount := w.listFetched(w.pacer.getEntryLimit())
+	if w.pacer.pressure >= 1 || !l.beginEntry() {
 		w.wakeAfter(pacingInterval)
 		return false
 	}
@@ -261,11 +240,7 @@ func (w *writePipeline) proposeEntry() bool {
 	w.proposals = append(w.proposals, next)
 	l.load.window.writeCount += callCount
 	l.load.window.writeBytes += entryBytes
-	w.spacedTime = l.now + min(time.Duration(callCount)*spacingPerWrite, maxSpacing)
-	if pressure > 0 {
-		delay := min(time.Duration(float64(entryBytes)/rate*float64(time.Second)), time.Second)
-		w.pacedTime, w.pacedRate = max(w.pacedTime, l.now-pacingInterval)+delay, rate
-	}
+	w.pacer.countEntry(callCount, entryBytes, l.now)
 	w.needsEntry = false
 	return true
 }
@@ -277,19 +252,27 @@ func (w *writePipeline) respondCommitted() {
 	for len(w.proposals) > 0 && w.proposals[0].index <= l.group.commit {
 		committed := w.popProposal()
 		l.load.saturation.observeCommit(len(committed.calls), l.now-committed.arrival, l.now-committed.time)
-		var appliedCount, conflictCount int64
-		for index, call := range committed.calls {
-			switch committed.responses[index].Outcome {
-			case pb.Outcome_OUTCOME_APPLIED:
-				appliedCount++
-			case pb.Outcome_OUTCOME_CONFLICT:
-				conflictCount++
-			}
-			call.Respond(&committed.responses[index])
+		if len(committed.calls) < minHandoffCalls {
+			committed.respond(&l.shared.Counters)
+		} else {
+			l.shared.Runtime.Go(func() { committed.respond(&l.shared.Counters) })
 		}
-		l.shared.Counters.AppliedWrites.Add(appliedCount)
-		l.shared.Counters.Conflicts.Add(conflictCount)
 	}
+}
+
+func (p proposal) respond(counters *Counters) {
+	var appliedCount, conflictCount int64
+	for index, call := range p.calls {
+		switch p.responses[index].Outcome {
+		case pb.Outcome_OUTCOME_APPLIED:
+			appliedCount++
+		case pb.Outcome_OUTCOME_CONFLICT:
+			conflictCount++
+		}
+		call.Respond(&p.responses[index])
+	}
+	counters.AppliedWrites.Add(appliedCount)
+	counters.Conflicts.Add(conflictCount)
 }
 
 func (w *writePipeline) popProposal() proposal {

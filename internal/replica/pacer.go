@@ -1,0 +1,56 @@
+package replica
+
+import "time"
+
+const (
+	// An entry costs three syncs and a dozen socket calls whatever it holds. So
+	// each write delays the next entry by spacingPerWrite, up to maxSpacing,
+	// which has no effect below 1/spacingPerWrite writes a second.
+	spacingPerWrite = 8 * time.Microsecond
+	maxSpacing      = time.Millisecond
+
+	unpacedBytesPerSecond = 512 << 20
+	pacingInterval        = 2 * time.Millisecond
+)
+
+// entryPacer spaces a leader's entries, and slows them under pressure: a number
+// from 0 to 1 that says how far storage or a split has fallen behind.
+type entryPacer struct {
+	// No entry is proposed before pacedTime, and none but a full one before spacedTime.
+	pacedTime, spacedTime time.Duration
+	pacedRate             float64 // the bytes per second from which pacedTime follows
+	pressure              float64
+}
+
+func (p *entryPacer) getBytesPerSecond() float64 {
+	slack := 1 - p.pressure
+	return unpacedBytesPerSecond * slack * slack * slack
+}
+
+// setPressure rescales the running delay, which must end with a brief peak that set it.
+func (p *entryPacer) setPressure(pressure float64, now time.Duration) {
+	p.pressure = pressure
+	if rate := p.getBytesPerSecond(); now < p.pacedTime && rate > p.pacedRate {
+		p.pacedTime, p.pacedRate = now+time.Duration(float64(p.pacedTime-now)*p.pacedRate/rate), rate
+	}
+}
+
+func (p *entryPacer) getDueTime(entryBytes int) time.Duration {
+	if entryBytes >= maxEntryBytes {
+		return p.pacedTime
+	}
+	return max(p.pacedTime, p.spacedTime)
+}
+
+func (p *entryPacer) getEntryLimit() int {
+	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*pacingInterval.Seconds()))
+}
+
+func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
+	p.spacedTime = now + min(time.Duration(writeCount)*spacingPerWrite, maxSpacing)
+	if p.pressure > 0 {
+		p.pacedRate = p.getBytesPerSecond()
+		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)
+		p.pacedTime = max(p.pacedTime, now-pacingInterval) + delay
+	}
+}

@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestPacingDelayEndsWithThePressureThatSetIt(t *testing.T) {
+	const now = time.Minute
+	var pacer entryPacer
+	pacer.countEntry(1, maxEntryBytes, now)
+	require.Less(t, pacer.getDueTime(maxEntryBytes), now, "without pressure a full entry never waits")
+	require.Equal(t, now+spacingPerWrite, pacer.getDueTime(1))
+
+	pacer.setPressure(0.9, now)
+	pacer.countEntry(1, maxEntryBytes, now)
+	delayedTime := pacer.getDueTime(maxEntryBytes)
+	require.Greater(t, delayedTime, now+500*time.Millisecond)
+
+	pacer.setPressure(0.95, now)
+	pacer.setPressure(0.9, now)
+	require.Equal(t, delayedTime, pacer.getDueTime(maxEntryBytes), "a rise and a fall cancel")
+	pacer.setPressure(0, now)
+	require.Less(t, pacer.getDueTime(maxEntryBytes), now+pacingInterval)
+}
