@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/kv"
 	"github.com/finchline/splitkv/internal/split"
@@ -91,7 +90,6 @@ func newLeader(r *Replica) *leader {
 func (l *leader) admit(calls []Call) {
 	l.now = l.shared.Runtime.Elapsed()
 	isDiskFull := l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard
-	kv.PrefetchRequests(len(calls), func(index int) *pb.Request { return calls[index].Request() })
 	for _, call := range calls {
 		request := call.Request()
 		l.load.sampler.Observe(request.FirstKey(), l.now)

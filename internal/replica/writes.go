@@ -219,7 +219,6 @@ func (w *writePipeline) proposeEntry() bool {
 	}
 	next := proposal{time: l.now, arrival: l.now, calls: make([]Call, 0, callCount), responses: make([]pb.Response, callCount)}
 	for _, f := range fetched {
-		kv.PrefetchWrites(f.writes)
 		for index := range f.writes {
 			if err := l.evaluator.Evaluate(&f.writes[index], &next.responses[len(next.calls)+index]); err != nil {
 				l.replica.handleStoreError(err)
