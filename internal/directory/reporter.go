@@ -45,11 +45,13 @@ func newReporter(options *Options) *reporter {
 	return &reporter{options: options, bootID: uint32(options.Runtime.Uint64()), needsFullReport: true}
 }
 
-// isUrgent reports whether placement may need to relieve this node.
+// isUrgent reports whether placement may need to relieve this node, or
+// lacks a load that it would decide on, such as that of a split's child.
 func (r *reporter) isUrgent() bool {
 	return placement.IsUnderPressure(r.options.Host.GetLoad()) ||
 		slices.ContainsFunc(r.options.Host.ListLeaders(), func(status *pb.ShardStatus) bool {
-			return placement.IsOverloaded(status.Load)
+			reported := r.shards.get(status.Route.Shard.ShardID())
+			return placement.IsOverloaded(status.Load) || reported != nil && hasRateJumped(reported.status.Load, status.Load)
 		})
 }
 
@@ -90,7 +92,11 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
 		placement.IsOverloaded(old.Load) != placement.IsOverloaded(current.Load) ||
 		old.Load.GetSaturated() != current.Load.GetSaturated() ||
-		hasValueChanged(getRequestRate(old.Load), getRequestRate(current.Load), urgentRateChange)
+		hasRateJumped(old.Load, current.Load)
+}
+
+func hasRateJumped(old, current *pb.ShardLoad) bool {
+	return hasValueChanged(getRequestRate(old), getRequestRate(current), urgentRateChange)
 }
 
 func getRequestRate(load *pb.ShardLoad) float64 {

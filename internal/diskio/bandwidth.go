@@ -20,16 +20,16 @@ const (
 	// The nth interval in a row without a stall raises the rate by n times
 	// increaseStep: by 7% in 2 s, and threefold in 8 s.
 	increaseStep = 0.00035
-	// The rate stays above minLogMultiple times the log's, so that flushes keep up with it.
-	minLogMultiple = 1.8
+	// The rate stays above minLogMultiple times the log's, so that flushes never stop.
+	minLogMultiple = 1.5
 	minRate        = 8 << 20
 	// Pacing ends after idleTimeout in which it delayed no write.
 	idleTimeout = time.Minute
 
 	// Each byte of log takes at least writeAmplification bytes, with its flush and compactions.
 	writeAmplification = 2.5
-	// Bandwidth counts as scarce for scarceDuration after pacing delayed a write.
-	scarceDuration = 5 * time.Second
+	// A measured bandwidth counts as scarce for scarceDuration after pacing delayed a write.
+	scarceDuration = 10 * time.Second
 )
 
 // interval is what happened on the disk in about intervalDuration.
@@ -118,11 +118,11 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 }
 
 func (e *bandwidthEstimator) getUtilization(now time.Duration) float64 {
-	if e.rate == 0 || e.limitedTime == 0 || now-e.limitedTime > scarceDuration {
-		return 0
-	}
 	bandwidth := e.rate
 	if !e.isFixed {
+		if e.rate == 0 || now-e.limitedTime > scarceDuration {
+			return 0
+		}
 		bandwidth = max(e.rate, e.peakRate)
 	}
 	return min(writeAmplification*e.logRate/bandwidth, 1)

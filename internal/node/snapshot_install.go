@@ -82,7 +82,7 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 
 // install hands a received store to its replica, or creates the replica.
 func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
-	store, err := s.shared.Engine.Open(s.shared.Layout.Store(name))
+	store, err := s.shared.Engine.OpenExport(s.shared.Layout.Store(name))
 	if err != nil {
 		done(err)
 		return

@@ -1312,7 +1312,9 @@ type SnapshotMessage struct {
 	Chunk      *SnapshotChunk         `protobuf:"bytes,4,opt,name=chunk,proto3" json:"chunk,omitempty"`
 	End        *SnapshotEnd           `protobuf:"bytes,5,opt,name=end,proto3" json:"end,omitempty"`
 	// The answer to an offer without files: the sender may now make a checkpoint.
-	Accept        bool `protobuf:"varint,6,opt,name=accept,proto3" json:"accept,omitempty"`
+	Accept bool `protobuf:"varint,6,opt,name=accept,proto3" json:"accept,omitempty"`
+	// With accept: the receiver understands provisional offers.
+	AcceptsRounds bool `protobuf:"varint,7,opt,name=accepts_rounds,json=acceptsRounds,proto3" json:"accepts_rounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1389,6 +1391,13 @@ func (x *SnapshotMessage) GetAccept() bool {
 	return false
 }
 
+func (x *SnapshotMessage) GetAcceptsRounds() bool {
+	if x != nil {
+		return x.AcceptsRounds
+	}
+	return false
+}
+
 type SnapshotOffer struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Shard         *v1.Shard              `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
@@ -1398,7 +1407,13 @@ type SnapshotOffer struct {
 	LeaderTerm uint64          `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	Files      []*SnapshotFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
 	// The log index of the store that files hold. Zero in an offer without files.
-	Index         uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
+	// Each round's files extend the list of the round before. A file replaces an earlier one of its name.
+	Round uint32 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`
+	// Another round follows.
+	IsProvisional bool `protobuf:"varint,8,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
+	// The files that earlier rounds sent, but that the store at index lacks.
+	ObsoleteNames []string `protobuf:"bytes,9,rep,name=obsolete_names,json=obsoleteNames,proto3" json:"obsolete_names,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1473,6 +1488,27 @@ func (x *SnapshotOffer) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *SnapshotOffer) GetRound() uint32 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *SnapshotOffer) GetIsProvisional() bool {
+	if x != nil {
+		return x.IsProvisional
+	}
+	return false
+}
+
+func (x *SnapshotOffer) GetObsoleteNames() []string {
+	if x != nil {
+		return x.ObsoleteNames
+	}
+	return nil
 }
 
 type SnapshotFile struct {
@@ -1740,7 +1776,7 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
-	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\"\x9a\x02\n" +
+	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\"\xc1\x02\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -1748,7 +1784,8 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\x04pull\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x04pull\x124\n" +
 	"\x05chunk\x18\x04 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x05chunk\x12.\n" +
 	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\x12\x16\n" +
-	"\x06accept\x18\x06 \x01(\bR\x06accept\"\xf0\x01\n" +
+	"\x06accept\x18\x06 \x01(\bR\x06accept\x12%\n" +
+	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\"\xd4\x02\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -1756,7 +1793,10 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\vleader_term\x18\x04 \x01(\x04R\n" +
 	"leaderTerm\x123\n" +
 	"\x05files\x18\x05 \x03(\v2\x1d.splitkv.peer.v1.SnapshotFileR\x05files\x12\x14\n" +
-	"\x05index\x18\x06 \x01(\x04R\x05index\"6\n" +
+	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x14\n" +
+	"\x05round\x18\a \x01(\rR\x05round\x12%\n" +
+	"\x0eis_provisional\x18\b \x01(\bR\risProvisional\x12%\n" +
+	"\x0eobsolete_names\x18\t \x03(\tR\robsoleteNames\"6\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"U\n" +

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/ids"
 )
 
 const (
@@ -108,7 +109,8 @@ func (p *planner) shedLeaders(from *node) {
 		if reason == "" {
 			return
 		}
-		if s.leader != from || s.pinned || s.busy {
+		// A new system leader would restart every timeout, and so halt a running repair.
+		if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard {
 			continue
 		}
 		to := s.findLeaderTarget(compareWork)

@@ -33,6 +33,8 @@ type applier struct {
 
 	appliedReport
 	retries *kv.RetryTable
+	// sealedIndex is the index of the last seal. A snapshot only moves the store past it.
+	sealedIndex ids.Index
 	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
 	frozenIndex atomic.Uint64
 
@@ -174,7 +176,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		a.changes = append(a.changes, change)
 	case control.GetChecksumId() != 0:
 		a.startChecksum(control.GetChecksumId())
-	case a.store.NeedsSeal():
+	case a.store.NeedsSeal() && !a.isFlushDeferred():
 		a.seal()
 	}
 	return nil
@@ -207,6 +209,7 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 // at an index before its cutover, so that a restart replays the cutover.
 func (a *applier) seal() {
 	if !a.closed && !a.isFrozen() {
+		a.sealedIndex = a.Entry.Index
 		a.store.Seal(a.encode(a.retries.Encode()))
 	}
 }
@@ -215,6 +218,14 @@ func (a *applier) seal() {
 func (a *applier) flush() {
 	if a.store.DurableIndex() < a.Entry.Index {
 		a.seal()
+	}
+}
+
+// flushThrough is flush, unless an earlier seal covers index. One seal for each
+// request would fill the store with small tables while its flushes are behind.
+func (a *applier) flushThrough(index ids.Index) {
+	if a.sealedIndex < index {
+		a.flush()
 	}
 }
 

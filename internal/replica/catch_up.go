@@ -78,8 +78,7 @@ func (c *catchUpReader) resumeFollowers(index ids.Index) {
 	l := c.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		id := member.ReplicaID()
-		if state := l.followers.get(id); state.hasResponded && l.now-state.lastHeard < responsiveTimeout &&
-			ids.Index(l.followers.getProgress(id).Next) == index {
+		if l.followers.hasHeardRecently(id) && ids.Index(l.followers.getProgress(id).Next) == index {
 			l.group.step(&raftpb.Message{
 				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(member.ReplicaId), Term: new(uint64(l.term)),
 			})

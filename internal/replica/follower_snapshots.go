@@ -41,7 +41,7 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term),
 	}
 	state.snapshotIndex = r.applied.Entry.Index
-	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
+	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.newSnapshotSource(), func(err error) {
 		r.post(func() {
 			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
 				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes,
@@ -73,16 +73,5 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 func (f *followers) acknowledgeSnapshot(id ids.ReplicaID, index ids.Index) {
 	f.leader.group.step(&raftpb.Message{
 		Type: new(raftpb.MsgAppResp), From: new(uint64(id)), Term: new(uint64(f.leader.term)), Index: new(uint64(index)),
-	})
-}
-
-// checkpoint flushes first, so that the snapshot lists its receiver as a member.
-// Its index is below the applied one if the store is frozen, or the flush fails.
-func (a *applier) checkpoint(directory string, done func(ids.Index, error)) {
-	a.queue.Post(func() {
-		a.flush()
-		store := a.store
-		// The callback runs on the I/O queue, before any later flush.
-		store.Checkpoint(directory, func(err error) { done(store.DurableIndex(), err) })
 	})
 }

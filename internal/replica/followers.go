@@ -145,9 +145,12 @@ func (f *followers) checkQuorum() {
 }
 
 func (f *followers) isResponsive(id ids.ReplicaID) bool {
+	return id == f.leader.replica.id || f.hasHeardRecently(id) && !f.get(id).isRecovering
+}
+
+func (f *followers) hasHeardRecently(id ids.ReplicaID) bool {
 	state := f.get(id)
-	return id == f.leader.replica.id ||
-		state.hasResponded && !state.isRecovering && f.leader.now-state.lastHeard < responsiveTimeout
+	return state.hasResponded && f.leader.now-state.lastHeard < responsiveTimeout
 }
 
 // hasHeardMajority reports whether most voters have answered within timeout.

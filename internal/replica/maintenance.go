@@ -51,9 +51,13 @@ func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
 		if r.applier.isPending() {
 			return
 		}
-		durable := r.getDurableIndex()
+		// If this follower comes to lead, the learner catches up from its log.
+		if r.leader == nil && r.applied.Shard.IsMoving() && retention == RetainForAll {
+			return
+		}
+		durable, requested := r.getDurableIndex(), index
 		if durable < index {
-			r.applier.queue.Post(r.applier.flush)
+			r.applier.queue.Post(func() { r.applier.flushThrough(requested) })
 		}
 		index = min(index, durable)
 		if r.leader != nil && retention != RetainForNone {

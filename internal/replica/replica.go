@@ -54,6 +54,7 @@ type Replica struct {
 	seeder     seeder
 	leader     *leader // nil unless leading
 	closed     bool
+	deferral   compactionDeferral
 }
 
 // appliedWaiter runs once the replica has applied index.
@@ -201,6 +202,7 @@ func (r *Replica) tick() {
 	r.recovery.tick()
 	r.reporter.tick()
 	r.seeder.tick()
+	r.deferral.update(&r.applied)
 	if r.leader != nil {
 		r.leader.tick()
 	} else {

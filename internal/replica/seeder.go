@@ -38,7 +38,7 @@ func (s *seeder) observeMissing(id ids.ReplicaID) {
 	}
 	r.logger.Info("sending a snapshot to a missing voter, because the shard has no leader", "node", member.NodeId)
 	offer := &peerpb.SnapshotOffer{Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id)}
-	s.transfer = r.shared.Snapshots.Send(member.NodeID(), offer, r.applier.checkpoint, func(err error) {
+	s.transfer = r.shared.Snapshots.Send(member.NodeID(), offer, r.newSnapshotSource(), func(err error) {
 		r.post(func() {
 			s.transfer, s.leaderlessTicks = nil, 0
 			r.handleStoreError(err)

@@ -110,9 +110,13 @@ func (t *leaderTransfer) tick() {
 		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time",
 			l.group.findNode(t.target), r.shardID))
 	case t.target != 0:
-	case l.shared.Peers.IsDraining(l.shared.NodeID), t.stalledTicks >= stalledApplyTicks,
-		l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
+	case l.shared.Peers.IsDraining(l.shared.NodeID):
 		t.handOver()
+	case t.stalledTicks >= stalledApplyTicks, l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
+		if t.handOver(); t.target != 0 {
+			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.target),
+				"unapplied_count", l.group.commit-t.lastApplied)
+		}
 	}
 }
 

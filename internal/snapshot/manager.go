@@ -6,7 +6,13 @@
 //	checkpoint       <-------    accept
 //	offer with files ------->
 //	chunk            <------>    pull, a window at a time, paced
+//	offer with more  ------->    (the next round, pulled in the same way)
 //	                 <-------    end, once the store is installed or refused
+//
+// What a busy shard writes during the copy could follow as log entries, but the
+// receiver would write those twice, to its log and in a flush. So the transfer starts
+// with drafts of the files on disk, each of which adds only the new ones. The last
+// round adds the memory tables as files, so no round waits for the sender's flushes.
 //
 // Any message may be lost, repeated or reordered: the sender repeats its offer,
 // the receiver repeats its pulls, and either gives up after a silence. A failed
@@ -33,7 +39,7 @@ import (
 
 const (
 	chunkBytes   = 256 << 10
-	windowChunks = 8
+	windowChunks = 16
 	// repeatInterval is the period of repeated offers and pulls.
 	repeatInterval = 250 * time.Millisecond
 	// maxSilentIntervals without a message from the other end fail a transfer.
@@ -85,13 +91,20 @@ func NewManager(options Options) *Manager {
 	return &Manager{options: options, transfers: make(map[uint64]*Transfer)}
 }
 
-// Checkpoint writes a store's files to a new directory, and passes their log index to done.
-type Checkpoint func(directory string, done func(ids.Index, error))
+// Source is the store that one transfer sends. Each method links its files into a new directory.
+type Source interface {
+	// WriteDraft's files need not make a store that the receiver could install.
+	// done gets the index that the checkpoint is expected to reach.
+	WriteDraft(directory string, done func(ids.Index, error))
+	// WriteCheckpoint may write more files to the root of memory, unless that is
+	// nil. done gets the log index of all the files together.
+	WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error))
+}
 
 // Send offers a snapshot to a node. done runs once, from a task.
-func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, checkpoint Checkpoint, done func(error)) *Transfer {
+func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source, done func(error)) *Transfer {
 	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
-	t.end = &sender{Transfer: t, checkpoint: checkpoint, done: done}
+	t.end = &sender{Transfer: t, source: source, done: done}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.onIdle != nil {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,7 +37,7 @@ func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
 
 func (r *receiver) repeat() {
 	if r.isAccepted {
-		r.send(&peerpb.SnapshotMessage{Accept: true})
+		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true})
 	}
 	if r.nextWrite == r.writeAtLastRepeat {
 		for index := r.nextWrite; index < r.nextPull; index++ {
@@ -56,8 +57,8 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 		}
 		r.isAccepted = true
 		r.repeat()
-	case len(message.Offer.GetFiles()) > 0 && r.early == nil:
-		return r.start(message.Offer)
+	case len(message.Offer.GetFiles()) > 0 && (r.early == nil || r.offer.IsProvisional && message.Offer.Round > r.offer.Round):
+		return r.startRound(message.Offer)
 	case chunk != nil && chunk.Index >= r.nextWrite && chunk.Index < r.nextPull:
 		if _, _, size := r.locateChunk(chunk.Index); uint64(len(chunk.Data)) != size ||
 			crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
@@ -69,22 +70,30 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 	return nil
 }
 
-func (r *receiver) start(offer *peerpb.SnapshotOffer) error {
+func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 	for _, file := range offer.Files {
 		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) || file.Name == "." {
 			return fmt.Errorf("snapshot file name %q is not a base name", file.Name)
 		}
 	}
-	if err := r.CheckOffer(offer); err != nil {
-		return err
+	knownCount := len(r.offer.Files)
+	if len(offer.Files) < knownCount || !slices.EqualFunc(r.offer.Files, offer.Files[:knownCount], (*peerpb.SnapshotFile).EqualVT) {
+		return fmt.Errorf("snapshot round %d does not extend the files of round %d", offer.Round, r.offer.Round)
+	}
+	if added := offer.CloneVT(); len(offer.Files) > knownCount {
+		added.Files = added.Files[knownCount:]
+		if err := r.CheckOffer(added); err != nil {
+			return err
+		}
 	}
 	r.setFiles(offer)
-	r.early = make(map[uint64][]byte)
-	if err := r.FS.MkdirAll(r.getDirectory(), 0o700); err != nil {
-		return err
+	if r.early == nil {
+		r.early = make(map[uint64][]byte)
+		if err := r.FS.MkdirAll(r.getDirectory(), 0o700); err != nil {
+			return err
+		}
 	}
-	r.pull()
-	return nil
+	return r.writeChunks()
 }
 
 func (r *receiver) pull() {
@@ -111,9 +120,25 @@ func (r *receiver) writeChunks() error {
 		}
 		r.nextWrite++
 	}
-	if r.nextWrite < r.getChunkCount() {
+	if r.nextWrite < r.getChunkCount() || r.offer.IsProvisional {
 		r.pull()
 		return nil
+	}
+	return r.install()
+}
+
+func (r *receiver) install() error {
+	names, err := r.FS.List(r.getDirectory())
+	if err != nil {
+		return err
+	}
+	for _, name := range r.offer.ObsoleteNames {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("obsolete snapshot file %q was never sent", name)
+		}
+		if err := r.FS.Remove(r.FS.PathJoin(r.getDirectory(), name)); err != nil {
+			return err
+		}
 	}
 	for _, path := range []string{r.getDirectory(), r.Layout.Stores()} {
 		if err := diskio.SyncDirectory(r.FS, path); err != nil {
@@ -130,7 +155,8 @@ func (r *receiver) writeChunks() error {
 }
 
 func (r *receiver) writeChunk(data []byte) error {
-	described, offset, size := r.locateChunk(r.nextWrite)
+	position, offset, size := r.locateChunk(r.nextWrite)
+	described := r.offer.Files[position]
 	if offset == 0 {
 		file, err := r.FS.Create(r.FS.PathJoin(r.getDirectory(), described.Name), vfs.WriteCategoryUnspecified)
 		if err != nil {

@@ -3,17 +3,50 @@ package snapshot
 import (
 	"errors"
 	"hash/crc32"
+	"maps"
 	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
+const (
+	// A draft that took minDraftDuration is followed by another, up to maxDraftCount.
+	minDraftDuration = 3 * time.Second
+	maxDraftCount    = 5
+	// A file's verification and the next round take the sender a while, so they
+	// start when the pulls are within prefetchChunks; the next round, no earlier
+	// than in the last quarter of this one.
+	prefetchChunks = (128 << 20) / chunkBytes
+)
+
 type sender struct {
 	*Transfer
-	checkpoint Checkpoint
-	done       func(error)
+	source Source
+	done   func(error)
+
 	isAccepted bool
+	// locations has an element for each of offer.Files.
+	locations []location
+	// roundStart and roundBytes describe the last round, and previousBytes the one before.
+	roundStart                time.Duration
+	roundBytes, previousBytes uint64
+
+	// verifiedCount is the number of files that may be sent. The pulls of later ones wait.
+	verifiedCount int
+	waitingPulls  []uint64
+	// pulledCount is one more than the highest chunk index that was pulled.
+	pulledCount uint64
+}
+
+type location struct {
+	fs   vfs.FS
+	path string
 }
 
 func (s *sender) getDirectory() string { return s.Layout.Snapshot(s.id) }
@@ -22,61 +55,141 @@ func (s *sender) getDirectory() string { return s.Layout.Snapshot(s.id) }
 func (s *sender) repeat() { s.send(&peerpb.SnapshotMessage{Offer: s.offer}) }
 
 func (s *sender) handle(message *peerpb.SnapshotMessage) error {
-	switch {
+	switch pull := message.Pull; {
 	case message.Accept && !s.isAccepted:
 		s.isAccepted = true
-		s.runBusy(s.writeCheckpoint, func(err error) {
-			if err == nil && !s.isFinished {
-				err = s.offerFiles()
-			}
-			if err != nil {
-				s.finish(err)
-			}
-		})
-	case message.Pull != nil && message.Pull.Index < s.getChunkCount():
-		return s.sendChunk(message.Pull.Index)
+		if message.AcceptsRounds {
+			s.startDraft()
+		} else {
+			s.startLastRound(nil)
+		}
+	case pull != nil && pull.Index < s.getChunkCount() && !slices.Contains(s.waitingPulls, pull.Index):
+		s.waitingPulls, s.pulledCount = append(s.waitingPulls, pull.Index), max(s.pulledCount, pull.Index+1)
+		return s.advance()
 	}
 	return nil
 }
 
-func (s *sender) writeCheckpoint(done func(error)) {
-	s.checkpoint(s.getDirectory(), func(index ids.Index, err error) {
-		s.index.Store(uint64(index))
-		done(err)
+// advance answers the pulls of verified files, and starts the next step that needs the disk.
+func (s *sender) advance() error {
+	verifiedChunkCount := s.firstChunks[s.verifiedCount]
+	slices.Sort(s.waitingPulls)
+	for ; len(s.waitingPulls) > 0 && s.waitingPulls[0] < verifiedChunkCount; s.waitingPulls = s.waitingPulls[1:] {
+		if err := s.sendChunk(s.waitingPulls[0]); err != nil {
+			return err
+		}
+	}
+	switch {
+	case s.isBusy:
+	case s.verifiedCount < len(s.locations):
+		if verifiedChunkCount < s.pulledCount+prefetchChunks {
+			s.verifyNextFile()
+		}
+	case !s.offer.IsProvisional || s.pulledCount+min(prefetchChunks, s.roundBytes/chunkBytes/4) < s.getChunkCount():
+	case s.isAnotherDraftUseful():
+		s.startDraft()
+	default:
+		s.startLastRound(vfs.NewMem())
+	}
+	return nil
+}
+
+// isAnotherDraftUseful reports that flushes have had time to add files, and that the drafts converge.
+func (s *sender) isAnotherDraftUseful() bool {
+	return s.Runtime.Elapsed()-s.roundStart >= minDraftDuration && s.offer.Round < maxDraftCount &&
+		(s.offer.Round == 1 || s.roundBytes < s.previousBytes)
+}
+
+// runStep runs work off the queue, and then finish on it. An error of either ends the transfer.
+func (s *sender) runStep(work func(done func(error)), finish func() error) {
+	s.runBusy(work, func(err error) {
+		if err == nil && !s.isFinished {
+			err = finish()
+		}
+		if err != nil {
+			s.finish(err)
+		}
 	})
 }
 
-func (s *sender) offerFiles() error {
-	names, err := s.FS.List(s.getDirectory())
-	if err != nil {
-		return err
+func (s *sender) verifyNextFile() {
+	file, spans := s.locations[s.verifiedCount], s.offer.Shard.Range().Spans()
+	s.runStep(func(done func(error)) {
+		if file.fs != s.FS {
+			done(nil) // It was just written to memory.
+			return
+		}
+		s.Runtime.Go(func() { done(s.VerifyFile(file.path, spans)) })
+	}, func() error {
+		s.verifiedCount++
+		return s.advance()
+	})
+}
+
+func (s *sender) startDraft() { s.startRound(true, nil, s.source.WriteDraft) }
+
+func (s *sender) startLastRound(memory vfs.FS) {
+	s.startRound(false, memory, func(directory string, done func(ids.Index, error)) {
+		s.source.WriteCheckpoint(directory, memory, done)
+	})
+}
+
+// startRound offers the files that write puts in a new directory, and in memory if that is set.
+func (s *sender) startRound(isDraft bool, memory vfs.FS, write func(string, func(ids.Index, error))) {
+	directories := []location{{s.FS, s.FS.PathJoin(s.getDirectory(), strconv.Itoa(int(s.offer.Round)))}}
+	if memory != nil {
+		directories = append(directories, location{memory, ""})
 	}
-	slices.Sort(names)
+	s.runStep(func(done func(error)) {
+		write(directories[0].path, func(index ids.Index, err error) {
+			s.index.Store(uint64(index))
+			done(err)
+		})
+	}, func() error { return s.offerFiles(directories, isDraft) })
+}
+
+// offerFiles offers the files in directories that the receiver lacks.
+func (s *sender) offerFiles(directories []location, isDraft bool) error {
 	offer := s.offer.CloneVT()
-	offer.Index = s.index.Load()
-	for _, name := range names {
-		info, err := s.FS.Stat(s.FS.PathJoin(s.getDirectory(), name))
+	offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, isDraft
+	s.roundStart, s.roundBytes, s.previousBytes = s.Runtime.Elapsed(), 0, s.roundBytes
+	isObsolete := map[string]bool{}
+	for _, file := range offer.Files {
+		isObsolete[file.Name] = true
+	}
+	for _, directory := range directories {
+		names, err := directory.fs.List(directory.path)
 		if err != nil {
 			return err
 		}
-		offer.Files = append(offer.Files, &peerpb.SnapshotFile{Name: name, Size: uint64(info.Size())})
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			wasSent := isObsolete[name]
+			delete(isObsolete, name)
+			// A store never changes a table file, and never reuses its name.
+			if wasSent && strings.HasSuffix(name, ".sst") {
+				continue
+			}
+			path := directory.fs.PathJoin(directory.path, name)
+			info, err := directory.fs.Stat(path)
+			if err != nil {
+				return err
+			}
+			offer.Files = append(offer.Files, &peerpb.SnapshotFile{Name: name, Size: uint64(info.Size())})
+			s.locations = append(s.locations, location{directory.fs, path})
+			s.roundBytes += uint64(info.Size())
+		}
 	}
+	offer.ObsoleteNames = slices.Sorted(maps.Keys(isObsolete))
 	s.setFiles(offer)
 	s.repeat()
-	return nil
+	return s.advance()
 }
 
 func (s *sender) sendChunk(index uint64) error {
-	described, offset, size := s.locateChunk(index)
-	path := s.FS.PathJoin(s.getDirectory(), described.Name)
-	if offset == 0 {
-		if err := s.VerifyFile(path, s.offer.Shard.Range().Spans()); err != nil {
-			return err
-		}
-	}
+	position, offset, size := s.locateChunk(index)
 	data := make([]byte, size)
 	if size > 0 {
-		file, err := s.FS.Open(path)
+		file, err := s.locations[position].fs.Open(s.locations[position].path)
 		if err != nil {
 			return err
 		}

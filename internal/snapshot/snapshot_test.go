@@ -1,7 +1,9 @@
 package snapshot
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"path"
@@ -29,7 +31,7 @@ const (
 // files has the sizes at which chunk numbering can go wrong, and exceeds the window.
 var files = func() map[string][]byte {
 	random, contents := rand.NewChaCha8([32]byte{}), map[string][]byte{}
-	for name, size := range map[string]int{"a": 0, "b": 1, "c": chunkBytes, "d": 0, "e": windowChunks*chunkBytes + 1} {
+	for name, size := range map[string]int{"a": 0, "b.sst": 1, "c.sst": chunkBytes, "d.sst": 0, "e.sst": windowChunks*chunkBytes + 1} {
 		contents[name] = make([]byte, size)
 		_, _ = random.Read(contents[name]) // cannot fail
 	}
@@ -47,13 +49,17 @@ type fixture struct {
 
 	checkpointErr, installErr error
 	checkpointCount           int
-	installedNames            []string
-	results                   []error
+	// getFiles returns the content of the nth checkpoint, whose index is n, from 1.
+	getFiles       func(index uint64) map[string][]byte
+	installedIndex uint64
+	installedNames []string
+	results        []error
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
 	f := &fixture{Scheduler: sim.NewScheduler(seed), t: t, maxDelay: time.Millisecond}
 	f.intercept = func(*peerpb.SnapshotMessage) int { return 1 }
+	f.getFiles = func(uint64) map[string][]byte { return files }
 	f.sender, f.receiver = f.newManager(senderID), f.newManager(receiverID)
 	return f
 }
@@ -67,9 +73,9 @@ func (f *fixture) newManager(self ids.NodeID) *Manager {
 		Send:       func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
 		VerifyFile: func(string, []keys.Span) error { return nil },
 		CheckOffer: func(*peerpb.SnapshotOffer) error { return nil },
-		Install: func(_ ids.NodeID, _ *peerpb.SnapshotOffer, name string, done func(error)) {
+		Install: func(_ ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
 			if f.installErr == nil {
-				f.installedNames = append(f.installedNames, name)
+				f.installedNames, f.installedIndex = append(f.installedNames, name), offer.Index
 			}
 			f.After(time.Second, func() { done(f.installErr) })
 		},
@@ -83,24 +89,34 @@ func (f *fixture) deliver(from, to ids.NodeID, message *peerpb.SnapshotMessage) 
 	}
 }
 
-// writeCheckpoint writes its files only after a delay, during which the transfer may end.
-func (f *fixture) writeCheckpoint(directory string, done func(ids.Index, error)) {
+func (f *fixture) WriteDraft(directory string, done func(ids.Index, error)) {
+	f.WriteCheckpoint(directory, nil, done)
+}
+
+// WriteCheckpoint writes its files only after a delay, during which the transfer may end.
+// It puts the file "a" in memory, if it may.
+func (f *fixture) WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error)) {
 	f.checkpointCount++
+	index := uint64(f.checkpointCount)
 	f.After(50*time.Millisecond, func() {
 		err := f.sender.options.FS.MkdirAll(directory, 0o700)
-		for name, content := range files {
-			file, createErr := f.sender.options.FS.Create(path.Join(directory, name), vfs.WriteCategoryUnspecified)
+		for name, content := range f.getFiles(index) {
+			target := location{f.sender.options.FS, path.Join(directory, name)}
+			if name == "a" && memory != nil {
+				target = location{memory, name}
+			}
+			file, createErr := target.fs.Create(target.path, vfs.WriteCategoryUnspecified)
 			require.NoError(f.t, createErr)
 			_, writeErr := file.Write(content)
 			err = errors.Join(err, writeErr, file.Close())
 		}
-		done(1, errors.Join(err, f.checkpointErr))
+		done(ids.Index(index), errors.Join(err, f.checkpointErr))
 	})
 }
 
 func (f *fixture) send() *Transfer {
 	offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}}
-	return f.sender.Send(receiverID, offer, f.writeCheckpoint, func(err error) { f.results = append(f.results, err) })
+	return f.sender.Send(receiverID, offer, f, func(err error) { f.results = append(f.results, err) })
 }
 
 // finish runs past every timeout. Only installed stores may remain, and each must survive a power loss whole.
@@ -119,7 +135,10 @@ func (f *fixture) finish() {
 
 	disk := f.receiver.options.FS.(*sim.Disk).CloneAfterPowerLoss(f.Rand())
 	for _, store := range stores {
-		for name, expected := range files {
+		names, err := disk.List(layout.Store(store))
+		require.NoError(f.t, err)
+		require.Len(f.t, names, len(f.getFiles(f.installedIndex)))
+		for name, expected := range f.getFiles(f.installedIndex) {
 			actual, err := diskio.ReadFile(disk, path.Join(layout.Store(store), name))
 			require.NoError(f.t, err)
 			require.True(f.t, string(expected) == string(actual), "file %s differs", name)
@@ -141,7 +160,64 @@ func TestTransferSurvivesLossDuplicationAndReordering(t *testing.T) {
 		f.finish()
 		require.Len(t, f.results, 1, "seed %d", seed)
 		require.Len(t, f.installedNames, 1, "seed %d: %v", seed, f.results)
-		require.Equal(t, 1, f.checkpointCount, "seed %d", seed)
+		require.LessOrEqual(t, f.checkpointCount, 4, "seed %d: unchanged files end the rounds", seed)
+	}
+}
+
+// getGrowingFiles models a store that flushes a smaller table before each
+// checkpoint, compacts 0.sst away before the second, and rewrites its manifest.
+func getGrowingFiles(index uint64) map[string][]byte {
+	contents := map[string][]byte{"a": {byte(index)}, "MANIFEST": bytes.Repeat([]byte{byte(index)}, int(10-index))}
+	for number := min(index-1, 1); number <= index; number++ {
+		contents[fmt.Sprintf("%d.sst", number)] = bytes.Repeat([]byte{byte(number)}, 16*chunkBytes>>number)
+	}
+	return contents
+}
+
+func TestLongRoundIsFollowedByOnlyTheNewFiles(t *testing.T) {
+	for seed := range uint64(20) {
+		f := newFixture(t, seed)
+		f.getFiles, f.receiver.options.BytesPerSecond = getGrowingFiles, chunkBytes*3/4
+		if seed > 0 {
+			f.maxDelay = repeatInterval
+			f.intercept = func(*peerpb.SnapshotMessage) int { return min(f.Rand().IntN(5), 2) }
+		}
+		transfer := f.send()
+		f.RunFor(time.Minute)
+		f.finish()
+		require.Len(t, f.installedNames, 1, "seed %d: %v", seed, f.results)
+		require.GreaterOrEqual(t, f.installedIndex, uint64(3), "seed %d", seed)
+		require.EqualValues(t, f.installedIndex, transfer.GetIndex())
+		_, totalBytes := transfer.GetProgress()
+		require.Less(t, totalBytes, uint64(32*chunkBytes), "seed %d: a table was sent twice", seed)
+	}
+}
+
+func TestRoundIsSkippedUnlessItHelps(t *testing.T) {
+	for name, test := range map[string]struct {
+		index   ids.Index
+		prepare func(*fixture)
+	}{
+		"fast transfer": {2, func(f *fixture) { f.receiver.options.BytesPerSecond = 64 << 20 }},
+		"receiver of an older version": {1, func(f *fixture) {
+			f.intercept = func(message *peerpb.SnapshotMessage) int { message.AcceptsRounds = false; return 1 }
+		}},
+		"every table was compacted": {3, func(f *fixture) {
+			f.getFiles = func(index uint64) map[string][]byte {
+				return map[string][]byte{fmt.Sprintf("%d.sst", index): files["e.sst"]}
+			}
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t, 1)
+			f.getFiles, f.receiver.options.BytesPerSecond = getGrowingFiles, chunkBytes
+			test.prepare(f)
+			transfer := f.send()
+			f.finish()
+			require.Equal(t, []error{nil}, f.results)
+			require.EqualValues(t, test.index, f.installedIndex)
+			require.Equal(t, test.index, transfer.GetIndex())
+		})
 	}
 }
 
@@ -250,6 +326,6 @@ func TestReceiverRefusesTransfersBeyondItsLimit(t *testing.T) {
 	}
 	f.finish()
 	require.Len(t, f.installedNames, maxIncoming)
-	require.Equal(t, maxIncoming, f.checkpointCount, "a refused offer must cost no checkpoint")
+	require.Equal(t, 2*maxIncoming, f.checkpointCount, "a refused offer must cost no checkpoint")
 	require.EqualError(t, errors.Join(f.results...), errBusy.Error())
 }

@@ -27,7 +27,7 @@ type Transfer struct {
 	// firstChunks holds the index of each file's first chunk, then the chunk count.
 	firstChunks     []uint64
 	silentIntervals int
-	// isBusy is set while a checkpoint or an installation uses the directory.
+	// isBusy is set while a checkpoint, a verification or an installation uses the directory.
 	isBusy     bool
 	isFinished bool
 	result     error
@@ -132,10 +132,12 @@ func (t *Transfer) removeDirectory(path string) {
 // setFiles numbers the chunks. Even an empty file has one.
 func (t *Transfer) setFiles(offer *peerpb.SnapshotOffer) {
 	t.offer, t.firstChunks = offer, []uint64{0}
+	var totalBytes uint64
 	for index, file := range offer.Files {
 		t.firstChunks = append(t.firstChunks, t.firstChunks[index]+max((file.Size+chunkBytes-1)/chunkBytes, 1))
-		t.totalBytes.Add(file.Size)
+		totalBytes += file.Size
 	}
+	t.totalBytes.Store(totalBytes)
 }
 
 func (t *Transfer) getChunkCount() uint64 {
@@ -145,9 +147,9 @@ func (t *Transfer) getChunkCount() uint64 {
 	return t.firstChunks[len(t.firstChunks)-1]
 }
 
-// locateChunk returns the file, offset and size of a chunk below getChunkCount.
-func (t *Transfer) locateChunk(index uint64) (file *peerpb.SnapshotFile, offset, size uint64) {
-	position, _ := slices.BinarySearchFunc(t.firstChunks, index+1, cmp.Compare[uint64])
-	file, offset = t.offer.Files[position-1], (index-t.firstChunks[position-1])*chunkBytes
-	return file, offset, min(file.Size-offset, chunkBytes)
+// locateChunk returns the position in offer.Files, the offset and the size of a chunk below getChunkCount.
+func (t *Transfer) locateChunk(index uint64) (position int, offset, size uint64) {
+	next, _ := slices.BinarySearchFunc(t.firstChunks, index+1, cmp.Compare[uint64])
+	position, offset = next-1, (index-t.firstChunks[next-1])*chunkBytes
+	return position, offset, min(t.offer.Files[position].Size-offset, chunkBytes)
 }

@@ -17,7 +17,11 @@ type TableWriter struct {
 
 // NewTableWriter creates or replaces the table file at path.
 func (e *Engine) NewTableWriter(path string) (*TableWriter, error) {
-	created, err := e.fs.Create(path, vfs.WriteCategoryUnspecified)
+	return e.newTableWriter(e.fs, path)
+}
+
+func (e *Engine) newTableWriter(fs vfs.FS, path string) (*TableWriter, error) {
+	created, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}

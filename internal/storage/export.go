@@ -1,0 +1,107 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/memtable"
+)
+
+// unflushedPrefix starts the names of the table files that hold an Export's memory tables.
+const unflushedPrefix = "unflushed-"
+
+// ErrExportOvertaken means that a flush has taken the store's files past an Export.
+var ErrExportOvertaken = errors.New("a later flush overtook the export")
+
+// Export is the state of a store at one mark, to be copied without a flush.
+// An overloaded disk may be half a minute behind with its flushes.
+type Export struct {
+	store  *Store
+	record stateRecord
+	views  []memtable.View // newest first
+	spans  []keys.Span
+	// maxIngestCount is the store's ingestCount once all that was sealed before record is flushed.
+	maxIngestCount uint64
+}
+
+// Export captures the last applied mark and a copy of state. It belongs to the
+// writer. It returns nil if the store is frozen, or is a child before its first flush.
+func (s *Store) Export(state []byte) *Export {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.frozen || s.inheriting != nil {
+		return nil
+	}
+	return &Export{
+		store: s, record: stateRecord{s.mark, bytes.Clone(state)}, spans: s.spans,
+		views:          append([]memtable.View{s.activeView}, s.sealedView...),
+		maxIngestCount: s.files.ingestCount + uint64(len(s.sealed)),
+	}
+}
+
+// Write makes a checkpoint in directory, and writes the memory tables as table
+// files to the root of memory. OpenExport opens a directory that holds both.
+// Write blocks on I/O, and may run beside a flush: the memory tables cover
+// every row that differs between the checkpoint and the mark.
+func (e *Export) Write(directory string, memory vfs.FS) error {
+	s := e.store
+	if err := s.WriteCheckpoint(directory, nil); err != nil {
+		return err
+	}
+	s.mu.Lock()
+	isOvertaken := s.ingestCount > e.maxIngestCount
+	s.mu.Unlock()
+	if isOvertaken {
+		return errors.Join(ErrExportOvertaken, s.engine.fs.RemoveAll(directory))
+	}
+	tableCount := 0
+	for _, span := range clipSpans(e.spans, rowSpan) {
+		cursor := memtable.NewCursor(e.views, span.Start, span.End)
+		for key, value := cursor.Next(); key != nil; tableCount++ {
+			writer, err := s.engine.newTableWriter(memory, unflushedPrefix+strconv.Itoa(tableCount))
+			if err != nil {
+				return err
+			}
+			// A file that crossed key spaces would overlap the rest of the first.
+			for space := key[0]; err == nil && key != nil && key[0] == space && writer.ByteCount() < targetFlushFileBytes; {
+				err = writer.Add(key, value)
+				key, value = cursor.Next()
+			}
+			if err := errors.Join(err, writer.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	writer, err := s.engine.newTableWriter(memory, unflushedPrefix+"state")
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.Add(keys.StateKey(), e.record.encode()), writer.Close())
+}
+
+// OpenExport is like Open, but first ingests the files of an Export's memory tables, if directory has any.
+func (e *Engine) OpenExport(directory string) (*Store, error) {
+	return e.openStore(directory, openMode{}, func(s *Store) error {
+		names, err := e.fs.List(directory)
+		if err != nil {
+			return err
+		}
+		var paths []string
+		for _, name := range slices.Sorted(slices.Values(names)) {
+			if strings.HasPrefix(name, unflushedPrefix) {
+				paths = append(paths, e.fs.PathJoin(directory, name))
+			}
+		}
+		if len(paths) == 0 {
+			return nil
+		}
+		return s.db.Ingest(context.Background(), paths)
+	})
+}

@@ -1,0 +1,64 @@
+package storage_test
+
+import (
+	"path"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/diskio"
+	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+func TestExportOpensAtItsMarkWhateverHasBeenFlushed(t *testing.T) {
+	const directory = "/node/export"
+	for flushCount := range 4 {
+		f := createFixture(t, uint64(flushCount))
+		f.apply(20)
+		f.flush()
+		start := f.applied
+		for range 3 {
+			f.apply(10)
+			f.seal()
+		}
+		f.apply(10)
+		export, index := f.store.Export(formatState(f.applied)), f.applied
+		f.apply(10)
+		for count := range flushCount {
+			f.WaitForDurable(t, f.store, start+10*ids.Index(count+1))
+		}
+
+		memory := vfs.NewMem()
+		require.NoError(t, export.Write(directory, memory))
+		names, err := memory.List("")
+		require.NoError(t, err)
+		for _, name := range names {
+			content, err := diskio.ReadFile(memory, name)
+			require.NoError(t, err)
+			require.NoError(t, diskio.WriteFile(f.Disk, path.Join(directory, name), content, vfs.WriteCategoryUnspecified))
+		}
+		imported, err := f.Engine.OpenExport(directory)
+		require.NoError(t, err)
+		f.log.RequireStore(t, imported, index, keys.Range{})
+		f.WaitForCallback(t, imported.Close)
+
+		reopened := f.open(f.Disk.CloneAfterPowerLoss(f.Scheduler.Rand()), directory)
+		require.Equal(t, index, reopened.applied)
+		reopened.close()
+		f.close()
+	}
+}
+
+func TestExportFailsOnceALaterSealIsFlushed(t *testing.T) {
+	f := createFixture(t, 1)
+	defer f.close()
+	f.apply(10)
+	export := f.store.Export(formatState(f.applied))
+	f.apply(10)
+	f.flush()
+	require.ErrorIs(t, export.Write("/node/export", vfs.NewMem()), storage.ErrExportOvertaken)
+	require.NoError(t, f.store.WriteCheckpoint("/node/export", nil), "the directory is free again")
+}

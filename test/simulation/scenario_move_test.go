@@ -1,0 +1,68 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/finchline/splitkv/internal/node"
+)
+
+func withSlowSnapshots(options *node.Options) { options.Config.SnapshotBytesPerSecond = 64 << 10 }
+
+func TestSlowMoveCatchesUpWithRoundsOfFiles(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(time.Minute)
+		var roundCount uint32
+		transferIDs := map[uint64]bool{}
+		s.Network.Drop(func(p *Packet) bool {
+			if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 {
+				roundCount, transferIDs[p.Message.Snapshot.TransferId] = max(roundCount, offer.Round), true
+			}
+			return false
+		})
+		s.moveReplica(s.parentID, s.other, s.spare)
+		s.GreaterOrEqual(roundCount, uint32(3))
+		s.Len(transferIDs, 1)
+	}, withNodeCount(4), withNodeOptions(withSlowSnapshots))
+}
+
+func TestOutgoingReplicaDefersFlushesOnlyOnScarceDisk(t *testing.T) {
+	for name, utilization := range map[string]float64{"scarce": 1, "ample": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.StartWorkload()
+				snapshots := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot != nil })
+				s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+				countFlushes := func(m *Machine) int { return s.reachCounts[m]["flush.ingest.after"] }
+				outgoingCount, stayingCount := countFlushes(s.other), countFlushes(s.follower)
+				s.WaitUntil("the staying follower flushes", func() bool { return countFlushes(s.follower) >= stayingCount+20 })
+				outgoingCount = countFlushes(s.other) - outgoingCount
+				s.Positive(outgoingCount)
+				s.Equal(utilization > 0, outgoingCount < 12, "the outgoing replica flushed %d times", outgoingCount)
+
+				// It is still a voter that can serve a majority, or lead.
+				s.leader.Kill()
+				s.executeThrough(s.other, NewPut(leftKey, "1"))
+				snapshots.Release()
+				s.leader.Start()
+			}, withNodeCount(4), withNodeOptions(func(options *node.Options) {
+				options.Config.LogRetainBytes = 1 << 20
+				options.GetDiskUtilization = func() float64 { return utilization }
+			}))
+		})
+	}
+}
+
+func TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		term := s.getLeaderStatus(s.leader, s.parentID).Route.Term
+		release := s.leader.Stall("flush.ingest.before")
+		s.StartWorkload()
+		s.RunFor(15 * time.Second)
+		s.Equal(term, s.getLeaderStatus(s.leader, s.parentID).GetRoute().GetTerm())
+		release()
+	}, withNodeOptions(func(options *node.Options) {
+		options.Storage.TableBytes, options.Config.LogRetainBytes, options.Log.SegmentBytes = 16<<20, 1<<20, 1<<20
+	}))
+}
