@@ -55,7 +55,7 @@ func (s *Staging) replayBacklog() error {
 	switch {
 	case len(s.backlog) > 0:
 		s.postStep(s.replayBacklog)
-	case excess > 0, s.warmingCount.Load() > 0:
+	case excess > 0:
 		s.postStepAfter(pollInterval, s.replayBacklog)
 		return nil
 	default:

@@ -102,6 +102,7 @@ type Staging struct {
 	mu             sync.Mutex
 	progress       Progress
 	isRecording    bool
+	isWarm         bool  // Progress has reported StageReady
 	recordedOffset int64 // RecordedBytes minus the parent's AppliedBytes
 	activating     bool  // Activate has been called, and keeps or deletes the children
 	ended          bool  // Discard or Close has been called
@@ -132,6 +133,13 @@ func (s *Staging) Progress() Progress {
 	progress.MemoryBytes = memoryBytes
 	if s.isRecording && progress.Stage != StageFailed {
 		progress.RecordedBytes = appliedBytes + s.recordedOffset
+	}
+	// Replay does not wait for the table indexes: its next step would follow the
+	// parent's next flush, whose run brings new files to load.
+	if progress.Stage == StageReady && !s.isWarm {
+		if s.isWarm = s.warmingCount.Load() == 0; !s.isWarm {
+			progress.Stage = StageReplaying
+		}
 	}
 	switch progress.Stage {
 	case StageReplaying:

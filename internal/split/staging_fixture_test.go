@@ -89,7 +89,7 @@ func (f *stagingFixture) waitForStage(stage Stage) {
 // activate applies the cutover entry and verifies the children against the parent.
 func (f *stagingFixture) activate(states []StateEncoder) (children []*storage.Store) {
 	f.applyThrough(f.applied+1, 0)
-	wasReady := f.staging.Progress().Stage == StageReady
+	wasReady := f.staging.progress.Stage == StageReady // whether or not the table indexes are loaded
 	f.staging.Activate(states, func(stores []*storage.Store, err error) {
 		require.NoError(f.t, err)
 		children = stores

@@ -309,3 +309,21 @@ func FuzzDecodeStagingFiles(f *testing.F) {
 		}
 	})
 }
+
+func TestStagingBecomesReadyWhileTheParentFlushesWithoutAGap(t *testing.T) {
+	const flushDuration = time.Second
+	f := createStagingFixture(t, 1, false)
+	f.OnReach = func(crashPoint string) {
+		if crashPoint == "flush.ingest.before" {
+			f.Process.Sleep(flushDuration)
+		}
+	}
+	f.start()
+	for range 6 {
+		f.applyThrough(f.applied+1, 0)
+		f.parent.Seal(nil)
+		f.Scheduler.RunFor(flushDuration * 9 / 10)
+	}
+	require.Equal(t, StageReady, f.staging.Progress().Stage)
+	f.finish()
+}
