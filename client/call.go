@@ -283,7 +283,8 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 				hasNews = true
 			}
 		}
-		if response.Failure == nil {
+		// Only a leader that hears its majority refuses as overloaded.
+		if response.Failure == nil || response.Failure.Reason == ReasonOverloaded {
 			connection.unservedSince = 0
 		}
 		if call := c.inFlight[response.Id]; call != nil {

@@ -23,7 +23,7 @@ type connection struct {
 	// The connection keeps these itself, because its calls may all have timeouts
 	// too short to see them pass. Each instant is zero until it applies.
 	unansweredSince time.Duration // the first attempt after the last batch received
-	unservedSince   time.Duration // the first attempt after the last success or conflict
+	unservedSince   time.Duration // the first attempt after the last answer of a working leader
 	pingedAt        time.Duration // the ping after the last batch received
 
 	nextProbeTimes map[ids.ShardID]time.Duration

@@ -52,7 +52,9 @@ func (c *Client) reviewStalledAttempts(now time.Duration) {
 			continue
 		}
 		leader := c.pool.getLeader(c.routes.Lookup(call.request.FirstKey()))
-		if leader != nil && leader != call.connection.node && call.suspect == nil {
+		isForwarded := leader != nil && leader != call.connection.node && call.suspect == nil
+		// Unless the leader has changed, it may hold the attempt.
+		if isForwarded && (c.hasLeaderChanged(call) || c.budget.Withdraw(retry.CauseFailover)) {
 			c.abandonAttempt(call, now)
 		} else {
 			c.probeLeader(call, now)
