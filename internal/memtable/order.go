@@ -11,9 +11,11 @@ import (
 // Sort is worthwhile, and beyond maxUnsortedCount the cursor calls Sort itself.
 const (
 	minSortCount     = 64
-	maxUnsortedCount = 4096
-	// runGrowthFactor is the least ratio of a run's length to the next one's.
+	maxUnsortedCount = 8192
+	// A run is sorted again with the next unless it is runGrowthFactor times as
+	// long, or has finalRunLength keys. That bounds how long Sort holds its lock.
 	runGrowthFactor = 4
+	finalRunLength  = 1 << 16
 )
 
 // order is built only on demand, so a table that nothing scans is sorted once,
@@ -58,7 +60,7 @@ func (v View) Sort() {
 	for p := range v.walkKeys(sorted.last) {
 		run = append(run, p)
 	}
-	for len(runs) > 0 && len(runs[len(runs)-1]) < runGrowthFactor*len(run) {
+	for len(runs) > 0 && len(runs[len(runs)-1]) < min(runGrowthFactor*len(run), finalRunLength) {
 		runs, run = runs[:len(runs)-1], append(run, runs[len(runs)-1]...)
 	}
 	v.table.sortKeys(run)

@@ -73,7 +73,7 @@ func TestViewsMatchMaps(t *testing.T) {
 func TestManyRunsAndRowsLargerThanAChunk(t *testing.T) {
 	table, rows := New(0), map[string]string{}
 	random := rand.New(rand.NewPCG(1, 1))
-	const batchKeyCount = 4 * maxUnsortedCount
+	const batchKeyCount = 3 * maxUnsortedCount
 	for index := range 5 * batchKeyCount {
 		key, value := fmt.Sprint("key", random.IntN(8*batchKeyCount)), fmt.Sprint(index)
 		if index%batchKeyCount < 2 {
