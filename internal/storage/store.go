@@ -171,7 +171,7 @@ func (s *Store) NeedsSeal() bool {
 	options := &s.engine.options
 	byteCount := min(s.active.ByteCount(), s.memoryBytes.Load()) // zero once frozen
 	return byteCount >= options.TableBytes ||
-		byteCount > options.TableBytes/16 && s.engine.memoryBytes.Load() > options.MemoryBytes
+		byteCount > options.TableBytes/32 && s.engine.memoryBytes.Load() > options.MemoryBytes
 }
 
 // Seal starts to make the last applied mark durable, together with a copy of
