@@ -65,7 +65,7 @@ leaderships, finishes its requests and exits.`,
 	flags.StringVar(&config.Zone, "zone", "", "label of machines that fail together")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached rows and blocks")
 	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size",
-		"memory for the filters and indexes of table files, about 1.5% of the data that is read")
+		"memory for the filters and indexes of table files, about 1% of the data")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
 		"cap on the bytes written per second, to model a slow disk")
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")

@@ -22,6 +22,8 @@ func TestReadersRaceFlushesAndCompactions(t *testing.T) {
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{
 		FS: vfs.NewMem(), Runtime: runtime, TableBytes: 1 << 10, RowCacheBytes: 64 << 10,
+		TableIndexBytes: 2 << 20, // some reads evict tables, and some go to Pebble
+
 		OnFailure: func(err error) { t.Error(err) },
 	})
 	defer engine.Close()

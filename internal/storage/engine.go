@@ -48,7 +48,7 @@ type Options struct {
 const (
 	DefaultBlockCacheBytes = 128 << 20 // serves the reads that the table index declines
 	DefaultRowCacheBytes   = 512 << 20
-	DefaultTableIndexBytes = 2 << 30 // covers about 250 GB of tables
+	DefaultTableIndexBytes = 2 << 30 // covers about 200 GB of tables
 )
 
 const (

@@ -345,6 +345,21 @@ func TestLoadedTablesAreReadWithoutPebble(t *testing.T) {
 	require.Zero(t, readAll())
 }
 
+func TestLargeStoreLoadsItsTablesWithoutReads(t *testing.T) {
+	for seedBytes, isLarge := range map[int64]bool{storagetest.RowBytes * 2: false, 300 << 10: true} {
+		node := storagetest.NewNode(12, sim.NewDisk())
+		workload := storagetest.NewWorkload(12, seedBytes, 0)
+		store, err := node.Engine.Create(storeDirectory, storage.Mark{}, nil, workload.WriteSeedTables(t, node.Engine, "/"))
+		require.NoError(t, err)
+		store.SetHooks(storage.Hooks{})
+		node.Scheduler.RunFor(time.Second)
+		require.Equal(t, isLarge, node.Engine.Stats().TableIndexBytes > 0)
+		node.WaitForCallback(t, store.Close)
+		require.Zero(t, node.Engine.Stats().TableIndexBytes)
+		node.Engine.Close()
+	}
+}
+
 func TestLinkCutSharesTheLoadedTables(t *testing.T) {
 	f := createFixture(t, 11)
 	f.apply(50)

@@ -10,7 +10,7 @@ import (
 )
 
 // maxReadAheadBytes bounds what a cursor reads beyond the block that it needs.
-const maxReadAheadBytes = 128 << 10
+const maxReadAheadBytes = 256 << 10
 
 // blockReader reads a table's blocks into one reused buffer.
 type blockReader struct {

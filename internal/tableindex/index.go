@@ -3,7 +3,7 @@
 // Every conditional write reads its key first. Pebble opens an iterator on one
 // table of each level for a read, and takes locks and reference counts in two
 // shared caches for each. An Index instead keeps each table's Bloom filter and
-// block index in memory, under 1% of the table's size. It proves a key absent
+// block index in memory, about 1% of the table's size. It proves a key absent
 // with one cache line per level, and reads a block with one system call.
 //
 // An Index is only a shortcut. If a table does not fit in memory, is damaged or

@@ -55,12 +55,14 @@ func drawOptions(seed uint64) Options {
 	autoSplitBytes, bufferBytes := int64(32<<10)<<random.IntN(6), int64(8<<10)<<random.IntN(8)
 	segmentBytes, snapshotRate := int64(32<<10)<<random.IntN(4), int64(32<<10)<<random.IntN(8)
 	retireTimeout := 200 * time.Millisecond << random.IntN(8)
+	tableIndexBytes := int64(256<<10) << (2 * (seed % 6)) // from 4 tables to all
 	return Options{
 		MaxTaskDelay: 20 * time.Microsecond << random.IntN(7),
 		Seed:         seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
 		Automation: random.IntN(4) > 0, MayAbandonRequests: true, Log: getLogWriter(),
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
+			options.Storage.TableIndexBytes = tableIndexBytes
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
 			options.Log.SegmentBytes, options.Config.SnapshotBytesPerSecond = segmentBytes, snapshotRate
 			options.Config.RetireTimeout, options.Config.SweepInterval = retireTimeout, time.Second
