@@ -24,18 +24,20 @@ const (
 // journal/gc-pacing.md.
 type gcPacer struct {
 	headroomBytes float64
+	liveBytes     uint64
 	percent       int
 }
 
-// update reports whether percent changed. It ignores a change of less than a
-// quarter, because setting GOGC stops the world.
+// update reports whether percent changed. Setting GOGC stops the world, so until
+// the next collection it ignores a change of less than a quarter. After one it
+// is exact, because a busy node never returns the memory of its highest goal.
 func (p *gcPacer) update(bytesPerSecond, liveBytes uint64, coreCount int) bool {
 	demand := float64(bytesPerSecond) * gcInterval.Seconds()
 	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay),
 		float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
 	percent := max(defaultGCPercent, int(100*p.headroomBytes/float64(max(liveBytes, minHeapBytes))))
-	if isSmall := 4*max(percent, p.percent) < 5*min(percent, p.percent); percent == p.percent ||
-		isSmall && percent != defaultGCPercent {
+	isSmall := liveBytes == p.liveBytes && 4*max(percent, p.percent) < 5*min(percent, p.percent)
+	if p.liveBytes = liveBytes; percent == p.percent || isSmall && percent != defaultGCPercent {
 		return false
 	}
 	p.percent = percent
