@@ -23,13 +23,12 @@ const (
 	// The rate stays above minLogMultiple times the log's, so that flushes never stop.
 	minLogMultiple = 1.5
 	minRate        = 8 << 20
-	// Pacing ends after idleTimeout in which it delayed no write.
-	idleTimeout = time.Minute
+	// Pacing ends after idleTimeout in which it delayed no write. A quiet node
+	// flushes once in several minutes, and needs the estimate when a surge begins.
+	idleTimeout = time.Hour
 
 	// Each byte of log takes at least writeAmplification bytes, with its flush and compactions.
 	writeAmplification = 2.5
-	// A measured bandwidth counts as scarce for scarceDuration after pacing delayed a write.
-	scarceDuration = 10 * time.Second
 )
 
 // interval is what happened on the disk in about intervalDuration.
@@ -90,7 +89,7 @@ func (e *bandwidthEstimator) advance(now time.Duration) {
 		e.peakRate, e.peakTime = throughput, now
 	}
 	if e.window[0].isLimited {
-		e.limitedTime = now
+		e.limitedTime = now - e.window[0].duration
 	}
 	if !e.isFixed {
 		e.adjustRate(now, total)
@@ -117,12 +116,12 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 	e.rate = max(e.rate, minLogMultiple*e.logRate, minRate)
 }
 
-func (e *bandwidthEstimator) getUtilization(now time.Duration) float64 {
+func (e *bandwidthEstimator) getUtilization() float64 {
 	bandwidth := e.rate
+	if bandwidth == 0 {
+		return 0
+	}
 	if !e.isFixed {
-		if e.rate == 0 || now-e.limitedTime > scarceDuration {
-			return 0
-		}
 		bandwidth = max(e.rate, e.peakRate)
 	}
 	return min(writeAmplification*e.logRate/bandwidth, 1)

@@ -117,7 +117,8 @@ func TestUnknownCapIsFoundAndFollowed(t *testing.T) {
 			require.Greater(t, load.rates[0], 0.9*bandwidth-logRate)
 			require.InEpsilon(t, writeAmplification*logRate/bandwidth, s.GetUtilization(), 0.2)
 		}
-		runLoad(t, s, 2*scarceDuration, logRate)
+		time.Sleep(idleTimeout)
+		runLoad(t, s, time.Second, logRate)
 		require.Zero(t, s.GetUtilization())
 	})
 }

@@ -55,11 +55,11 @@ func NewScheduler(fs vfs.FS, maxBytesPerSecond int64) *Scheduler {
 }
 
 // GetUtilization returns the share of the bandwidth that the log's present rate
-// needs, with its flushes and compactions. It is zero unless bandwidth is scarce.
+// needs, with its flushes and compactions. It is zero while the bandwidth is unknown.
 func (s *Scheduler) GetUtilization() float64 {
-	now := s.lock()
+	s.lock()
 	defer s.mu.Unlock()
-	return s.bandwidth.getUtilization(now)
+	return s.bandwidth.getUtilization()
 }
 
 // lock locks mu, and returns the time.

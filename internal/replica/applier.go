@@ -176,7 +176,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		a.changes = append(a.changes, change)
 	case control.GetChecksumId() != 0:
 		a.startChecksum(control.GetChecksumId())
-	case a.store.NeedsSeal() && !a.isFlushDeferred():
+	case a.needsSeal():
 		a.seal()
 	}
 	return nil
@@ -203,6 +203,15 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 		err = control.UnmarshalVT(entry.Control)
 	}
 	return entry, control, change, err
+}
+
+// firstFlushBytes makes a replica's first flush early. A node learns its disk's
+// bandwidth only from a flush, and a surge fills a whole table only after several seconds.
+const firstFlushBytes = 24 << 20
+
+func (a *applier) needsSeal() bool {
+	isFirstDue := a.sealedIndex == 0 && a.replica.cutoverEntry.Index == 0 && a.store.MemoryBytes() >= firstFlushBytes
+	return (isFirstDue || a.store.NeedsSeal()) && !a.isFlushDeferred()
 }
 
 // seal starts to make the applied state durable. A frozen parent stays durable

@@ -25,8 +25,11 @@ func (d *compactionDeferral) update(applied *appliedReport) {
 	}
 }
 
-// scarceDiskUtilization is where a node's flushes compete for bandwidth.
-const scarceDiskUtilization = 0.7
+// isDiskScarce reports whether the node's flushes compete for bandwidth.
+func (s *Shared) isDiskScarce() bool {
+	const scarceUtilization = 0.7
+	return s.Host.GetDiskUtilization() >= scarceUtilization
+}
 
 // isFlushDeferred reports whether the applier lets its memory table grow. A
 // follower that a learner is replacing would flush rows only to delete them, and
@@ -35,5 +38,5 @@ const scarceDiskUtilization = 0.7
 func (a *applier) isFlushDeferred() bool {
 	learner := findRole(a.Shard, pb.Replica_ROLE_LEARNER)
 	return learner != nil && ids.ReplicaID(learner.ReplacesReplicaId) == a.replica.id && !a.replica.View().IsLeader &&
-		a.store.Pressure() < 1 && a.shared.Host.GetDiskUtilization() >= scarceDiskUtilization
+		a.store.Pressure() < 1 && a.shared.isDiskScarce()
 }

@@ -20,16 +20,17 @@ const (
 	// maxDelayedShare of the writes are delayed.
 	fullUtilization     = 0.9
 	queueingUtilization = 0.4
-	maxDelayedShare     = 0.02
-	// A write is delayed if it takes maxQueueDelay longer than two of the fastest
-	// recent commits. Those measure the distance to a majority and its disks'
-	// sync time, neither of which a split shortens.
-	maxQueueDelay = 20 * time.Millisecond
+	maxDelayedShare     = 0.01
+	// A write is delayed if it takes longer than maxLatency, and than
+	// maxCommitMultiple of the fastest recent commits. Those measure the distance
+	// to a majority and its disks' sync time, neither of which a split shortens.
+	maxLatency        = 20 * time.Millisecond
+	maxCommitMultiple = 4
 
 	// A shard is saturated while minSaturatedWindows of the last historyWindows
 	// were. They need not be adjacent, as a backlog comes and goes with the flushes.
 	minSaturatedWindows = 3
-	historyWindows      = 6
+	historyWindows      = 8
 )
 
 // nodeUsage is the state of the resources that a leader uses.
@@ -52,7 +53,7 @@ func (d *saturationDetector) observeCommit(writeCount int, latency, commitDurati
 	if d.minCommitDuration == 0 || commitDuration < d.minCommitDuration {
 		d.minCommitDuration = commitDuration
 	}
-	if d.committedCount += writeCount; latency > 2*d.minCommitDuration+maxQueueDelay {
+	if d.committedCount += writeCount; latency > max(maxLatency, maxCommitMultiple*d.minCommitDuration) {
 		d.delayedCount += writeCount
 	}
 }

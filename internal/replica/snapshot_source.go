@@ -35,8 +35,13 @@ func (s *snapshotSource) WriteCheckpoint(directory string, memory vfs.FS, done f
 			done(0, errStoreReplaced)
 			return
 		}
-		export, index := s.store.Export(a.encode(a.retries.Encode())), a.Entry.Index
-		if export == nil || memory == nil {
+		// An export costs memory, and CPU for rows that are flushed later anyway.
+		var export *storage.Export
+		if memory != nil && (s.store.Pressure() > 0 || a.shared.isDiskScarce()) {
+			export = s.store.Export(a.encode(a.retries.Encode()))
+		}
+		index := a.Entry.Index
+		if export == nil {
 			// The index is below the applied one if the store is frozen, or the flush
 			// fails. The callback runs on the I/O queue, before any later flush.
 			a.flush()

@@ -12,7 +12,7 @@
 // What a busy shard writes during the copy could follow as log entries, but the
 // receiver would write those twice, to its log and in a flush. So the transfer starts
 // with drafts of the files on disk, each of which adds only the new ones. The last
-// round adds the memory tables as files, so no round waits for the sender's flushes.
+// round may add the memory tables as files, so that none waits for an overloaded disk.
 //
 // Any message may be lost, repeated or reordered: the sender repeats its offer,
 // the receiver repeats its pulls, and either gives up after a silence. A failed

@@ -1,57 +1,63 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/peerpb"
 )
 
-func withSlowSnapshots(options *node.Options) { options.Config.SnapshotBytesPerSecond = 64 << 10 }
+// runWithBothDisks runs script with disks whose bandwidth is scarce, and ample.
+func runWithBothDisks(t *testing.T, script func(s *scenario, isScarce bool), configure func(*node.Options)) {
+	for name, utilization := range map[string]float64{"scarce": 1, "ample": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) { script(s, utilization > 0) }, withNodeCount(4), withNodeOptions(func(o *node.Options) {
+				o.GetDiskUtilization = func() float64 { return utilization }
+				configure(o)
+			}))
+		})
+	}
+}
 
 func TestSlowMoveCatchesUpWithRoundsOfFiles(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	runWithBothDisks(t, func(s *scenario, isScarce bool) {
 		s.StartWorkload()
 		s.RunFor(time.Minute)
-		var roundCount uint32
+		var last *peerpb.SnapshotOffer
 		transferIDs := map[uint64]bool{}
 		s.Network.Drop(func(p *Packet) bool {
 			if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 {
-				roundCount, transferIDs[p.Message.Snapshot.TransferId] = max(roundCount, offer.Round), true
+				last, transferIDs[p.Message.Snapshot.TransferId] = offer, true
 			}
 			return false
 		})
 		s.moveReplica(s.parentID, s.other, s.spare)
-		s.GreaterOrEqual(roundCount, uint32(3))
+		s.GreaterOrEqual(last.Round, uint32(3))
+		s.Equal(isScarce, strings.HasPrefix(last.Files[len(last.Files)-1].Name, "unflushed-"))
 		s.Len(transferIDs, 1)
-	}, withNodeCount(4), withNodeOptions(withSlowSnapshots))
+	}, func(o *node.Options) { o.Config.SnapshotBytesPerSecond = 64 << 10 })
 }
 
 func TestOutgoingReplicaDefersFlushesOnlyOnScarceDisk(t *testing.T) {
-	for name, utilization := range map[string]float64{"scarce": 1, "ample": 0} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				s.StartWorkload()
-				snapshots := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot != nil })
-				s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
-				countFlushes := func(m *Machine) int { return s.reachCounts[m]["flush.ingest.after"] }
-				outgoingCount, stayingCount := countFlushes(s.other), countFlushes(s.follower)
-				s.WaitUntil("the staying follower flushes", func() bool { return countFlushes(s.follower) >= stayingCount+20 })
-				outgoingCount = countFlushes(s.other) - outgoingCount
-				s.Positive(outgoingCount)
-				s.Equal(utilization > 0, outgoingCount < 12, "the outgoing replica flushed %d times", outgoingCount)
+	runWithBothDisks(t, func(s *scenario, isScarce bool) {
+		s.StartWorkload()
+		snapshots := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot != nil })
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+		countFlushes := func(m *Machine) int { return s.reachCounts[m]["flush.ingest.after"] }
+		outgoingCount, stayingCount := countFlushes(s.other), countFlushes(s.follower)
+		s.WaitUntil("the staying follower flushes", func() bool { return countFlushes(s.follower) >= stayingCount+20 })
+		outgoingCount = countFlushes(s.other) - outgoingCount
+		s.Positive(outgoingCount)
+		s.Equal(isScarce, outgoingCount < 12, "the outgoing replica flushed %d times", outgoingCount)
 
-				// It is still a voter that can serve a majority, or lead.
-				s.leader.Kill()
-				s.executeThrough(s.other, NewPut(leftKey, "1"))
-				snapshots.Release()
-				s.leader.Start()
-			}, withNodeCount(4), withNodeOptions(func(options *node.Options) {
-				options.Config.LogRetainBytes = 1 << 20
-				options.GetDiskUtilization = func() float64 { return utilization }
-			}))
-		})
-	}
+		// It is still a voter that can serve a majority, or lead.
+		s.leader.Kill()
+		s.executeThrough(s.other, NewPut(leftKey, "1"))
+		snapshots.Release()
+		s.leader.Start()
+	}, func(o *node.Options) { o.Config.LogRetainBytes = 1 << 20 })
 }
 
 func TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow(t *testing.T) {
