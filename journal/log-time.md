@@ -54,8 +54,14 @@ One fresh reading is not enough. With the leader's own clock and one old reading
 stale values outvote it. A confirmation therefore waits up to 200 ms for the third clock,
 and then discards the old reading.
 
-Reads carry no clock, so for up to a second after the freeze an expiry can be late. Sending
-clocks with heartbeat responses would cover reads, but not conditional writes. Not built.
+The first version guarded only the start of a TTL, and left the leader serving a record that
+had expired during the freeze. Now any write that may read such a record passes the same
+gate. Reads carry no clock, but the heartbeat responses that confirm them do; if one is ahead
+of its sample, reads wait for a confirmation. So they do after any clock has jumped, because
+one follower's sample may have been corrected while the other's still outvotes it. Freezes
+are now among the faults of the random seeds.
+
+Neither the gate's CPU nor the added latency of a write without a clock was measured.
 
 ## Expiry does no work
 

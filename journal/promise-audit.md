@@ -111,7 +111,7 @@ Each was reproduced by a scripted simulation, which fails with its fix removed: 
 
 | Weakness | Fix | Test |
 |---|---|---|
-| A frozen leader ends a TTL early | a clock read after the request must confirm the leader's time | `TestLeaderFrozenWithItsClocksDoesNotShortenTTL` |
+| A frozen leader ends a TTL early, or late | a clock read after the request must confirm the leader's time | `TestLeaderFrozenWithItsClocksDoesNotShortenTTL`, `...ServesNoExpiredRecord` |
 | A forgotten vote among five voters | the leader commits an entry before it vouches | `TestForgottenVoteElectsNoLeaderAmongFiveVoters` |
 | New: a forgotten vote for a removed voter, among three | that candidate collects its votes twice | `TestForgottenVoteDoesNotElectRemovedVoter` |
 | New: a control entry ends a due read's wait, and an expired record is served | the entry waits for the time | `TestExpiredRecordIsNotServedWhileClocksAreUnknown`, extended |
@@ -130,4 +130,4 @@ Two tests changed. `TestChecksumFindsDamageOutsideRangeOfLinkCutChild` required 
 
 **Restarts** are not faster. With 900 idle shards on four nodes that share four cores, every shard took a write 4.1 s after a kill of all nodes and 3.6 s after a simulated reboot (`go test ./test/operations -v -run EveryShardServes -restart-shards 900` under `taskset`; one run, on a shared machine). The guess was elections and recovery, but they took 0.6 and 0.8 s. The rest is opening 2,700 stores. Opening 640 empty ones on one core cost 3.8 ms of CPU each, 46% of it in creating the files that Pebble writes at every open. Only opening a store read-only until its first flush would remove that. The 6 to 12 s of the audit, under load and after 900 splits, were not reproduced.
 
-Still open: an expiry can be late for a second after the leader was frozen with its clocks; a corrupt log needs an operator.
+Still open: a corrupt log needs an operator. A frozen leader together with a writer whose clock is slow can still move a TTL, by at most a second.

@@ -326,7 +326,9 @@ type Raft struct {
 	// The sender's log may be shorter than it has acknowledged.
 	Recovering bool `protobuf:"varint,11,opt,name=recovering,proto3" json:"recovering,omitempty"`
 	// The sender's applied index.
-	Applied       uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
+	// On a heartbeat response: the sender's wall clock.
+	WallMicros    int64 `protobuf:"varint,13,opt,name=wall_micros,json=wallMicros,proto3" json:"wall_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -441,6 +443,13 @@ func (x *Raft) GetRecovering() bool {
 func (x *Raft) GetApplied() uint64 {
 	if x != nil {
 		return x.Applied
+	}
+	return 0
+}
+
+func (x *Raft) GetWallMicros() int64 {
+	if x != nil {
+		return x.WallMicros
 	}
 	return 0
 }
@@ -1691,7 +1700,7 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\fsplit_report\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SplitReportR\vsplitReport\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1e.splitkv.peer.v1.RecoveryQueryR\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
-	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xd0\x02\n" +
+	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xf1\x02\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1708,7 +1717,9 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"recovering\x18\v \x01(\bR\n" +
 	"recovering\x12\x18\n" +
-	"\aapplied\x18\f \x01(\x04R\aapplied\"Y\n" +
+	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x1f\n" +
+	"\vwall_micros\x18\r \x01(\x03R\n" +
+	"wallMicros\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

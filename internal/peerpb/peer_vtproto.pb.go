@@ -110,6 +110,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.Quiesce = m.Quiesce
 	r.Recovering = m.Recovering
 	r.Applied = m.Applied
+	r.WallMicros = m.WallMicros
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -756,6 +757,9 @@ func (this *Raft) EqualVT(that *Raft) bool {
 		return false
 	}
 	if this.Applied != that.Applied {
+		return false
+	}
+	if this.WallMicros != that.WallMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1699,6 +1703,11 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WallMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMicros))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.Applied != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Applied))
@@ -3117,6 +3126,9 @@ func (m *Raft) SizeVT() (n int) {
 	if m.Applied != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Applied))
 	}
+	if m.WallMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4534,6 +4546,25 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMicros", wireType)
+			}
+			m.WallMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8036,6 +8067,25 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Applied |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallMicros", wireType)
+			}
+			m.WallMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

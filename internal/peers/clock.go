@@ -22,6 +22,11 @@ type clockSample struct {
 
 func (s clockSample) isValid(elapsed time.Duration) bool { return elapsed < s.expiry }
 
+// isBehind reports whether the peer's clock, which has read wall by now, is ahead of the sample.
+func (s clockSample) isBehind(wall ids.Timestamp, elapsed time.Duration) bool {
+	return s.isValid(elapsed) && wall > s.high.Add(elapsed+ClockTolerance)
+}
+
 // observe records that the peer's clock read wall between sent and received.
 // A delayed reply does not replace a recent, narrower sample that agrees with it.
 func (s *clockSample) observe(wall ids.Timestamp, sent, received time.Duration) {

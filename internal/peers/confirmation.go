@@ -44,6 +44,19 @@ func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(isConfirmed bool)) {
 	t.finishConfirmations()
 }
 
+// NeedsConfirmation reports whether a reading of node's clock, or an earlier
+// jump of any clock, suggests that the samples of shard's voters have fallen behind.
+func (t *Tracker) NeedsConfirmation(shard *pb.Shard, node ids.NodeID, wall ids.Timestamp) bool {
+	elapsed := t.Runtime.Elapsed()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return slices.ContainsFunc(shard.Replicas, func(replica *pb.Replica) bool {
+		p := t.peers[replica.NodeID()]
+		return replica.IsVoter() && p != nil && p.isLive() && p.clock.isValid(elapsed) &&
+			(p.clock.lastSent < t.lastJumpTime || replica.NodeID() == node && p.clock.isBehind(wall, elapsed))
+	})
+}
+
 // stampPingLocked returns the monotonic time, and never the same value twice.
 func (t *Tracker) stampPingLocked() time.Duration {
 	t.lastPingTime = max(t.lastPingTime+1, t.Runtime.Elapsed())

@@ -47,6 +47,8 @@ type Tracker struct {
 	// clusterOffset is cluster time minus the monotonic clock, if known.
 	clusterOffset ids.Timestamp
 	lastPingTime  time.Duration
+	// lastJumpTime is when a peer's clock was last found ahead of its sample.
+	lastJumpTime  time.Duration
 	confirmations []confirmation
 }
 
@@ -185,6 +187,9 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	case ping.RequesterBootId == t.bootID:
 		changed = !p.isLive() || p.bootID != ping.BootId
 		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
+		if p.clock.isBehind(ids.Timestamp(ping.WallMicros), t.Runtime.Elapsed()) {
+			t.lastJumpTime = t.stampPingLocked()
+		}
 		p.clock.observe(ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed())
 	}
 	t.mu.Unlock()

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -13,15 +12,26 @@ import (
 // of its request, may be and still confirm that time.
 const maxWriterClockLag = time.Second
 
-// clockGate keeps a TTL from starting before its request was sent, which would
-// happen on a leader that was frozen together with its clocks. Only a clock
-// that was read after the request was made can rule that out. The writer's own
-// is free; without its agreement, the write waits for pings of the other voters.
+// boundsLifetime is how long the gate reuses the bounds of the time.
+const boundsLifetime = time.Millisecond
+
+// clockGate protects TTLs from a leader that was frozen together with its
+// clocks: it would start them in the past, and serve records that have expired.
+// Only a clock that was read after a request was made can rule that out.
+//
+// For a write, the writer's own clock is free; without its agreement, the write
+// waits for pings of the other voters. For a read, the heartbeat responses that
+// confirm it carry clocks; if one disagrees, reads wait for such pings too.
 type clockGate struct {
 	leader *leader
 	// checking arrived before the running confirmation started, and waiting after.
 	checking []Call
 	waiting  admissionQueue
+	// A follower's clock has disagreed before the running confirmation started, or after.
+	isCheckingDoubt, hasNewDoubt bool
+	isConfirming                 bool
+	// hasSeenTimer covers the records with a TTL that have not been applied yet.
+	hasSeenTimer bool
 
 	// earliest and latest bound the time at boundsTime. Both are zero if it is unknown.
 	earliest, latest ids.Timestamp
@@ -31,7 +41,7 @@ type clockGate struct {
 // hold reports whether the gate has taken call, which is a write.
 func (g *clockGate) hold(call Call) bool {
 	l, request := g.leader, call.Request()
-	if !startsTimer(request.Txn) || g.agreesWith(ids.Timestamp(request.WriteID().GetSentMicros())) {
+	if !g.dependsOnTime(request.Txn) || g.agreesWith(ids.Timestamp(request.WriteID().GetSentMicros())) {
 		return false
 	}
 	g.waiting.ignoreDelay(l.now) // a round trip is not overload
@@ -41,13 +51,30 @@ func (g *clockGate) hold(call Call) bool {
 	return true
 }
 
-func startsTimer(txn *pb.TxnRequest) bool {
-	return len(txn.GetIdempotencyKey()) > 0 ||
-		slices.ContainsFunc(txn.GetMutations(), func(mutation *pb.Mutation) bool { return mutation.TtlMs != 0 })
+// dependsOnTime reports whether txn starts a timer, or may read a record that has one.
+func (g *clockGate) dependsOnTime(txn *pb.TxnRequest) bool {
+	startsTimer, readsRecord := len(txn.GetIdempotencyKey()) > 0, len(txn.GetConditions()) > 0
+	for _, mutation := range txn.GetMutations() {
+		startsTimer = startsTimer || mutation.TtlMs != 0
+		readsRecord = readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
+	}
+	g.hasSeenTimer = g.hasSeenTimer || startsTimer
+	l := g.leader
+	return startsTimer || readsRecord && (g.hasSeenTimer || l.evaluator == nil || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
 }
 
+// observeClock takes the wall clock in a member's message, or zero if it has none.
+func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
+	if l := g.leader; wall != 0 && !g.isInDoubt() {
+		g.hasNewDoubt = l.shared.Peers.NeedsConfirmation(l.replica.applied.Shard, l.group.findNode(sender), wall)
+	}
+}
+
+// isInDoubt reports whether reads must wait.
+func (g *clockGate) isInDoubt() bool { return g.isCheckingDoubt || g.hasNewDoubt }
+
 func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
-	if l := g.leader; g.boundsTime != l.now || g.latest == 0 {
+	if l := g.leader; l.now-g.boundsTime > boundsLifetime || g.latest == 0 {
 		g.earliest, g.latest, _ = l.shared.Peers.BoundTime(l.replica.applied.Shard)
 		g.boundsTime = l.now
 	}
@@ -55,15 +82,17 @@ func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 }
 
 func (g *clockGate) advance() {
-	if len(g.checking) > 0 || len(g.waiting.calls) == 0 {
+	if g.isConfirming || len(g.waiting.calls) == 0 && !g.hasNewDoubt {
 		return
 	}
 	l := g.leader
-	g.checking = g.waiting.popAll()
+	g.checking, g.isConfirming = g.waiting.popAll(), true
+	g.isCheckingDoubt, g.hasNewDoubt = g.hasNewDoubt, false
 	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(isConfirmed bool) {
 		l.replica.post(func() {
 			calls := g.checking
 			g.checking, l.now = nil, l.shared.Runtime.Elapsed()
+			g.isConfirming, g.isCheckingDoubt = false, false
 			if !isConfirmed {
 				l.reject(stalled, calls...)
 				return

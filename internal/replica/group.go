@@ -221,6 +221,9 @@ func (g *group) sendRaft(message *raftpb.Message) {
 	r := g.replica
 	envelope := encodeRaftMessage(message)
 	envelope.Applied = uint64(r.applied.Entry.Index)
+	if message.GetType() == raftpb.MsgHeartbeatResp {
+		envelope.WallMicros = int64(r.shared.Runtime.Now())
+	}
 	envelope.Recovering = r.recovery.isActive()
 	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.quiescent.Load()
 	// A full queue is not reported to Raft, which would reopen the follower's window

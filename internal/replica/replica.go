@@ -182,6 +182,7 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 		return
 	}
 	if r.leader != nil {
+		r.leader.clockGate.observeClock(sender, ids.Timestamp(envelope.WallMicros))
 		r.leader.followers.observe(sender, envelope)
 		if !r.leader.followers.permit(sender, message) {
 			return

@@ -28,6 +28,7 @@ type Process struct {
 	name           string
 	startTime      time.Duration
 	paused, killed bool
+	frozenSince    *time.Duration
 	deferred       []*event // came due while paused
 }
 
@@ -78,12 +79,15 @@ func (p *Process) Sleep(duration time.Duration) bool {
 // Pause holds back the process's tasks until Resume, like SIGSTOP.
 func (p *Process) Pause() { p.paused = true }
 
-// SetBack makes the monotonic clock lose duration, as if it had stood still during a pause.
-func (p *Process) SetBack(duration time.Duration) { p.startTime += duration }
+// Freeze is Pause for a virtual machine: the monotonic clock stands still until Resume.
+func (p *Process) Freeze() { p.paused, p.frozenSince = true, new(p.scheduler.elapsed) }
 
 // Resume runs the tasks that came due during the pause, in random order.
 func (p *Process) Resume() {
-	p.paused = false
+	if p.frozenSince != nil {
+		p.startTime += p.scheduler.elapsed - *p.frozenSince
+	}
+	p.paused, p.frozenSince = false, nil
 	for _, e := range p.deferred {
 		p.scheduler.schedule(p.drawTaskDelay(), e)
 	}

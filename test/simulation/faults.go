@@ -89,6 +89,16 @@ func (c *Cluster) listTransientFaults() []fault {
 			wrongClock.SetClockOffset(c.DrawDuration(-offset, offset))
 			return func() { wrongClock.SetClockOffset(0) }
 		},
+		func(*Machine) (undo func()) {
+			if !wrongClock.IsRunning() || wrongClock.running.process.IsPaused() {
+				return func() {}
+			}
+			resume := wrongClock.Freeze()
+			return func() {
+				resume()
+				c.After(c.drawFaultDuration(), func() { wrongClock.SetClockOffset(0) })
+			}
+		},
 		func(m *Machine) (undo func()) {
 			return m.Stall(drawElement(c, []string{
 				"", "raftlog.", "flush.", "child.", "checkpoint.", "apply.", "fetch.", "read.", "destroy.", "snapshot.",

@@ -170,12 +170,12 @@ func (m *Machine) Pause() (resume func()) {
 
 // Freeze is Pause for a virtual machine whose clocks stand still too.
 func (m *Machine) Freeze() (resume func()) {
-	start, process, resumeProcess := m.cluster.Elapsed(), m.running.process, m.Pause()
+	m.cluster.Logf("%s: freeze", m.Name)
+	start, process := m.cluster.Elapsed(), m.running.process
+	process.Freeze()
 	return func() {
-		duration := m.cluster.Elapsed() - start
-		process.SetBack(duration)
-		m.SetClockOffset(m.clockOffset - duration)
-		resumeProcess()
+		m.SetClockOffset(m.clockOffset - (m.cluster.Elapsed() - start))
+		process.Resume()
 	}
 }
 

@@ -244,3 +244,30 @@ func TestTTLWriteWaitsForNoPingIfWritersClockAgrees(t *testing.T) {
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(withoutClock).Outcome)
 	})
 }
+
+func TestLeaderFrozenWithItsClocksServesNoExpiredRecord(t *testing.T) {
+	requests := map[string]func() *pb.Request{
+		"read":              func() *pb.Request { return NewGet(seatKey) },
+		"conditional write": func() *pb.Request { return newPutIfAbsent(seatKey, "sold", 0) },
+	}
+	runScenarios(t, requests, func(s *scenario, newRequest func() *pb.Request) {
+		const ttl = 3 * time.Second
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", ttl))
+		s.RunFor(ttl - 100*time.Millisecond)
+		// The followers do not replace the leader meanwhile.
+		preVotes := s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote))
+		defer preVotes.Release()
+		resume := s.leader.Freeze()
+		s.RunFor(2 * maxExpiryDelay)
+		operation := s.sendOnce(s.leader, newRequest())
+		replies := s.Network.Hold(func(p *Packet) bool { return p.Message.Ping.GetIsReply() })
+		resume()
+		s.RunFor(20 * time.Millisecond)
+		replies.Release()
+		response := s.waitForResponse(operation)
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, response.Outcome)
+		if operation.Request.Get != nil {
+			s.Zero(response.Records[0].Version)
+		}
+	})
+}

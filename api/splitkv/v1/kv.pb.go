@@ -857,8 +857,8 @@ type WriteID struct {
 	// Must be set once the outcome of any earlier attempt is unknown.
 	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Optional: the client's own wall clock when it sent the first attempt.
-	// If the leader's time agrees with it, a write with a TTL or an
-	// idempotency key saves a round trip between the replicas.
+	// If the leader's time agrees with it, a write that sets or may read
+	// a TTL saves a round trip between the replicas.
 	SentMicros    int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
