@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,7 +23,12 @@ func TestNodeNearOpenFileLimitRefusesSplitsAndReplicas(t *testing.T) {
 		NodeCount: 1, Binary: filepath.Join(t.TempDir(), "splitkv"),
 		OnExit: func(index int, err error) { t.Errorf("node %d exited: %v", index, err) },
 	}
-	require.NoError(t, os.WriteFile(options.Binary, fmt.Appendf(nil, script, harness.GetBinary(t)), 0o700))
+	content := fmt.Appendf(nil, script, harness.GetBinary(t))
+	// A process that another test forks meanwhile would inherit the descriptor, and make the file busy.
+	syscall.ForkLock.RLock()
+	writeErr := os.WriteFile(options.Binary, content, 0o700)
+	syscall.ForkLock.RUnlock()
+	require.NoError(t, writeErr)
 	for index := range 51 {
 		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "key%02d", index))
 	}
