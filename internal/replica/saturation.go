@@ -16,11 +16,13 @@ const (
 	bytesPerRequest   = 1 << 10
 
 	busyStoragePressure = 0.25
-	// A resource is exhausted at fullUtilization, or at queueingUtilization if
-	// maxDelayedShare of the writes are delayed.
-	fullUtilization     = 0.9
-	queueingUtilization = 0.4
-	maxDelayedShare     = 0.01
+	// A resource is exhausted at fullUtilization, or at its queueing level if
+	// maxDelayedShare of the writes are delayed. That level is lower for the CPU,
+	// whose mean hides the bursts of flushes and garbage collections.
+	fullUtilization         = 0.9
+	queueingCPUUtilization  = 0.5
+	queueingDiskUtilization = 0.8
+	maxDelayedShare         = 0.01
 	// A write is delayed if it takes longer than maxLatency, and than
 	// maxCommitMultiple of the fastest recent commits. Those measure the distance
 	// to a majority and its disks' sync time, neither of which a split shortens.
@@ -60,12 +62,10 @@ func (d *saturationDetector) observeCommit(writeCount int, latency, commitDurati
 
 func (d *saturationDetector) endWindow(load *pb.ShardLoad, usage nodeUsage) {
 	rate := load.WritesPerSecond + load.ReadsPerSecond + load.WriteBytesPerSecond/bytesPerRequest
-	maxUtilization := fullUtilization
-	if float64(d.delayedCount) > maxDelayedShare*float64(d.committedCount) {
-		maxUtilization = queueingUtilization
-	}
+	isQueueing := float64(d.delayedCount) > maxDelayedShare*float64(d.committedCount) &&
+		(usage.cpuUtilization >= queueingCPUUtilization || usage.diskUtilization >= queueingDiskUtilization)
 	isBacklogged := load.RejectionsPerSecond > 0 || usage.storagePressure >= busyStoragePressure
-	isExhausted := max(usage.cpuUtilization, usage.diskUtilization) >= maxUtilization
+	isExhausted := isQueueing || max(usage.cpuUtilization, usage.diskUtilization) >= fullUtilization
 	d.history = d.history << 1 & (1<<historyWindows - 1)
 	if isBacklogged && rate >= minBackloggedRate || isExhausted && rate >= minBusyRate {
 		d.history |= 1

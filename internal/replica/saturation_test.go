@@ -31,7 +31,7 @@ func (p loadPattern) feed(d *saturationDetector, windowCount int) {
 
 func TestSaturationNeedsTheShardsOwnLoadAsItsCause(t *testing.T) {
 	const near, far, slow = time.Millisecond, 80 * time.Millisecond, 200 * time.Millisecond
-	busyCPU, busyDisk := nodeUsage{cpuUtilization: 0.6}, nodeUsage{diskUtilization: 0.6}
+	busyCPU, busyDisk := nodeUsage{cpuUtilization: 0.6}, nodeUsage{diskUtilization: 0.85}
 	for name, test := range map[string]struct {
 		pattern     loadPattern
 		isSaturated bool
@@ -45,6 +45,7 @@ func TestSaturationNeedsTheShardsOwnLoadAsItsCause(t *testing.T) {
 		"busy without latency":            {loadPattern{60_000, 400, 0, busyCPU, near, 0}, false},
 		"busy with distant replicas":      {loadPattern{60_000, 400, 0, busyCPU, far, 0}, false},
 		"latency on an idle node":         {loadPattern{60_000, 400, 0, nodeUsage{cpuUtilization: 0.2}, near, slow}, false},
+		"latency on a half-used disk":     {loadPattern{20_000, 400, 0, nodeUsage{diskUtilization: 0.5}, near, slow}, false},
 		"quiet on a slow disk":            {loadPattern{2000, 400, 0, nodeUsage{diskUtilization: 1}, near, slow}, false},
 		"quiet beside a hot shard":        {loadPattern{2000, 400, 0, nodeUsage{cpuUtilization: 1}, near, slow}, false},
 	} {

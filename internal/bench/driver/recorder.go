@@ -199,22 +199,27 @@ func (r *Recorder) FindRecoveryTime(from, to, stableDuration time.Duration) (tim
 	return 0, false
 }
 
-// FindReliefTime is FindRecoveryTime for a recovery that lasts: the p99 of all
-// requests from then until to is within the limit too.
+// FindReliefTime returns the time after from at which a lasting recovery began:
+// p99 is within the limit in the first slot, in each second of stableDuration,
+// as a capacity requires, and over all requests from then until to.
 func (r *Recorder) FindReliefTime(from, to, stableDuration time.Duration) (time.Duration, bool) {
-	for start := from; ; start += slotDuration {
-		duration, hasRecovered := r.FindRecoveryTime(start, to, stableDuration)
-		if start += duration; !hasRecovered || r.isWithinLimit(start, to) {
-			return start - from, hasRecovered
+	for start := from; start+stableDuration <= to; start += slotDuration {
+		hasRecovered := r.isWithinLimit(start, start+slotDuration)
+		for second := start; hasRecovered && second < start+stableDuration; second += time.Second {
+			hasRecovered = r.isWithinLimit(second, second+time.Second)
+		}
+		if hasRecovered && r.isWithinLimit(start, to) {
+			return start - from, true
 		}
 	}
+	return 0, false
 }
 
 func (r *Recorder) isWithinLimit(from, to time.Duration) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	var slowCount, scheduledCount int64
-	for _, s := range r.slots[from/slotDuration : min(len(r.slots), int(to/slotDuration))] {
+	for _, s := range r.slots[min(len(r.slots), int(from/slotDuration)):min(len(r.slots), int(to/slotDuration))] {
 		slowCount, scheduledCount = slowCount+s.slowCount, scheduledCount+s.scheduledCount
 	}
 	return slowCount*100 <= scheduledCount
