@@ -118,7 +118,7 @@ func (p *pool) chooseNode(route *pb.Route, now time.Duration) *node {
 		return forwarder
 	}
 
-	if now >= p.staggerUntil && p.dialCandidate(route, now) {
+	if now >= p.staggerUntil && p.dialOne(p.listDialCandidates(route), now) {
 		p.staggerUntil = now + dialStagger
 	}
 	if now < p.staggerUntil || len(p.ready) == 0 {
@@ -152,34 +152,33 @@ func (p *pool) findForwarder(route *pb.Route, now time.Duration) *node {
 	return nil
 }
 
-// dialCandidate dials a node for route at once, and reports whether one qualified.
-func (p *pool) dialCandidate(route *pb.Route, now time.Duration) bool {
-	candidate := p.findDialCandidate(route, now)
-	if candidate != nil {
-		p.scheduleDial(candidate, 0)
-		candidate.dialNow()
-	}
-	return candidate != nil
-}
-
-// findDialCandidate returns a random one of the nodes with the fewest failures,
-// preferring replicas. Once any node is connected, only replicas qualify: an
-// unavailable shard must not make the client dial the whole cluster.
-func (p *pool) findDialCandidate(route *pb.Route, now time.Duration) *node {
-	var candidates []*node
-	addShuffled := func(nodes []*node) {
-		rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-		candidates = append(candidates, nodes...)
-	}
-	addShuffled(p.listReplicas(route))
-	if len(p.ready) == 0 || route == nil && len(p.ready) < maxProbedNodeCount {
-		addShuffled(slices.Collect(maps.Values(p.byAddress)))
-	}
+// dialOne dials, at once, the first of the candidates with the fewest failures,
+// and reports whether any could be dialed.
+func (p *pool) dialOne(candidates []*node, now time.Duration) bool {
 	candidates = slices.DeleteFunc(candidates, func(n *node) bool { return n == nil || !n.canDial(now) })
 	if len(candidates) == 0 {
-		return nil
+		return false
 	}
-	return slices.MinFunc(candidates, func(a, b *node) int { return a.failureCount - b.failureCount })
+	chosen := slices.MinFunc(candidates, func(a, b *node) int { return a.failureCount - b.failureCount })
+	p.scheduleDial(chosen, 0)
+	chosen.dialNow()
+	return true
+}
+
+// listDialCandidates returns the replicas, then the other nodes, in random order.
+// Once any node is connected, only replicas qualify: an unavailable shard must
+// not make the client dial the whole cluster.
+func (p *pool) listDialCandidates(route *pb.Route) []*node {
+	candidates := shuffleNodes(p.listReplicas(route))
+	if len(p.ready) == 0 || route == nil && len(p.ready) < maxProbedNodeCount {
+		candidates = append(candidates, shuffleNodes(slices.Collect(maps.Values(p.byAddress)))...)
+	}
+	return candidates
+}
+
+func shuffleNodes(nodes []*node) []*node {
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return nodes
 }
 
 // canDial reports whether a dial could be started or expedited.

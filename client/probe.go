@@ -2,7 +2,6 @@ package client
 
 import (
 	"bytes"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +12,7 @@ import (
 
 // A client cannot tell a silent leader from a busy one, but the other replicas
 // can: they elect a successor. So a client whose connection has stalled sends
-// one read, a probe, through another replica. The new leader answers it, if
+// one read, a probe, through another node. The new leader answers it, if
 // there is one, and the route in that answer moves the stalled requests. They
 // thus leave a failed leader as soon as the election ends, and never repeat on
 // a busy one.
@@ -43,31 +42,46 @@ func (c *Client) probeLeader(stalled *call, now time.Duration) {
 	}, now)
 }
 
-// reviewStalledAttempts follows a new route or a probe's answer. It moves the
-// attempts whose node does not lead their shard. The others may now belong to
-// a child that has had no probe.
+// reviewStalledAttempts follows a new route or a probe's answer. An attempt
+// that stays may now belong to a child that has had no probe.
 func (c *Client) reviewStalledAttempts(now time.Duration) {
 	for _, call := range c.inFlight {
-		if !c.isStalled(call.connection, now) {
-			continue
-		}
-		leader := c.pool.getLeader(c.routes.Lookup(call.request.FirstKey()))
-		isForwarded := leader != nil && leader != call.connection.node && call.suspect == nil
-		// Unless the leader has changed, it may hold the attempt.
-		if isForwarded && (c.hasLeaderChanged(call) || c.budget.Withdraw(retry.CauseFailover)) {
+		switch {
+		case call.suspect != nil || !c.isStalled(call.connection, now):
+		case c.claimMove(call, now):
 			c.abandonAttempt(call, now)
-		} else {
+		default:
 			c.probeLeader(call, now)
 		}
 	}
 }
 
-// chooseProbeNode returns a connected node other than suspect: a replica, if
-// route is known. If there is none, it dials one and returns nil.
+// claimMove reports whether a stalled attempt leaves its node, and spends the
+// budget for that. Leaving a deposed leader is free. Leaving a forwarder is not,
+// because the leader may hold the attempt, and it needs a better path: under
+// overload, clients that change forwarders only add to it.
+func (c *Client) claimMove(call *call, now time.Duration) bool {
+	route := c.routes.Lookup(call.request.FirstKey())
+	switch leader := c.pool.getLeader(route); {
+	case leader == nil || leader == call.connection.node:
+		return false
+	case c.hasLeaderChanged(call):
+		return true
+	default:
+		hasBetterPath := call.route == nil || leader.isUsable(route.Shard.ShardID(), now) && !c.isStalled(leader.connection, now)
+		return hasBetterPath && c.budget.Withdraw(retry.CauseFailover)
+	}
+}
+
+// chooseProbeNode returns a connected node other than suspect: the leader if
+// suspect only forwards, else a replica, else any node. If there is none, it
+// dials one and returns nil.
 func (p *pool) chooseProbeNode(route *pb.Route, suspect *node, now time.Duration) *node {
-	candidates := p.listReplicas(route)
-	if route == nil {
-		candidates = slices.Collect(maps.Values(p.byAddress))
+	candidates := shuffleNodes(p.listReplicas(route))
+	if leader := p.getLeader(route); leader != nil && leader != suspect {
+		candidates = []*node{leader}
+	} else if route == nil {
+		candidates = slices.Concat(p.ready, p.listDialCandidates(nil))
 	}
 	isDialing := false
 	for _, n := range candidates {
@@ -77,7 +91,7 @@ func (p *pool) chooseProbeNode(route *pb.Route, suspect *node, now time.Duration
 		isDialing = isDialing || n != nil && n.dialing && n.expediteDial == nil
 	}
 	if !isDialing {
-		p.dialCandidate(route, now)
+		p.dialOne(candidates, now)
 	}
 	return nil
 }
