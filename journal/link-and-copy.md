@@ -69,6 +69,40 @@ cold, and a mere 2,000 writes/s had a p99 of 725 and 377 ms.
   hot shard indexed. **This did not shorten the split**: followers serve no
   reads, have loaded nothing, and the cutover waits for them.
 
-Keeping followers' indexes loaded would remove that wait, and the cold second
-after a failover too. It was not built, because the index has no eviction, and
-idle followers would take the budget from leaders.
+Followers now keep their indexes loaded, and the split takes 0.24 to 0.35 s:
+see [point-reads.md](point-reads.md#a-cold-index).
+
+## Until the deferred compaction has ended
+
+    splitkv bench onsale --local-nodes 3 --rate 60000 --shard-size 2GiB --cut link|copy \
+        --duration 10m --surge-at 2s --split-at 20s --freeze-automation --node-arg=--cache-size=512MiB
+
+One run each, one after the other, with the [later compaction policy](compaction.md) and no
+shared preload. The machine and its disk were **shared** (load average 30 to 100), and that
+decided the latencies. One node was sampled every 17 s. Times and bytes written,
+the log's included, count from the split's start.
+
+| | Link | Copy |
+|---|---|---|
+| Command to children serving, s | 0.66 | 18.1 |
+| Longest write pause in the split, ms | 38 | 26 |
+| Median of each second's p99, ms | 15.9 | 15.2 |
+| p99 of the run / worst second, ms | 35 / 182 | 54 / 259 |
+| Tables that both children share, at first | 28, of 193 MiB | none of the cut |
+| The last of them is rewritten after, s | about 330 | |
+| Written by then, GiB | 12.9 | 12.8 to 13.3 |
+| Written by the end, GiB | 28.3 | 26.7 |
+| Of that, by compactions, GiB | 8.7 | 5.2 |
+| Space after 15 s and 30 s, GiB | 2.9, 3.0 | 3.9, 2.9 |
+| Peak space, GiB | 7.6 | 8.5 |
+| Final space, GiB | 6.0 | 6.1 |
+
+**The link's saving of disk traffic did not last.** The shared files are a small debt, but a
+copy is also a full compaction: its children start with one level and compacted nothing for
+seven minutes. The linked children inherit the parent's level 0, and had compacted 1.8 GiB
+by the time they shared no file, about what the copy wrote. The final totals differ by less
+than one wave of compaction, and the two runs ended at different points of that cycle.
+
+So a link wins on duration, on space during the split, and on writing nothing while the
+shard is hottest. It does not write less in the long run, at least on a shard that is
+overwritten this quickly. It remains the default.

@@ -103,3 +103,31 @@ A deep level 0 makes reads through Pebble slow: see [point-reads.md](point-reads
 - Not covered: removing the row cache's `Gate.Close` from a flush passes the
   store's tests, because the window is inside one task. The cache's own model
   test exercises the protocol.
+
+## Later: sorting on demand
+
+In a cluster's profile, sorting runs of 16,384 keys as they arrived and merging them in the
+flush took 1.8 us for each write. Followers paid for an order that nothing read until the
+flush. On a leader with scans, each scan sorted the newest keys under a lock.
+
+A table is now sorted only when read (`8822506`), with a radix sort on 7-byte digits that
+skips the bytes on which all keys agree. A flush sorts once and merges nothing. A scan
+filters the few unsorted keys itself, and leaves sorting to a background task.
+`BenchmarkTableLifeCycle`, ns for each applied row, alternated on a **shared** machine:
+
+| Phase | Before | After |
+|---|---|---|
+| Insert | 250 / 253 / 225 | 268 / 209 / 192 |
+| Sort | 149 / 135 / 112 | 106 / 78 / 78 |
+| Merge for a flush | 258 / 254 / 208 | 85 / 78 / 76 |
+| Walk for the row cache | 55 / 61 / 47 | 29 / 25 / 28 |
+
+- Under heavy scans this commit alone gained nothing (17.1 against 17.5 us of CPU for each
+  write, one run), because scans make the table sort repeatedly.
+- The first version sorted runs again at any length. Timestamps in a `seat-maps` run showed
+  one such sort of 91 ms, and scans that waited 30 ms for it. Runs now end at 65,536 keys.
+  That change was not measured alone.
+- **Wrong guess:** that a prefetch instruction is free. One in each `Put` took 50 ns,
+  probably for its page walk. They overlap only in a tight loop.
+
+Tables are now 128 MiB, and level 0 is compacted later: see [compaction.md](compaction.md).

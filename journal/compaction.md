@@ -1,0 +1,115 @@
+# When to compact
+
+## Problem
+
+At 310,000 writes/s, storage took 15 us of the three nodes' 34 us for each write, and
+compaction wrote three times what the flushes did. The same bytes fill a capped disk, and
+delay the log's syncs.
+
+Every figure here is from a 32-vCPU machine that was **shared with heavy other work** (load
+average 20 to 100). Byte counts are reliable. CPU times compare only within a group that
+ran at the same time or in alternation, and latencies show little.
+
+## The model
+
+With flushes of F bytes, a level 0 that is compacted at depth D, and S bytes in the next
+level, each flushed byte is rewritten about S / (D x F) + 0.6 times. The 0.6 is what
+survives of level 0. D x F was 10 x 37 MB against 1 to 3 GB, so the only lever is D x F.
+
+A sublevel costs a point read one filter line and 0.2% of a wasted `pread`. It costs a scan
+a block read, 3 us or more. So the right depth depends on the reads.
+
+## Options
+
+One store, driven by a throwaway benchmark with the default mix's keys and skew: 1 GiB
+at the start, 30 million writes in 75 s, files on tmpfs. One run each, three at a time.
+
+| Memory table, MiB | Depth | Base level, MiB | Flushed, B/write | Compacted, B/write | CPU, ns/write | Peak files, MiB |
+|---|---|---|---|---|---|---|
+| 64 (before) | 10 | 512 | 204 | 592 | 4515 | 3493 |
+| 64 | 20 | 512 | 204 | 464 | 3955 | 3585 |
+| 64 | 20 | 4096 | 204 | 625 | 4637 | 3483 |
+| 128 | 10 | 512 | 187 | 442 | 3592 | 3555 |
+| 128 | 20 | 512 | 187 | 363 | 3307 | 3765 |
+| 128 | 20 | 1536 | 187 | 299 | 3432 | 3935 |
+| 128 | 20 | 4096 | 187 | 333 | 3269 | 3640 |
+| 256 | 10 | 4096 | 166 | 396 | 3634 | 3498 |
+| 256 | 20 | 4096 | 166 | 156 | 2361 | 4067 |
+| **128** | **32, on demand** | **512** | **187** | **181** | **2588** | **4355** |
+
+The last row also has the faster sort (`memory-table.md`), and the first space rule below.
+Its run flushed 2.4 times what
+level 0 holds, so some of its saving is still in level 0 at the end. These were one-line
+settings, and only the chosen one was committed.
+
+256 MiB was rejected because a split, a move and a restart each wait for a flush or replay
+one table, and a store may hold three.
+
+**On demand** means that Pebble's own threshold is 4, so it always has a compaction to
+offer, and the store's `CompactionScheduler` refuses it until depth, space, scans or
+idleness call for it (`storage/compaction_policy.go`). Pebble divides each level's score by
+the next one's, so a deep level 0 also lets the base level grow. No second setting is needed.
+
+The scan rule is LevelDB's seek compaction for a whole store: compact once the extra seeks
+have cost as much as a compaction would. With 0.3 scans for each write, as in `seat-maps`,
+the mean depth was 2 and the highest 6, against 3 and 10 before.
+
+The space rule first compacted when level 0 equalled the other levels. That made the
+shards of the standard benchmark compact after nearly every flush, so it is now twice.
+
+Another size and workload, with only new keys and a store that grows from 4 to 12 GiB. The
+two sides ran together, once, and include every storage change of this round:
+
+    go test ./internal/storage -run - -bench Write/new=100/store -benchtime 30000000x \
+        -seed-mib 4096 -rows-per-second 300000
+
+| | Before | After |
+|---|---|---|
+| Bytes written for a row | 1,620 | 907 |
+| CPU for a row, ns | 6,709 | 3,461 |
+| Sublevels at the end | 10 | 34 |
+
+## On a cluster
+
+`667aac6` against the same commit with only the storage changes. These are microseconds for
+each applied write, summed over three nodes' profiles, at `--rate 310000 --connections 64`.
+
+| | Fetch | Sort and flush | Compaction | Apply | Storage | All, by the benchmark |
+|---|---|---|---|---|---|---|
+| 125 s, before | 6.6 | 3.9 | 4.0 | 0.9 | 15.4 | 36.3 |
+| 125 s, after (to `99860f9`) | 4.2 | 2.4 | 2.4 | 1.0 | 10.0 | 34.8 |
+| 14 s, before | 5.8, 5.4, 6.2 | 3.8, 3.6, 4.3 | 5.5, 2.6, 6.1 | 0.9, 1.0, 0.9 | 16.0, 12.6, 17.5 | 31.7, 32.9, 31.7 |
+| 14 s, after | 3.7, 3.7, 3.6 | 2.3, 1.7, 2.0 | 3.7, 0.0, 1.8 | 0.9, 0.9, 0.7 | 10.6, 6.3, 8.1 | 34.2, 24.8, 23.3 |
+
+**The steady-state gain is 5.4 us, and the aim of 8 was missed.** The 14 s runs show more,
+partly because they end before level 0 is due: the second compacted nothing. Do not quote
+them as the cost of a write.
+
+The total fell less than storage did. The rest of a write varied from 12 to 25 us between
+runs, and was lowest in the overloaded ones, whose batches are larger. In the 125 s runs the
+old build also split itself into six shards and the new one into four, which flatters the
+old one's compaction. A node wrote 18 to 20 GiB of tables before, and 13 to 14 GiB after. The median
+second's p99 was 118 and 45 ms, and both refused some writes (221,000 and 151,000).
+
+Over ten minutes at 60,000/s, a shard that grew from 2 to 4 GiB had 6.4 GiB flushed and 5.2
+or 8.7 GiB compacted on each node (`link-and-copy.md`).
+
+## What it costs
+
+- Space. In those ten minutes the tables peaked at about 1.9 and 2.1 times the live rows. A
+  snapshot sends the replaced rows too.
+- The change buffer of a split holds 110 to 250 MiB in memory, twice as much as before.
+- Compaction comes in waves, because all key ranges reach the depth together: 5 GiB in 35 s,
+  and little in the minutes around it. The seconds in a wave had no higher p99 than the others.
+
+## What did not work, or was not built
+
+- **Value separation.** Pebble refuses to ingest a table with blob references
+  (`ingest.go`), so every value would still be written by a flush and by a compaction. Only
+  a quarter of a compaction's CPU is in system calls, and most of the rest is per key.
+- **Tiering.** Pebble merges within level 0 only when it cannot compact into the base level,
+  and has no call that replaces chosen files. Tiers would need a manifest of our own.
+- **A larger base level** helps only if D x F is large already, and otherwise hurts (row 3).
+- **Avoiding the page cache.** In some short runs `write` took three times its usual CPU.
+  This machine returns free pages to its host, so a growing page cache probably faults
+  there. In the 125 s run `write` on tables was 1.3% of the CPU, so nothing was changed.
