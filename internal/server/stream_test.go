@@ -106,6 +106,9 @@ func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 func TestWindowBoundsQueuedResponses(t *testing.T) {
 	w := newWindow(&histogram.Durations{}, func() {})
 	requests := make([]*pb.Request, 200)
+	for index := range requests {
+		requests[index] = newGet(0, "key")
+	}
 	admitted := w.admit(requests)
 	record := &pb.Record{Value: make([]byte, 1<<20)}
 	for range len(requests) - 2 {

@@ -32,6 +32,7 @@ const (
 // taken for sending. One reader admits, one writer takes, and any goroutine may respond.
 type window struct {
 	durations *histogram.Durations
+	start     time.Time
 	// wakeWriter is called, under mutex, when takeResponses has something new to say.
 	wakeWriter func()
 
@@ -41,6 +42,7 @@ type window struct {
 	executingCount, executingBytes int
 	queue                          []queuedResponse
 	queuedBytes                    int
+	storms                         stormDetector
 	// clockRequested calls for a batch even if it is empty.
 	clockRequested bool
 	// cause, once set, ends the stream as soon as the window is empty.
@@ -55,7 +57,7 @@ type queuedResponse struct {
 }
 
 func newWindow(durations *histogram.Durations, wakeWriter func()) *window {
-	w := &window{durations: durations, wakeWriter: wakeWriter}
+	w := &window{durations: durations, start: time.Now(), wakeWriter: wakeWriter}
 	w.hasRoom.L = &w.mutex
 	return w
 }
@@ -66,6 +68,9 @@ type admission struct {
 	window                                *window
 	start                                 time.Time
 	requestCount, pendingCount, byteCount int
+	// During a storm, refusals wait in delayed, and still count as executing.
+	isStorm bool
+	delayed []*pb.Response
 }
 
 // admit waits until the window is below its limits. It returns nil if the
@@ -83,6 +88,7 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	if w.closed {
 		return nil
 	}
+	admitted.isStorm = w.storms.checkBatch(requests, admitted.start.Sub(w.start))
 	w.executingCount += len(requests)
 	w.executingBytes += admitted.byteCount
 	return admitted
@@ -100,9 +106,32 @@ func (w *window) isFullLocked() bool {
 }
 
 func (a *admission) Respond(response *pb.Response) {
-	w, size := a.window, response.SizeVT()
+	w := a.window
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
+		w.storms.refusalCount++
+		if a.isStorm {
+			if a.delayed = append(a.delayed, response); len(a.delayed) == 1 {
+				time.AfterFunc(stormRefusalDelay, a.releaseRefusals)
+			}
+			return
+		}
+	}
+	a.enqueueResponse(response)
+}
+
+func (a *admission) releaseRefusals() {
+	a.window.mutex.Lock()
+	defer a.window.mutex.Unlock()
+	for _, response := range a.delayed {
+		a.enqueueResponse(response)
+	}
+	a.delayed = nil
+}
+
+func (a *admission) enqueueResponse(response *pb.Response) {
+	w, size := a.window, response.SizeVT()
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {
 		w.executingBytes -= a.byteCount
