@@ -2,7 +2,7 @@
 
 ## Problem
 
-A cutover, a failover or an overload reaches thousands of clients at the same moment. [client-retries.md](client-retries.md) has the design: requests wait in the node during a cutover, routes ride on responses, and retries have a budget. This entry tests it at full size. It found one crash, which is fixed, and two failures that are open.
+A cutover, a failover or an overload reaches thousands of clients at the same moment. [client-retries.md](client-retries.md) has the design: requests wait in the node during a cutover, routes ride on responses, and retries have a budget. This entry tests it at full size. It found one crash and two collapses.
 
 All runs are `splitkv bench onsale --local-nodes 3 --freeze-automation --shard-size 64MiB` on 12 or 16 cores of a shared virtual machine, with data on tmpfs. Other jobs saturated the remaining cores, and the hypervisor took up to 10% of all CPU time. Counts are reliable, and latencies are upper bounds. Every finished run passed the checker.
 
@@ -47,11 +47,7 @@ Two cores a node, `--no-split --request-timeout 1s`, three rounds in alternation
 
 The storm is reproduced, and the budget prevents it: 1.12 attempts against up to 8.6. The servers do not keep their goodput against it. Part of that loss is the driver's: it fell 1.2 s behind its schedule, and an answer after the timeout counts as unknown.
 
-## Open: a refusal is not free
-
-A request is read, decoded, validated and routed before admission refuses it, on the cores that would serve it. Goodput under a CPU-bound overload therefore falls with the refused rate, and the neighbor waits in the same run queues. The probable fix is for a client to refuse locally in proportion to its recent refusals. That would not help against naive clients.
-
-## Open: 5,000 connections can starve Raft
+## 5,000 connections could starve Raft
 
 With 5,000 clients on two cores a node, one run each:
 
@@ -63,4 +59,26 @@ With 5,000 clients on two cores a node, one run each:
 
 Clients then redial (24,000 dials), which adds load. In the last run another job may have shared two nodes' cores.
 
-The suspected cause, not confirmed by a trace: a busy Go process takes at most 128 sockets from the poller at a time, in order, so a peer's socket waits behind thousands of clients' sockets, and heartbeats are late. A semaphore around request execution was rejected on paper, because the wait is in the poller, before any of our code. Reading the control lane on a thread of its own, outside the poller, is the next thing to try.
+The suspected cause was that a busy Go process takes at most 128 sockets from the poller at a time, in order, so a peer's socket waits behind thousands of clients' sockets. [Event loops](transport.md#event-loops) take the clients out of that poller, and leave Raft a quarter of the cores. On a quiet machine the naive run at 90,000/s then applied 85,000/s with no failure, against 78,000/s and 19,500 failures before; at 150,000/s it applied 119,000/s, and normal clients 121,000/s. Eleven overload runs had no election. So a noisy machine explains much of the 745/s.
+
+## A refusal is not free
+
+The rest of this entry is from a quiet machine with a disk, and with nodes of 8 cores unless stated.
+
+A refused write used to pass through the shard's Raft queue, the one thread that limits a shard. Now the leader publishes that it would refuse, and the event loops do so (8a76518, which also sends large entries' responses from another task). At 800,000/s offered, goodput went from 405,000, 472,000 and 505,000/s to 517,000, 521,000 and 506,000/s, in alternation.
+
+Against naive clients that is not enough: the faster a refusal, the sooner the next attempt. The sockets then hold a standing queue, and the leader executes requests whose callers have given up. Only a late answer slows such a client. A stream that repeats refused writes at over three times the Go client's budget gets those refusals after 500 ms; first attempts are still refused at once. One run each, with `--request-timeout 1s`:
+
+| Load | Normal clients, applied/s | Naive | Naive, late refusals | Attempts a write, worst second |
+|---|---|---|---|---|
+| 5,000 clients, 300,000/s | 246,000 | 146,000 | 262,000 | 1.3, 2.1, 1.6 |
+| 5,000 clients, 120,000/s, disks throttled to 40 MiB/s | 88,000 | 80,000 | 86,000 | 1.6, 9.2, 3.0 |
+| 64 clients, 800,000/s (the driver fell 1 s behind with naive clients) | 550,000 | 379,000 | 397,000 | 1.2, 6.2, 2.2 |
+| Nodes of 2 cores, 5,000 clients, 220,000/s | 92,000 | 68,000 | 79,000 | 1.8, 2.7, 2.5 |
+| Nodes of 2 cores, 64 clients, 350,000/s | 206,000 | 60,000 | 68,000 | 1.1, 1.9, 1.6 |
+
+These runs used the budget itself as the threshold. **That was wrong:** a normal client spends exactly its budget, so it tripped the detector, and its p99 rose from 371 to 606 ms. Hence the factor of three.
+
+## Still open
+
+The last two rows. Decoding and refusing an attempt costs about 2 us, and a node of two cores has one loop, so above roughly 500,000 attempts a second it cannot even refuse in time. Delays of 250 and 900 ms gave 65,000 and 103,000/s there. A loop that sees a standing queue could refuse from the request's ID alone, without decoding it; that was not built.

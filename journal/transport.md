@@ -8,7 +8,7 @@ A leader has 8 cores. At 120,000 writes/s that is 67 us of CPU for each write, a
 
 ## Decision
 
-One port speaks both. After the optional TLS handshake, the first 8 bytes say whether the connection is gRPC or frames (`internal/rpc`). A frame is a length, a CRC-32C and one protobuf message. The Go client and the peer transport use frames. `KV.Stream` stays for other languages, and both run the same code in `internal/server/stream.go`, so keeping two costs an adapter of three lines.
+One port speaks both. After the optional TLS handshake, the first 8 bytes say whether the connection is gRPC or frames (`internal/rpc`). A frame is a length, a CRC-32C and one protobuf message. The Go client and the peer transport use frames. `KV.Stream` stays for other languages, and both follow the same rules in `internal/server/stream.go`.
 
 What frames give up: gRPC's keepalive and flow control had to be replaced by heartbeats and a window of our own, and an HTTP/2 proxy cannot carry them. A TCP proxy can.
 
@@ -75,6 +75,29 @@ Both rested on wrong guesses: that waking a goroutine for each response was a la
 | 5,000, 30,000/s | yes | 127-138 | 22-120 | 567-626 | 25,300-29,400 |
 
 At 64 connections the CPU cost is below the noise; a slower pipeline forms larger batches, which hides it. At 5,000 it is about a fifth more CPU and 100 to 150 MiB. A run this short probably overstates that, because clients that dial a new leader after the split make their handshakes inside it. An earlier set of runs at 64 connections is left out of the table: the load average passed 1,000, and one run of each kind failed over 100,000 requests.
+
+## Event loops
+
+Commit 99a7d2b. These figures are from a quiet machine: three nodes and the driver on 8 cores each, a 1 GiB shard, 124,000 writes/s over 5,000 connections, through a split.
+
+With two goroutines for each connection, the worst second was 80 to 160 ms, and one slow second came about 4 s after the cutover in every run. **It had nothing to do with the cutover.** The driver had by then allocated its 2 GiB of headroom, and `gctrace` showed its first collection: 77 ms, with 193 ms of CPU in assists, during which it allocated 6 MB instead of 15. A goroutine that allocates while the collector marks must first scan at least 64 KiB. Ten thousand goroutines owe more than the whole heap, so the "concurrent" phase stops them all. Nodes had the same pauses, and their Raft goroutines also waited in the run queue behind a commit's hundreds of writers.
+
+Now a few goroutines serve all client sockets through epoll (`internal/eventloop`). TLS needed no code of its own: `crypto/tls` resumes after a temporary read error, and a socket below it that never blocks on writes keeps a backlog instead. The same commit makes the client write on its caller's goroutine when the connection is idle, and makes the driver touch its memory before the run. Those two were not measured apart from the node's loops.
+
+| Node's loops | Driver's clients | p99, ms | Worst second, ms | CPU a write, us |
+|---|---|---|---|---|
+| none (32f9acf) | goroutines | 96*, 34 | 162*, 79 | 89*, 84 |
+| 4 | goroutines | 25, 19 | 53, 68 | 84, 83 |
+| 4 | 4 shared loops | 19*, 17 | 24*, 36 | 84*, 83 |
+| **6** | 4 shared loops | 12, 12 | 18, 16 | 85, 84 |
+| 4, sleeping 150 us after a small round | 4, the same | 27*, 18 | 36*, 28 | 80*, 81 |
+| 3, the same | 2, the same | 28, 23 | 35, 35 | 80, 80 |
+
+Two runs each, in rotation; * marks a run from which the host's other tenants took over 5 s. A node has loops for three quarters of its cores. The sleep imitates a network card's interrupt coalescing; it saves 5% of the CPU and costs more in latency, and was never on main.
+
+**Wrong guess:** that loops would save a third of the CPU, as the section above says. They save none. What looked like the scheduler's cost was mostly cache misses on 5,000 cold connections, which any design pays, and the kernel's 10 to 14 us for each write is unchanged. The whole gain is in the tail.
+
+`Config.ShareEventLoops` is off by default, because an ordinary client has few connections, and one slow callback would delay every client in the process. The benchmark sets it from 500 clients on: independent clients do not share a collector, so theirs should not decide the result.
 
 ## Bugs that tests found
 

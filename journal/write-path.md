@@ -65,6 +65,17 @@ and each collection, on all four processes. These are single runs.
 | 290 ms when a killed node returned | The Raft queue read its missing entries from disk | Read them in a task (`5d11f2d`) | 14 ms |
 | The cutover's second | Six first flushes began while the new leaders worked off their backlog | Delay them 200 to 400 ms (`cb0a17c`) | 35 and 37 ms before, 26 after |
 
+## The ordered step
+
+Once storage and the sockets had become cheaper, the leader's Raft queue was 92% busy at
+330,000/s: evaluation 5.3 s of its 10.1 s, releasing the overlay 1.6 s, admission 1.2 s and
+responses 0.8 s. The overlay became a ring (`evaluation.md`), and refusals and responses
+left the queue (`retry-storms.md`). A shard now saturates near 510,000/s.
+
+Prefetching each batch's request objects level by level (53b73b7) gave 518,000, 527,000 and
+531,000/s against 517,000, 521,000 and 506,000/s; prefetching at admission too gave 531,000,
+514,000 and 511,000/s. We had expected a fifth. Two percent did not pay for 70 lines.
+
 ## What did not work
 
 - `runtime.Gosched` every 32 KiB of compaction output: no visible change in three runs.
@@ -95,6 +106,5 @@ values from keys in the tables. The last is the only one that could close the ga
 
 `docs/performance.md` has the current figures. A single-key write costs 16 to 29 us, so
 the default mix's multi-row holds and its reads are much of the distance to 25 us. Surge
-capacity is decided by the worst second, not by throughput. Still untraced: a slow second
-about four seconds after a cutover at 124,000 writes/s over 5,000 connections, in three
-runs of three.
+capacity is decided by the worst second, not by throughput. The slow second that followed a
+cutover over 5,000 connections was the driver's own collector (`transport.md`).
