@@ -70,6 +70,43 @@ open-loop load showed:
 After SIGSTOP, writes resume in 1.06 to 1.16 s, and 0, 735 and 0 requests failed in three runs. A second of backlog
 arrives within milliseconds, and the new leader may shed some of it.
 
+## Asking another replica
+
+The followers elect a successor after 0.6 s, and clients then waited until 1 s. A shorter `AttemptTimeout` would drop
+connections to busy nodes. A route look-up, polled, would need a new request type and 100,000 polls a second from 5,000
+clients. An ordinary read through another replica is already a long poll: the gateway holds it until there is a leader,
+and its response has the route. So a connection that has served nothing for 250 ms sends one such *probe* for each shard.
+
+`--rate 60000 --connections 5000 --shard-size 128MiB --faults pause,partition`, on a busy machine, with the faster elections:
+
+| Build | Writes resumed after the pause / partition, ms | Failed or unknown | Attempts per write | p99 back under 25 ms |
+|---|---|---|---|---|
+| Before | 945 / missed the split | 1,856 | 1.69 | 27 s; the driver saturated |
+| Probe | 608 / 610 | 0 | 1.25 | Never; the driver saturated after the partition |
+| Probe, and event loops | 597 / 589 | 0 | 1.07 | 3.2 and 3.3 s |
+| Final | 610 / 658 | 0 | 1.07 | Never; it was 53 to 61 ms before the faults too |
+
+In the last two, p99 was at its earlier level within 2 s of each fault.
+
+A build that printed every attempt of each slow write showed what the first version missed. In `TestCutoverPause`, 11 of
+48 trials still took 1.0 to 1.1 s:
+
+| Case | Fix |
+|---|---|
+| The client has no route. It tried three nodes for 1, 0.5 and 0.5 s: 2.0 s, on an idle shard | Probe through any node; wake quiescent followers (`elections.md`) |
+| The leader is healthy, and the forwarder is cut off | Probe the leader, and move to it under the budget |
+| The probe answered for one child of the stalled parent | Probe again when the route changes |
+| The retry avoided the node whose forward had failed, although that node now led | A node elected since the attempt is not avoided |
+
+With those, the worst of 48 trials took 0.92 s. Later runs at idle priority on a saturated machine had trials of up to
+2.5 s. In the one that we traced, they fell in the same four seconds in independent clusters. At normal priority, the worst of 96 took 0.84 s.
+
+Overload is not solved. With 5,000 clients offering 150,000 writes/s to 2-core nodes on a busy machine, attempts per write
+were 1.14, 1.37, 1.39 and 1.40 with probes off, and 1.14 in one run and 1.37 to 1.41 in six with them. The high runs have
+over 10,000 dials and about half the goodput; with probes, goodput was 33,000 to 46,000/s in them, and without, 52,000 to
+59,000/s. We think that a socket goes unread for a second, and its client drops it and goes through the followers.
+Whether the peer's kernel has acknowledged the ping would tell a busy node from a lost one; that is not built.
+
 ## Known costs
 
 - The fixed 10 retries add up: 5,000 clients hold 50,000. In one starved run at 40,000/s the worst second had 2.97

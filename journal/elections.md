@@ -32,3 +32,27 @@ replicas uses 2% of a core (`directory.md`).
 The weakness is any failure that leaves the node alive. A quiescent leader whose
 store turned out corrupt left its shard leaderless until damaged replicas learned
 to say so.
+
+## A silent leader
+
+The shortcut for a cutover above was later replaced by appointed leaders (`cutover.md`).
+
+A fault test had once paused for 1.94 s of an allowed 2 s. `TestSuccessorOfSilentLeaderIsElectedInTime`
+found two ways in which the election alone takes that long, and `client-retries.md` has a third. We cannot
+tell which of them that run met. Simulated milliseconds until a successor leads, over 150 seeds:
+
+| Fault | Change | Median, maximum before | After |
+|---|---|---|---|
+| The leader is isolated | Followers campaign in rank order, at 600 and 700 ms | 650, 1,221 | 574, 640 |
+| And the first pre-votes are lost | A failed pre-vote is repeated after 150 to 250 ms, not a full timeout | 856, 1,828 | 826, 1,293 |
+| The leader sends, but receives nothing | It steps down after 0.8 s of silence. Raft's own check takes 1 to 2 s | 2,071, 2,686 | 1,340, 1,414 |
+
+The three changes were in one build, and each fault exercises mainly one. The last row broke the 2 s promise.
+
+The 500 ms that a voter waits before it grants a vote did not change, so a spurious election still needs that
+much silence on two followers. Traces of 13 overloaded runs (2-core nodes with 5,000 clients, and 690,000 writes/s
+on 8 cores) and of two on capped disks show no election after the first.
+
+A quiescent group noticed a silent leader only after 2.5 s without a ping. A follower that forwards a request now
+expects a heartbeat within 200 ms, and its pre-vote wakes the other. Letting a quiescent follower grant that
+pre-vote at once would save 0.5 s more, but one broken link would then move the leader back and forth.

@@ -46,3 +46,13 @@ doubt.
 At 300,000 writes/s the ordered step takes about 1 us a write (3.3 s of a 59.6 s
 leader profile), and the whole Raft queue half a core. It is not the limit; see
 `write-path.md`.
+
+That changed as the rest got cheaper: the ordered step runs on one queue, and the overlay's
+map was a third of it. Effects leave in the order in which they came, so they now sit in a
+ring with hash chains, and a release deletes nothing. `BenchmarkEvaluate`, in alternation on a
+busy machine, ns a write:
+
+| Clients | Map | Ring |
+|---|---|---|
+| 64 | 712, 616, 1,448 | 407, 466, 395 |
+| 5,000 | 783, 685, 672 | 462, 846, 341 |

@@ -47,7 +47,7 @@ busy machine. Without the sort and with one allocation for all clients it took
 5.5 to 6.1 ms (`a6cb602`). But snapshots carry those bytes, so a simulation no
 longer replayed exactly, and the sort is back; the machine was then too busy to
 show what the allocation gains alone. The table is the largest piece of the pause
-that is left. Sharing it copy-on-write would remove most of that.
+that is left. It is now shared copy-on-write (`cutover.md`).
 
 Two stalls near the cutover had nothing to do with the protocol. See
 `write-path.md` for the descriptor table and the deleted log segments.

@@ -20,7 +20,7 @@ them, and a patch must be refreshed when its lines change.
 
 ## Results
 
-All 24 are caught at the default seed. The first six were chosen before any
+All are caught at the default seed. The first six were chosen before any
 code existed.
 
 | Patch | Bug | Caught by |
@@ -49,6 +49,9 @@ code existed.
 | `parent-retires-without-majority` | A frozen parent retires on its timeout alone | `TestParentRetiresOnlyOnceMajorityHasChildren` |
 | `restored-disk-votes-twice` | A recovered replica votes in the term that it learned | `TestRestoredDiskDoesNotVoteTwiceInOneTerm` |
 | `stale-commit-index-trusted` | A recovering replica takes the commit index of a heartbeat | `TestStaleMatchIndexDoesNotCrashRestoredFollower` |
+| `appointment-accepted-twice` | A replayed cutover appoints a child's first leader again | `TestAppointedLeaderNeverLeadsItsTermTwice` |
+| `restored-disk-accepts-appointment` | A recovering child accepts its appointment | `TestRestoredDiskDeclinesAppointment` |
+| `provisional-leader-publishes-term` | A child's route has a term before a majority has created it | `TestAppointedLeaderWithoutMajorityPublishesNoTerm` |
 
 ## What we learned
 
