@@ -52,6 +52,7 @@ func (s *stream) readUntilError() {
 			return
 		}
 		for len(requests) > 0 {
+			s.window.waitForRoom()
 			requests = s.admitRequests(requests, s.node.Execute)
 		}
 	}

@@ -67,9 +67,9 @@ func (s *stream) receiveRequests() ([]*pb.Request, error) {
 	return s.requests.Requests, nil
 }
 
-// admitRequests waits for room in the window, answers the requests that the
-// server itself rejects, and passes the others to execute. It returns those
-// beyond maxExecuteRequests, for the next call.
+// admitRequests answers the requests that the server itself rejects, and passes
+// the others to execute. It returns those beyond maxExecuteRequests, for the
+// next call. It never blocks, so the caller must first find room in the window.
 func (s *stream) admitRequests(batch []*pb.Request, execute func([]*pb.Request, Responder)) (rest []*pb.Request) {
 	count := min(len(batch), maxExecuteRequests)
 	requests, rest := batch[:count], batch[count:]

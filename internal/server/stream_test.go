@@ -5,6 +5,7 @@ import (
 	"io"
 	"runtime"
 	"strconv"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -101,6 +102,19 @@ func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 	for _, response := range receiveResponses(t, stuck, requestCount) {
 		require.Len(t, response.Records[0].Value, valueBytes)
 	}
+}
+
+// An event loop is both the reader and the writer, so it would wait for itself.
+func TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck(t *testing.T) {
+	w := newWindow(&histogram.Durations{}, func() {})
+	earlier := w.admit(make([]*pb.Request, 1))
+	require.False(t, w.isFull())
+	earlier.Respond(&pb.Response{Records: []*pb.Record{{Value: make([]byte, maxWindowBytes)}}})
+	require.True(t, w.isFull())
+
+	var admitted atomic.Pointer[admission]
+	go func() { admitted.Store(w.admit(make([]*pb.Request, 1))) }()
+	waitUntil(t, func() bool { return admitted.Load() != nil })
 }
 
 func TestWindowBoundsQueuedResponses(t *testing.T) {

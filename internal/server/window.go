@@ -73,8 +73,9 @@ type admission struct {
 	delayed []*pb.Response
 }
 
-// admit waits until the window is below its limits. It returns nil if the
-// window has closed, and then requests must not be executed.
+// admit returns nil if the window has closed, and then requests must not be
+// executed. The reader checks for room first. A response can fill the window
+// after that check, but admit must not wait: an event loop is also the writer.
 func (w *window) admit(requests []*pb.Request) *admission {
 	admitted := &admission{window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests)}
 	for _, request := range requests {
@@ -82,9 +83,6 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.isFullLocked() {
-		w.hasRoom.Wait()
-	}
 	if w.closed {
 		return nil
 	}
@@ -94,7 +92,16 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	return admitted
 }
 
-// isFull reports whether admit would wait. Room appears only with a response.
+// waitForRoom blocks until the window is below its limits, or has closed.
+func (w *window) waitForRoom() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.isFullLocked() {
+		w.hasRoom.Wait()
+	}
+}
+
+// isFull reports whether waitForRoom would block. Room appears only with a response.
 func (w *window) isFull() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
