@@ -191,6 +191,20 @@ func TestScanResumesAfterTheLastRowBeforeAnEviction(t *testing.T) {
 	}
 }
 
+func TestLongScanReadsNoFurtherThanTheLastBlock(t *testing.T) {
+	// Long keys make the filter and the index, which follow the blocks, shorter than a read-ahead.
+	var keys []string
+	for index := range 500 {
+		keys = append(keys, fmt.Sprintf("key%04d", 2*index)+strings.Repeat("x", 2<<10))
+	}
+	fs := vfs.NewMem()
+	index := newFlushedIndex(t, fs, NewLoader(fs, sim.NewScheduler(1).NewProcess("node"), 1<<30), keys)
+	for first := 0; first < len(keys); first += 7 {
+		_, ok := index.Scan([]byte(keys[first]), []byte("l"), func(_, _ []byte) bool { return true })
+		require.True(t, ok, "the scan from key %d was declined", first)
+	}
+}
+
 func TestBlockIndexFindsTheFirstSeparatorAtOrAfterAKey(t *testing.T) {
 	drawKey := rapid.Custom(func(t *rapid.T) string {
 		return rapid.SampledFrom([]string{"k", "k/", "k/a/prefix/longer/than/the/digits/", "l"}).Draw(t, "prefix") +

@@ -127,7 +127,7 @@ func (t *loadedTable) readBlockIndex(handle block.Handle, isTwoLevel bool) (err 
 	if err != nil || builder.blockCount == 0 {
 		return cmp.Or(err, errUnsupported)
 	}
-	t.blocks = builder.finish()
+	t.blocks, t.dataEnd = builder.finish(), builder.endOffset
 	return nil
 }
 
