@@ -175,16 +175,20 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 
 	target := startCluster(t, 1)
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
+	requireRestored := func() {
+		records := scanAll(t, connect(t, target.Endpoints()...))
+		require.Len(t, records, 100_000+2*len(load.counts))
+		for pair := range slices.Chunk(records[:2*len(load.counts)], 2) {
+			require.Equal(t, pair[0].Value, pair[1].Value, "the backup tore a transaction")
+			count, err := strconv.Atoi(string(pair[0].Value))
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, count, 10, "the backup lacks an earlier write")
+		}
+	}
+	requireRestored()
 	harness.RunOn(t, target, "delete", getCounterKey(3, "a")).RequireSuccess(t)
 	harness.RunOn(t, target, "restore", directory, "--resume").RequireSuccess(t)
-	records := scanAll(t, connect(t, target.Endpoints()...))
-	require.Len(t, records, 100_000+2*len(load.counts))
-	for pair := range slices.Chunk(records[:2*len(load.counts)], 2) {
-		require.Equal(t, pair[0].Value, pair[1].Value, "the backup tore a transaction")
-		count, err := strconv.Atoi(string(pair[0].Value))
-		require.NoError(t, err)
-		require.GreaterOrEqual(t, count, 10, "the backup lacks an earlier write")
-	}
+	requireRestored()
 }
 
 // BenchmarkTransfer runs each command once on 510 MB. Use -benchtime 1x.

@@ -24,10 +24,18 @@ func (s *scenario) removeStore(m *Machine, shardID uint64) {
 	s.NoError(m.Disk.RemoveAll(s.listStores(m, shardID)[0]))
 }
 
-// The shard cannot recover, so this scenario does not end with Check.
 func TestDeposedLeadersSnapshotDoesNotResetNewerLog(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, *firstSeed, []scenarioOption{withShortLog})
+	for name, hasIndex := range map[string]bool{"offer with index": true, "offer of an older version": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			newScenario(t, *firstSeed, []scenarioOption{withShortLog}).offerDeposedLeadersSnapshot(hasIndex)
+		})
+	}
+}
+
+// offerDeposedLeadersSnapshot leaves a shard that cannot recover, so Check must not follow.
+// An offer without an index is refused only at its installation.
+func (s *scenario) offerDeposedLeadersSnapshot(hasIndex bool) {
 	resume := s.leader.Pause()
 	s.Network.Isolate(s.leader)
 	s.waitForLeader(s.parentID, s.follower, s.other)
@@ -53,9 +61,21 @@ func TestDeposedLeadersSnapshotDoesNotResetNewerLog(t *testing.T) {
 		hasEndedTransfer[p.From] = hasEndedTransfer[p.From] || hasOffer[p.From] && p.Message.Snapshot.GetEnd() != nil
 		return false
 	})
+	s.Network.Drop(func(p *Packet) bool {
+		if hasIndex || p.Message.Snapshot.GetOffer().GetIndex() == 0 {
+			return false
+		}
+		older := *p
+		older.Message = p.Message.CloneVT()
+		older.Message.Snapshot.Offer.Index = 0
+		older.data, _ = older.Message.MarshalVT() // cannot fail
+		s.Network.Deliver(&older)
+		return true
+	})
 	s.Network.Heal()
 	resume()
 	s.WaitUntil("both have ended a transfer", func() bool { return hasEndedTransfer[s.follower] && hasEndedTransfer[s.other] })
+	s.Equal(!hasIndex, s.countSnapshots(s.follower) > 0 && s.countSnapshots(s.other) > 0)
 	newTerm.Release()
 	s.RunFor(10 * time.Second)
 	for _, m := range s.Machines {
