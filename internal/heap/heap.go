@@ -49,7 +49,10 @@ func FollowAllocation(ctx context.Context) {
 				debug.SetGCPercent(pacer.percent)
 			}
 			if bytesPerSecond >= minBusyBytesPerSecond {
-				pages.populate(current.mappedBytes + min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes))
+				marginBytes := min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes)
+				// The runtime keeps about a tenth beyond its goal. Populating more would
+				// undo its release of the rest, so RSS could only grow.
+				pages.populate(min(current.mappedBytes+marginBytes, current.goalBytes+current.goalBytes/8))
 			}
 		}
 	}()
@@ -66,17 +69,19 @@ func Reserve(headroomBytes uint64) (restore func()) {
 	return func() { debug.SetGCPercent(previous) }
 }
 
-type usage struct{ allocatedBytes, liveBytes, mappedBytes uint64 }
+type usage struct{ allocatedBytes, liveBytes, goalBytes, mappedBytes uint64 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
-		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
-	result := usage{allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64()}
-	for _, sample := range samples[2:] {
+	result := usage{
+		allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64(), goalBytes: samples[2].Value.Uint64(),
+	}
+	for _, sample := range samples[3:] {
 		result.mappedBytes += sample.Value.Uint64()
 	}
 	return result
