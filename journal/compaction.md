@@ -99,8 +99,25 @@ or 8.7 GiB compacted on each node (`link-and-copy.md`).
 - Space. In those ten minutes the tables peaked at about 1.9 and 2.1 times the live rows. A
   snapshot sends the replaced rows too.
 - The change buffer of a split holds 110 to 250 MiB in memory, twice as much as before.
-- Compaction comes in waves, because all key ranges reach the depth together: 5 GiB in 35 s,
-  and little in the minutes around it. The seconds in a wave had no higher p99 than the others.
+
+## Waves
+
+The figures above, and those in `link-and-copy.md`, are from before this change.
+
+All key ranges reached the depth of 32 together, so compaction came in waves: 5 GiB in 35 s,
+and little in the minutes around it. At 60,000/s a wave did not move p99, and **we wrongly
+took it for harmless**. At 310,000/s on a quiet machine, p99 was 8 to 17 ms for 37 s, and then
+48 to 367 ms for six seconds. The depth falls only once the last range is compacted, so it
+kept rising through the wave, to where several compactions run and writes are refused.
+
+Flushes now pay for compactions from a depth of 10, at a price that rises with the depth.
+The benchmark of the first table, with the two sides run together, once:
+
+| | One threshold | Paced |
+|---|---|---|
+| Mean / highest depth (Pressure starts above 48) | 24 / 50 | 20 / 34 |
+| Compacted, B/write | 189 | 217 |
+| Peak files, MiB | 4264 | 4073 |
 
 ## What did not work, or was not built
 

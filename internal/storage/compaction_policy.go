@@ -13,6 +13,11 @@ import "time"
 const (
 	// minCompactionDepth is where Pebble starts to ask for compactions.
 	minCompactionDepth = 4
+	// All key ranges deepen together, so one threshold would compact them in a
+	// wave. From pacedDepth on, each flushed byte instead pays for one byte of
+	// compaction for every sublevelsPerCredit further sublevels.
+	pacedDepth         = 10
+	sublevelsPerCredit = 10
 	// maxRestingDepth is where a compaction is due, whatever the reads.
 	maxRestingDepth = 32
 	// From urgentDepth on, each sublevelsPerCompaction allow one more
@@ -29,6 +34,8 @@ const (
 	maxLevelZeroRatio = 2
 	// maxExcessSeekCount seeks of scans cost about as much CPU as one compaction.
 	maxExcessSeekCount = 200_000
+	// maxCreditBytes bounds the credit and the debt. It is about two compactions.
+	maxCreditBytes = 512 << 20
 	// idleTimeout after its last flush, a store runs every compaction that Pebble asks for.
 	idleTimeout = 5 * time.Minute
 )
@@ -40,17 +47,19 @@ type compactionDemand struct {
 	// excessSeekCount counts the seeks, since the last compaction, that scans
 	// would not have needed at minCompactionDepth.
 	excessSeekCount int64
-	isBusy          bool // the last flush is within idleTimeout
-	isPaused        bool
-	deferralCount   int
+	// creditBytes is what flushes have paid for and compactions have not written.
+	creditBytes   int64
+	isBusy        bool // the last flush is within idleTimeout
+	isPaused      bool
+	deferralCount int
 }
 
 // getLimit returns the number of running compactions, on the whole node, below
 // which the store may start one. One steady compaction disturbs requests less
 // than a burst of several, so it exceeds baseLimit only as the store falls behind.
 func (d compactionDemand) getLimit(baseLimit int) int {
-	isDue := !d.isBusy || d.depth >= maxRestingDepth || d.levelZeroBytes >= maxLevelZeroRatio*d.lowerBytes ||
-		d.excessSeekCount >= maxExcessSeekCount
+	isDue := !d.isBusy || d.creditBytes > 0 || d.depth >= maxRestingDepth ||
+		d.levelZeroBytes >= maxLevelZeroRatio*d.lowerBytes || d.excessSeekCount >= maxExcessSeekCount
 	switch {
 	case d.isPaused:
 		return 0
@@ -60,6 +69,14 @@ func (d compactionDemand) getLimit(baseLimit int) int {
 		return baseLimit
 	}
 	return 0
+}
+
+func (d *compactionDemand) countFlush(byteCount int64) {
+	d.creditBytes = min(d.creditBytes+byteCount*int64(max(d.depth-pacedDepth, 0))/sublevelsPerCredit, maxCreditBytes)
+}
+
+func (d *compactionDemand) countCompaction(byteCount int64) {
+	d.creditBytes = max(d.creditBytes-byteCount, -maxCreditBytes)
 }
 
 // ResumeCompactions lets a store compact after OpenStaged or CutByLink.

@@ -13,6 +13,9 @@ func TestCompactionLimitFollowsTheDemand(t *testing.T) {
 		expected int
 	}{
 		"resting":             {func(*d) {}, 0},
+		"paid for":            {func(d *d) { d.countFlush(100); d.countCompaction(200) }, 1},
+		"in debt":             {func(d *d) { d.countFlush(100); d.countCompaction(300) }, 0},
+		"shallow":             {func(d *d) { d.depth = pacedDepth; d.countFlush(100) }, 0},
 		"deep":                {func(d *d) { d.depth = maxRestingDepth }, 1},
 		"large":               {func(d *d) { d.levelZeroBytes = maxLevelZeroRatio * d.lowerBytes }, 1},
 		"scanned":             {func(d *d) { d.excessSeekCount = maxExcessSeekCount }, 1},

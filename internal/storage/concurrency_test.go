@@ -65,7 +65,7 @@ func TestReadersRaceFlushesAndCompactions(t *testing.T) {
 }
 
 func TestLevelZeroRestsUntilScansPayForACompaction(t *testing.T) {
-	const flushCount = 16
+	const flushCount = 10
 	runtime := env.NewSystem()
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
@@ -86,7 +86,7 @@ func TestLevelZeroRestsUntilScansPayForACompaction(t *testing.T) {
 	require.NoError(t, err)
 	defer snapshot.Close()
 	scan := func() {
-		for range 20_000 {
+		for range 40_000 {
 			require.NoError(t, snapshot.Scan(keys.Span{Start: []byte("a"), End: []byte("b")}, func(_, _ []byte) bool { return true }))
 		}
 	}

@@ -107,6 +107,11 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 	}
 	s.engine.options.Runtime.Reach(crashPoint + ".after")
 	s.updateDiskStats()
+	s.raiseDemand(func(d *compactionDemand) {
+		for _, table := range flush.RowTables {
+			d.countFlush(table.ByteCount)
+		}
+	})
 	if s.observer != nil {
 		s.observer.AfterIngest()
 	}

@@ -78,6 +78,7 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 			} else if info.Reason != "move" {
 				for _, table := range info.Output.Tables {
 					e.compactedBytes.Add(table.Size)
+					s.compactions.updateDemand(func(d *compactionDemand) { d.countCompaction(int64(table.Size)) })
 				}
 			}
 		},
