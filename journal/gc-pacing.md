@@ -27,3 +27,31 @@ The expected gain in latency did not appear: p99 was worse than the default's in
 ## Later
 
 On a quiet machine with 5,000 connections, each collection delayed requests by 12 to 20 ms, once a second. The headroom now holds eight seconds of allocation, up to 128 MiB a core and 1 GiB; `write-path.md` has the figures.
+
+## RSS that crept up
+
+In a ten-minute run, RSS grew by 30 MiB a minute. Heap profiles of a repeat showed no leak:
+the leader's live heap was 743 MiB after 85 s and 740 MiB after 271 s. Only the table index
+grew, by 37 MiB, and it has since been halved and given eviction. Everything else was a
+high-water mark that could not fall:
+
+- The pacer ignored a change of under a quarter, so a goal could overshoot by 250 MiB.
+- Populating 512 MiB beyond the heap touched again the pages that the runtime had released.
+
+`splitkv bench onsale --local-nodes 3 --rate 60000 --shard-size 2GiB --duration 10m --surge-at 2s
+--split-at 20s --freeze-automation --node-arg=--cache-size=512MiB`, one run each on a **shared**
+machine. The shard grows to 4 GiB, and the row caches are full in the fourth minute.
+
+| RSS of the three nodes, MiB | Minute 4 | Minute 10 | Growth a minute |
+|---|---|---|---|
+| Before | 2477, 2547, 2227 | 2657, 2771, 2284 | 30, 37, 10 |
+| GOGC corrected after each collection (`--cut copy`) | 2496, 2550, 1988 | 2652, 2670, 2134 | 26, 20, 24 |
+| And populating only to 9/8 of the goal (tmpfs) | 2378, 2429, 1821 | 2457, 2490, 1911 | 13, 10, 15 |
+
+The first fix alone did little. With both, RSS also falls at times, but it is **not quite
+flat**: it still follows the highest live heap, and the index adds about 3 MiB a minute.
+
+The first two runs refused nothing, and no second had fewer than 52,000 writes. The third
+ran at the lowest priority, and refused 50,220 requests in three seconds near its end, about
+when another benchmark began on the same cores. One pair of runs over 5,000 connections
+showed no cost of the second fix: a p99 of 16 ms with it, and 22 without.
