@@ -49,8 +49,24 @@ The copy and the replay are bound by the target's disk, which must write the chi
 
 CPU-bound (one core a node, 90,000/s, 128 MiB): the split began 4 s after the surge and took 2.4 s, the two moves began 1.1 and 3.1 s later and took 3 to 4 s, and no request failed from 10 s after the surge. The pinned cores were shared with other processes, p99 never returned under 25 ms, and a run at 120,000/s never recovered. This needs separate machines. In the model, two hot leaders are apart within 2 s, and three actions in all end the pressure.
 
+## Pacing by machine
+
+Ten nodes on a machine ran 80 moves at once through one disk and one link. A machine now has twice a node's slots. One node's worth would be the strict reading, but makes the repair of such a machine ten times slower. A full machine's nodes sort last among the targets; with only a check at the start of a move, every shard would pick the same full node and wait.
+
+## Pins
+
+An operator's pins are in the directory's head record. A record kind of their own would have been read by an older system leader as the settings, and so have unfrozen automation. The head's unknown fields are ignored.
+
+## The system leader changed during each loaded repair
+
+The logs of those runs are gone, so the cause is not proven. Reading found two paths that need load, and each was reproduced in a test and closed:
+
+- The system shard writes a route for each finished move, which makes it a busy shard. Relief then transferred its leadership away from any node under pressure (`TestReliefKeepsTheSystemLeader`).
+- A leader whose flush was slow sealed a table for every request to release log, four a second. At eight sealed tables it stopped applying, and a second later gave up its term (`TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow`). That transfer was silent, and is logged now.
+
+The loss of a zone was not run again. A new system leader still starts every timeout afresh.
+
 ## Not done
 
 - A shard moves one replica at a time, so the third node of a split waits for a second round of moves. By then neither child needs it for a quorum.
 - Relief assumes equal nodes.
-- An operator's pins are in the leader's memory, and are lost with it.

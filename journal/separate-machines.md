@@ -53,7 +53,7 @@ A leader's failure can still fail requests as `OVERLOADED`: none in 14 of 24 pow
 
 The runs are not equal. Only 24 of the 34 drivers left a result in the second, so its load may have been 30% lower, and its shards held less data. An idle cluster was repaired in 45 s.
 
-In both loaded runs the system shard still changed its leader once during the repair, and the new leader waited another 30 s. Moves are paced for each node, so a machine with ten nodes runs 80 at once, and over 4,000 began within 6 s. Pacing by machine is the next thing to try.
+In both loaded runs the system shard still changed its leader once during the repair, and the new leader waited another 30 s. Moves are paced for each node, so a machine with ten nodes runs 80 at once, and over 4,000 began within 6 s. [placement.md](placement.md) has the pacing by machine that followed, and two causes of such a change.
 
 ## Smaller faults
 
@@ -64,7 +64,7 @@ In both loaded runs the system shard still changed its leader once during the re
 
 - **All three clocks set back by 60 s.** The promises assume a majority of right clocks. Holds expired late, and early when the clocks returned: 318 violations. Writes were refused as `DEADLINE_PASSED` until then, because clients take deadlines from the nodes' clocks, and log time cannot go back. One clock that was wrong by 4 s or an hour, either way, had no effect.
 - **A saturated network collapses.** With 5,000 connections a packet carries one request, and the leader's tunnel used a whole core at 40,000 writes/s. At 60,000/s, clients timed out and tried other nodes, attempts rose to 3.7 and 9.1 a write in the worst second, and goodput halved (two runs). Admission control sees only the queue behind the socket.
-- **Latency alone triggers no relief.** A 2 GiB shard on disks capped at 60 MiB/s held 60,000 writes/s at a p99 of 100 to 260 ms. Nothing was refused, and in 65 s it neither split nor moved.
+- **Latency alone triggers no relief.** A 2 GiB shard on disks capped at 60 MiB/s held 60,000 writes/s at a p99 of 100 to 260 ms. Nothing was refused, and in 65 s it neither split nor moved. Since fixed: see [disk-scheduling.md](disk-scheduling.md) and [relief.md](relief.md), also for the next item.
 - **A slow disk makes relief slow.** At 40 MiB/s and 90,000 writes/s the shard split by itself and began two moves. One had not ended after 75 s of surge, and goodput had fallen from about 75,000/s to 45,000/s, probably because snapshots and the children's compactions share the disk. At 40,000/s, `time_to_relief_seconds` reported 5.7 s although the last 35 s had a p99 above 400 ms: it takes the first 3 good seconds, not the last bad one.
 - **34 simultaneous splits at 30,000 writes/s each**, with `--verify` and several hot shards on some 4-core machines, failed a tenth of their requests, and one shard was nearly stalled for 9 s. The cause was not isolated. At 10,000/s each, none failed.
 - **Founding 1,020 nodes** takes 16 s, so the early nodes win the elections: 0 to 22 leaders a node. Balance made that 8 to 11 within 10 s.

@@ -1,0 +1,49 @@
+# Sharing a capped disk
+
+## Problem
+
+On separate machines with disks capped at 50 MiB/s, 40,000 writes/s used a third of the bandwidth, yet p99 rose to 90 to 160 ms for two seconds in every eight. Those were the flushes. `--disk-throttle` had hidden this, because it always served the log first. A real cap does not.
+
+The machines were virtual, with a round trip of 3 ms and noisy hosts. Their cap is Linux's block throttle, which grants a budget every 100 ms. Figures are single runs.
+
+## What the disk does
+
+A script wrote and synced 32 KiB every 2 ms, beside one background writer, for 3 s each:
+
+| Background writer | Log, MB/s | Background, MB/s | Log sync p99, ms |
+|---|---|---|---|
+| None | 15.2 | 0 | 1.1 |
+| 512 KiB pieces, asynchronous write-back (what a flush did) | 4.0 | 51.9 | 82 |
+| 128 KiB pieces, one outstanding at a time | 3.6 | 48.5 | 87 |
+| 256 KiB pieces, paced to 25 MB/s | 15.2 | 24.7 | 1.0 |
+| 512 KiB pieces, paced to 32 MB/s | 15.4 | 32.0 | 0.9 |
+
+The first guess was the second row: keep one small background write outstanding, and the log waits behind at most that one. It needs no estimate, and works for a disk that is merely slow. It fails for a cap, where the writer spends each budget in its first milliseconds. Only a rate works, and 90% of the cap is enough.
+
+## Decision
+
+A node finds that rate as congestion control does, with the log's sync time as its signal (`diskio/bandwidth.go`).
+
+- **It does nothing until the evidence is strong:** the log stalled for 40% of half a second in which background writes exceeded its own. A stall counts from twice the fastest recent sync, so a disk with slow syncs is never paced.
+- **The estimate starts from the highest throughput seen**, not the current one, and stalls lower it to no less than 70% of that. Other tenants' stalls therefore cannot starve compaction.
+- **It rises ever faster while nothing stalls**, so a wrong estimate is gone in seconds.
+- **Flushes go before compactions**, and always get half of the log's rate. With 80%, a log at 55% of the cap stalled in every flush, although flushes need only about 0.6 bytes for each byte of log.
+- **`--disk-throttle` is the same scheduler with a known rate.**
+
+| 2 GiB shard, 50 MiB/s cap, 2 connections | p99 of a second with a flush, ms | Of other seconds |
+|---|---|---|
+| Before, 25,000 writes/s | 43 to 99 | 17 to 29 |
+| After, 40,000 writes/s | 104 in the first, 44 in the second, then 12 to 27 | 10 to 21 |
+
+With the later changes to compaction ([compaction.md](compaction.md)), 65,000 writes/s ran for 330 s on that disk at a p99 of 23 ms. On an uncapped disk that three nodes shared at 300,000 writes/s, pacing never started (one run).
+
+## The estimate is also a signal
+
+The log's rate over the bandwidth says that a disk is too slow long before a backlog does. That is what starts a split in [relief.md](relief.md). Two changes made it early enough, measured together: the estimate is kept for an hour instead of a minute, and a replica's first flush is 24 MiB instead of 128.
+
+## Limits
+
+- The first flush after a start stalls the log, for up to half a second.
+- The signal includes the time until the log's goroutine runs again. On two saturated cores that started pacing on an uncapped disk, and relief then gave `storage pressure` as its reason for what was CPU pressure. The moves were the same.
+- Reads are not paced. A lagging follower's log is read at the disk's full speed.
+- Nodes that share a disk estimate it separately.
