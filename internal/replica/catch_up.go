@@ -2,19 +2,29 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-const maxCatchUpChunks = 4
+const (
+	maxCatchUpChunks = 4
+	// Reads of the log can starve the row fetches of a slow disk. For yieldDuration
+	// after a delayed write, they take only catchUpMultiple times the rate at which
+	// the log grows, so that a follower still catches up.
+	yieldDuration            = 10 * time.Second
+	catchUpMultiple          = 3
+	minCatchUpBytesPerSecond = 8 << 20
+)
 
 // catchUpReader reads a lagging follower's entries from disk in a task of its
 // own. On the Raft queue, each such read would delay every client's write.
 type catchUpReader struct {
-	leader *leader
-	chunks []*catchUpChunk // oldest first
+	leader       *leader
+	chunks       []*catchUpChunk // oldest first
+	nextReadTime time.Duration
 }
 
 // catchUpChunk is one message's worth of applied, and so immutable, entries.
@@ -58,7 +68,7 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 	l, chunk := c.leader, &catchUpChunk{first: first}
 	c.chunks = append(c.chunks[max(len(c.chunks)+1-maxCatchUpChunks, 0):], chunk)
 	end := l.replica.applied.Entry.Index + 1
-	l.shared.Runtime.Go(func() {
+	l.shared.Runtime.After(c.reserveRead(), func() {
 		// After a truncation Raft sends a snapshot, and after any other error the log stops the node.
 		entries, err := l.group.log.Entries(uint64(first), uint64(end), maxMessageBytes)
 		l.replica.post(func() {
@@ -70,6 +80,18 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 		})
 	})
 	return chunk
+}
+
+// reserveRead returns the delay before the next read. A move is not slowed, as it may be what ends the delays.
+func (c *catchUpReader) reserveRead() time.Duration {
+	l := c.leader
+	if delayTime := l.load.lastDelayTime; delayTime == 0 || l.now-delayTime > yieldDuration || l.replica.applied.Shard.IsMoving() {
+		return 0
+	}
+	rate := max(catchUpMultiple*l.load.load.GetWriteBytesPerSecond(), minCatchUpBytesPerSecond)
+	start := max(c.nextReadTime, l.now)
+	c.nextReadTime = start + time.Duration(maxMessageBytes/rate*float64(time.Second))
+	return start - l.now
 }
 
 // resumeFollowers repeats the last heartbeat response of each follower that

@@ -36,13 +36,18 @@ type loadMonitor struct {
 	windowStart time.Duration
 	load        *pb.ShardLoad // of the last window
 
-	saturation     saturationDetector
+	saturation saturationDetector
+	// lastDelayTime is about when a write was last delayed, or zero.
+	lastDelayTime  time.Duration
 	nextSplitTime  time.Duration
 	declinedReason string
 }
 
 func (m *loadMonitor) tick() {
 	l := m.leader
+	if m.saturation.delayedCount > 0 {
+		m.lastDelayTime = l.now
+	}
 	if l.now-m.windowStart < loadWindow {
 		return
 	}
