@@ -2,7 +2,7 @@
 
 ## Problem
 
-On separate machines with disks capped at 50 MiB/s, 40,000 writes/s used a third of the bandwidth, yet p99 rose to 90 to 160 ms for two seconds in every eight. Those were the flushes. `--disk-throttle` had hidden this, because it always served the log first. A real cap does not.
+On separate machines with disks capped at 50 MiB/s, 25,000 writes/s used a third of the bandwidth, yet p99 rose from about 20 ms to 90 ms for two seconds in every eight. Those were the flushes. `--disk-throttle` had hidden this, because it always served the log first. A real cap does not.
 
 The machines were virtual, with a round trip of 3 ms and noisy hosts. Their cap is Linux's block throttle, which grants a budget every 100 ms. Figures are single runs.
 
@@ -41,9 +41,20 @@ With the later changes to compaction ([compaction.md](compaction.md)), 65,000 wr
 
 The log's rate over the bandwidth says that a disk is too slow long before a backlog does. That is what starts a split in [relief.md](relief.md). Two changes made it early enough, measured together: the estimate is kept for an hour instead of a minute, and a replica's first flush is 24 MiB instead of 128.
 
+## Reads of a lagging follower's log
+
+A rolling restart at 15,000 writes/s on 40 MiB/s disks failed 21,203 requests in the 3 s after one node returned. Its leader read the missing log at the cap, and row fetches that missed the page cache queued behind those reads. Now a leader whose writes were recently delayed reads at three times the shard's write rate. A fixed share of the bandwidth was rejected on paper: it could be below the write rate, and the follower would never catch up.
+
+| A follower returns after 40 s; cold page cache; two clusters each | Failed requests | p99 of a second during the catch-up |
+|---|---|---|
+| Before | 50,231 and 59,219 | 390 to 860 ms, for 5 s |
+| After | 0 and 0 | 80 to 280 ms, for 15 s |
+
+Latency is still high, probably because a read of 1 MiB with its read-ahead spends a whole budget of the cap at once.
+
 ## Limits
 
 - The first flush after a start stalls the log, for up to half a second.
 - The signal includes the time until the log's goroutine runs again. On two saturated cores that started pacing on an uncapped disk, and relief then gave `storage pressure` as its reason for what was CPU pressure. The moves were the same.
-- Reads are not paced. A lagging follower's log is read at the disk's full speed.
+- Reads are not scheduled, apart from the catch-up above.
 - Nodes that share a disk estimate it separately.

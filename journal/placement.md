@@ -51,7 +51,7 @@ CPU-bound (one core a node, 90,000/s, 128 MiB): the split began 4 s after the su
 
 ## Pacing by machine
 
-Ten nodes on a machine ran 80 moves at once through one disk and one link. A machine now has twice a node's slots. One node's worth would be the strict reading, but makes the repair of such a machine ten times slower. A full machine's nodes sort last among the targets; with only a check at the start of a move, every shard would pick the same full node and wait.
+Ten nodes on a machine ran 80 moves at once through one disk and one link. A machine now has twice a node's slots. One node's worth would be the strict reading, but makes the repair of such a machine ten times slower. A full machine's nodes sort last among the targets; with only a check at the start of a move, every shard would pick the same full node and wait. In simulation, with five nodes a machine, the repair of a zone now takes 42 s after the timeout instead of 26 s. The model gives a move 8 s however many share its disk, so it shows the cost and not the gain.
 
 ## Pins
 

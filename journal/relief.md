@@ -4,9 +4,13 @@
 
 At 1.5 times the unsplit capacity, p99 should be back under 25 ms within 10 s if CPU-bound, and within 60 s if disk-bound. [placement.md](placement.md) could show neither.
 
+[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them.
+
+## First attempts
+
 These runs are `splitkv bench onsale --no-split --request-timeout 1s --surge-at 2s` on 12 or 16 cores of a shared virtual machine. Other jobs saturated the remaining cores, and the hypervisor took up to 10% of all CPU time. The shared disk was noisy too, so data was on tmpfs, where an fsync is free. Every run passed the checker.
 
-## One change: pressure extends to peers
+### One change: pressure extends to peers
 
 After a split, the two leaders' nodes have equal work, but their readings differ. The second leader's CPU rises only at the cutover, and then had to last 2 s. Storage pressure depends on where each node is in its cycle of flushes: in one run the second move began 10 s late, and left the node that led neither child. A node's pressure now extends to peers with about as much work. Decisions still depend on work alone, so the argument against oscillation stands.
 
@@ -18,13 +22,13 @@ CPU-bound, 165,000/s, alternating runs:
 | From the split's begin until both moves end | 7.0, 7.2, 5.8 | 5.0, 4.9, 4.4 |
 | From the surge to the last failed request | 3, 7, 7 | 4, 3, 6 |
 
-## CPU-bound: p99 not met
+### CPU-bound: p99 not met
 
 `--local-nodes 5 --cores-per-node 2 --shard-size 128MiB`. Offered 125,000/s, the frozen shard applied 94,000, 115,000 and 122,000/s, so 165,000/s is about 1.5 times its throughput. The split begins about 2 s after the surge and takes under 1 s, the moves begin 1.2 s later and take 3 s, and the whole rate is then served.
 
 p99 stayed at 60 to 210 ms. This setup cannot show 25 ms: an unsplit shard at only 50,000/s had 26 to 122 ms in each second, and the driver, with two cores left, was itself 58 to 252 ms late at p99. Unpinned nodes at 60,000/s had 6 to 12 ms in most quiet seconds. We suspect that a flush and a compaction or collection occupy both cores, but did not trace it. The measurement needs separate machines with more cores.
 
-## Disk-bound: met in two runs of three at 100 MB/s, missed at 50 MB/s
+### Disk-bound: met in two runs of three at 100 MB/s, missed at 50 MB/s
 
 `--local-nodes 6 --shard-size 2GiB --share-preload --disk-throttle B`.
 
@@ -47,11 +51,77 @@ The two fast runs were lucky: a stall in the first seconds started the split bef
 | Checkpoint and copy | 13 to 14 s, 1.2 GB | 28 to 30 s, 1.5 GB | 42 to 48 s, 1.4 to 1.6 GB |
 | Catch-up | 9 to 10 s | 11 to 12 s | 20 s and more |
 
-Two changes follow, neither built:
+Two changes follow, both built in the redesign:
 
 - Let flushes go before compactions while read amplification is healthy. The 82,000/s run had 32 s without a refusal, and that would last through the move.
 - Catch up with a second round of files. A replayed log is written twice, to the log and in a flush.
 
-## `time_to_relief_seconds` misleads here
+### `time_to_relief_seconds` misled here
 
-It ends at the first 3 s within the limit. A disk-bound overload can start late, and comes in cycles with calm gaps of 4 s. The field read 40.9, 15.4, 8.6 and 17.3 s for the four runs above, and so was best for a run that failed. Read `timeline` instead.
+It ended at the first 3 s within the limit. A disk-bound overload can start late, and comes in cycles with calm gaps of 4 s. The field read 40.9, 15.4, 8.6 and 17.3 s for the four runs above, and so was best for a run that failed. It now also requires the rest of the run to be within the limit.
+
+## Redesign
+
+These runs are on separate virtual machines: six nodes and a driver, a round trip of 3 ms, 2 or 4 connections, and hosts that often stole a tenth of the CPU or more. The preload was written as files and held in the page cache. Rows are single runs unless they list several. Most skipped the final scan; every answer was checked, and none was wrong. (The first trials reported violations because the driver had not been told of the preload; no figure here is from them.)
+
+### The first wrong guess: the offered rate
+
+The first attempts offered 1.5 times the *throughput*. Capacity is the rate at a p99 of 25 ms, which is far lower on small nodes. Noise puts some second of every run over the limit here, so capacity is taken over the whole run:
+
+| Setup | Held, p99 | Not held | Offered |
+|---|---|---|---|
+| Nodes pinned to 2 cores, 256 MiB | 45,000/s, 24.7 ms | 50,000/s, 28 ms; also 35,000/s once, 52 ms | 67,500/s |
+| 40 MiB/s disks, 2 GiB | 52,000/s for 330 s, 21 ms; 55,000/s for 120 s, 24.8 ms | 60,000/s: refusals after 313 s | 78,000/s |
+| 50 MiB/s disks, 2 GiB | 65,000/s for 330 s, 23 ms | not searched | 97,500/s |
+
+At 67,500/s the CPU-bound leader refuses nothing and uses 55% of its cores, so the old rules never split it. Hence the latency rule in `replica/saturation.go`.
+
+| Latency rule | Result |
+|---|---|
+| 2% of writes over 20 ms plus two commits, in 3 of 6 windows, at 40% utilization | Missed 60,000/s, 65,000/s and 75,000/s once each. It adds the round trip to a limit that the client's own round trip already uses up |
+| 1% over the larger of 20 ms and four commits, in 3 of 8 | Split within 3 s in three runs, but also at a third of a disk's capacity, on network noise |
+| The same, at 50% of the CPU or 80% of the disk | Kept. One run at 300,000/s on 8 cores had no automatic split under the previous row's rule |
+
+### What is physically necessary
+
+A child of S = 1.05 GB must be written once to its new disk, and so must each row that arrives meanwhile: F = 9 MB/s as files at 78,000/s, or 24 MB/s as log and flush. At B = 42 MB/s, S / (B - F) is 32 s with files and 58 s with the log. The sender's disk is overloaded by definition, so nothing may wait for it.
+
+### Steps
+
+Seconds from the surge until both moves had ended. Steps are cumulative, other changes to storage landed between them, and rates differ, so only adjacent rows of one setup compare.
+
+| Step | 40 MiB/s | 50 MiB/s | What the run showed |
+|---|---|---|---|
+| Before | 94 at 78,000/s | | Split at 9 s, 7 s long. Copy 40 s, log replay 34 s. Still refusing at 96 s |
+| [Disk scheduler](disk-scheduling.md), and its utilization starts the split | | 66 at 65,000/s | Replay took 15 and 22 s, and read the log at the cap |
+| Rounds of files, the first without a flush; no compaction during a move | never at 75,000/s | 55 at 85,000/s | At 40 MiB/s leaders gave up their terms, and each new one began the copy again |
+| Log release seals once; followers keep their log; the outgoing replica defers flushes | over 78 at 90,000/s | 73 at 100,000/s | The sender was 300 MB behind with its flushes, so files were 30 s old, and replay took 20 s |
+| The last round carries the memory tables | 65 at 90,000/s; 63 to 68 at 78,000/s (four runs) | 37 at 100,000/s | 14 s passed before a move began |
+| An early first flush measures the disk | 47 to 55 at 78,000/s (six runs) | 39 to 54 at 97,500/s (four runs) | The split begins at 2.5 s instead of 7 |
+
+The early rows' times are accurate to about 3 s. One group of machines with a stolen core and a slow link took 64 and 82 s after the last step.
+
+Between the last rows, a split on a saturated disk took 73 s. Replay waited for table indexes on the I/O queue, so its next step followed the next flush, whose run brought new files to load. Readiness no longer waits on that queue.
+
+### Results
+
+| Setup | Overload ended | `time_to_relief_seconds` | p99 of most seconds afterwards |
+|---|---|---|---|
+| CPU-bound, 256 MiB, before (two runs) | never split | none | 25 to 90 ms |
+| CPU-bound, 256 MiB | moves ended at 9.8, 7.4, 7.7 s | 6.1, 5.3, 10.2 | 13 to 24 ms |
+| CPU-bound, 1 GiB | 13.1 s | 6.0 | 13 to 29 ms |
+| 40 MiB/s | 50, 56, 52 s | none, none, 87.9 | 30 to 55; 20 to 35; 21 to 31 ms |
+| 50 MiB/s | 45, 56, 44 s | none | 30 to 50; 22 to 45; 35 to 65 ms |
+| Control: uncapped disks at 78,000 and 97,500/s, after the same moves | | 52, none | 17 to 23; 21 to 43 ms |
+
+Disk-bound, p99 falls from 400 to 1,000 ms to near what this network gives without a cap, but not reliably under 25 ms. Part of the rest is ours: the third node still holds both children, lags, and is moved next, which takes another 40 s of one leader's link.
+
+Two CPU-bound runs of the commit before had 4.1 and 22.2 s; the second stayed at 19 to 29 ms.
+
+### Rejected
+
+- **Stop sending entries to the outgoing replica.** It frees the leader's disk at once, but the shard then commits on two replicas for the whole move, and one fault stops it for many seconds.
+- **The outgoing replica stops applying.** If it won an election it would first have to apply hundreds of megabytes. Deferring its flushes gains the same for about 30 s, and it stays current.
+- **A follower sends the snapshot.** Disk-bound, the only other members are as overloaded as the leader. CPU-bound it would help, but only a leader's snapshot may replace a running replica. Not built.
+- **Always sending the memory tables.** On two cores a later move raised p99 to 49 to 68 ms in one run, against about 44 ms with a flush. They are now sent only from a disk that is behind; the gain is within the noise.
+- **Starting a round only when the last has arrived.** The receiver was idle for 3 to 4 s each time.
