@@ -119,6 +119,11 @@ The benchmark of the first table, with the two sides run together, once:
 | Compacted, B/write | 189 | 217 |
 | Peak files, MiB | 4264 | 4073 |
 
+At `5809e66`, which has other changes too, the 125 s run refused nothing. Storage took 9.4 us
+of its 30.4: fetch 3.9, flush 2.2, compaction 2.6 and apply 0.8. The worst second's p99 was 30 ms
+in the first minute. In the second, after the split, the median second's was 26 to 68 ms and
+the worst 124. That rise has not been traced; the load average was 30 to 50.
+
 ## What did not work, or was not built
 
 - **Value separation.** Pebble refuses to ingest a table with blob references

@@ -91,7 +91,8 @@ and positioning Pebble's iterators, and a quarter in searching the memory table'
 Scans now merge the tables' blocks through the index (`df83f91`). That commit alone took a
 store's CPU from 17.5 to 14.0 us for each write, at 0.08 scans a write.
 
-With all changes, scans take 13.5 and 11.7 us for each write of that mix on a cluster, against 31 and 28.
+With all changes, scans take 13.5, 11.7 and 13.0 us for each write of that mix on a cluster, against
+31, 28 and 31. The machine's noise hid any change in p99: 25, 37 and 41 ms against 39, 10 and 38.
 
 Reading all blocks of a short range with one `pread` gained nothing (73.0 against 72.7 us
 for a scan, on a saturated machine), and was not committed.
