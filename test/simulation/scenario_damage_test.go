@@ -16,6 +16,7 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/statepb"
 )
 
 // removeStore kills m, and deletes its store of the shard but not its log.
@@ -160,6 +161,25 @@ func TestLeaderCreditsOnlyIndexOfFrozenParentsSnapshot(t *testing.T) {
 		s.waitForReach(s.other, "cutover.record.after")
 		s.Nil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgVote)), "the leader had to reset a match index")
 	})
+}
+
+// A replayed cutover that needs to build no child leaves the parent's store unfrozen.
+func TestSnapshotOfRestartedFrozenParentPrecedesCutover(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.removeStore(s.other, s.parentID)
+		s.keepParent()
+		split := s.completeSplit()
+		s.RunFor(5 * time.Second) // the children flush
+		for _, m := range []*Machine{s.leader, s.follower} {
+			s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(m, split.LeftId))
+			s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(m, split.RightId))
+			m.Kill()
+		}
+		s.Network.Drop(matchChildren(split).to(s.other))
+		s.startAll()
+		s.waitForReach(s.other, "snapshot.install.after")
+		s.waitForReach(s.other, "cutover.record.after")
+	}, withNodeOptions(func(options *node.Options) { options.GetDiskUtilization = func() float64 { return 1 } }))
 }
 
 func TestOfferOlderThanLogIsRefusedBeforeTransfer(t *testing.T) {
