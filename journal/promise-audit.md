@@ -131,3 +131,32 @@ Two tests changed. `TestChecksumFindsDamageOutsideRangeOfLinkCutChild` required 
 **Restarts** are not faster. With 900 idle shards on four nodes that share four cores, every shard took a write 4.1 s after a kill of all nodes and 3.6 s after a simulated reboot (`go test ./test/operations -v -run EveryShardServes -restart-shards 900` under `taskset`; one run, on a shared machine). The guess was elections and recovery, but they took 0.6 and 0.8 s. The rest is opening 2,700 stores. Opening 640 empty ones on one core cost 3.8 ms of CPU each, 46% of it in creating the files that Pebble writes at every open. Only opening a store read-only until its first flush would remove that. The 6 to 12 s of the audit, under load and after 900 splits, were not reproduced.
 
 Still open: a corrupt log needs an operator. A frozen leader together with a writer whose clock is slow can still move a TTL, by at most a second.
+
+## Review of the changes since 32f9acf
+
+A reading of the diff by a model that wrote none of it, on a shared machine. Each finding has a test that fails without its fix.
+
+| Finding | Effect | Test |
+|---|---|---|
+| An event loop checked for room in a stream's window, and `admit` then waited for room. A response could fill the window in between, and only that loop empties it | The loop hung permanently, with all its connections. One client that pipelined 1 MiB reads caused it within 4 s | `TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck` in `internal/server` |
+| `Export` relied on `Store.Freeze` to refuse a frozen parent. A cutover that is replayed after the children are durable never calls it | Under disk pressure, the parent's snapshot held the state after the cutover. Its receiver never applied the cutover, and so built no child. 360 random seeds missed this | `TestSnapshotOfRestartedFrozenParentPrecedesCutover` |
+| A loaded table's `dataEnd` was never set | A long scan read ahead past the end of the file, and finished through Pebble. Its rows were right | `TestLongScanReadsNoFurtherThanTheLastBlock` in `internal/tableindex` |
+
+Two tests had become less strict, and are restored:
+
+- `TestDeposedLeadersSnapshotDoesNotResetNewerLog` ended at the offer's new check, so removing the installation's check went unnoticed. An older sender's offer has no index and meets only the latter. The test now runs both ways.
+- `TestBackupIsConsistentWhileShardsSplitAndLeadersFail` compared records only after `restore --resume`, which would refill what the first restore had lost. It now compares after each.
+
+The other changed tests are as strict as before, for the behaviour that is now specified.
+
+**Rolling upgrade.** Three nodes of 32f9acf took 10,000 checked writes/s and were restarted on the new binary one by one: once by SIGTERM with the old client, once by SIGKILL with the new client and scans. Each run had five verified splits while versions were mixed, and two after. A third run moved a 280 MB replica five times among two old and three new nodes, so that a snapshot went in each of the four directions. No run had a failed request, an unknown outcome or a violation, and all replicas were equal. A build with the race detector reported nothing through a kill, a pause, a partition, a move and splits.
+
+**Read and found sound:**
+
+- A second appointment in one term. A snapshot can reset the parent's log to before the cutover, but the damage that precedes it abandons the pending children, and new ones are recovering.
+- The appointed leader's ReadIndex, which Raft answers at the cutover's index, because that entry is of the leader's term.
+- The ring overlay, the retry table's shared layers, the row cache's recorded hashes, and the table index's separators, virtual bounds and file numbers.
+- `Export` against a concurrent or failed flush, the names in a snapshot's rounds, and the scratch directory that now outlives the cutover.
+- The event loop's wake-ups and descriptor reuse, and the client's inline sends.
+
+Not reviewed: placement, the benchmark and the Spin model. By reading, untested and harmless to data: a leader may become quiescent while its clock gate holds writes for over a second.
