@@ -118,6 +118,19 @@ Disk-bound, p99 falls from 400 to 1,000 ms to near what this network gives witho
 
 Two CPU-bound runs of the commit before had 4.1 and 22.2 s; the second stayed at 19 to 29 ms.
 
+### On one machine
+
+Six local nodes, `--share-preload`, the shared disk, and other jobs at idle priority (load average 16 to 100). Every run passed the final scan.
+
+| Setup | Unsplit, p99 | Offered | `time_to_relief_seconds` |
+|---|---|---|---|
+| 2 cores, 256 MiB, load average about 17 | 55,000/s, 31 ms; 75,000/s, 58 ms | 82,500/s | 7.2, 5.2, 8.5 |
+| The same, load average 45 to 100 | 60,000/s, 28 ms | 82,500/s | 22.2, none, none |
+| The same, load average about 20 | | 112,500/s | 15.7, 5.8, none; none in three runs under heavier load |
+| 4 cores, `--disk-throttle 50MB`, 2 GiB | 65,000/s for 100 s, 22 ms; not searched higher | 97,500/s | 37.3, none, 0 |
+
+Two cores held no tested rate at 25 ms, so 82,500/s is at least 1.5 times their capacity. Disk-bound, both moves ended at 37, 39 and 37 s and no request failed; the run without relief stayed at 19 to 68 ms under a load average of 60 to 100. The throttle serves the log first, so memory tables absorbed the overload until the moves ended.
+
 ### Rejected
 
 - **Stop sending entries to the outgoing replica.** It frees the leader's disk at once, but the shard then commits on two replicas for the whole move, and one fault stops it for many seconds.
