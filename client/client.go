@@ -63,7 +63,8 @@ type Config struct {
 
 // Stats counts a Client's work since New.
 type Stats struct {
-	// RequestCount counts accepted requests, and AttemptCount the times they were sent.
+	// RequestCount counts accepted requests, and AttemptCount the times they
+	// were sent, plus the reads that probe for a new leader.
 	RequestCount, AttemptCount uint64
 	// WriteCount and WriteAttemptCount are the part of those that are writes.
 	WriteCount, WriteAttemptCount uint64

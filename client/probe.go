@@ -22,9 +22,6 @@ func (c *Client) isStalled(connection *connection, now time.Duration) bool {
 	return connection.unservedSince != 0 && now-connection.unservedSince >= c.getCheckInterval()
 }
 
-// getCheckInterval returns the time between two checks of an unanswered attempt.
-func (c *Client) getCheckInterval() time.Duration { return c.config.AttemptTimeout / 4 }
-
 // probeLeader starts at most one probe for each connection, shard and AttemptTimeout.
 func (c *Client) probeLeader(stalled *call, now time.Duration) {
 	connection, shard := stalled.connection, c.routes.Lookup(stalled.request.FirstKey()).GetShard().ShardID()
@@ -42,13 +39,13 @@ func (c *Client) probeLeader(stalled *call, now time.Duration) {
 	}, now)
 }
 
-// reviewStalledAttempts follows a new route or a probe's answer. An attempt
+// recheckStalledAttempts follows a new route or a probe's answer. An attempt
 // that stays may now belong to a child that has had no probe.
-func (c *Client) reviewStalledAttempts(now time.Duration) {
+func (c *Client) recheckStalledAttempts(now time.Duration) {
 	for _, call := range c.inFlight {
 		switch {
 		case call.suspect != nil || !c.isStalled(call.connection, now):
-		case c.claimMove(call, now):
+		case c.claimFailover(call, now):
 			c.abandonAttempt(call, now)
 		default:
 			c.probeLeader(call, now)
@@ -56,11 +53,11 @@ func (c *Client) reviewStalledAttempts(now time.Duration) {
 	}
 }
 
-// claimMove reports whether a stalled attempt leaves its node, and spends the
+// claimFailover reports whether a stalled attempt leaves its node, and spends the
 // budget for that. Leaving a deposed leader is free. Leaving a forwarder is not,
 // because the leader may hold the attempt, and it needs a better path: under
 // overload, clients that change forwarders only add to it.
-func (c *Client) claimMove(call *call, now time.Duration) bool {
+func (c *Client) claimFailover(call *call, now time.Duration) bool {
 	route := c.routes.Lookup(call.request.FirstKey())
 	switch leader := c.pool.getLeader(route); {
 	case leader == nil || leader == call.connection.node:

@@ -38,7 +38,7 @@ func TestBackupResumesWithFinishedPieces(t *testing.T) {
 		_, err = Create(t.Context(), &fakeCluster{id: "other"}, directory, true, new(Progress))
 		require.ErrorContains(t, err, "not of cluster other")
 
-		file, err := os.OpenFile(filepath.Join(directory, progressName), os.O_WRONLY|os.O_APPEND, fileMode)
+		file, err := os.OpenFile(filepath.Join(directory, progressFileName), os.O_WRONLY|os.O_APPEND, fileMode)
 		require.NoError(t, err)
 		_, err = file.WriteString(`{"file": "a torn li`)
 		require.NoError(t, errors.Join(err, file.Close()))

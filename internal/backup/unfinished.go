@@ -16,8 +16,8 @@ import (
 	"github.com/finchline/splitkv/internal/keys"
 )
 
-// progressName is a file of JSON lines: a progressHeader, then each finished Piece.
-const progressName = "progress.jsonl"
+// progressFileName is a file of JSON lines: a progressHeader, then each finished Piece.
+const progressFileName = "progress.jsonl"
 
 type progressHeader struct {
 	FormatVersion int       `json:"format_version"`
@@ -37,7 +37,7 @@ type unfinishedBackup struct {
 
 func openUnfinishedBackup(directory, clusterID string, resume bool) (*unfinishedBackup, error) {
 	b := &unfinishedBackup{directory: directory, header: progressHeader{formatVersion, clusterID, time.Now().UTC()}}
-	path := filepath.Join(directory, progressName)
+	path := filepath.Join(directory, progressFileName)
 	data, err := os.ReadFile(path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -73,7 +73,7 @@ func (b *unfinishedBackup) decodeProgress(data []byte, clusterID string) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	b.header = progressHeader{}
 	if err := decoder.Decode(&b.header); err != nil || b.header.FormatVersion != formatVersion {
-		return fmt.Errorf("%s in %s is not of format version %d", progressName, b.directory, formatVersion)
+		return fmt.Errorf("%s in %s is not of format version %d", progressFileName, b.directory, formatVersion)
 	}
 	if b.header.ClusterID != clusterID {
 		return fmt.Errorf("%s holds an unfinished backup of cluster %s, not of cluster %s: %w",

@@ -27,17 +27,17 @@ func (l *leader) recordPins() {
 func (l *leader) loadPins() {
 	for _, pin := range l.store.head.Pins {
 		l.controller.Pin(l.service.getElapsed(), placement.Pin{
-			Shard: ids.ShardID(pin.ShardId), Duration: min(l.getTimeLeft(pin), placement.PinDuration),
+			Shard: ids.ShardID(pin.ShardId), Duration: min(l.getRemainingDuration(pin), placement.PinDuration),
 		})
 	}
 }
 
 // dropExpiredPins takes effect with the next write of the head.
 func (l *leader) dropExpiredPins() {
-	l.store.head.Pins = slices.DeleteFunc(l.store.head.Pins, func(pin *directorypb.Pin) bool { return l.getTimeLeft(pin) <= 0 })
+	l.store.head.Pins = slices.DeleteFunc(l.store.head.Pins, func(pin *directorypb.Pin) bool { return l.getRemainingDuration(pin) <= 0 })
 }
 
-func (l *leader) getTimeLeft(pin *directorypb.Pin) time.Duration {
+func (l *leader) getRemainingDuration(pin *directorypb.Pin) time.Duration {
 	return time.Duration(pin.EndUnixSeconds)*time.Second - l.getUnixTime()
 }
 

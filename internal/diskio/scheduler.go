@@ -57,13 +57,13 @@ func NewScheduler(fs vfs.FS, maxBytesPerSecond int64) *Scheduler {
 // GetUtilization returns the share of the bandwidth that the log's present rate
 // needs, with its flushes and compactions. It is zero while the bandwidth is unknown.
 func (s *Scheduler) GetUtilization() float64 {
-	s.lock()
+	s.lockAndAdvance()
 	defer s.mu.Unlock()
 	return s.bandwidth.getUtilization()
 }
 
-// lock locks mu, and returns the time.
-func (s *Scheduler) lock() time.Duration {
+// lockAndAdvance locks mu, brings the bandwidth estimate up to date, and returns the time.
+func (s *Scheduler) lockAndAdvance() time.Duration {
 	s.mu.Lock()
 	now := time.Since(s.start)
 	s.bandwidth.advance(now)
@@ -79,7 +79,7 @@ func (s *Scheduler) reserveLocked(now time.Duration, byteCount int) time.Duratio
 }
 
 func (s *Scheduler) admitLog(byteCount int) {
-	now := s.lock()
+	now := s.lockAndAdvance()
 	s.bandwidth.current.logBytes += byteCount
 	delay := s.reserveLocked(now, byteCount)
 	if !s.bandwidth.isFixed {
@@ -107,7 +107,7 @@ func (s *Scheduler) admitCompaction(byteCount int) {
 
 // admitPiece waits until the first piece of byteCount may be written, and returns its size.
 func (s *Scheduler) admitPiece(byteCount int) int {
-	now := s.lock()
+	now := s.lockAndAdvance()
 	if rate := s.bandwidth.rate; rate > 0 {
 		byteCount = min(byteCount, max(int(rate*pieceDuration.Seconds()), minPieceBytes))
 	}
@@ -183,7 +183,7 @@ func (f *logFile) WriteAt(data []byte, offset int64) (int, error) {
 func (f *logFile) SyncData() error {
 	err := f.File.SyncData()
 	if s := f.scheduler; !f.writeTime.IsZero() {
-		s.lock()
+		s.lockAndAdvance()
 		s.bandwidth.observeLogLatency(time.Since(f.writeTime))
 		s.mu.Unlock()
 		f.writeTime = time.Time{}

@@ -36,8 +36,8 @@ func (p *gcPacer) update(bytesPerSecond, liveBytes uint64, coreCount int) bool {
 	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay),
 		float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
 	percent := max(defaultGCPercent, int(100*p.headroomBytes/float64(max(liveBytes, minHeapBytes))))
-	isSmall := liveBytes == p.liveBytes && 4*max(percent, p.percent) < 5*min(percent, p.percent)
-	if p.liveBytes = liveBytes; percent == p.percent || isSmall && percent != defaultGCPercent {
+	isMinorChange := liveBytes == p.liveBytes && 4*max(percent, p.percent) < 5*min(percent, p.percent)
+	if p.liveBytes = liveBytes; percent == p.percent || isMinorChange && percent != defaultGCPercent {
 		return false
 	}
 	p.percent = percent

@@ -15,7 +15,7 @@ const minOverlayCapacity = 16
 // Effects leave in the order in which they came, so they are numbered and kept
 // in a ring. Each hash chain runs from newer to older numbers, and ends at the
 // first released one. A release therefore needs no lookup and no deletion,
-// which took a fifth of the leader's ordered step with a map.
+// as it would in a map.
 type overlay struct {
 	seed maphash.Seed
 	// ring holds the effects numbered from first up to end, at their number

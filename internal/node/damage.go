@@ -41,15 +41,15 @@ func (s *replicaSet) announceDamage(record *statepb.Catalog) {
 	s.sendToMembers(record, &peerpb.ReplicaMessage{Absence: &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}})
 }
 
-// askToReleaseLog asks the leader of a damaged replica's shard to commit an
+// requestLogRelease asks the leader of a damaged replica's shard to commit an
 // entry. Until it has, the local log may be one of a write's only two copies.
 // The nonce is the log's last index, which ties the reply to this log.
-func (s *replicaSet) askToReleaseLog(record *statepb.Catalog) {
+func (s *replicaSet) requestLogRelease(record *statepb.Catalog) {
 	lastIndex := s.shared.Log.Group(record.Shard.ShardID()).LastEntry().Index
 	s.sendToMembers(record, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: uint64(lastIndex)}})
 }
 
-// releaseDamagedLog handles a reply to askToReleaseLog. An entry that committed
+// releaseDamagedLog handles a reply to requestLogRelease. An entry that committed
 // without the damaged replica shows that a quorum of others holds all earlier ones.
 func (s *replicaSet) releaseDamagedLog(shard ids.ShardID, reply *peerpb.RecoveryReply) {
 	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {

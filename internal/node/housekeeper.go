@@ -96,7 +96,7 @@ func (h *housekeeper) releaseLog() {
 			r.ReleaseLog(blocker.Through, retention)
 		} else if record := h.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED &&
 			retention != replica.RetainForAll {
-			h.node.replicas.askToReleaseLog(record)
+			h.node.replicas.requestLogRelease(record)
 			h.node.replicas.rewriteDamagedLog(blocker.Shard)
 		}
 	}

@@ -82,9 +82,8 @@ func (t *Tracker) finishConfirmations() {
 }
 
 func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
-	var confirmedLatest ids.Timestamp
-	var ok bool
-	if _, confirmedLatest, ok = t.boundTimeLocked(c.shard, c.since); ok {
+	_, confirmedLatest, ok := t.boundTimeLocked(c.shard, c.since)
+	if ok {
 		if _, latest, _ := t.boundTimeLocked(c.shard, 0); confirmedLatest.Sub(latest) <= ClockTolerance {
 			return true
 		}

@@ -21,6 +21,7 @@
 package placement
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -142,4 +143,12 @@ func (a Action) Command() *peerpb.Command {
 		command.Action = &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(a.To)}
 	}
 	return command
+}
+
+func (c *Cluster) findShard(id ids.ShardID) *Shard {
+	index, found := slices.BinarySearchFunc(c.Shards, id, func(s Shard, id ids.ShardID) int { return int(s.ShardID()) - int(id) })
+	if !found {
+		return nil
+	}
+	return &c.Shards[index]
 }

@@ -122,8 +122,8 @@ func (f *followers) tick() {
 	f.checkQuorum()
 }
 
-// removeSlow returns those of the followers that keep up about as well as the best.
-func (f *followers) removeSlow(followerIDs []ids.ReplicaID) []ids.ReplicaID {
+// excludeSlowFollowers returns those of the followers that keep up about as well as the best.
+func (f *followers) excludeSlowFollowers(followerIDs []ids.ReplicaID) []ids.ReplicaID {
 	leastLag := math.Inf(1)
 	for _, id := range followerIDs {
 		leastLag = min(leastLag, f.get(id).meanLag)

@@ -71,6 +71,12 @@ type LifeCycle interface {
 // isDiskFull reports whether the node must refuse client writes.
 func (s *Shared) isDiskFull() bool { return s.Host.GetDiskFreeBytes() < s.Config.DiskReserveBytes }
 
+// isDiskContended reports whether the node's flushes compete for bandwidth.
+func (s *Shared) isDiskContended() bool {
+	const contendedUtilization = 0.7
+	return s.Host.GetDiskUtilization() >= contendedUtilization
+}
+
 // Call is one client request. A replica ends it with exactly one call of
 // Respond or Reroute, from any task.
 type Call interface {

@@ -25,18 +25,12 @@ func (d *compactionDeferral) update(applied *appliedReport) {
 	}
 }
 
-// isDiskScarce reports whether the node's flushes compete for bandwidth.
-func (s *Shared) isDiskScarce() bool {
-	const scarceUtilization = 0.7
-	return s.Host.GetDiskUtilization() >= scarceUtilization
-}
-
 // isFlushDeferred reports whether the applier lets its memory table grow. A
 // follower that a learner is replacing would flush rows only to delete them, and
-// take a scarce disk from the node's other shards. It still logs and applies
+// take a contended disk from the node's other shards. It still logs and applies
 // every entry, and flushes as usual once its backlog reaches the limit.
 func (a *applier) isFlushDeferred() bool {
 	learner := findRole(a.Shard, pb.Replica_ROLE_LEARNER)
 	return learner != nil && ids.ReplicaID(learner.ReplacesReplicaId) == a.replica.id && !a.replica.View().IsLeader &&
-		a.store.Pressure() < 1 && a.shared.isDiskScarce()
+		a.store.Pressure() < 1 && a.shared.isDiskContended()
 }

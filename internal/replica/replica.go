@@ -68,7 +68,7 @@ type Options struct {
 	Store *storage.Store
 	// State is the state of Store.
 	State *State
-	// FirstLeader, for a new group, is the member that campaigns at once.
+	// FirstLeader, for a new group, is the member that leads or campaigns at once.
 	FirstLeader ids.ReplicaID
 	// IsAppointed lets FirstLeader lead without an election; see appointment.go.
 	IsAppointed bool

@@ -38,7 +38,7 @@ func (s *snapshotSource) WriteCheckpoint(directory string, memory vfs.FS, done f
 		// An export costs memory, and CPU for rows that are flushed later anyway.
 		// A frozen parent sends only its files, so that the receiver applies the cutover.
 		var export *storage.Export
-		if memory != nil && !a.isFrozen() && (s.store.Pressure() > 0 || a.shared.isDiskScarce()) {
+		if memory != nil && !a.isFrozen() && (s.store.Pressure() > 0 || a.shared.isDiskContended()) {
 			export = s.store.Export(a.encode(a.retries.Encode()))
 		}
 		index := a.Entry.Index

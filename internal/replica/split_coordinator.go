@@ -258,7 +258,7 @@ func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) *statepb.SplitCo
 	}
 	second := first
 	others := slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first })
-	if others = l.followers.removeSlow(others); len(others) > 0 {
+	if others = l.followers.excludeSlowFollowers(others); len(others) > 0 {
 		second = others[l.shared.Runtime.Uint64()%uint64(len(others))]
 	}
 	if share, ok := l.load.sampler.GetLeftShare(record.Key); ok && share < 0.5 {

@@ -5,6 +5,9 @@
 // KV frame connections all reach Node.Execute. Every method needs a role, and a
 // method without an entry in the access table is refused.
 //
+// Frame connections run on event loops (see package eventloop), which merge the
+// requests of many connections into one batch. A gRPC stream has two goroutines.
+//
 // A client cannot exhaust the node's memory through one connection: a stream
 // stops reading at its limits of requests and bytes in flight, which TCP turns
 // into back-pressure.

@@ -44,15 +44,16 @@ func (s *Store) postAfterFlushes(flushCount int, task func()) {
 	s.PostIO(func() { s.postAfterFlushes(flushCount-1, task) })
 }
 
-// WriteCheckpoint is the blocking form of Checkpoint, for a task on the I/O
-// queue. If spans is set, it omits the files that have no row in spans.
+// WriteCheckpoint is the blocking form of Checkpoint, and waits for no flush.
+// Only on the I/O queue is its result sure to be at DurableIndex. If spans is
+// set, it omits the files that have no row in spans.
 func (s *Store) WriteCheckpoint(directory string, spans []keys.Span) error {
 	var included []pebble.CheckpointSpan
 	for _, span := range spans {
 		included = append(included, pebble.CheckpointSpan(span))
 	}
 	if spans != nil {
-		included = append(included, pebble.CheckpointSpan{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())})
+		included = append(included, pebble.CheckpointSpan(stateSpan))
 	}
 	return s.withDB(func() error {
 		s.engine.options.Runtime.Reach("checkpoint.before")

@@ -14,6 +14,9 @@ import (
 // rowSpan holds every key that an effect may write.
 var rowSpan = keys.Span{Start: []byte{0}, End: keys.StateKey()}
 
+// stateSpan holds only the state row.
+var stateSpan = keys.Span{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())}
+
 // AppendEffect appends a write of key to effects. The value is valueHeader
 // followed by valueBody, and an empty value deletes the key.
 func AppendEffect(effects, key, valueHeader, valueBody []byte) []byte {

@@ -21,7 +21,7 @@ const unflushedPrefix = "unflushed-"
 var ErrExportOvertaken = errors.New("a later flush overtook the export")
 
 // Export is the state of a store at one mark, to be copied without a flush.
-// An overloaded disk may be half a minute behind with its flushes.
+// On an overloaded disk, a flush may wait for many seconds.
 type Export struct {
 	store  *Store
 	record stateRecord
@@ -41,7 +41,7 @@ func (s *Store) Export(state []byte) *Export {
 	}
 	return &Export{
 		store: s, record: stateRecord{s.mark, bytes.Clone(state)}, spans: s.spans,
-		views:          append([]memtable.View{s.activeView}, s.sealedView...),
+		views:          s.appendViewsLocked(nil),
 		maxIngestCount: s.files.ingestCount + uint64(len(s.sealed)),
 	}
 }
@@ -79,11 +79,7 @@ func (e *Export) Write(directory string, memory vfs.FS) error {
 			}
 		}
 	}
-	writer, err := s.engine.newTableWriter(memory, unflushedPrefix+"state")
-	if err != nil {
-		return err
-	}
-	return errors.Join(writer.Add(keys.StateKey(), e.record.encode()), writer.Close())
+	return s.engine.writeStateFile(memory, unflushedPrefix+"state", e.record)
 }
 
 // OpenExport is like Open, but first ingests the files of an Export's memory tables, if directory has any.

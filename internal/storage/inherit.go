@@ -36,7 +36,7 @@ func (s *Store) Freeze() *Handover {
 	handover := &Handover{
 		parent:    s,
 		mark:      s.mark,
-		views:     append([]memtable.View{s.activeView}, s.sealedView...),
+		views:     s.appendViewsLocked(nil),
 		byteCount: s.memoryBytes.Load(),
 		namespace: s.namespace,
 	}

@@ -28,7 +28,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 		return nil, ErrClosed
 	}
 	snapshot.mark, snapshot.files, snapshot.namespace, snapshot.spans = s.mark, s.files, s.namespace, s.spans
-	snapshot.views = append(append(snapshot.viewArray[:0], s.activeView), s.sealedView...)
+	snapshot.views = s.appendViewsLocked(snapshot.viewArray[:0])
 	s.files.referenceCount.Add(1)
 	return snapshot, nil
 }

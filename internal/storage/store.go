@@ -29,9 +29,9 @@ type Hooks struct {
 	OnCorruption func(error)
 }
 
-// Store holds one replica's rows. Apply, NeedsSeal, Seal and Freeze form the
-// writer, which has one caller at a time and never blocks. Other methods may
-// be called from any task, unless they say otherwise.
+// Store holds one replica's rows. Apply, NeedsSeal, Seal, Export and Freeze
+// form the writer, which has one caller at a time and never blocks. Other
+// methods may be called from any task, unless they say otherwise.
 type Store struct {
 	engine      *Engine
 	directory   string
@@ -90,8 +90,9 @@ type sealedTables struct {
 	isInherited bool
 }
 
-// SetHooks puts the store into service, and must be called once. It reports at once the events that the store
-// had before the call: corruption, and the first flush of a split's child.
+// SetHooks puts the store into service, and must be called once. It reports
+// at once the events that the store had before the call: corruption, and the
+// first flush of a split's child.
 func (s *Store) SetHooks(hooks Hooks) {
 	s.mu.Lock()
 	s.hooks = hooks
@@ -199,6 +200,11 @@ func (s *Store) setSealedLocked(sealed []*sealedTables) {
 	for _, tables := range slices.Backward(sealed) {
 		s.sealedView = append(s.sealedView, tables.views...)
 	}
+}
+
+// appendViewsLocked appends the views of all memory tables, newest first.
+func (s *Store) appendViewsLocked(views []memtable.View) []memtable.View {
+	return append(append(views, s.activeView), s.sealedView...)
 }
 
 // freezeLocked stops flushes and cache fills, permanently.

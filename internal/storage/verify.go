@@ -63,7 +63,7 @@ func readReachableBlocks(reader *sstable.Reader, spans []keys.Span) error {
 		}
 		buffer.Release()
 	}
-	for _, span := range append(slices.Clip(spans), keys.Span{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())}) {
+	for _, span := range append(slices.Clip(spans), stateSpan) {
 		iterator, err := reader.NewIter(sstable.NoTransforms, span.Start, span.End, sstable.AssertNoBlobHandles)
 		if err != nil {
 			return err

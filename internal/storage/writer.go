@@ -46,11 +46,15 @@ func (w *TableWriter) Close() error { return w.table.Close() }
 
 func (s *Store) writeStateTable(record stateRecord) (path string, err error) {
 	path = s.makeTemporaryPath("state")
-	writer, err := s.engine.NewTableWriter(path)
+	return path, s.engine.writeStateFile(s.engine.fs, path, record)
+}
+
+func (e *Engine) writeStateFile(fs vfs.FS, path string, record stateRecord) error {
+	writer, err := e.newTableWriter(fs, path)
 	if err != nil {
-		return "", err
+		return err
 	}
-	return path, errors.Join(writer.Add(keys.StateKey(), record.encode()), writer.Close())
+	return errors.Join(writer.Add(keys.StateKey(), record.encode()), writer.Close())
 }
 
 // tableFile implements objstorage.Writable.

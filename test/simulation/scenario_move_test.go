@@ -9,9 +9,9 @@ import (
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
-// runWithBothDisks runs script with disks whose bandwidth is scarce, and ample.
-func runWithBothDisks(t *testing.T, script func(s *scenario, isScarce bool), configure func(*node.Options)) {
-	for name, utilization := range map[string]float64{"scarce": 1, "ample": 0} {
+// runWithBothDisks runs script with disks that are contended, and idle.
+func runWithBothDisks(t *testing.T, script func(s *scenario, isContended bool), configure func(*node.Options)) {
+	for name, utilization := range map[string]float64{"contended": 1, "idle": 0} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) { script(s, utilization > 0) }, withNodeCount(4), withNodeOptions(func(o *node.Options) {
 				o.GetDiskUtilization = func() float64 { return utilization }
@@ -22,7 +22,7 @@ func runWithBothDisks(t *testing.T, script func(s *scenario, isScarce bool), con
 }
 
 func TestSlowMoveCatchesUpWithRoundsOfFiles(t *testing.T) {
-	runWithBothDisks(t, func(s *scenario, isScarce bool) {
+	runWithBothDisks(t, func(s *scenario, isContended bool) {
 		s.StartWorkload()
 		s.RunFor(time.Minute)
 		var last *peerpb.SnapshotOffer
@@ -35,13 +35,13 @@ func TestSlowMoveCatchesUpWithRoundsOfFiles(t *testing.T) {
 		})
 		s.moveReplica(s.parentID, s.other, s.spare)
 		s.GreaterOrEqual(last.Round, uint32(3))
-		s.Equal(isScarce, strings.HasPrefix(last.Files[len(last.Files)-1].Name, "unflushed-"))
+		s.Equal(isContended, strings.HasPrefix(last.Files[len(last.Files)-1].Name, "unflushed-"))
 		s.Len(transferIDs, 1)
 	}, func(o *node.Options) { o.Config.SnapshotBytesPerSecond = 64 << 10 })
 }
 
-func TestOutgoingReplicaDefersFlushesOnlyOnScarceDisk(t *testing.T) {
-	runWithBothDisks(t, func(s *scenario, isScarce bool) {
+func TestOutgoingReplicaDefersFlushesOnlyOnContendedDisk(t *testing.T) {
+	runWithBothDisks(t, func(s *scenario, isContended bool) {
 		s.StartWorkload()
 		snapshots := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot != nil })
 		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
@@ -50,7 +50,7 @@ func TestOutgoingReplicaDefersFlushesOnlyOnScarceDisk(t *testing.T) {
 		s.WaitUntil("the staying follower flushes", func() bool { return countFlushes(s.follower) >= stayingCount+20 })
 		outgoingCount = countFlushes(s.other) - outgoingCount
 		s.Positive(outgoingCount)
-		s.Equal(isScarce, outgoingCount < 12, "the outgoing replica flushed %d times", outgoingCount)
+		s.Equal(isContended, outgoingCount < 12, "the outgoing replica flushed %d times", outgoingCount)
 
 		// It is still a voter that can serve a majority, or lead.
 		s.leader.Kill()

@@ -1,0 +1,100 @@
+package storage
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/finchline/splitkv/internal/tableindex"
+)
+
+// minPreloadedTables is the size of a large store's files, in multiples of Options.TableBytes.
+const minPreloadedTables = 2
+
+// renewIndex replaces the table index of a store that has one, so that the
+// files which compactions have deleted get closed. A large store keeps its
+// index loaded even without reads, because loading it would stall a new leader.
+func (s *Store) renewIndex() {
+	isLarge := s.FileBytes() >= minPreloadedTables*s.engine.options.TableBytes
+	s.mu.Lock()
+	// While an ingestion is unpublished, its flush calls renewIndex later.
+	if s.lastIndex == nil && !isLarge || s.onClosed != nil || s.files.ingestCount != s.ingestCount {
+		s.mu.Unlock()
+		return
+	}
+	previous := s.publishFilesLocked(s.files.generation)
+	files := s.files
+	files.referenceCount.Add(1)
+	s.mu.Unlock()
+	if index := files.getIndex(); index != nil {
+		index.Preload(func() {})
+	}
+	files.releaseBlocking()
+	previous.releaseBlocking()
+}
+
+// LoadTableIndex prepares fast reads of all current files in the background,
+// and then calls done. Without it, the first read of a file prepares it.
+func (s *Store) LoadTableIndex(done func()) error {
+	snapshot, err := s.Snapshot()
+	if err != nil {
+		return err
+	}
+	defer snapshot.files.releaseBlocking()
+	if index := snapshot.files.getIndex(); index != nil {
+		index.Preload(done)
+	} else {
+		done()
+	}
+	return nil
+}
+
+func (f *fileSet) getIndex() *tableindex.Index {
+	f.indexOnce.Do(f.buildIndex)
+	return f.index
+}
+
+func (f *fileSet) buildIndex() {
+	s := f.store
+	levels, err := s.db.SSTables()
+	s.mu.Lock()
+	isCurrent := s.ingestCount == f.ingestCount
+	s.mu.Unlock()
+	if err != nil || !isCurrent {
+		return
+	}
+	for level := range levels {
+		// Each flush adds a table that holds only the state.
+		levels[level] = slices.DeleteFunc(levels[level], func(info pebble.SSTableInfo) bool {
+			return !rowSpan.Contains(info.Smallest.UserKey)
+		})
+	}
+	previous := s.acquireLastIndex()
+	if previous != nil {
+		defer previous.Release()
+	}
+	f.index = s.engine.tableLoader.NewIndex(s.directory, levels, previous)
+	f.index.Acquire()
+	s.replaceLastIndex(f.index)
+}
+
+// replaceLastIndex takes over a reference to index, which may be nil. The last
+// index keeps tables loaded from one fileSet to the next.
+func (s *Store) replaceLastIndex(index *tableindex.Index) {
+	s.mu.Lock()
+	index, s.lastIndex = s.lastIndex, index
+	s.mu.Unlock()
+	if index != nil {
+		index.Release()
+	}
+}
+
+// acquireLastIndex returns nil if the store has no table index.
+func (s *Store) acquireLastIndex() *tableindex.Index {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.lastIndex != nil {
+		s.lastIndex.Acquire()
+	}
+	return s.lastIndex
+}
