@@ -107,13 +107,13 @@ func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 // An event loop is both the reader and the writer, so it would wait for itself.
 func TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck(t *testing.T) {
 	w := newWindow(&histogram.Durations{}, func() {})
-	earlier := w.admit(make([]*pb.Request, 1))
+	earlier := w.admit([]*pb.Request{{}})
 	require.False(t, w.isFull())
 	earlier.Respond(&pb.Response{Records: []*pb.Record{{Value: make([]byte, maxWindowBytes)}}})
 	require.True(t, w.isFull())
 
 	var admitted atomic.Pointer[admission]
-	go func() { admitted.Store(w.admit(make([]*pb.Request, 1))) }()
+	go func() { admitted.Store(w.admit([]*pb.Request{{}})) }()
 	waitUntil(t, func() bool { return admitted.Load() != nil })
 }
 
