@@ -124,4 +124,4 @@ With 5,000 clients, a batch holds one request, and the profile was mostly the sc
 sender yielded before each batch to gather more, which there only wakes a thread. Yielding only with more than two calls
 in flight changed the driver's CPU per request from 59.8, 59.7 and 98.1 us to 59.0, 52.8 and 55.2 us (alternating runs, 8
 cores, 40,000/s; the 98.1 was the starved run above). The gain is small and near the noise. Writing from the caller's
-goroutine would remove the wake-up altogether, but `Submit` could then block; it was not tried.
+goroutine would remove the wake-up altogether, but `Submit` could then block. It was built later, for small writes on an idle connection, which cannot block (`client/sender.go`).

@@ -108,7 +108,7 @@ second's p99, in ms. The three nodes share one disk.
 No request failed, and each split waited about 2 s for the follower and then left it. A stopped follower
 does not move p99, but its catch-up did in the quietest run: in a trace it wrote 63 MB in 100 ms, and the
 leader's syncs on the same disk took 9 ms instead of 4. The other differences are within this machine's noise.
-Pacing the catch-up was not tried; it should first be measured on separate disks.
+The catch-up was paced later, after measurements on separate disks ([disk-scheduling.md](disk-scheduling.md)).
 
 A follower counts as current up to 100 ms behind, so a slow one could be named a child's
 leader. The leader now averages each follower's lag, and skips one with over twice the other's.

@@ -46,8 +46,9 @@ encoding it once and copying it three times took 7.8 to 8.1 ms in a benchmark on
 busy machine. Without the sort and with one allocation for all clients it took
 5.5 to 6.1 ms (`a6cb602`). But snapshots carry those bytes, so a simulation no
 longer replayed exactly, and the sort is back; the machine was then too busy to
-show what the allocation gains alone. The table is the largest piece of the pause
-that is left. It is now shared copy-on-write (`cutover.md`).
+show what the allocation gains alone. The table was the largest piece of the pause
+that was left. It is now shared copy-on-write, and the children hold no election
+([cutover.md](cutover.md)).
 
 Two stalls near the cutover had nothing to do with the protocol. See
 `write-path.md` for the descriptor table and the deleted log segments.
@@ -72,7 +73,7 @@ arrival can deadlock.
 
 One trap: the route table shows a parent as superseded as soon as any one node has
 applied C. Deleting on that evidence could leave the children without a majority
-for good. Only routes that have had a leader count.
+for good. Only routes with a term count, and a child's route has none until an entry commits.
 
 ## A case that the design missed
 

@@ -93,7 +93,9 @@ On 24 cores of a shared machine, at load averages of 70 to 160. No run was repea
 | `bench onsale` at 60,000 writes/s with four faults, link and copy | On 8 cores: no violation; 40,113 and 31,974 requests refused as overloaded; longest pause 1.30 s | On 16 cores: no violation, no failed or unknown request, 1.7 million writes each; longest pause 1.06 s |
 | Fresh simulation seeds, in eight ranges 2,000 apart | 3,375 from 50,001 | 2,325 from 70,001 |
 
-### Still open
+### Open at the end of this audit
+
+[The open weaknesses, afterwards](#the-open-weaknesses-afterwards) says which were fixed since.
 
 - The 2 s pause has little slack on a busy machine: one partition of a leader took 1.94 s, and the other seven of its series 1.01 to 1.04 s. The cause was not isolated.
 - No history of real processes here checks the loss of unsynced writes, a failed fsync, a full disk or a wrong clock. The simulation does, without Pebble's compactions. No history checks an idempotency key in the last 3 of its 10 minutes.

@@ -53,7 +53,7 @@ A leader's failure can still fail requests as `OVERLOADED`: none in 14 of 24 pow
 
 The runs are not equal. Only 24 of the 34 drivers left a result in the second, so its load may have been 30% lower, and its shards held less data. An idle cluster was repaired in 45 s.
 
-In both loaded runs the system shard still changed its leader once during the repair, and the new leader waited another 30 s. Moves are paced for each node, so a machine with ten nodes runs 80 at once, and over 4,000 began within 6 s. [placement.md](placement.md) has the pacing by machine that followed, and two causes of such a change.
+In both loaded runs the system shard still changed its leader once during the repair, and the new leader waited another 30 s. Moves were paced only for each node, so a machine with ten nodes ran 80 at once, and over 4,000 began within 6 s. [placement.md](placement.md) has the pacing by machine that followed, and two causes of such a change.
 
 ## Smaller faults
 

@@ -99,8 +99,8 @@ The first three were never on main.
 ## Not tried
 
 Reading a batch's rows in key order, decoding requests into one slab, and separating
-values from keys in the tables. The last is the only one that could close the gap to
-25 us.
+values from keys in the tables. The last seemed the only one that could close the gap to
+25 us; [compaction.md](compaction.md) says why it was not built.
 
 ## Where it stands
 

@@ -62,7 +62,7 @@ func (s *replicaSet) StartChild(options replica.Options) {
 		options.Store.Close(s.beginTaskLocked())
 		return
 	}
-	// A child that is rebuilt after a restart has had its first election.
+	// A child that is rebuilt after a restart may have had an election already.
 	if s.shared.Log.Group(shard).HardState().Term > options.State.Entry.Term {
 		options.FirstLeader = 0
 	}

@@ -34,7 +34,7 @@ type replicaSet struct {
 	// changing holds the shards whose replica is being created or destroyed.
 	changing map[ids.ShardID]bool
 	// parked holds early messages for children that are about to start, so that
-	// a child's first election does not wait for a timeout.
+	// a child's first entry or election does not wait for a timeout.
 	parked      []parkedMessage
 	parkedBytes int
 	// taskCount counts the work on stores that close must wait for.

@@ -1415,7 +1415,8 @@ type SnapshotOffer struct {
 	// Zero if the sender does not lead. The snapshot can then only create a replica.
 	LeaderTerm uint64          `protobuf:"varint,4,opt,name=leader_term,json=leaderTerm,proto3" json:"leader_term,omitempty"`
 	Files      []*SnapshotFile `protobuf:"bytes,5,rep,name=files,proto3" json:"files,omitempty"`
-	// The log index of the store that files hold. Zero in an offer without files.
+	// The log index of the store that files hold; in a provisional offer, the
+	// index that the last round is expected to reach. Zero in an offer without files.
 	Index uint64 `protobuf:"varint,6,opt,name=index,proto3" json:"index,omitempty"`
 	// Each round's files extend the list of the round before. A file replaces an earlier one of its name.
 	Round uint32 `protobuf:"varint,7,opt,name=round,proto3" json:"round,omitempty"`

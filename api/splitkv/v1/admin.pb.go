@@ -163,7 +163,7 @@ type NodeLoad struct {
 	ReplicaCount    uint32  `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount     uint32  `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
 	// The fraction of the disk's write bandwidth that the present rate of writes
-	// needs. 0 until background writes have stalled the log.
+	// needs. 0 while the bandwidth is unknown, as until background writes stall the log.
 	DiskUtilization float64 `protobuf:"fixed64,7,opt,name=disk_utilization,json=diskUtilization,proto3" json:"disk_utilization,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
