@@ -136,12 +136,14 @@ Still open: a corrupt log needs an operator. A frozen leader together with a wri
 
 ## Review of the changes since 32f9acf
 
-A reading of the diff by a model that wrote none of it, on a shared machine. Each finding has a test that fails without its fix.
+A review of the diff by models that wrote none of it, on a shared machine. Each finding has a test that fails without its fix.
 
 | Finding | Effect | Test |
 |---|---|---|
 | An event loop checked for room in a stream's window, and `admit` then waited for room. A response could fill the window in between, and only that loop empties it | The loop hung permanently, with all its connections. One client that pipelined 1 MiB reads caused it within 4 s | `TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck` in `internal/server` |
 | `Export` relied on `Store.Freeze` to refuse a frozen parent. A cutover that is replayed after the children are durable never calls it | Under disk pressure, the parent's snapshot held the state after the cutover. Its receiver never applied the cutover, and so built no child. 360 random seeds missed this | `TestSnapshotOfRestartedFrozenParentPrecedesCutover` |
+| A confirmation of the time that timed out ended the clock gate's doubt | A leader that had been frozen, and got no reply to its pings for 3 s, served the waiting reads by its own clock, and so an expired record | `TestFailedTimeConfirmationServesNoExpiredRecord` |
+| A leader counted as idle while its clock gate held writes | After 1 s it stopped its heartbeats and timeouts, and then admitted those writes | `TestLeaderIsNotQuiescentWhileWriteWaitsForClocks` |
 | A loaded table's `dataEnd` was never set | A long scan read ahead past the end of the file, and finished through Pebble. Its rows were right | `TestLongScanReadsNoFurtherThanTheLastBlock` in `internal/tableindex` |
 
 Two tests had become less strict, and are restored:
@@ -161,4 +163,4 @@ The other changed tests are as strict as before, for the behaviour that is now s
 - `Export` against a concurrent or failed flush, the names in a snapshot's rounds, and the scratch directory that now outlives the cutover.
 - The event loop's wake-ups and descriptor reuse, and the client's inline sends.
 
-Not reviewed: placement, the benchmark and the Spin model. By reading, untested and harmless to data: a leader may become quiescent while its clock gate holds writes for over a second.
+Not reviewed: the benchmark and the Spin model. If a frozen leader suspects both followers and then hears from only one, a read can still find an expired record until the other answers; that is the documented case of one wrong clock and one silent replica.

@@ -73,6 +73,8 @@ func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
 // isInDoubt reports whether reads must wait.
 func (g *clockGate) isInDoubt() bool { return g.isCheckingDoubt || g.hasNewDoubt }
 
+func (g *clockGate) isEmpty() bool { return len(g.checking)+len(g.waiting.calls) == 0 }
+
 func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 	if l := g.leader; l.now-g.boundsTime > boundsLifetime || g.latest == 0 {
 		g.earliest, g.latest, _ = l.shared.Peers.BoundTime(l.replica.applied.Shard)
@@ -92,6 +94,11 @@ func (g *clockGate) advance() {
 		l.replica.post(func() {
 			calls := g.checking
 			g.checking, l.now = nil, l.shared.Runtime.Elapsed()
+			if !isConfirmed && g.isCheckingDoubt {
+				// Only a confirmation ends the doubt, so the waiting reads cannot be served.
+				g.hasNewDoubt = true
+				l.reads.rejectReady()
+			}
 			g.isConfirming, g.isCheckingDoubt = false, false
 			if !isConfirmed {
 				l.reject(stalled, calls...)

@@ -201,7 +201,8 @@ func (l *leader) isIdle() bool {
 	applied := &l.replica.applied
 	return applied.Entry.Index == l.group.lastIndex && len(l.controls) == 0 &&
 		!split.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
-		l.writes.isEmpty() && l.reads.isEmpty() && l.transfer.target == 0 && l.followers.areSettled()
+		l.clockGate.isEmpty() && l.writes.isEmpty() && l.reads.isEmpty() &&
+		l.transfer.target == 0 && l.followers.areSettled()
 }
 
 func (l *leader) close() {

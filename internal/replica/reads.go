@@ -255,6 +255,12 @@ func (p *readPipeline) expire() {
 	}
 }
 
+// rejectReady ends the confirmed reads that no task has taken.
+func (p *readPipeline) rejectReady() {
+	p.leader.reject(stalled, p.ready...)
+	p.ready = nil
+}
+
 // removeCalls passes every call that no task holds to end.
 func (p *readPipeline) removeCalls(end func([]Call)) {
 	end(p.ready)

@@ -271,3 +271,38 @@ func TestLeaderFrozenWithItsClocksServesNoExpiredRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestFailedTimeConfirmationServesNoExpiredRecord(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const ttl = 10 * time.Second
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", ttl))
+		preVotes := s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote))
+		defer preVotes.Release()
+		resume := s.leader.Freeze()
+		s.RunFor(ttl + 2*maxExpiryDelay)
+		replies := s.Network.Drop(func(p *Packet) bool { return p.To == s.leader && p.Message.Ping.GetIsReply() })
+		first := s.sendOnce(s.leader, NewGet(seatKey))
+		resume()
+		s.Equal(pb.Outcome_OUTCOME_REJECTED, s.waitForResponse(first).Outcome)
+
+		second := s.sendOnce(s.leader, NewGet(seatKey))
+		s.requireUndecided(second, 500*time.Millisecond)
+		// Both followers are now suspected. The first to answer cannot outvote a wrong clock alone.
+		s.leader.SetClockOffset(0)
+		replies.Release()
+		s.Zero(s.executeThrough(s.leader, NewGet(seatKey)).Records[0].Version)
+	})
+}
+
+func TestLeaderIsNotQuiescentWhileWriteWaitsForClocks(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeOnce(s.leader, NewPut(leftKey, "1"))
+		replies := s.Network.Hold(func(p *Packet) bool { return p.To == s.leader && p.Message.Ping.GetIsReply() })
+		write := s.sendOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
+		s.forgetPackets()
+		s.requireUndecided(write, 1400*time.Millisecond)
+		s.Nil(s.findPacket(matchShards(s.parentID).and(func(p *Packet) bool { return p.Message.Replica.GetRaft().GetQuiesce() })))
+		replies.Release()
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+	})
+}
