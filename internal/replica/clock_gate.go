@@ -28,18 +28,18 @@ type clockGate struct {
 	checking []Call
 	waiting  admissionQueue
 	// A follower's clock has disagreed before the running confirmation started, or after.
-	isCheckingDoubt, hasNewDoubt bool
-	isConfirming                 bool
-	// hasSeenTimer covers the records with a TTL that have not been applied yet.
-	hasSeenTimer bool
+	isCheckingDisagreement, hasNewDisagreement bool
+	isConfirming                               bool
+	// hasSeenTTL covers the records with a TTL that have not been applied yet.
+	hasSeenTTL bool
 
 	// earliest and latest bound the time at boundsTime. Both are zero if it is unknown.
 	earliest, latest ids.Timestamp
 	boundsTime       time.Duration
 }
 
-// hold reports whether the gate has taken call, which is a write.
-func (g *clockGate) hold(call Call) bool {
+// holdWrite reports whether the gate has taken call, which is a write.
+func (g *clockGate) holdWrite(call Call) bool {
 	l, request := g.leader, call.Request()
 	if !g.dependsOnTime(request.Txn) || g.agreesWith(ids.Timestamp(request.WriteID().GetSentMicros())) {
 		return false
@@ -51,27 +51,27 @@ func (g *clockGate) hold(call Call) bool {
 	return true
 }
 
-// dependsOnTime reports whether txn starts a timer, or may read a record that has one.
+// dependsOnTime reports whether txn sets a TTL, or may read a record that has one.
 func (g *clockGate) dependsOnTime(txn *pb.TxnRequest) bool {
-	startsTimer, readsRecord := len(txn.GetIdempotencyKey()) > 0, len(txn.GetConditions()) > 0
+	setsTTL, readsRecord := len(txn.GetIdempotencyKey()) > 0, len(txn.GetConditions()) > 0
 	for _, mutation := range txn.GetMutations() {
-		startsTimer = startsTimer || mutation.TtlMs != 0
+		setsTTL = setsTTL || mutation.TtlMs != 0
 		readsRecord = readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
 	}
-	g.hasSeenTimer = g.hasSeenTimer || startsTimer
+	g.hasSeenTTL = g.hasSeenTTL || setsTTL
 	l := g.leader
-	return startsTimer || readsRecord && (g.hasSeenTimer || l.evaluator == nil || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
+	return setsTTL || readsRecord && (g.hasSeenTTL || l.evaluator == nil || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
 }
 
 // observeClock takes the wall clock in a member's message, or zero if it has none.
 func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
-	if l := g.leader; wall != 0 && !g.isInDoubt() {
-		g.hasNewDoubt = l.shared.Peers.NeedsConfirmation(l.replica.applied.Shard, l.group.findNode(sender), wall)
+	if l := g.leader; wall != 0 && !g.hasDisagreement() {
+		g.hasNewDisagreement = l.shared.Peers.NeedsConfirmation(l.replica.applied.Shard, l.group.findNode(sender), wall)
 	}
 }
 
-// isInDoubt reports whether reads must wait.
-func (g *clockGate) isInDoubt() bool { return g.isCheckingDoubt || g.hasNewDoubt }
+// hasDisagreement reports whether reads must wait for a confirmation.
+func (g *clockGate) hasDisagreement() bool { return g.isCheckingDisagreement || g.hasNewDisagreement }
 
 func (g *clockGate) isEmpty() bool { return len(g.checking)+len(g.waiting.calls) == 0 }
 
@@ -84,28 +84,28 @@ func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 }
 
 func (g *clockGate) advance() {
-	if g.isConfirming || len(g.waiting.calls) == 0 && !g.hasNewDoubt {
+	if g.isConfirming || len(g.waiting.calls) == 0 && !g.hasNewDisagreement {
 		return
 	}
 	l := g.leader
 	g.checking, g.isConfirming = g.waiting.popAll(), true
-	g.isCheckingDoubt, g.hasNewDoubt = g.hasNewDoubt, false
+	g.isCheckingDisagreement, g.hasNewDisagreement = g.hasNewDisagreement, false
 	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(isConfirmed bool) {
 		l.replica.post(func() {
 			calls := g.checking
 			g.checking, l.now = nil, l.shared.Runtime.Elapsed()
-			if !isConfirmed && g.isCheckingDoubt {
-				// Only a confirmation ends the doubt, so the waiting reads cannot be served.
-				g.hasNewDoubt = true
+			if !isConfirmed && g.isCheckingDisagreement {
+				// Only a confirmation ends the disagreement, so the waiting reads cannot be served.
+				g.hasNewDisagreement = true
 				l.reads.rejectReady()
 			}
-			g.isConfirming, g.isCheckingDoubt = false, false
+			g.isConfirming, g.isCheckingDisagreement = false, false
 			if !isConfirmed {
 				l.reject(stalled, calls...)
 				return
 			}
 			for _, call := range calls {
-				l.writes.admit(call, false)
+				l.writes.admit(call)
 			}
 		})
 	})

@@ -93,10 +93,13 @@ func (l *leader) admit(calls []Call) {
 	for _, call := range calls {
 		request := call.Request()
 		l.load.sampler.Observe(request.FirstKey(), l.now)
-		if !request.IsWrite() {
+		switch {
+		case !request.IsWrite():
 			l.reads.admit(call)
-		} else if isDiskFull || !l.clockGate.hold(call) {
-			l.writes.admit(call, isDiskFull)
+		case isDiskFull:
+			l.reject(diskFull, call)
+		case !l.clockGate.holdWrite(call):
+			l.writes.admit(call)
 		}
 	}
 }

@@ -93,7 +93,7 @@ func (p *readPipeline) advance() {
 		p.startTask(p.due[0].calls, 0)
 		p.due = p.due[1:]
 	}
-	if len(p.ready) > 0 && p.taskCount < maxReadTasks && !l.clockGate.isInDoubt() {
+	if len(p.ready) > 0 && p.taskCount < maxReadTasks && !l.clockGate.hasDisagreement() {
 		p.startReadyTasks()
 	}
 	if len(p.queue.calls)+len(p.barriers) > 0 && p.hasRoomForRound() {

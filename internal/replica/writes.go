@@ -74,11 +74,8 @@ type proposal struct {
 	responses []pb.Response
 }
 
-func (w *writePipeline) admit(call Call, isDiskFull bool) {
-	l := w.leader
-	if isDiskFull {
-		l.reject(diskFull, call)
-	} else if !w.queue.push(call, estimateEntryBytes(call.Request()), l.now) {
+func (w *writePipeline) admit(call Call) {
+	if l := w.leader; !w.queue.push(call, estimateEntryBytes(call.Request()), l.now) {
 		l.rejectExcess(call)
 	}
 }
