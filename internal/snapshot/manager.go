@@ -64,7 +64,8 @@ type Options struct {
 	// BytesPerSecond paces each incoming transfer.
 	BytesPerSecond int64
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
-	// VerifyFile keeps a sender from passing latent corruption on to its peers.
+	// VerifyFile keeps corruption from spreading. The sender runs it to learn
+	// that its store is damaged, and the receiver to install no damaged copy.
 	VerifyFile func(path string, spans []keys.Span) error
 	// CheckOffer returns why the node refuses a snapshot. It sees the offer
 	// without files, then with them.

@@ -30,6 +30,8 @@ type receiver struct {
 	file              vfs.File
 	nextPullTime      time.Duration
 	isTimerSet        bool
+	// verifiedCount is the number of files that were written and then verified.
+	verifiedCount int
 }
 
 func (r *receiver) getName() string      { return catalog.NameStore(r.offer.Shard.ShardID(), r.id) }
@@ -120,11 +122,34 @@ func (r *receiver) writeChunks() error {
 		}
 		r.nextWrite++
 	}
-	if r.nextWrite < r.getChunkCount() || r.offer.IsProvisional {
-		r.pull()
-		return nil
+	r.pull()
+	return r.advance()
+}
+
+// advance verifies the next complete file, and installs the store after the last.
+func (r *receiver) advance() error {
+	switch {
+	case r.isBusy:
+	case r.verifiedCount < len(r.offer.Files):
+		if r.firstChunks[r.verifiedCount+1] <= r.nextWrite {
+			r.verifyNextFile()
+		}
+	case !r.offer.IsProvisional:
+		return r.install()
 	}
-	return r.install()
+	return nil
+}
+
+// verifyNextFile finds damage that occurred after the sender's verification. A
+// chunk's checksum cannot, because the sender computes it from a later read.
+func (r *receiver) verifyNextFile() {
+	path, spans := r.FS.PathJoin(r.getDirectory(), r.offer.Files[r.verifiedCount].Name), r.offer.Shard.Range().Spans()
+	r.runStep(func(done func(error)) {
+		r.Runtime.Go(func() { done(r.VerifyFile(path, spans)) })
+	}, func() error {
+		r.verifiedCount++
+		return r.advance()
+	})
 }
 
 func (r *receiver) install() error {

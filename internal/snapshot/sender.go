@@ -100,18 +100,6 @@ func (s *sender) isAnotherDraftUseful() bool {
 		(s.offer.Round == 1 || s.roundBytes < s.previousBytes)
 }
 
-// runStep runs work off the queue, and then finish on it. An error of either ends the transfer.
-func (s *sender) runStep(work func(done func(error)), finish func() error) {
-	s.runBusy(work, func(err error) {
-		if err == nil && !s.isFinished {
-			err = finish()
-		}
-		if err != nil {
-			s.finish(err)
-		}
-	})
-}
-
 func (s *sender) verifyNextFile() {
 	file, spans := s.locations[s.verifiedCount], s.offer.Shard.Range().Spans()
 	s.runStep(func(done func(error)) {

@@ -277,6 +277,11 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 		"corrupt source": {func(f *fixture) {
 			f.sender.options.VerifyFile = func(string, []keys.Span) error { return injected }
 		}, injected.Error()},
+		"corrupt copy of the last table": {func(f *fixture) {
+			f.receiver.options.VerifyFile = func(file string, _ []keys.Span) error {
+				return map[string]error{"e.sst": injected}[path.Base(file)]
+			}
+		}, injected.Error()},
 		"checkpoint fails": {func(f *fixture) { f.checkpointErr = injected }, injected.Error()},
 		"install fails":    {func(f *fixture) { f.installErr = injected }, injected.Error()},
 		"full disk": {func(f *fixture) {

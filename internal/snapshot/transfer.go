@@ -102,6 +102,18 @@ func (t *Transfer) runBusy(start func(done func(error)), done func(error)) {
 	})
 }
 
+// runStep runs work off the queue, and then finish on it. An error of either ends the transfer.
+func (t *Transfer) runStep(work func(done func(error)), finish func() error) {
+	t.runBusy(work, func(err error) {
+		if err == nil && !t.isFinished {
+			err = finish()
+		}
+		if err != nil {
+			t.finish(err)
+		}
+	})
+}
+
 func (t *Transfer) finish(result error) {
 	if t.isFinished {
 		return

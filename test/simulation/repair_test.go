@@ -83,6 +83,23 @@ func TestSnapshotDoesNotSpreadCorruption(t *testing.T) {
 	c.Check()
 }
 
+func TestSnapshotDoesNotSpreadCorruptionThatFollowsItsVerification(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(3 * time.Second)
+		pulls := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+		s.WaitUntil("the spare pulls a chunk", func() bool { return len(pulls.Packets) > 0 })
+		// This first runs for a second, in which the sender verifies every table.
+		corruptOldestRows(t, s.Cluster, s.leader)
+		pulls.Release()
+		s.WaitUntil("the spare votes", func() bool {
+			return s.FindRoute(splitKey).Shard.FindReplicaOnNode(s.spare.ID).IsVoter()
+		})
+		s.NotSame(s.leader, s.FindLeader(splitKey), "the corrupt table was sent, and the sender did not notice")
+	}, withNodeCount(4))
+}
+
 func TestMoveEndsWhenSnapshotOutlastsLogRetention(t *testing.T) {
 	t.Parallel()
 	c := startLoadedCluster(t, 4, func(options *node.Options) {
