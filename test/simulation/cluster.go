@@ -40,6 +40,8 @@ type Options struct {
 	MayAbandonRequests bool
 	// MaxTaskDelay, if set, replaces that of each sim.Process.
 	MaxTaskDelay time.Duration
+	// HasUniformDisks removes the random slow steps of every disk.
+	HasUniformDisks bool
 	// Configure, if set, changes a node's options before each start.
 	Configure func(*node.Options)
 	// Log, if set, receives the nodes' logs and the injected faults.

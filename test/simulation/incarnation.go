@@ -167,7 +167,7 @@ func (i *incarnation) reach(crashPoint string) {
 		isInTask = i.process.Sleep(5 * time.Millisecond)
 	}
 	limit := maxDiskDelay
-	if c.Rand().IntN(slowDiskPeriod) == 0 {
+	if !c.options.HasUniformDisks && c.Rand().IntN(slowDiskPeriod) == 0 {
 		limit = maxSlowDiskDelay
 	}
 	i.process.Sleep(c.DrawDuration(0, limit))

@@ -108,11 +108,20 @@ func TestAppointedLeaderWithoutMajorityPublishesNoTerm(t *testing.T) {
 }
 
 func TestSlowFollowerIsNotAppointed(t *testing.T) {
+	t.Parallel()
+	t.Run("random disks", func(t *testing.T) { runSlowFollowerScenarios(t, 60*time.Millisecond) })
+	// A random disk's slow steps can make the other follower lag by as much as this.
+	t.Run("uniform disks", func(t *testing.T) {
+		runSlowFollowerScenarios(t, maxSlowDiskDelay, func(o *Options) { o.HasUniformDisks = true })
+	})
+}
+
+func runSlowFollowerScenarios(t *testing.T, lag time.Duration, options ...scenarioOption) {
 	runScenarios(t, map[string]int{"first": 0, "second": 1}, func(s *scenario, index int) {
 		slow, prompt := []*Machine{s.follower, s.other}[index], []*Machine{s.other, s.follower}[index]
 		// This lag still counts as current.
 		s.Network.Drop(matchShards(s.parentID).to(slow).and(func(p *Packet) bool {
-			s.After(60*time.Millisecond, func() { s.Network.Deliver(p) })
+			s.After(lag, func() { s.Network.Deliver(p) })
 			return true
 		}))
 		isStopped := false
@@ -126,5 +135,5 @@ func TestSlowFollowerIsNotAppointed(t *testing.T) {
 		appends := matchChildren(split).ofType(raftpb.MsgApp).ofTerm(term)
 		s.Nil(s.findPacket(appends.from(slow)))
 		s.NotNil(s.findPacket(appends.from(prompt)))
-	})
+	}, options...)
 }

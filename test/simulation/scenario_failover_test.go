@@ -16,6 +16,7 @@ func TestSuccessorOfSilentLeaderIsElectedInTime(t *testing.T) {
 	}
 	faults := map[string]fault{
 		"isolated": {func(s *scenario) { s.Network.Isolate(s.leader) }, 900 * time.Millisecond},
+		// A second pre-vote that is lost at 750 ms is repeated up to 550 ms later, and the election then takes two round trips.
 		"first pre-votes lost": {func(s *scenario) {
 			s.Network.Isolate(s.leader)
 			s.After(750*time.Millisecond, s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote)).Release)
