@@ -113,7 +113,7 @@ func TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart(t *testing.T) {
 		term := s.FindRoute(splitKey).Term
 		// With other cut off, the leader's child needs the vote of follower, which cuts over late.
 		s.follower.Stall("child.first-flush.before")
-		resume := s.suspendTask(s.follower, "apply.before", release)
+		resume := s.suspendBeforeCutover(s.follower, release)
 		s.Network.Drop(matchChildren(split).to(s.other))
 		s.Network.Drop(matchChildren(split).from(s.other))
 		s.waitForReach(s.leader, "cutover.record.after")

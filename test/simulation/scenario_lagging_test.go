@@ -238,10 +238,10 @@ func TestUnreadyReplicaCutsFrozenParent(t *testing.T) {
 func TestParentRetiresOnlyOnceMajorityHasChildren(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		split, release := s.prepareSplit()
-		resume := s.suspendTask(s.follower, "apply.before", release)
+		s.other.Stall("cutover.record.before")
+		resume := s.suspendBeforeCutover(s.follower, release)
 		s.Network.Isolate(s.other)
 		s.other.Stall("apply.before")
-		s.other.Stall("cutover.record.before")
 		s.waitForReach(s.leader, "cutover.record.after")
 		s.RunFor(5 * shortRetireTimeout)
 		s.Equal(statepb.Catalog_STATE_FROZEN, s.readCatalogState(s.leader, s.parentID))

@@ -61,7 +61,7 @@ func TestParentThatHasNotAppliedCutoverServesNoStaleRead(t *testing.T) {
 		split, release := s.prepareSplit()
 		// The leader learns of the children from nobody.
 		s.Network.Drop(func(p *Packet) bool { return p.To == s.leader && p.Message.Directory != nil })
-		resume := s.suspendTask(s.leader, "apply.before", release)
+		resume := s.suspendBeforeCutover(s.leader, release)
 		s.waitForChildren(split, s.follower, s.other)
 		s.executeThrough(s.follower, NewPut(rightKey, "1"))
 		s.NotNil(s.getLeaderStatus(s.leader, s.parentID))

@@ -330,6 +330,13 @@ func (s *scenario) suspendTask(m *Machine, crashPoint string, start func()) (res
 	return func() { isSuspended = false }
 }
 
+// suspendBeforeCutover calls release, and returns once m is about to apply the commit entry.
+func (s *scenario) suspendBeforeCutover(m *Machine, release func()) (resume func()) {
+	// The system shard first records the split, and its replica reaches the same crash point.
+	s.RunFor(time.Second)
+	return s.suspendTask(m, "apply.before", release)
+}
+
 // crashAt returns once crash has run inside the next task of m that reaches crashPoint.
 func (s *scenario) crashAt(m *Machine, crashPoint string, crash func(*Machine)) {
 	hasCrashed := false
