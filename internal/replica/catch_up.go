@@ -68,7 +68,12 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 	l, chunk := c.leader, &catchUpChunk{first: first}
 	c.chunks = append(c.chunks[max(len(c.chunks)+1-maxCatchUpChunks, 0):], chunk)
 	end := l.replica.applied.Entry.Index + 1
-	l.shared.Runtime.After(c.reserveRead(), func() {
+	// If no write can commit until a follower has caught up, pacing only lengthens the outage.
+	var delay time.Duration
+	if l.followers.canCommitWithoutCatchUp() {
+		delay = c.reserveRead()
+	}
+	l.shared.Runtime.After(delay, func() {
 		// After a truncation Raft sends a snapshot, and after any other error the log stops the node.
 		entries, err := l.group.log.Entries(uint64(first), uint64(end), maxMessageBytes)
 		l.replica.post(func() {

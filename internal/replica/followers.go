@@ -155,11 +155,24 @@ func (f *followers) hasHeardRecently(id ids.ReplicaID) bool {
 
 // hasHeardMajority reports whether most voters have answered within timeout.
 func (f *followers) hasHeardMajority(timeout time.Duration) bool {
+	return f.hasMajority(func(id ids.ReplicaID) bool { return f.leader.now-f.get(id).lastHeard < timeout })
+}
+
+// canCommitWithoutCatchUp reports whether most voters answer, and hold every committed entry.
+func (f *followers) canCommitWithoutCatchUp() bool {
+	l := f.leader
+	return f.hasMajority(func(id ids.ReplicaID) bool {
+		return l.now-f.get(id).lastHeard < isolationTimeout && ids.Index(f.getProgress(id).Match) >= l.group.commit
+	})
+}
+
+// hasMajority reports whether the leader and the followers that meet condition are most of the voters.
+func (f *followers) hasMajority(condition func(ids.ReplicaID) bool) bool {
 	margin := 0
 	for _, member := range f.leader.replica.applied.Shard.Replicas {
 		switch id := member.ReplicaID(); {
 		case !member.IsVoter():
-		case id == f.leader.replica.id || f.leader.now-f.get(id).lastHeard < timeout:
+		case id == f.leader.replica.id || condition(id):
 			margin++
 		default:
 			margin--

@@ -1,11 +1,14 @@
 package simulation
 
 import (
+	"strconv"
+	"strings"
 	"testing"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
 
@@ -65,4 +68,33 @@ func TestForwardedRequestWakesFollowersOfQuiescentLeader(t *testing.T) {
 		s.Less(s.Elapsed()-start, 1200*time.Millisecond)
 		s.Network.Heal()
 	})
+}
+
+func TestCatchUpIsNotPacedOnceMajorityNeedsTheFollower(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// At the least rate of a paced catch-up, this backlog takes 4 s.
+		s.other.Kill()
+		for index := range 32 {
+			s.executeThrough(s.leader, NewPut(rightKey, strings.Repeat("x", 1<<20-8)+strconv.Itoa(index)))
+		}
+		s.RunFor(3 * time.Second)
+
+		// A delayed write starts the pacing.
+		release := s.follower.Stall("raftlog.before-sync")
+		s.After(300*time.Millisecond, release)
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.other.Start()
+		s.waitForPacket("the catch-up begins", matchShards(s.parentID).to(s.other).and(func(p *Packet) bool {
+			entries := p.Message.Replica.GetRaft().GetEntries()
+			return len(entries) > 0 && len(entries[0].Data) > 1<<19
+		}))
+
+		resume := s.follower.Pause()
+		start := s.Elapsed()
+		s.executeThrough(s.leader, NewPut(leftKey, "2"))
+		s.Less(s.Elapsed()-start, 2*time.Second)
+		resume()
+	}, withNodeOptions(func(o *node.Options) {
+		o.Storage.TableBytes, o.Storage.BlockCacheBytes, o.Log.SegmentBytes = 64<<20, 8<<20, 64<<20
+	}))
 }
