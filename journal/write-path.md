@@ -104,7 +104,20 @@ values from keys in the tables. The last seemed the only one that could close th
 
 ## Where it stands
 
-`docs/performance.md` has the current figures. A single-key write costs 16 to 29 us, so
-the default mix's multi-row holds and its reads are much of the distance to 25 us. Surge
-capacity is decided by the worst second, not by throughput. The slow second that followed a
-cutover over 5,000 connections was the driver's own collector (`transport.md`).
+`docs/performance.md` has the current figures. The steady cost is 30 us, of which storage is 9.4
+(`compaction.md`). The slow second that followed a cutover over 5,000 connections was the
+driver's own collector (`transport.md`).
+
+Fewer, larger entries were the last cheap idea for CPU. Three runs each, in rotation, at 310,000/s:
+
+| Longest spacing of entries | CPU a write, us | p50, ms |
+|---|---|---|
+| 1 ms | 41, 29.3, 28.6 | 3.8, 4.5, 4.4 |
+| 2 ms | 28.8, 28.8, 27.1 | 5.4, 5.7, 5.3 |
+| 2 ms, from 50,000 writes/s instead of 125,000 | 26.5, 28.8, 28.1 | 5.0, 5.8, 5.5 |
+
+At 124,000/s over 5,000 connections the last row saved 6 us of 83, and cost 0.8 ms. We kept 1 ms:
+the nodes have idle cores, and every caller pays the latency. The other two were never on main.
+
+Still untraced: in about one run in four at 310,000/s, one second has a p99 of 30 to 55 ms, often
+3 to 4 s after the split. The driver collects at about that time.
