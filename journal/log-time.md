@@ -51,8 +51,9 @@ behind, so that queued and retried requests pass. That second bounds the error w
 writer's clock is slow and the leader was frozen as well.
 
 One fresh reading is not enough. With the leader's own clock and one old reading, the two
-stale values outvote it. A confirmation therefore waits up to 200 ms for the third clock,
-and then discards the old reading.
+stale values outvote it. A confirmation therefore waits for the third clock,
+and then discards the old reading. It waited only 200 ms at first, which let one fast clock
+delay expiry: see [separate-machines.md](separate-machines.md#one-fast-clock-delayed-expiry).
 
 The first version guarded only the start of a TTL, and left the leader serving a record that
 had expired during the freeze. Now any write that may read such a record passes the same

@@ -167,6 +167,7 @@ func (n *Node) ReadShard(start []byte, done func(*kv.ShardReader, error)) {
 
 // Receive handles messages from another node.
 func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
+	n.shared.Peers.RecordMessage(from)
 	for _, message := range messages {
 		switch {
 		case message.Replica != nil:

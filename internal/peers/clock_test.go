@@ -78,3 +78,58 @@ func TestSilenceAndRestartAreReported(t *testing.T) {
 	tracker.Receive(2, &peerpb.Ping{IsReply: true, RequesterBootId: 1, BootId: 99})
 	require.Equal(t, []ids.NodeID{3, 2}, changes)
 }
+
+// startDisputedConfirmation samples two correct peers, steps node 2's clock
+// forward by an hour, and starts a confirmation that only node 2 has answered.
+// reply answers the confirmation's ping for a node.
+func startDisputedConfirmation(t *testing.T, clock *manualClock) (
+	tracker *Tracker, shard *pb.Shard, reply func(ids.NodeID, time.Duration), results *[]bool,
+) {
+	tracker, shard = newTestTracker(clock, func(ids.NodeID) {})
+	sent := clock.elapsed
+	reply = func(node ids.NodeID, skew time.Duration) {
+		tracker.Receive(node, &peerpb.Ping{
+			IsReply: true, RequesterBootId: 1, SentNanos: int64(sent), WallMicros: int64(trueEpoch.Add(clock.elapsed + skew)),
+		})
+	}
+	reply(2, 0)
+	reply(3, 0)
+	clock.elapsed += time.Second
+	sent, results = clock.elapsed, new([]bool)
+	tracker.ConfirmTime(shard, func(isConfirmed bool) { *results = append(*results, isConfirmed) })
+	reply(2, time.Hour)
+	require.Empty(t, *results)
+	return tracker, shard, reply, results
+}
+
+func TestSlowVoterStillOutvotesAFastClock(t *testing.T) {
+	clock := &manualClock{}
+	tracker, shard, reply, results := startDisputedConfirmation(t, clock)
+	for range 15 {
+		clock.elapsed += 100 * time.Millisecond
+		tracker.RecordMessage(3)
+		tracker.Tick(100 * time.Millisecond)
+		_, latest, _ := tracker.BoundTime(shard)
+		require.Equal(t, clock.Now(), latest, "a TTL would count from node 2's clock")
+		require.Empty(t, *results)
+	}
+	reply(3, 0)
+	require.Equal(t, []bool{true}, *results)
+	_, latest, _ := tracker.BoundTime(shard)
+	require.Equal(t, clock.Now(), latest)
+}
+
+func TestUnansweredPingLeavesTheLaterClockAsUpperBound(t *testing.T) {
+	for isSilent, timeout := range map[bool]time.Duration{true: disagreementTimeout, false: silenceTimeout} {
+		clock := &manualClock{}
+		tracker, shard, _, results := startDisputedConfirmation(t, clock)
+		clock.elapsed += timeout
+		if !isSilent {
+			tracker.RecordMessage(3)
+		}
+		tracker.Tick(time.Millisecond)
+		require.Equal(t, []bool{true}, *results)
+		_, latest, _ := tracker.BoundTime(shard)
+		require.Equal(t, clock.Now().Add(time.Hour), latest)
+	}
+}

@@ -12,9 +12,13 @@ const (
 	// ClockTolerance is the difference up to which two clocks agree. It is
 	// within the grace that each TTL gets.
 	ClockTolerance = 50 * time.Millisecond
-	// disagreementTimeout is how long a confirmation waits for a third clock
-	// to decide between two that disagree.
-	disagreementTimeout = 200 * time.Millisecond
+	// confirmationRetryDelay is the age at which a confirmation repeats its unanswered pings.
+	confirmationRetryDelay = 200 * time.Millisecond
+	// disagreementTimeout is how long a third voter must send nothing before a
+	// confirmation stops waiting for its clock to decide between two that
+	// disagree. TTLs then count from the later of the two, however wrong it is,
+	// so a voter that is only slow gets silenceTimeout instead.
+	disagreementTimeout = 600 * time.Millisecond
 	confirmationTimeout = 3 * time.Second
 )
 
@@ -88,16 +92,24 @@ func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
 			return true
 		}
 	}
-	if age < disagreementTimeout {
+	if age < confirmationRetryDelay {
 		return false
 	}
+	var unanswered []*peer
 	for _, replica := range c.shard.Replicas {
-		if p := t.peers[replica.NodeID()]; p != nil && p.clock.lastSent < c.since {
-			// A ping may have been lost. An older sample must not outvote the confirmed time.
-			if p.sincePing = pingInterval; ok {
-				p.clock = clockSample{}
-			}
+		if p := t.peers[replica.NodeID()]; p != nil && replica.IsVoter() && p.clock.lastSent < c.since {
+			p.sincePing = pingInterval // a ping may have been lost
+			unanswered = append(unanswered, p)
 		}
 	}
-	return ok
+	mayAnswer := func(p *peer) bool {
+		return c.since+age-max(c.since, time.Duration(p.lastMessageTime.Load())) < disagreementTimeout
+	}
+	if !ok || age < silenceTimeout && slices.ContainsFunc(unanswered, mayAnswer) {
+		return false
+	}
+	for _, p := range unanswered {
+		p.clock = clockSample{} // an older sample must not outvote the confirmed time
+	}
+	return true
 }

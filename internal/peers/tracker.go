@@ -59,6 +59,8 @@ type peer struct {
 	sincePing      time.Duration
 	clock          clockSample
 	isDraining     bool
+	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
+	lastMessageTime atomic.Int64
 }
 
 func (p *peer) isLive() bool { return p.silence < silenceTimeout }
@@ -163,6 +165,15 @@ func (t *Tracker) MarkDown(node ids.NodeID) {
 	defer t.mu.Unlock()
 	if p := t.peers[node]; p != nil {
 		p.silence, p.sincePing = silenceTimeout, pingInterval
+	}
+}
+
+// RecordMessage notes that node has sent a message, which tells a slow peer from a silent one.
+func (t *Tracker) RecordMessage(node ids.NodeID) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if p := t.peers[node]; p != nil {
+		p.lastMessageTime.Store(int64(t.Runtime.Elapsed()))
 	}
 }
 

@@ -198,6 +198,28 @@ func TestExpiredRecordIsNotServedWhileClocksAreUnknown(t *testing.T) {
 	})
 }
 
+func TestFastClockDoesNotDelayExpiryWhileAVoterIsSlow(t *testing.T) {
+	runScenarios(t, map[string]bool{"fast leader": true, "fast follower": false}, func(s *scenario, isOnLeader bool) {
+		const ttl = 3 * time.Second
+		m := s.follower
+		if isOnLeader {
+			m = s.leader
+		}
+		s.StartWorkload()
+		s.RunFor(time.Second)
+		replies := s.Network.Hold(func(p *Packet) bool { return p.From == s.other && p.Message.Ping.GetIsReply() })
+		m.SetClockOffset(time.Hour)
+		s.RunFor(100 * time.Millisecond)
+		hold := s.sendOnce(s.leader, newPutIfAbsent(seatKey, "held", ttl))
+		s.RunFor(1200 * time.Millisecond)
+		replies.Release()
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
+
+		s.RunFor(ttl + maxExpiryDelay)
+		s.Zero(s.get(seatKey).Version)
+	})
+}
+
 func TestLeaderFrozenWithItsClocksDoesNotShortenTTL(t *testing.T) {
 	type variant struct{ hasWriterClock, isOtherDown bool }
 	variants := map[string]variant{
