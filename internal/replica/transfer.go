@@ -77,12 +77,16 @@ func (t *leaderTransfer) handOver() {
 }
 
 // isEligible requires the latest descriptor, because Raft lets no member
-// campaign while a configuration change is unapplied.
+// campaign while a configuration change is unapplied. It waits for control
+// entries too, unless the leader has stalled and may never apply them.
 func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 	l := t.leader
-	return len(l.controls) == 0 && !l.shared.Peers.IsDraining(l.group.findNode(id)) &&
+	return (len(l.controls) == 0 || t.isStalled()) && !l.shared.Peers.IsDraining(l.group.findNode(id)) &&
 		l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
 }
+
+// isStalled reports whether committed entries have been unapplied for stalledApplyTicks.
+func (t *leaderTransfer) isStalled() bool { return t.stalledTicks >= stalledApplyTicks }
 
 func (t *leaderTransfer) advance() {
 	l := t.leader
@@ -112,7 +116,7 @@ func (t *leaderTransfer) tick() {
 	case t.target != 0:
 	case l.shared.Peers.IsDraining(l.shared.NodeID):
 		t.handOver()
-	case t.stalledTicks >= stalledApplyTicks, l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
+	case t.isStalled(), l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
 		if t.handOver(); t.target != 0 {
 			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.target),
 				"unapplied_count", l.group.commit-t.lastApplied)

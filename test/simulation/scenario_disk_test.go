@@ -174,6 +174,20 @@ func TestShardServesWhileOneDiskHasNoSpace(t *testing.T) {
 	})
 }
 
+func TestFullLeaderTransfersLeadershipWithAControlEntryUnapplied(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(6 * time.Second) // a new leader keeps its term on a full disk
+		s.leader.SendCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: 1 << 62}},
+			func(*peerpb.CommandResult) {})
+		release := s.leader.FillDisk(0)
+		s.RunFor(maxWritePause)
+		s.Nil(s.getLeaderStatus(s.leader, s.parentID))
+		s.executeOnce(s.other, NewPut(leftKey, "1"))
+		release()
+	})
+}
+
 func TestFailedFsyncStopsNodeBeforeItAcknowledges(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.RunFor(500 * time.Millisecond) // lazy syncs end
