@@ -237,12 +237,14 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 	r := f.leader.replica
 	for _, member := range r.applied.Shard.Replicas {
 		id := member.ReplicaID()
-		status := &pb.ReplicaStatus{NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: f.isCurrent(id)}
+		// A node whose connection has just closed still counts as responsive, but not as live.
+		isLive := r.shared.Peers.IsLive(member.NodeID())
+		status := &pb.ReplicaStatus{NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: isLive && f.isCurrent(id)}
 		if id == r.id {
 			status.Current = true
 		} else if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {
 			// A quiescent group sends no heartbeats, so the node's liveness stands in.
-			status.Current = r.shared.Peers.IsLive(member.NodeID()) && f.getApplied(id) == f.leader.group.lastIndex
+			status.Current = isLive && f.getApplied(id) == f.leader.group.lastIndex
 		}
 		if transfer := f.get(id).transfer; transfer != nil {
 			status.SnapshotBytes, status.SnapshotTotalBytes = transfer.GetProgress()

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
@@ -97,4 +99,23 @@ func TestCatchUpIsNotPacedOnceMajorityNeedsTheFollower(t *testing.T) {
 	}, withNodeOptions(func(o *node.Options) {
 		o.Storage.TableBytes, o.Storage.BlockCacheBytes, o.Log.SegmentBytes = 64<<20, 8<<20, 64<<20
 	}))
+}
+
+func TestStoppedFollowerIsNotReportedAsCurrent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		isCurrent := func() bool {
+			result, err := s.leader.ExecuteCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}}})
+			s.NoError(err)
+			replicas := result.Status.Replicas
+			return replicas[slices.IndexFunc(replicas, func(r *pb.ReplicaStatus) bool {
+				return r.NodeId == uint64(s.follower.ID)
+			})].Current
+		}
+		s.StartWorkload()
+		s.RunFor(time.Second)
+		s.True(isCurrent())
+		s.follower.Kill()
+		s.RunFor(50 * time.Millisecond)
+		s.False(isCurrent(), "cluster status --wait would let a second node stop")
+	})
 }
