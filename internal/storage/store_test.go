@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"bytes"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -9,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
@@ -407,4 +409,28 @@ func TestMiddleKeyDividesTheRows(t *testing.T) {
 	middle, err := f.store.MiddleKey()
 	require.NoError(t, err)
 	require.Nil(t, middle)
+}
+
+func TestVerificationSkipsTableThatACompactionIsWriting(t *testing.T) {
+	f := createFixture(t, 9)
+	f.apply(10)
+	f.flush()
+	names, err := f.Disk.List(storeDirectory)
+	require.NoError(t, err)
+	const unfinishedName = "000999.sst"
+	file, err := f.Disk.Create(f.Disk.PathJoin(storeDirectory, unfinishedName), vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	_, err = file.Write(bytes.Repeat([]byte("a block without a footer"), 10))
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+
+	spans := keys.Range{}.Spans()
+	require.NoError(t, f.store.VerifyFiles(spans))
+	require.NoError(t, f.store.VerifyLink("/node/replaced/"+unfinishedName, spans))
+
+	liveName := names[slices.IndexFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") })]
+	require.NoError(t, f.Disk.CorruptByte(f.Disk.PathJoin(storeDirectory, liveName), 0))
+	require.True(t, storage.IsCorruption(f.store.VerifyFiles(spans)))
+	require.True(t, storage.IsCorruption(f.store.VerifyLink("/node/replaced/"+liveName, spans)))
+	f.close()
 }

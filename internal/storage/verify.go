@@ -78,18 +78,32 @@ func readReachableBlocks(reader *sstable.Reader, spans []keys.Span) error {
 	return nil
 }
 
+// listLiveTables returns the sorted file names of the store's tables. The
+// directory also holds the unfinished outputs of compactions, which look corrupt.
+func (s *Store) listLiveTables() (names []string, err error) {
+	err = s.withDB(func() error {
+		levels, err := s.db.SSTables()
+		for _, info := range slices.Concat(levels...) {
+			names = append(names, info.BackingSSTNum.String()+".sst")
+		}
+		return err
+	})
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
 // VerifyFiles runs VerifyFile on each of the store's tables.
 func (s *Store) VerifyFiles(spans []keys.Span) error {
-	names, err := s.engine.fs.List(s.directory)
+	names, err := s.listLiveTables()
+	if err != nil {
+		return err
+	}
 	for _, name := range names {
 		if err := s.verifyTable(name, spans); err != nil {
 			return err
 		}
 	}
-	if errors.Is(err, fs.ErrNotExist) {
-		return ErrClosed
-	}
-	return err
+	return nil
 }
 
 // VerifyLink runs VerifyFile on the store's hard link, if it has one, to
@@ -101,6 +115,9 @@ func (s *Store) VerifyLink(path string, spans []keys.Span) error {
 	// A snapshot may have replaced the other store already.
 	if other, err := files.Stat(path); ownErr != nil || err == nil && other.Size() != own.Size() {
 		return nil
+	}
+	if names, err := s.listLiveTables(); err != nil || !slices.Contains(names, name) {
+		return err
 	}
 	return s.verifyTable(name, spans)
 }
