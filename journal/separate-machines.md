@@ -60,10 +60,50 @@ In both loaded runs the system shard still changed its leader once during the re
 - With `--verify` and a paused replica, `GetSplit` took 2 s, and the benchmark's 500 ms polls never saw a completed split. Verification now gets half of the caller's deadline.
 - The benchmark gave up when leadership changed as its split began.
 
-## Not fixed
+## The second series
+
+After the event loops, the appointment, the disk scheduler and snapshots in rounds, the runs were repeated on twelve clusters side by side: 224 faults at 60,000 writes/s, with stops from 0 to 30 ms after an appointment. None lost or repeated a write. They found four faults, and each now has a test that failed before its fix.
+
+### `shard verify` stopped a healthy replica
+
+After a power loss, one replica reported a table with a bad magic number. A missing fsync was the first guess, and wrong: the verification listed the store's directory, and so read the output of a running compaction, which has no footer yet. The simulation turns off Pebble's background work, so it never has such a file. The replica stopped as corrupt and was rebuilt. Replicas compact at about the same time, so one command could have stopped several. It now reads Pebble's live tables. With `shard verify` in a loop under load, the old code stopped five replicas in 4 clusters of 6, two of them in one shard. The new code stopped none in 123 verifications on 6 clusters.
+
+### One fast clock delayed expiry
+
+With one clock 4 s ahead, 2 runs of 8 had holds that outlived their TTL by over 1 s. Both had a congested link. A sample widened by that congestion was the first guess, but in one run no follower lagged enough. The cause was the guard against frozen leaders: when two clocks disagreed, it discarded the third's sample after 200 ms, and TTLs counted from the later of the two.
+
+| Option | Result |
+|---|---|
+| Wait 2.5 s for the third clock | A frozen leader with a silent follower then held a write for 2.5 s, and its test failed |
+| Wait while the third node sends anything, 600 ms if it is silent, and 2.5 s at most | Kept |
+| Send the monotonic clock in pings, to tell a step from a freeze; move pings off the connection that carries entries | Not built |
+
+| Runs with a late expiry | Before | After |
+|---|---|---|
+| One wrong clock | 2 of 8 | 0 of 8 |
+| A fast clock, and another replica delayed by 400 ms, 6,000 writes/s | 4 of 4 | 3 of 8 |
+| The same at 60,000/s | 8 of 8 | 8 of 8 |
+
+So the fix is partial. At 60,000/s the delayed replica was up to 12 s behind, and its pings queue behind its entries, so it probably counts as down; that was not traced. The waiting also costs latency under this double fault: the worst second's p99 rose from 0.5 s or less to as much as 7 s. Ten of those violations were labelled stale reads or phantom writes. With the limit on lateness lifted, eight more runs had no violation of any kind.
+
+### A leader with a full disk kept its leadership
+
+A transfer waits until control entries are applied. The leader's disk filled as the split began, so it could not write the begin entry, and refused writes for 3.5 s, until space was freed. A stalled leader no longer waits for control entries. The longest pause in 12 more runs was 0.97 s.
+
+### `cluster status --wait` let a second node stop
+
+A follower counted as current for 0.5 s after its last answer, even with its connection closed. One rolling restart of eleven therefore stopped two nodes, which were slow to start on capped disks, and paused writes for 20 s. The status now also requires a live node. Eleven more restarts, on uncapped disks, failed no request.
+
+### Still open
+
+- One rolling restart at 60,000/s, with each node down for 20 s, refused 279,972 requests after the second node stopped. Its peer had just caught up. The cause was not isolated.
+- After one-way partitions between all three nodes, writes resumed 3 to 4 s after the heal. In the one run examined, the connections were back within 1 s; the election backoff is the suspect.
+- In a zone loss on 30 machines, the system shard again changed its leader during the repair. No transfer was logged, so it was probably an election on a saturated machine. Pauses reached 5.9 s during the repair, against 1.4 s at the loss.
+
+## Not fixed after the first series
 
 - **All three clocks set back by 60 s.** The promises assume a majority of right clocks. Holds expired late, and early when the clocks returned: 318 violations. Writes were refused as `DEADLINE_PASSED` until then, because clients take deadlines from the nodes' clocks, and log time cannot go back. One clock that was wrong by 4 s or an hour, either way, had no effect.
-- **A saturated network collapses.** With 5,000 connections a packet carries one request, and the leader's tunnel used a whole core at 40,000 writes/s. At 60,000/s, clients timed out and tried other nodes, attempts rose to 3.7 and 9.1 a write in the worst second, and goodput halved (two runs). Admission control sees only the queue behind the socket.
+- **A saturated network collapses.** With 5,000 connections a packet carries one request, and the leader's tunnel used a whole core at 40,000 writes/s. At 60,000/s, clients timed out and tried other nodes, attempts rose to 3.7 and 9.1 a write in the worst second, and goodput halved (two runs). Admission control sees only the queue behind the socket. In the second series the tunnel was as saturated, but 60,000/s were served through a link split, with 0, 1,711 and 0 failures.
 - **Latency alone triggers no relief.** A 2 GiB shard on disks capped at 60 MiB/s held 60,000 writes/s at a p99 of 100 to 260 ms. Nothing was refused, and in 65 s it neither split nor moved. Since fixed: see [disk-scheduling.md](disk-scheduling.md) and [relief.md](relief.md), also for the next item.
 - **A slow disk makes relief slow.** At 40 MiB/s and 90,000 writes/s the shard split by itself and began two moves. One had not ended after 75 s of surge, and goodput had fallen from about 75,000/s to 45,000/s, probably because snapshots and the children's compactions share the disk. At 40,000/s, `time_to_relief_seconds` reported 5.7 s although the last 35 s had a p99 above 400 ms: it takes the first 3 good seconds, not the last bad one.
 - **34 simultaneous splits at 30,000 writes/s each**, with `--verify` and several hot shards on some 4-core machines, failed a tenth of their requests, and one shard was nearly stalled for 9 s. The cause was not isolated. At 10,000/s each, none failed.
