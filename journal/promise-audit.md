@@ -164,3 +164,44 @@ The other changed tests are as strict as before, for the behaviour that is now s
 - The event loop's wake-ups and descriptor reuse, and the client's inline sends.
 
 Not reviewed: the benchmark and the Spin model. If a frozen leader suspects both followers and then hears from only one, a read can still find an expired record until the other answers; that is the documented case of one wrong clock and one silent replica.
+
+## Audit of the changes since 32f9acf
+
+By a model that wrote none of them, on a 32-core machine where the runs overlapped on separate cores and shared one disk. It began at 402a72f, and the last commit audited is a549bdd.
+
+`test/faults` keeps its shard under 1 MB, so it barely reaches the table index, compactions or a snapshot's rounds. A second checker, which is not in the repository, therefore ran 256 writers with an exact model of 768 partitions, at about 10,000 transactions/s on up to 790,000 rows. It compared every read and scan with the model, and every concurrent scan and restored partition with a digest that each transaction writes. It also contended for versions and for holds of 300 ms. Four nodes were killed, stopped, rebooted, paused or cut off about every 5 s, during splits and moves. Each run killed and resumed a backup. One run had a 1 MiB table index, and one had disks capped at 40 MiB/s.
+
+| Run | At earlier commits | At a549bdd |
+|---|---|---|
+| The second checker | six runs, 12 million transactions | 1.8 million transactions, 3.2 million key reads, 25,000 scans, 59,000 replays, 8,764 holds; 33 faults, 111 verified splits, 136 moves |
+| Consecutive splits | 400 in one cluster, and 800 in clusters of 200 | 400 in two clusters: 366 completed, 34 aborted, 65 hit by a fault; 167,614 applied writes |
+| Each of ten faults | 12 hits, three times | 12 hits |
+| Longest pause at the cutover with one fault | 1.05 s in 288 trials | 0.99 s in 96 trials |
+| `bench onsale` with faults, a retry storm or a long copy | 20 runs, no violation; see the findings | four faults at 60,000/s: no violation or failed request; longest pause 0.65 s |
+| Fresh simulation seeds | 10,440; three failed, see below | 2,400 from 960,001; none failed |
+| `test/mutations` | 27 of 27 caught, at 402a72f and 0e96760 | |
+
+The README's commands work as written.
+
+### Findings
+
+No run gave a wrong answer or lost an acknowledged write. Two promises were broken:
+
+1. **One bad disk stopped a shard permanently** (random seed 910434). A snapshot's sender verified a table, and read it again later to send it. Damage in between reached the receiver with a valid chunk checksum, and both replicas then stopped as corrupt while the third lagged. Verifying up to 128 MiB ahead had widened that window. The receiver now verifies each table too (fd1afb8). `TestSnapshotDoesNotSpreadCorruptionThatFollowsItsVerification` fails on 20 of 20 seeds without that.
+2. **A paused node stopped writes for as long as it was paused**, 3.2 s in two of five runs of `bench onsale --faults kill-leader,kill-follower,pause,partition`. A follower had restarted 2 s earlier, and its catch-up was paced at three times the write rate. Once the majority needed that follower, the write rate was zero, and the pace 8 MiB/s. Pacing now requires a majority that answers and holds every committed entry (0e96760). With `--faults kill-leader,kill-follower,pause --fault-duration 9s`, the pause was 6.3, 6.1 and 5.7 s before, with over 120,000 refusals each, and 1.1, 1.4 and 0.8 s after, with none. `TestCatchUpIsNotPacedOnceMajorityNeedsTheFollower` took 4 s without the fix. An unpaced catch-up still takes time, so the manual now counts it as a fault.
+
+Open:
+
+- **5,000 clients in one saturated process can collapse.** In one run of `--connections 5000 --mix mass-expiry --faults kill-leader,pause` at 0e96760, with a driver of 4 cores, no write applied for 25 s after the pause. Clients dropped connections that were silent for 1 s, and dialed 234,000 times. The driver's own progress output stalled for seconds, so its saturation is the likely cause; that was not isolated.
+- **Seeds 941353 (0e96760) and 951764 (c9f8260) timed out** waiting for a repair under load. Their snapshots were capped at 32 KiB/s and advanced at that rate, but were 3 to 6 MB. In the first, automatic splits also restarted them twice. The shards served meanwhile. The test's limits are unchanged.
+
+### Tests
+
+| Test | Verdict |
+|---|---|
+| `TestSlowFollowerIsNotAppointed`, lag raised from 40 to 60 ms | The test was wrong. At 40 ms it fails 1 of 720 runs, in which the other follower lagged by 7.3 entries against 13.6: a simulated disk stalls for up to 40 ms by itself. It now also runs at 40 ms without those stalls |
+| `TestSuccessorOfSilentLeaderIsElectedInTime`, limit raised from 1.3 to 1.4 s | The test was wrong. A pre-vote lost at 750 ms is repeated up to 550 ms later, so 1.3 s left no time for the election. The worst of 1,560 seeds took 1,291 ms |
+| `TestCutoverPause`, which had failed at idle priority on a saturated machine | It passes unchanged at normal priority |
+| `TestParentRetiresOnlyOnceMajorityHasChildren`, `TestEarlyVoteRequestIsParked...`, `TestParentThatHasNotAppliedCutover...` | They failed five times in 30 other seeds, because the script suspended the system shard's replica, or stalled a replica too late. Corrected with the same assertions (624f077): 200 seeds pass, and each still catches its mutation |
+
+Not checked on real processes: unsynced writes, wrong or frozen clocks, full disks, separate machines, TLS, and a 25 GB shard. Nothing confirms that the capped run sent memory tables in a snapshot; the simulation does send them. The benchmark can under-report a fault's `writes_resumed_ms` just after a longer pause: it printed 33 ms for a partition whose second had a p99 of 635 ms.
