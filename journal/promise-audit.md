@@ -179,7 +179,7 @@ By a model that wrote none of them, on a 32-core machine where the runs overlapp
 | Longest pause at the cutover with one fault | 1.05 s in 288 trials | 0.99 s in 96 trials |
 | `bench onsale` with faults, a retry storm or a long copy | 20 runs, no violation; see the findings | four faults at 60,000/s: no violation or failed request; longest pause 0.65 s |
 | Fresh simulation seeds | 10,440; three failed, see below | 2,400 from 960,001; none failed |
-| `test/mutations` | 27 of 27 caught, at 402a72f and 0e96760 | |
+| `test/mutations` | 27 of 27 caught, at 402a72f and 0e96760 | 27 of 27 |
 
 The README's commands work as written.
 
@@ -192,7 +192,7 @@ No run gave a wrong answer or lost an acknowledged write. Two promises were brok
 
 Open:
 
-- **5,000 clients in one saturated process can collapse.** In one run of `--connections 5000 --mix mass-expiry --faults kill-leader,pause` at 0e96760, with a driver of 4 cores, no write applied for 25 s after the pause. Clients dropped connections that were silent for 1 s, and dialed 234,000 times. The driver's own progress output stalled for seconds, so its saturation is the likely cause; that was not isolated.
+- **5,000 clients in one saturated process can collapse.** In one run of `--connections 5000 --mix mass-expiry --faults kill-leader,pause` at 0e96760, with a driver of 4 cores, no write applied for 25 s after the pause. Clients dropped connections that were silent for 1 s, and dialed 234,000 times. The driver's own progress output stalled for seconds, so its saturation is the likely cause; that was not isolated. Another run on 4 cores did not collapse, nor did two on 8.
 - **Seeds 941353 (0e96760) and 951764 (c9f8260) timed out** waiting for a repair under load. Their snapshots were capped at 32 KiB/s and advanced at that rate, but were 3 to 6 MB. In the first, automatic splits also restarted them twice. The shards served meanwhile. The test's limits are unchanged.
 
 ### Tests
