@@ -164,12 +164,15 @@ type testServer struct {
 }
 
 // startServer serves node, unless it is nil, and an Admin service without methods.
-func startServer(t testing.TB, node Node, credentials *security.NodeCredentials) *testServer {
+func startServer(t testing.TB, node Node, credentials *security.NodeCredentials, changes ...func(*Server)) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
 	s.Server = New(Options{Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}})
 	pb.RegisterAdminServer(s, pb.UnimplementedAdminServer{})
+	for _, change := range changes {
+		change(s.Server)
+	}
 	if node != nil {
 		s.Start(node)
 	}

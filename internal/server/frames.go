@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -22,8 +23,8 @@ type frameLoops struct {
 }
 
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
-func newFrameLoops() frameLoops {
-	mergers := make([]requestMerger, max(1, runtime.GOMAXPROCS(0)*3/4))
+func newFrameLoops(execute executeFunc) frameLoops {
+	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	return frameLoops{eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() }), mergers}
 }
 
@@ -42,23 +43,17 @@ type frameStream struct {
 	lingerDeadline time.Time
 }
 
-// serveFrames takes ownership of a ProtocolKV connection.
-func (s *Server) serveFrames(frames *rpc.Conn, identity security.Identity) {
+func (s *Server) serveFramesOnLoop(frames *rpc.Conn, identity security.Identity) {
 	stream, err := s.newStream(frames, identity, frames.Socket.Wake)
 	if err != nil || !s.addTask() {
 		frames.Close()
 		return
 	}
-	if eventloop.IsSupported {
-		if err = s.loops.Adopt(frames.Socket, (&frameStream{stream: stream, frames: frames}).takeTurn); err == nil {
-			return
-		}
+	if err = s.loops.Adopt(frames.Socket, (&frameStream{stream: stream, frames: frames}).takeTurn); err != nil {
 		s.refusals.warn("cannot serve a connection", "error", err)
-	} else if frames.Send(&pb.ResponseBatch{ClusterTimeMicros: int64(stream.node.ClusterTime())}) == nil {
-		_ = s.serveBlocking(frames, identity)
+		frames.Close()
+		s.tasks.Done()
 	}
-	frames.Close()
-	s.tasks.Done()
 }
 
 func (f *frameStream) takeTurn(loopIndex int) (isDone bool) {
@@ -100,7 +95,7 @@ func (f *frameStream) exchangeBatches() error {
 	for f.readError == nil && !f.window.isFull() {
 		var err error
 		if len(f.waiting) > 0 {
-			f.waiting = f.admitRequests(f.waiting, f.mergeRequests)
+			f.waiting = f.admitRequests(f.waiting, f.merger.add)
 		} else if f.waiting, err = f.receiveRequests(); errors.Is(err, eventloop.ErrWouldBlock) {
 			break
 		} else if err != nil {
@@ -109,10 +104,6 @@ func (f *frameStream) exchangeBatches() error {
 		}
 	}
 	return nil
-}
-
-func (f *frameStream) mergeRequests(requests []*pb.Request, responder Responder) {
-	f.merger.add(f.node, requests, responder)
 }
 
 // linger discards requests until the client closes. Closing a socket with unread

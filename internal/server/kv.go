@@ -19,7 +19,11 @@ type kvService struct {
 }
 
 func (k *kvService) Stream(grpcStream pb.KV_StreamServer) error {
-	return k.server.serveBlocking(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
+	stream, err := k.server.newBlockingStream(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
+	if err != nil {
+		return err
+	}
+	return stream.serve()
 }
 
 func (k *kvService) GetRoutes(_ context.Context, request *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {

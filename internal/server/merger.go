@@ -12,7 +12,7 @@ const maxMergedRequests = 128
 // requestMerger joins the batches of many connections into one. With thousands
 // of connections a batch holds one request, and each Execute wakes a replica.
 type requestMerger struct {
-	node     Node
+	execute  executeFunc
 	requests []*pb.Request
 	senders  mergedSenders
 }
@@ -31,8 +31,7 @@ func (m mergedSenders) Respond(response *pb.Response) {
 	sender.responder.Respond(response)
 }
 
-func (m *requestMerger) add(node Node, requests []*pb.Request, responder Responder) {
-	m.node = node
+func (m *requestMerger) add(requests []*pb.Request, responder Responder) {
 	for _, request := range requests {
 		m.senders = append(m.senders, mergedSender{responder, request.Id})
 		request.Id = uint64(len(m.requests))
@@ -47,7 +46,7 @@ func (m *requestMerger) flush() {
 	if len(m.requests) == 0 {
 		return
 	}
-	m.node.Execute(m.requests, slices.Clone(m.senders))
+	m.execute(m.requests, slices.Clone(m.senders))
 	clear(m.requests)
 	clear(m.senders)
 	m.requests, m.senders = m.requests[:0], m.senders[:0]

@@ -26,6 +26,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/eventloop"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 	"github.com/finchline/splitkv/internal/routing"
@@ -73,6 +74,8 @@ type Server struct {
 	counters  counters
 	refusals  refusalLog
 	loops     frameLoops
+	// serveFrames takes ownership of a ProtocolKV connection.
+	serveFrames func(*rpc.Conn, security.Identity)
 
 	// draining ends when Shutdown begins, and stopped when it waits no longer.
 	draining, stopped context.Context
@@ -87,7 +90,11 @@ type Server struct {
 func New(options Options) *Server {
 	s := &Server{
 		options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert),
-		refusals: newRefusalLog(options.Logger), loops: newFrameLoops(),
+		refusals: newRefusalLog(options.Logger),
+	}
+	s.loops = newFrameLoops(func(requests []*pb.Request, responder Responder) { (*s.node.Load()).Execute(requests, responder) })
+	if s.serveFrames = s.serveFramesBlocking; eventloop.IsSupported {
+		s.serveFrames = s.serveFramesOnLoop
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)

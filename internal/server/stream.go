@@ -12,6 +12,9 @@ import (
 // maxExecuteRequests divides a large batch, so that the window applies within it.
 const maxExecuteRequests = 1024
 
+// executeFunc has the contract of Node.Execute.
+type executeFunc func([]*pb.Request, Responder)
+
 // batchConn is a gRPC stream or a frame connection.
 type batchConn interface {
 	// Send must not retain the message.
@@ -70,7 +73,7 @@ func (s *stream) receiveRequests() ([]*pb.Request, error) {
 // admitRequests answers the requests that the server itself rejects, and passes
 // the others to execute. It returns those beyond maxExecuteRequests, for the
 // next call. It never blocks, so the caller must first find room in the window.
-func (s *stream) admitRequests(batch []*pb.Request, execute func([]*pb.Request, Responder)) (rest []*pb.Request) {
+func (s *stream) admitRequests(batch []*pb.Request, execute executeFunc) (rest []*pb.Request) {
 	count := min(len(batch), maxExecuteRequests)
 	requests, rest := batch[:count], batch[count:]
 	admitted := s.window.admit(requests)

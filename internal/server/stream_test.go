@@ -27,6 +27,11 @@ func runOnEachStream(t *testing.T, test func(*testing.T, *fakeNode, *testServer,
 			test(t, node, server, open(t, server.address, nil))
 		})
 	}
+	t.Run("frames without event loops", func(t *testing.T) {
+		node := newFakeNode()
+		server := startServer(t, node, nil, func(s *Server) { s.serveFrames = s.serveFramesBlocking })
+		test(t, node, server, streamKinds["frames"](t, server.address, nil))
+	})
 }
 
 func TestStreamAnswersEveryRequestBeforeItEnds(t *testing.T) {
@@ -182,6 +187,25 @@ func TestShutdownStopsWaitingWithContext(t *testing.T) {
 		server.Shutdown(ctx)
 		require.Error(t, stream.Receive(&pb.ResponseBatch{}))
 		node.setHolding(false)
+	})
+}
+
+func TestShutdownEndsWriteToClientThatDoesNotRead(t *testing.T) {
+	runOnEachStream(t, func(t *testing.T, node *fakeNode, server *testServer, stream testStream) {
+		const requestCount = 24 // More megabytes than the sockets' buffers hold.
+		node.records["large"] = make([]byte, 1<<20)
+		for id := range uint64(requestCount) {
+			sendRequests(t, stream, newGet(id, "large"))
+		}
+		waitUntil(t, func() bool { return len(node.listExecuted()) == requestCount })
+		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+		defer cancel()
+		var hasStopped atomic.Bool
+		go func() {
+			server.Shutdown(ctx)
+			hasStopped.Store(true)
+		}()
+		waitUntil(t, hasStopped.Load)
 	})
 }
 

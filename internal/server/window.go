@@ -56,6 +56,10 @@ type queuedResponse struct {
 	size     int
 }
 
+func newQueuedResponse(response *pb.Response) queuedResponse {
+	return queuedResponse{response, response.SizeVT()}
+}
+
 func newWindow(durations *histogram.Durations, wakeWriter func()) *window {
 	w := &window{durations: durations, start: time.Now(), wakeWriter: wakeWriter}
 	w.hasRoom.L = &w.mutex
@@ -70,7 +74,7 @@ type admission struct {
 	requestCount, pendingCount, byteCount int
 	// During a storm, refusals wait in delayed, and still count as executing.
 	isStorm bool
-	delayed []*pb.Response
+	delayed []queuedResponse
 }
 
 // admit returns nil if the window has closed, and then requests must not be
@@ -113,32 +117,32 @@ func (w *window) isFullLocked() bool {
 }
 
 func (a *admission) Respond(response *pb.Response) {
-	w := a.window
+	w, queued := a.window, newQueuedResponse(response)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
 		w.storms.refusalCount++
 		if a.isStorm {
-			if a.delayed = append(a.delayed, response); len(a.delayed) == 1 {
+			if a.delayed = append(a.delayed, queued); len(a.delayed) == 1 {
 				time.AfterFunc(stormRefusalDelay, a.releaseRefusals)
 			}
 			return
 		}
 	}
-	a.enqueueResponse(response)
+	a.enqueueResponse(queued)
 }
 
 func (a *admission) releaseRefusals() {
 	a.window.mutex.Lock()
 	defer a.window.mutex.Unlock()
-	for _, response := range a.delayed {
-		a.enqueueResponse(response)
+	for _, queued := range a.delayed {
+		a.enqueueResponse(queued)
 	}
 	a.delayed = nil
 }
 
-func (a *admission) enqueueResponse(response *pb.Response) {
-	w, size := a.window, response.SizeVT()
+func (a *admission) enqueueResponse(queued queuedResponse) {
+	w := a.window
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {
 		w.executingBytes -= a.byteCount
@@ -147,12 +151,11 @@ func (a *admission) enqueueResponse(response *pb.Response) {
 	if w.closed {
 		return
 	}
-	if size > maxSmallResponseBytes && w.queuedBytes >= maxQueuedBytes {
-		response = newOverflowResponse(response)
-		size = response.SizeVT()
+	if queued.size > maxSmallResponseBytes && w.queuedBytes >= maxQueuedBytes {
+		queued = newQueuedResponse(newOverflowResponse(queued.response))
 	}
-	w.queue = append(w.queue, queuedResponse{response, size})
-	w.queuedBytes += size
+	w.queue = append(w.queue, queued)
+	w.queuedBytes += queued.size
 	if len(w.queue) == 1 {
 		w.wakeWriter()
 	}
