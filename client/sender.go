@@ -121,7 +121,7 @@ func (s *sender) canSendInline() bool {
 // sendInline saves the caller of an idle connection a goroutine's wake-up.
 func (s *sender) sendInline() {
 	if s.canSendInline() {
-		s.sendBatch(func() {})
+		s.sendBatch()
 	}
 	if s.isSending = len(s.queue) > 0 && s.checkDue(readClock()); s.isSending {
 		go s.sendWhileDue()
@@ -132,13 +132,18 @@ func (s *sender) sendWhileDue() {
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
 	for s.checkDue(readClock()) {
-		s.sendBatch(s.socket.Socket.WaitForBacklog)
+		s.sendBatch()
+		if socket := s.socket.Socket; socket.HasBacklog() {
+			s.client.mutex.Unlock()
+			socket.WaitForBacklog()
+			s.client.mutex.Lock()
+		}
 	}
 	s.isSending = false
 }
 
 // sendBatch releases the client's mutex while it writes the oldest batch.
-func (s *sender) sendBatch(afterWrite func()) {
+func (s *sender) sendBatch() {
 	batch := s.queue[0]
 	s.queue = slices.Delete(s.queue, 0, 1)
 	s.unansweredCount += s.queuedCount
@@ -149,7 +154,6 @@ func (s *sender) sendBatch(afterWrite func()) {
 	if s.socket.Send(&s.message) != nil {
 		s.close() // The receiver then fails and cleans up.
 	}
-	afterWrite()
 	s.client.mutex.Lock()
 	s.spare = batch[:0]
 }
