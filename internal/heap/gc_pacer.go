@@ -35,11 +35,19 @@ func (p *gcPacer) update(bytesPerSecond, liveBytes uint64, coreCount int) bool {
 	demand := float64(bytesPerSecond) * gcInterval.Seconds()
 	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay),
 		float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
-	percent := max(defaultGCPercent, int(100*p.headroomBytes/float64(max(liveBytes, minHeapBytes))))
+	// The default headroom, the size of the live heap, is capped too: a large heap
+	// is mostly caches and tables without pointers, which cost a collection little.
+	heapBytes := float64(max(liveBytes, minHeapBytes))
+	percent := max(int(100*max(p.headroomBytes, min(heapBytes, maxHeadroomBytes))/heapBytes), 1)
 	isMinorChange := liveBytes == p.liveBytes && 4*max(percent, p.percent) < 5*min(percent, p.percent)
 	if p.liveBytes = liveBytes; percent == p.percent || isMinorChange && percent != defaultGCPercent {
 		return false
 	}
 	p.percent = percent
 	return true
+}
+
+// getGoalBytes returns the heap size at which the next collection ends.
+func (p *gcPacer) getGoalBytes() uint64 {
+	return p.liveBytes + max(p.liveBytes, minHeapBytes)*uint64(p.percent)/100
 }

@@ -24,8 +24,9 @@ func TestGCHeadroomFollowsAllocation(t *testing.T) {
 
 func TestGCHeadroomDoesNotGrowWithTheLiveHeap(t *testing.T) {
 	pacer := gcPacer{percent: defaultGCPercent}
-	for liveBytes := uint64(600 << 20); liveBytes < 900<<20; liveBytes += 20 << 20 {
+	for liveBytes := uint64(600 << 20); liveBytes < 8<<30; liveBytes += 20 << 20 {
 		pacer.update(1<<30, liveBytes, 8)
 		require.LessOrEqual(t, liveBytes*uint64(pacer.percent)/100, uint64(maxHeadroomBytes))
+		require.InEpsilon(t, maxHeadroomBytes, pacer.getGoalBytes()-liveBytes, 0.1)
 	}
 }

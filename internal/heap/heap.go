@@ -45,14 +45,17 @@ func FollowAllocation(ctx context.Context) {
 			previous := current
 			current = readUsage()
 			bytesPerSecond := (current.allocatedBytes - previous.allocatedBytes) * uint64(time.Second/sampleInterval)
-			if isPaced && pacer.update(bytesPerSecond, current.liveBytes, runtime.GOMAXPROCS(0)) {
-				debug.SetGCPercent(pacer.percent)
+			goalBytes := current.goalBytes
+			if isPaced {
+				if pacer.update(bytesPerSecond, current.liveBytes, runtime.GOMAXPROCS(0)) {
+					debug.SetGCPercent(pacer.percent)
+				}
+				// After a collection, the sampled goal is the new live heap times the old GOGC.
+				goalBytes = pacer.getGoalBytes()
 			}
 			if bytesPerSecond >= minBusyBytesPerSecond {
 				marginBytes := min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes)
-				// The runtime keeps about a tenth beyond its goal. Populating more would
-				// undo its release of the rest, so RSS could only grow.
-				pages.populate(min(current.mappedBytes+marginBytes, current.goalBytes+current.goalBytes/8))
+				pages.populate(current.mappedBytes, min(current.mappedBytes+marginBytes, getRetainedBytes(goalBytes)))
 			}
 		}
 	}()
@@ -65,9 +68,13 @@ func Reserve(headroomBytes uint64) (restore func()) {
 	runtime.GC()
 	liveBytes := readUsage().liveBytes
 	previous := debug.SetGCPercent(max(int(100*headroomBytes/liveBytes), defaultGCPercent/2))
-	getHugePages().populate(liveBytes + headroomBytes + headroomBytes/8)
+	getHugePages().populate(0, liveBytes+getRetainedBytes(headroomBytes))
 	return func() { debug.SetGCPercent(previous) }
 }
+
+// getRetainedBytes returns about how much memory the runtime keeps for a goal.
+// It counts the pages beyond that as released, so it would never return them.
+func getRetainedBytes(goalBytes uint64) uint64 { return goalBytes + goalBytes/8 }
 
 type usage struct{ allocatedBytes, liveBytes, goalBytes, mappedBytes uint64 }
 

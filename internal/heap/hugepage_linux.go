@@ -44,10 +44,10 @@ func adviseHugePages() hugePages {
 	return pages
 }
 
-// populate maps the first byteCount bytes. It never changes the content of a
-// page, and passes quickly over those that are present.
-func (p hugePages) populate(byteCount uint64) {
-	for offset := uint64(0); offset+stepBytes <= min(byteCount, p.size); offset += stepBytes {
+// populate maps the bytes from startOffset to endOffset. It never changes the
+// content of a page, and passes quickly over those that are present.
+func (p hugePages) populate(startOffset, endOffset uint64) {
+	for offset := startOffset - startOffset%stepBytes; offset+stepBytes <= min(endOffset, p.size); offset += stepBytes {
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, p.start+uintptr(offset), stepBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			return // Linux before 5.14
 		}

@@ -5,5 +5,5 @@ package heap
 // hugePages does nothing outside Linux.
 type hugePages struct{}
 
-func adviseHugePages() hugePages  { return hugePages{} }
-func (hugePages) populate(uint64) {}
+func adviseHugePages() hugePages       { return hugePages{} }
+func (hugePages) populate(_, _ uint64) {}
