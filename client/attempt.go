@@ -21,10 +21,11 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	for node != nil && c.dropIfSilent(node.connection, now) {
 		node = c.chooseNode(call, now)
 	}
-	if call.needsConnection = node == nil || node.connection.isFull(); call.needsConnection {
-		c.schedule.wakeCallAt(call, now+connectionPollInterval)
+	if node == nil || node.connection.isFull() {
+		c.waiting.addCall(call, now)
 		return
 	}
+	c.waiting.removeCall(call)
 
 	c.stats.AttemptCount++
 	call.connection, call.attemptID, call.sentAt = node.connection, c.stats.AttemptCount, now

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"container/list"
 	"fmt"
 	"math"
 	"time"
@@ -17,9 +18,6 @@ const (
 	maxWriteTimeout = pb.MaxWriteDeadline - 4*deadlineSlack
 	// maxReadTimeout keeps a deadline from overflowing.
 	maxReadTimeout = 24 * time.Hour
-	// connectionPollInterval is how often a call without a usable connection
-	// looks again, which starts the dials that have become due.
-	connectionPollInterval = 50 * time.Millisecond
 	// unknownGeneration matches no shard, so the response carries the route.
 	unknownGeneration = math.MaxUint64
 )
@@ -50,9 +48,12 @@ type call struct {
 	// suspect is set in a probe, which must go through another node.
 	suspect *node
 
-	needsConnection bool
-	wakeAt          time.Duration
-	scheduleIndex   int
+	// waitElement is set while the call waits for a connection.
+	waitElement *list.Element
+	waitKey     waitKey
+
+	wakeAt        time.Duration
+	scheduleIndex int
 
 	result *pb.Response // set once finished
 	next   *call        // in Client.finished
@@ -163,7 +164,7 @@ func (c *Client) advanceCall(call *call, now time.Duration) {
 }
 
 func (c *Client) abortCall(call *call, cause string) {
-	if call.needsConnection && c.lastDialError != nil {
+	if call.waitElement != nil && c.lastDialError != nil {
 		cause = fmt.Sprintf("%s without a connection (%v)", cause, c.lastDialError)
 	}
 	c.finishCall(call, call.retry.Abort(cause))
@@ -171,6 +172,7 @@ func (c *Client) abortCall(call *call, cause string) {
 
 func (c *Client) finishCall(call *call, result *pb.Response) {
 	delete(c.inFlight, call.attemptID)
+	c.waiting.removeCall(call)
 	c.schedule.removeCall(call)
 	if call.sequence != 0 {
 		c.window.FinishWrite(call.sequence)

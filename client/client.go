@@ -17,6 +17,7 @@ package client
 
 import (
 	"cmp"
+	"container/list"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -91,6 +92,7 @@ type Client struct {
 	pool            pool
 	schedule        schedule         // every unfinished call
 	inFlight        map[uint64]*call // by the ID of the current attempt
+	waiting         waitQueues
 	finished        callList
 	inlineSender    *sender // whose batch unlock sends
 	pendingBytes    int
@@ -128,6 +130,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	c.signalConnected = sync.OnceFunc(func() { close(c.connected) })
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool = newPool(config.Endpoints, c.startDial)
+	c.waiting = waitQueues{schedule: &c.schedule, queues: map[waitKey]*list.List{}}
 	c.schedule.onTimer = c.wakeDueCalls
 	if err := c.waitForConnection(ctx); err != nil {
 		c.Close()

@@ -104,11 +104,7 @@ func (c *Client) addConnection(connection *connection, greeting *pb.ResponseBatc
 	c.recordContact(connection, greeting, now)
 	c.pool.markReady(connection.node, connection)
 	c.signalConnected()
-	for _, call := range c.schedule.listCalls() {
-		if call.needsConnection {
-			c.advanceCall(call, now)
-		}
-	}
+	c.waiting.pollNow(now)
 }
 
 func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, now time.Duration) {
