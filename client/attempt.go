@@ -77,6 +77,8 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
 	age, isStalled := now-call.sentAt, c.isStalled(call.connection, now)
 	switch {
+	case c.isReceiverLate(call.connection, now):
+		c.schedule.wakeCallAt(call, now+c.getCheckInterval())
 	case c.dropIfSilent(call.connection, now):
 	case (age >= c.config.AttemptTimeout || call.failedNode != nil || isStalled) && c.hasLeaderChanged(call),
 		age >= call.timeout && c.budget.Withdraw(retry.CauseFailover):
@@ -95,7 +97,7 @@ func (c *Client) abandonAttempt(call *call, now time.Duration) {
 
 // dropIfSilent drops connection, and returns true, if its node has stopped answering.
 func (c *Client) dropIfSilent(connection *connection, now time.Duration) bool {
-	if connection.checkLiveness(now, c.config.AttemptTimeout/2) {
+	if connection.checkLiveness(now, c.config.AttemptTimeout/2) || c.isReceiverLate(connection, now) {
 		return false
 	}
 	c.dropConnection(connection, fmt.Errorf("no response for %v", c.config.AttemptTimeout), now)

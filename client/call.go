@@ -152,7 +152,8 @@ func (c *Client) wakeDueCalls() {
 func (c *Client) advanceCall(call *call, now time.Duration) {
 	switch {
 	case now >= call.deadline:
-		if sent := call.connection; sent != nil && sent.unservedSince != 0 && now-sent.unservedSince >= c.config.AttemptTimeout {
+		if sent := call.connection; sent != nil && sent.unservedSince != 0 &&
+			now-sent.unservedSince >= c.config.AttemptTimeout && !c.isReceiverLate(sent, now) {
 			sent.node.avoidForShard(call.route, now)
 		}
 		c.abortCall(call, "timed out")

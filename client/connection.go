@@ -25,6 +25,8 @@ type connection struct {
 	unansweredSince time.Duration // the first attempt after the last batch received
 	unservedSince   time.Duration // the first attempt after the last answer of a working leader
 	pingedAt        time.Duration // the ping after the last batch received
+	// receiverLateUntil saves a system call for each unanswered attempt.
+	receiverLateUntil time.Duration
 
 	nextProbeTimes map[ids.ShardID]time.Duration
 }
@@ -35,16 +37,29 @@ func (c *connection) enqueueRequest(request *pb.Request, now time.Duration) {
 }
 
 // checkLiveness pings a node that has answered nothing for interval, and returns
-// false once the ping has gone unanswered for another.
+// false once the ping has gone unanswered for another. The time that the ping
+// waits for this process to write it does not count.
 func (c *connection) checkLiveness(now, interval time.Duration) bool {
 	if c.pingedAt != 0 {
-		return now-c.pingedAt < interval
+		isUnwritten := c.pingWrittenAt < c.pingedAt && !c.isWriting
+		return isUnwritten || now-max(c.pingedAt, c.pingWrittenAt) < interval
 	}
 	if c.unansweredSince != 0 && now-c.unansweredSince >= interval {
 		c.pingedAt = now
 		c.enqueuePing(now)
 	}
 	return true
+}
+
+// isReceiverLate reports whether connection seems silent only because this
+// process has not read its socket. A process that is short of CPU would otherwise
+// replace healthy connections, and the dials would take the rest of its CPU.
+func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool {
+	isSilent := connection.unansweredSince != 0 && now-connection.unansweredSince >= c.getCheckInterval()
+	if isSilent && now >= connection.receiverLateUntil && connection.socket.Socket.HasUnreadBytes() {
+		connection.receiverLateUntil, connection.pingedAt = now+c.getCheckInterval(), 0
+	}
+	return now < connection.receiverLateUntil
 }
 
 // startDial implements pool.startDial.
@@ -108,7 +123,7 @@ func (c *Client) addConnection(connection *connection, greeting *pb.ResponseBatc
 }
 
 func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, now time.Duration) {
-	connection.unansweredSince, connection.pingedAt = 0, 0
+	connection.unansweredSince, connection.pingedAt, connection.receiverLateUntil = 0, 0, 0
 	c.wallEpoch = readWallEpoch()
 	if batch.ClusterTimeMicros != 0 {
 		c.clusterEpoch = ids.Timestamp(batch.ClusterTimeMicros).Add(-now)

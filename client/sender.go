@@ -42,12 +42,13 @@ type sender struct {
 	spare []byte   // the buffer of a sent batch
 	// queuedCount requests are in queue, and unansweredCount have left it.
 	queuedCount, unansweredCount int
-	sentAt                       time.Duration
-	// isSending gives one goroutine the socket and message.
-	isSending  bool
-	message    pb.RequestBatch
-	timer      *time.Timer
-	isTimerSet bool
+	sentAt, pingWrittenAt        time.Duration
+	// isSending gives one goroutine the socket and message. isWriting says that it has
+	// begun to run, so that whatever is still queued waits for the socket.
+	isSending, isWriting bool
+	message              pb.RequestBatch
+	timer                *time.Timer
+	isTimerSet           bool
 }
 
 func (s *sender) isFull() bool { return len(s.queue) >= maxQueuedBatchCount }
@@ -131,6 +132,7 @@ func (s *sender) sendInline() {
 func (s *sender) sendWhileDue() {
 	s.client.mutex.Lock()
 	defer s.client.mutex.Unlock()
+	s.isWriting = true
 	for s.checkDue(readClock()) {
 		s.sendBatch()
 		if socket := s.socket.Socket; socket.HasBacklog() {
@@ -139,7 +141,7 @@ func (s *sender) sendWhileDue() {
 			s.client.mutex.Lock()
 		}
 	}
-	s.isSending = false
+	s.isSending, s.isWriting = false, false
 }
 
 // sendBatch releases the client's mutex while it writes the oldest batch.
@@ -148,6 +150,9 @@ func (s *sender) sendBatch() {
 	s.queue = slices.Delete(s.queue, 0, 1)
 	s.unansweredCount += s.queuedCount
 	s.queuedCount, s.sentAt = 0, readClock()
+	if len(batch) == 0 {
+		s.pingWrittenAt = s.sentAt
+	}
 	s.client.mutex.Unlock()
 	// Unknown fields are encoded verbatim.
 	s.message.ProtoReflect().SetUnknown(batch)

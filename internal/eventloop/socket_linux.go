@@ -95,6 +95,21 @@ func (s *Socket) readOnce(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// HasUnreadBytes reports whether the kernel holds received bytes. Any goroutine may call it.
+func (s *Socket) HasUnreadBytes() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A closed socket fails these calls, and has nothing to read.
+	var count uint32
+	query := func(descriptor uintptr) { count, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) }
+	if s.loop != nil {
+		query(uintptr(s.descriptor))
+	} else if raw, err := s.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(query)
+	}
+	return count > 0
+}
+
 // Write accepts all of data. The caller must bound the backlog, with HasBacklog
 // in a turn or with WaitForBacklog elsewhere.
 func (s *Socket) Write(data []byte) (int, error) {
