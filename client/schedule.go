@@ -2,7 +2,6 @@ package client
 
 import (
 	"container/heap"
-	"slices"
 	"time"
 )
 
@@ -22,10 +21,11 @@ type schedule struct {
 func (s *schedule) wakeCallAt(call *call, wakeAt time.Duration) {
 	call.wakeAt = min(wakeAt, call.deadline)
 	if call.scheduleIndex == unscheduled {
-		heap.Push(&s.calls, call)
-	} else {
-		heap.Fix(&s.calls, call.scheduleIndex)
+		// heap.Push would allocate to convert the entry to an interface.
+		call.scheduleIndex, s.calls = len(s.calls), append(s.calls, scheduledCall{call: call})
 	}
+	s.calls[call.scheduleIndex].wakeAt = call.wakeAt
+	heap.Fix(&s.calls, call.scheduleIndex)
 	s.armTimer(call.wakeAt)
 }
 
@@ -36,12 +36,18 @@ func (s *schedule) removeCall(call *call) {
 }
 
 // listCalls returns a copy, so the schedule may change during an iteration.
-func (s *schedule) listCalls() []*call { return slices.Clone(s.calls) }
+func (s *schedule) listCalls() []*call {
+	calls := make([]*call, len(s.calls))
+	for index, scheduled := range s.calls {
+		calls[index] = scheduled.call
+	}
+	return calls
+}
 
 // runDueCalls passes each due call to advance, which must move or remove it.
 func (s *schedule) runDueCalls(now time.Duration, advance func(*call)) {
 	for len(s.calls) > 0 && s.calls[0].wakeAt <= now {
-		advance(s.calls[0])
+		advance(s.calls[0].call)
 	}
 	s.firesAt = 0
 	if len(s.calls) > 0 {
@@ -68,7 +74,13 @@ func (s *schedule) stopTimer() {
 }
 
 // callHeap implements heap.Interface, ordered by wakeAt.
-type callHeap []*call
+type callHeap []scheduledCall
+
+// scheduledCall repeats the call's wakeAt, so that a comparison misses no cache.
+type scheduledCall struct {
+	wakeAt time.Duration
+	*call
+}
 
 func (h callHeap) Len() int           { return len(h) }
 func (h callHeap) Less(i, j int) bool { return h[i].wakeAt < h[j].wakeAt }
@@ -78,16 +90,12 @@ func (h callHeap) Swap(i, j int) {
 	h[i].scheduleIndex, h[j].scheduleIndex = i, j
 }
 
-func (h *callHeap) Push(value any) {
-	call := value.(*call)
-	call.scheduleIndex = len(*h)
-	*h = append(*h, call)
-}
+func (h *callHeap) Push(any) { panic("callHeap grows only in wakeCallAt") }
 
 func (h *callHeap) Pop() any {
 	last := len(*h) - 1
-	call := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
+	call := (*h)[last].call
+	(*h)[last], *h = scheduledCall{}, (*h)[:last]
 	call.scheduleIndex = unscheduled
 	return call
 }

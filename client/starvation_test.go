@@ -36,7 +36,7 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, waitForValue(t, expired).Outcome)
 	pollingCount := 0
 	c.mutex.Lock()
-	for _, call := range c.schedule.calls {
+	for _, call := range c.schedule.listCalls() {
 		if call.wakeAt < call.deadline {
 			pollingCount++
 		}
