@@ -53,7 +53,7 @@ type sample struct {
 type slot struct {
 	// Of the requests scheduled in the slot; slow ones failed or exceeded the latency limit.
 	scheduledCount, slowCount int64
-	// Of the requests that ended in the slot.
+	// Of the requests and the pauses that ended in the slot.
 	endedCounts   [classCount]int64
 	maxWritePause time.Duration
 }
@@ -121,10 +121,11 @@ func (r *Recorder) addSamples(samples []sample) {
 		if s.class >= classRefused || latency > r.latencyLimit {
 			scheduled.slowCount++
 		}
-		ended := getOrGrow(&r.slots, int(s.end/slotDuration))
-		ended.endedCounts[s.class]++
+		getOrGrow(&r.slots, int(s.end/slotDuration)).endedCounts[s.class]++
 		if s.class == classApplied || s.class == classRefused || s.class == classUnknown {
-			ended.maxWritePause = max(ended.maxWritePause, getOrGrow(&r.regions, s.region).addWrite(s))
+			pause := getOrGrow(&r.regions, s.region).addWrite(s)
+			ended := getOrGrow(&r.slots, int(pause.end/slotDuration))
+			ended.maxWritePause = max(ended.maxWritePause, pause.getDuration())
 		}
 		if s.class >= classRefused {
 			r.addFailure(s)
