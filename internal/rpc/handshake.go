@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"syscall"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -43,6 +44,12 @@ const (
 // kernel answers the probes.
 var handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second}
 
+// peerUserTimeout ends a connection to a peer whose kernel acknowledges nothing.
+// TCP doubles the interval between retransmissions, so a connection that survived
+// a partition would stay silent for as long again. Within this timeout, the
+// interval is at most a second. A busy node's kernel still acknowledges.
+const peerUserTimeout = 2 * time.Second
+
 // getReadBufferBytes returns a small size for client connections, of which a
 // node holds thousands. Larger payloads bypass the buffer.
 func (p Protocol) getReadBufferBytes() int {
@@ -63,7 +70,11 @@ func DialKV(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, 
 func DialFrames(
 	ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello,
 ) (*Conn, error) {
-	connection, err := (&net.Dialer{KeepAliveConfig: handshakeKeepAlive}).DialContext(ctx, "tcp", address)
+	dialer := net.Dialer{KeepAliveConfig: handshakeKeepAlive}
+	if protocol == ProtocolPeer {
+		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return setUserTimeout(socket, peerUserTimeout) }
+	}
+	connection, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}

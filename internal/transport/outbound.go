@@ -35,7 +35,9 @@ func (l *lane) run() {
 	defer idleTicker.Stop()
 	delay, lastRefusal := minRedialDelay, ""
 	for {
+		dialStart := time.Now()
 		conn, err := l.dial()
+		dialDuration := time.Since(dialStart)
 		if err == nil {
 			if lastRefusal != "" || delay > minRedialDelay {
 				logger.Info("peer is reachable again")
@@ -60,7 +62,7 @@ func (l *lane) run() {
 				t.handler.NotifyPeerDown(l.peer.id)
 			}
 			select {
-			case <-time.After(delay/2 + rand.N(delay/2)):
+			case <-time.After(delay/2 + rand.N(delay/2) - dialDuration): // A dial that timed out has waited enough.
 			case <-l.wakeup:
 			case <-t.ctx.Done():
 			}
