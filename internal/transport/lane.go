@@ -3,6 +3,7 @@ package transport
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
@@ -15,13 +16,14 @@ const (
 	controlLane laneKind = iota
 	requestLane
 	bulkLane
+	pingLane
 	laneCount
 )
 
 var (
-	laneNames = [laneCount]string{"control", "request", "bulk"}
+	laneNames = [laneCount]string{"control", "request", "bulk", "ping"}
 	// The control lane holds a third of a second of a busy leader's entries.
-	maxQueueBytes = [laneCount]int{64 << 20, 32 << 20, 32 << 20}
+	maxQueueBytes = [laneCount]int{64 << 20, 32 << 20, 32 << 20, 1 << 20}
 )
 
 const (
@@ -59,6 +61,8 @@ const (
 type peer struct {
 	id    ids.NodeID
 	lanes [laneCount]lane
+	// pingLaneExpiry is the time since Transport.origin until which entries may be queued for the peer.
+	pingLaneExpiry atomic.Int64
 }
 
 func newPeer(transport *Transport, id ids.NodeID) *peer {
@@ -67,6 +71,19 @@ func newPeer(transport *Transport, id ids.NodeID) *peer {
 		p.lanes[kind] = lane{transport: transport, peer: p, kind: kind, wakeup: make(chan struct{}, 1)}
 	}
 	return p
+}
+
+// chooseLane keeps pings from queueing behind entries, which would widen their
+// clock samples. Nodes that exchange no entries need no connection for that.
+func (p *peer) chooseLane(message *peerpb.Message) *lane {
+	l := &p.lanes[getLaneKind(message)]
+	switch t := l.transport; {
+	case len(message.Replica.GetRaft().GetEntries()) > 0:
+		p.pingLaneExpiry.Store(int64(time.Since(t.origin) + t.timing.idleTimeout))
+	case message.Ping != nil && int64(time.Since(t.origin)) < p.pingLaneExpiry.Load() && p.lanes[pingLane].keepConnected():
+		return &p.lanes[pingLane]
+	}
+	return l
 }
 
 // markAlive makes the lanes that are down dial at once and queue meanwhile. A
@@ -126,17 +143,7 @@ func (l *lane) enqueue(message *peerpb.Message) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.used = true
-	if l.getState() == stateStopped {
-		// A refusal is certain, whereas a message lost in a failed dial leaves
-		// its sender in doubt. The control lane usually knows of a failure first.
-		if control := &l.peer.lanes[controlLane]; control.getState() == stateDown || !t.addTask() {
-			return false
-		}
-		l.setState(stateConnecting)
-		go l.run()
-	}
-	if l.getState() == stateDown || l.queueBytes+size+messageOverheadBytes > maxQueueBytes[l.kind] {
+	if !l.startLocked() || l.queueBytes+size+messageOverheadBytes > maxQueueBytes[l.kind] {
 		return false
 	}
 	l.queue = append(l.queue, queuedMessage{message, size})
@@ -145,6 +152,28 @@ func (l *lane) enqueue(message *peerpb.Message) bool {
 		l.wake()
 	}
 	return true
+}
+
+// startLocked marks the lane as used, starts it if it is stopped, and reports whether it accepts messages.
+func (l *lane) startLocked() bool {
+	l.used = true
+	if l.getState() == stateStopped {
+		// A refusal is certain, whereas a message lost in a failed dial leaves
+		// its sender in doubt. The control lane usually knows of a failure first.
+		if control := &l.peer.lanes[controlLane]; control.getState() == stateDown || !l.transport.addTask() {
+			return false
+		}
+		l.setState(stateConnecting)
+		go l.run()
+	}
+	return l.getState() != stateDown
+}
+
+// keepConnected starts the lane without a message, and reports whether it has connected.
+func (l *lane) keepConnected() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.startLocked() && l.getState() == stateConnected
 }
 
 // takeFrame moves the oldest messages into batch, and returns their size.

@@ -1,7 +1,8 @@
 // Package transport carries one-way messages between node processes.
 //
-// Raft must not wait behind a snapshot or a burst of forwarded requests, so
-// each peer has three lanes, each with its own bounded queue and TCP connection.
+// Raft must not wait behind a snapshot or a burst of forwarded requests, nor a
+// ping behind Raft's entries. So each peer has four lanes, each with its own
+// bounded queue and TCP connection.
 // A lane connects on its first message and disconnects when idle, so only nodes
 // that talk to each other hold connections. Whatever is queued when the lane's
 // writer becomes free goes out as one frame.
@@ -51,7 +52,7 @@ type Options struct {
 type timing struct {
 	// The receiver of a connection sends a heartbeat at each interval, and the
 	// sender gives up after heartbeatTimeout without one. TCP alone would never
-	// notice a paused process, and backs off for minutes in a partition.
+	// notice a paused process.
 	heartbeatInterval, heartbeatTimeout time.Duration
 	// idleTimeout is the least time without a Send after which a lane stops.
 	idleTimeout time.Duration
@@ -61,6 +62,7 @@ type timing struct {
 type Transport struct {
 	options Options
 	timing  timing
+	origin  time.Time
 
 	// started is closed once the four fields below are set.
 	started   chan struct{}
@@ -85,6 +87,7 @@ func New(options Options) *Transport {
 	t := &Transport{
 		options: options,
 		timing:  timing{heartbeatInterval: time.Second, heartbeatTimeout: 4 * time.Second, idleTimeout: time.Minute},
+		origin:  time.Now(),
 		started: make(chan struct{}),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
@@ -113,10 +116,10 @@ func (t *Transport) Send(to ids.NodeID, message *peerpb.Message) bool {
 	if t.outboundBlocked.Load() {
 		return true
 	}
-	kind := getLaneKind(message)
-	queued := t.getPeer(to).lanes[kind].enqueue(message)
+	l := t.getPeer(to).chooseLane(message)
+	queued := l.enqueue(message)
 	if !queued {
-		t.counters[kind].droppedMessages.Add(1)
+		t.counters[l.kind].droppedMessages.Add(1)
 	}
 	return queued
 }

@@ -306,3 +306,36 @@ func TestSetBlockedDropsSilently(t *testing.T) {
 	require.Empty(t, second.received)
 	require.Zero(t, third.downCount.Load())
 }
+
+func TestPingDoesNotWaitBehindEntries(t *testing.T) {
+	first, second := newPair(t, nil)
+	release := make(chan struct{})
+	defer close(release)
+	second.onReceive = func(message *peerpb.Message) {
+		if message.Replica != nil {
+			<-release
+			return
+		}
+		second.received <- message
+	}
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newAppend([]byte("entry"))))
+	waitUntil(t, func() bool { return first.Send(2, newPing(1)) && len(second.received) > 0 })
+}
+
+func TestPingLaneIsConnectedOnlyWhileEntriesAreSent(t *testing.T) {
+	first, second := newPair(t, nil)
+	first.timing.idleTimeout = 100 * time.Millisecond
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newPing(1)))
+	second.receiveMessage(t)
+	require.Equal(t, stateStopped, first.getPeer(2).lanes[pingLane].getState())
+
+	waitUntil(t, func() bool {
+		return first.Send(2, newAppend(nil)) && first.Send(2, newPing(2)) && first.Stats()[pingLane].SentMessageCount > 0
+	})
+	waitUntil(t, func() bool { return first.Send(2, newPing(3)) && first.Stats()[pingLane].ConnectionCount == 0 })
+	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}
