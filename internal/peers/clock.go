@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -8,50 +9,29 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-// sampleLifetime bounds the drift between two clocks that a sample ignores.
-const sampleLifetime = 10 * time.Second
+// maxClockOffset is the most by which two correct clocks differ.
+const maxClockOffset = 200 * time.Millisecond
 
-// clockSample brackets a peer's wall clock minus the local monotonic clock.
-// The local wall clock plays no part, so its jumps do not move a sample.
-type clockSample struct {
-	low, high ids.Timestamp
-	expiry    time.Duration
-	// lastSent is when the latest ping that confirmed the sample was sent.
-	lastSent time.Duration
+// voterClock brackets the present reading of one voter's clock.
+type voterClock struct {
+	interval
+	// The clock was read after sampleTime, and has not jumped after steadySince.
+	sampleTime, steadySince time.Duration
 }
 
-func (s clockSample) isValid(elapsed time.Duration) bool { return elapsed < s.expiry }
-
-// isBehind reports whether the peer's clock, which has read wall by now, is ahead of the sample.
-func (s clockSample) isBehind(wall ids.Timestamp, elapsed time.Duration) bool {
-	return s.isValid(elapsed) && wall > s.high.Add(elapsed+ClockTolerance)
-}
-
-// observe records that the peer's clock read wall between sent and received.
-// A delayed reply does not replace a recent, narrower sample that agrees with it.
-func (s *clockSample) observe(wall ids.Timestamp, sent, received time.Duration) {
-	next := clockSample{low: wall.Add(-received), high: wall.Add(-sent), expiry: received + sampleLifetime}
-	agrees := next.low <= s.high && s.low <= next.high
-	if !agrees || next.high-next.low <= s.high-s.low || !s.isValid(received+sampleLifetime/2) {
-		*s = next
-	}
-	s.lastSent = max(s.lastSent, sent)
-}
-
-// BoundTime returns the latest time that a majority of shard's voters have
-// reached, and the earliest time that a majority have not passed. A minority
-// of wrong clocks can widen the interval but not move it off the present. ok is
-// false while no majority of clocks is known.
+// BoundTime returns a time that a correct clock among shard's voters has
+// reached, and one that a correct clock has not passed. A minority of wrong
+// clocks can widen the interval but not move it off the present. ok is false
+// while no majority of clocks is known.
 func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok bool) {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.boundTimeLocked(shard, 0)
 }
 
-// boundTimeLocked uses only the samples of pings that were sent at or after since.
+// boundTimeLocked uses only the clocks that answered a ping sent at or after since.
 func (t *Tracker) boundTimeLocked(shard *pb.Shard, since time.Duration) (earliest, latest ids.Timestamp, ok bool) {
-	lows, highs := make([]ids.Timestamp, 0, 8), make([]ids.Timestamp, 0, 8)
-	voterCount := 0
+	clocks, voterCount := make([]voterClock, 0, 8), 0
 	elapsed := t.Runtime.Elapsed()
 	for _, replica := range shard.Replicas {
 		if !replica.IsVoter() {
@@ -60,19 +40,57 @@ func (t *Tracker) boundTimeLocked(shard *pb.Shard, since time.Duration) (earlies
 		voterCount++
 		if replica.NodeID() == t.Self {
 			now := t.Runtime.Now()
-			lows, highs = append(lows, now), append(highs, now)
-		} else if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.isValid(elapsed) && p.clock.lastSent >= since {
-			// A dead node's clock has no vote: its machine may be back as another node.
-			lows, highs = append(lows, p.clock.low.Add(elapsed)), append(highs, p.clock.high.Add(elapsed))
+			clocks = append(clocks, voterClock{interval{now, now}, math.MaxInt64, 0})
+		} else if p := t.peers[replica.NodeID()]; p.hasClockVote(elapsed) && p.clock.lastSent >= since {
+			clocks = append(clocks, voterClock{p.clock.sample.add(elapsed), p.clock.sample.sent, p.clock.steadySince})
 		}
 	}
-	majority := voterCount/2 + 1
-	if len(lows) < majority {
+	if len(clocks) <= voterCount/2 {
 		return 0, 0, false
+	}
+	earliest, latest = combineClocks(clocks, voterCount/2)
+	return earliest, latest, true
+}
+
+// combineClocks returns the greatest low and the least high that maxWrongCount
+// wrong clocks cannot have supplied alone.
+//
+// A clock that disagrees with more than maxWrongCount others is itself wrong, so
+// fewer of the others can be. With three voters, the narrower of the two correct
+// clocks then decides, and the network delay that widens the other has no effect.
+func combineClocks(clocks []voterClock, maxWrongCount int) (earliest, latest ids.Timestamp) {
+	lows, highs := make([]ids.Timestamp, 0, 8), make([]ids.Timestamp, 0, 8)
+	rank := maxWrongCount
+	for _, clock := range clocks {
+		if countDisagreements(clock, clocks) > maxWrongCount {
+			rank--
+		} else {
+			lows, highs = append(lows, clock.low), append(highs, clock.high)
+		}
+	}
+	if rank < 0 { // No majority agrees. The median is the least harmful guess.
+		lows, highs, rank = lows[:0], highs[:0], maxWrongCount
+		for _, clock := range clocks {
+			lows, highs = append(lows, clock.low), append(highs, clock.high)
+		}
 	}
 	slices.Sort(lows)
 	slices.Sort(highs)
-	return lows[len(lows)-majority], highs[majority-1], true
+	// The offset between correct clocks can put the low of one above the high of another.
+	low, high := lows[len(lows)-1-rank], highs[rank]
+	return min(low, high), max(low, high)
+}
+
+// countDisagreements compares two clocks only if neither has jumped since the other
+// was read. A jump may be a freeze of this node, which puts the older sample behind.
+func countDisagreements(clock voterClock, others []voterClock) (count int) {
+	for _, other := range others {
+		isComparable := other.steadySince <= clock.sampleTime && clock.steadySince <= other.sampleTime
+		if isComparable && !clock.overlaps(other.interval, maxClockOffset) {
+			count++
+		}
+	}
+	return count
 }
 
 // ClusterTime estimates the present from the median of the known clocks.
@@ -89,8 +107,8 @@ func (t *Tracker) ClusterTime() ids.Timestamp {
 func (t *Tracker) updateClusterOffset(peers []*peer, elapsed time.Duration) {
 	offsets := []ids.Timestamp{t.Runtime.Now().Add(-elapsed)}
 	for _, p := range peers {
-		if p.clock.isValid(elapsed) {
-			offsets = append(offsets, p.clock.low)
+		if p.clock.sample.isValid(elapsed) {
+			offsets = append(offsets, p.clock.sample.low)
 		}
 	}
 	// Two clocks cannot outvote each other, so the last estimate stands.

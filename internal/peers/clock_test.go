@@ -133,3 +133,26 @@ func TestUnansweredPingLeavesTheLaterClockAsUpperBound(t *testing.T) {
 		require.Equal(t, clock.Now().Add(time.Hour), latest)
 	}
 }
+
+func TestCombinedClocksAreBoundedByCorrectOnes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawMillis := func(low, high int, label string) time.Duration {
+			return time.Duration(rapid.IntRange(low, high).Draw(t, label)) * time.Millisecond
+		}
+		voterCount := rapid.IntRange(1, 5).Draw(t, "voter count")
+		var clocks []voterClock
+		for index := range voterCount {
+			maxOffset := 100
+			if index > voterCount/2 {
+				maxOffset = 5000
+			}
+			wall := trueEpoch.Add(drawMillis(-maxOffset, maxOffset, "offset"))
+			low, high := wall.Add(-drawMillis(0, 2000, "reply")), wall.Add(drawMillis(0, 2000, "request"))
+			clocks = append(clocks, voterClock{interval: interval{low, high}})
+		}
+		knownCount := rapid.IntRange(voterCount/2+1, voterCount).Draw(t, "known count")
+		earliest, latest := combineClocks(rapid.Permutation(clocks).Draw(t, "order")[:knownCount], voterCount/2)
+		require.LessOrEqual(t, earliest.Sub(trueEpoch), maxClockOffset/2)
+		require.LessOrEqual(t, trueEpoch.Sub(latest), maxClockOffset/2)
+	})
+}

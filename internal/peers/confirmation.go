@@ -14,10 +14,10 @@ const (
 	ClockTolerance = 50 * time.Millisecond
 	// confirmationRetryDelay is the age at which a confirmation repeats its unanswered pings.
 	confirmationRetryDelay = 200 * time.Millisecond
-	// disagreementTimeout is how long a third voter must send nothing before a
-	// confirmation stops waiting for its clock to decide between two that
-	// disagree. TTLs then count from the later of the two, however wrong it is,
-	// so a voter that is only slow gets silenceTimeout instead.
+	// disagreementTimeout is how long, beyond its last round trip, a third voter
+	// must send nothing before a confirmation stops waiting for it to tell a step
+	// of a clock from a freeze. TTLs then count from the later of the other two
+	// clocks, however wrong it is, so a voter that is only slow gets silenceTimeout.
 	disagreementTimeout = 600 * time.Millisecond
 	confirmationTimeout = 3 * time.Second
 )
@@ -30,11 +30,13 @@ type confirmation struct {
 }
 
 // ConfirmTime runs done, from any task, once the upper bound of BoundTime is
-// no earlier than a majority's clocks were after the call, within ClockTolerance.
+// no earlier than a correct clock was after the call, within ClockTolerance.
 //
 // BoundTime extrapolates samples by the local monotonic clock. If a virtual
 // machine is frozen together with that clock, all of them fall behind, and
-// nothing local shows it.
+// nothing local shows it. Any peer's clock does, even a wrong one, by a jump.
+// So a confirmation needs the replies of a majority, and of the other voters
+// only until they have been sampled after the last jump.
 func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(isConfirmed bool)) {
 	t.mu.Lock()
 	c := confirmation{shard, t.stampPingLocked(), done}
@@ -56,8 +58,8 @@ func (t *Tracker) NeedsConfirmation(shard *pb.Shard, node ids.NodeID, wall ids.T
 	defer t.mu.RUnlock()
 	return slices.ContainsFunc(shard.Replicas, func(replica *pb.Replica) bool {
 		p := t.peers[replica.NodeID()]
-		return replica.IsVoter() && p != nil && p.isLive() && p.clock.isValid(elapsed) &&
-			(p.clock.lastSent < t.lastJumpTime || replica.NodeID() == node && p.clock.isBehind(wall, elapsed))
+		return replica.IsVoter() && p.hasClockVote(elapsed) &&
+			(p.clock.lastSent < t.lastJumpTime || replica.NodeID() == node && p.clock.sample.isBehind(wall, elapsed))
 	})
 }
 
@@ -88,7 +90,7 @@ func (t *Tracker) finishConfirmations() {
 func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
 	_, confirmedLatest, ok := t.boundTimeLocked(c.shard, c.since)
 	if ok {
-		if _, latest, _ := t.boundTimeLocked(c.shard, 0); confirmedLatest.Sub(latest) <= ClockTolerance {
+		if _, latest, _ := t.boundTimeLocked(c.shard, 0); confirmedLatest.Sub(latest) <= ClockTolerance || t.excludesFreezeLocked(c) {
 			return true
 		}
 	}
@@ -103,13 +105,31 @@ func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
 		}
 	}
 	mayAnswer := func(p *peer) bool {
-		return c.since+age-max(c.since, time.Duration(p.lastMessageTime.Load())) < disagreementTimeout
+		return c.since+age-max(c.since, time.Duration(p.lastMessageTime.Load())) < disagreementTimeout+p.clock.roundTrip
 	}
 	if !ok || age < silenceTimeout && slices.ContainsFunc(unanswered, mayAnswer) {
 		return false
 	}
 	for _, p := range unanswered {
-		p.clock = clockSample{} // an older sample must not outvote the confirmed time
+		// No older sample, nor one that is still in flight, may outvote the confirmed time.
+		p.clock.sample, p.clock.lastSent = clockSample{}, c.since-1
 	}
 	return true
+}
+
+// excludesFreezeLocked reports whether the clocks that have answered c have been
+// steady since before the other voters' samples were taken.
+func (t *Tracker) excludesFreezeLocked(c confirmation) bool {
+	elapsed := t.Runtime.Elapsed()
+	steadySince, oldestSent := time.Duration(0), c.since
+	for _, replica := range c.shard.Replicas {
+		switch p := t.peers[replica.NodeID()]; {
+		case !replica.IsVoter() || !p.hasClockVote(elapsed):
+		case p.clock.lastSent >= c.since:
+			steadySince = max(steadySince, p.clock.steadySince)
+		default:
+			oldestSent = min(oldestSent, p.clock.sample.sent)
+		}
+	}
+	return steadySince <= oldestSent
 }

@@ -20,7 +20,7 @@ import (
 
 const (
 	pingInterval = time.Second
-	// retryInterval applies to a peer whose clock is unknown, until it is suspected.
+	// retryInterval applies to a peer that is suspected, or whose clock is unknown.
 	retryInterval = 100 * time.Millisecond
 	// silenceTimeout is counted in calls to Tick, so that a pause of this node
 	// does not make it suspect every other.
@@ -57,13 +57,18 @@ type peer struct {
 	bootID         uint64
 	silence        time.Duration
 	sincePing      time.Duration
-	clock          clockSample
+	clock          peerClock
 	isDraining     bool
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
 	lastMessageTime atomic.Int64
 }
 
 func (p *peer) isLive() bool { return p.silence < silenceTimeout }
+
+// hasClockVote is false for a nil peer, and for a dead one: its machine may be back as another node.
+func (p *peer) hasClockVote(elapsed time.Duration) bool {
+	return p != nil && p.isLive() && p.clock.sample.isValid(elapsed)
+}
 
 // NewTracker returns a Tracker with no peers.
 func NewTracker(options Options) *Tracker {
@@ -133,7 +138,7 @@ func (t *Tracker) Tick(interval time.Duration) {
 		if wasLive && !p.isLive() {
 			suspected = append(suspected, id)
 		}
-		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && p.isLive() && !p.clock.isValid(elapsed) {
+		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && !p.hasClockVote(elapsed) {
 			p.sincePing = 0
 			due = append(due, id)
 		}
@@ -198,10 +203,7 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	case ping.RequesterBootId == t.bootID:
 		changed = !p.isLive() || p.bootID != ping.BootId
 		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
-		if p.clock.isBehind(ids.Timestamp(ping.WallMicros), t.Runtime.Elapsed()) {
-			t.lastJumpTime = t.stampPingLocked()
-		}
-		p.clock.observe(ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed())
+		t.observeClockLocked(&p.clock, ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos))
 	}
 	t.mu.Unlock()
 	if changed {

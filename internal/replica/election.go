@@ -194,6 +194,15 @@ func (e *election) retrySplitVote() {
 	e.campaignAfter(delay*time.Duration(1+e.getRank(0)), func() bool { return g.term == term })
 }
 
+// retryPreVote cuts the delay after a failed pre-vote short, because a node has returned.
+func (e *election) retryPreVote() {
+	isPreCandidate := func() bool { return e.replica.group.raft.BasicStatus().RaftState == raft.StatePreCandidate }
+	if isPreCandidate() {
+		e.retryTicks = preVoteRetryTicks
+		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(0)), isPreCandidate)
+	}
+}
+
 // suspectLeader acts on a change in the liveness of the leader's node. A pre-vote does no harm if
 // the leader is in fact alive: the other voters ignore it.
 func (e *election) suspectLeader(isLive bool) {

@@ -226,6 +226,8 @@ func (r *Replica) NotifyPeerChange(node ids.NodeID) {
 			r.wake()
 		} else if node == r.View().Leader {
 			r.election.suspectLeader(r.shared.Peers.IsLive(node))
+		} else if r.shared.Peers.IsLive(node) {
+			r.election.retryPreVote()
 		}
 	})
 }

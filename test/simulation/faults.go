@@ -44,6 +44,11 @@ func (c *Cluster) listTransientFaults() []fault {
 			})
 		}
 	}
+	skewClock := func(*Machine) (undo func()) {
+		offset := time.Hour >> c.Rand().IntN(14)
+		wrongClock.SetClockOffset(c.DrawDuration(-offset, offset))
+		return func() { wrongClock.SetClockOffset(0) }
+	}
 	setRate := func(rate *float64, limit float64) fault {
 		return func(*Machine) (undo func()) {
 			*rate = c.Rand().Float64() * limit
@@ -84,10 +89,11 @@ func (c *Cluster) listTransientFaults() []fault {
 			return n.Heal
 		},
 		setRate(&n.LossRate, 0.3), setRate(&n.DuplicationRate, 0.5), setRate(&n.ReorderRate, 0.3),
-		func(*Machine) (undo func()) {
-			offset := time.Hour >> c.Rand().IntN(14)
-			wrongClock.SetClockOffset(c.DrawDuration(-offset, offset))
-			return func() { wrongClock.SetClockOffset(0) }
+		skewClock,
+		c.congestLinks,
+		func(m *Machine) (undo func()) {
+			c.After(c.drawFaultDuration(), skewClock(m))
+			return c.congestLinks(m)
 		},
 		func(*Machine) (undo func()) {
 			if !wrongClock.IsRunning() || wrongClock.running.process.IsPaused() {
@@ -122,6 +128,21 @@ func (c *Cluster) listTransientFaults() []fault {
 			return func() {}
 		},
 	}
+}
+
+// congestLinks slows each link to and from m by a different amount.
+func (c *Cluster) congestLinks(m *Machine) (undo func()) {
+	c.Logf("%s: congest links", m.Name)
+	for _, other := range c.Machines {
+		for _, ends := range [][2]*Machine{{m, other}, {other, m}} {
+			c.Network.Congest(ends[0], ends[1], Congestion{
+				Delay:          c.DrawDuration(0, time.Second>>c.Rand().IntN(4)),
+				BytesPerSecond: 16 << 10 << c.Rand().IntN(6),
+				QueuesPings:    c.drawChance(0.5),
+			})
+		}
+	}
+	return c.Network.Heal
 }
 
 // drawFaultDuration is as often shorter than an election as it is longer.

@@ -55,8 +55,21 @@ type Network struct {
 	filters []*Filter
 }
 
+// Congestion slows one direction of a link. The zero value does not.
+type Congestion struct {
+	Delay time.Duration
+	// BytesPerSecond limits the throughput, unless it is zero. The excess queues.
+	BytesPerSecond int
+	// QueuesPings puts pings in the same queue, as a router's buffer does.
+	// Otherwise they have a connection of their own, and only Delay applies.
+	QueuesPings bool
+}
+
 type link struct {
-	isBlocked   bool
+	isBlocked  bool
+	congestion Congestion
+	// queueEnd is when the last queued byte leaves the sender.
+	queueEnd    time.Duration
 	lastArrival time.Duration
 	inbox       []*Packet // arrived, and not yet read by the receiver
 	reader      *incarnation
@@ -93,10 +106,15 @@ func (n *Network) Isolate(m *Machine) {
 	}
 }
 
-// Heal ends every Block. Filters and rates stay.
+// Congest slows what from sends to to, until Heal.
+func (n *Network) Congest(from, to *Machine, congestion Congestion) {
+	n.getLink(from, to).congestion = congestion
+}
+
+// Heal ends every Block and Congest. Filters and rates stay.
 func (n *Network) Heal() {
 	for _, l := range n.links {
-		l.isBlocked = false
+		l.isBlocked, l.congestion = false, Congestion{}
 	}
 }
 
@@ -151,8 +169,7 @@ func (n *Network) deliverLate(packet *Packet) {
 // Deliver sends packet past all filters and blocks, after the link's earlier packets.
 func (n *Network) Deliver(packet *Packet) {
 	c, l := n.cluster, n.getLink(packet.From, packet.To)
-	l.lastArrival = max(l.lastArrival, c.Elapsed()+c.DrawDuration(minLinkDelay, maxLinkDelay))
-	c.After(l.lastArrival-c.Elapsed(), func() {
+	c.After(l.scheduleArrival(packet, c.Elapsed()+c.DrawDuration(minLinkDelay, maxLinkDelay))-c.Elapsed(), func() {
 		receiver := packet.To.running
 		if !packet.To.IsRunning() || packet.To.ID != packet.toID {
 			return
@@ -164,6 +181,19 @@ func (n *Network) Deliver(packet *Packet) {
 			receiver.post(func() { n.readInbox(l) })
 		}
 	})
+}
+
+// scheduleArrival returns when packet arrives, given its arrival on an idle, uncongested link.
+func (l *link) scheduleArrival(packet *Packet, arrival time.Duration) time.Duration {
+	if rate := l.congestion.BytesPerSecond; rate > 0 {
+		if packet.Message.Ping != nil && !l.congestion.QueuesPings {
+			return arrival + l.congestion.Delay
+		}
+		l.queueEnd = max(l.queueEnd, arrival) + time.Duration(len(packet.data))*time.Second/time.Duration(rate)
+		arrival = l.queueEnd
+	}
+	l.lastArrival = max(l.lastArrival, arrival+l.congestion.Delay)
+	return l.lastArrival
 }
 
 func (n *Network) readInbox(l *link) {

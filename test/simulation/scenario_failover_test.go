@@ -119,3 +119,21 @@ func TestStoppedFollowerIsNotReportedAsCurrent(t *testing.T) {
 		s.False(isCurrent(), "cluster status --wait would let a second node stop")
 	})
 }
+
+func TestWritesResumeSoonAfterOneWayPartitionsHeal(t *testing.T) {
+	durations := map[string]time.Duration{}
+	for duration := 3 * time.Second; duration < 4*time.Second; duration += 250 * time.Millisecond {
+		durations[duration.String()] = duration
+	}
+	runScenarios(t, durations, func(s *scenario, duration time.Duration) {
+		s.Network.Block(s.leader, s.follower)
+		s.Network.Block(s.leader, s.other)
+		s.Network.Block(s.follower, s.other)
+		s.sendOnce(s.leader, NewPut(leftKey, "1"))
+		s.RunFor(duration)
+		s.Network.Heal()
+		healTime := s.Elapsed()
+		s.executeOnce(s.waitForLeader(s.parentID, s.leader, s.follower, s.other), NewPut(rightKey, "1"))
+		s.Less(s.Elapsed()-healTime, 300*time.Millisecond)
+	})
+}

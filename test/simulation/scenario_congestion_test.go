@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// clockAndLinkFault is a wrong clock on the leader or the follower, and congested links to the other voter.
+type clockAndLinkFault struct {
+	isOnLeader        bool
+	offset            time.Duration
+	toOther, toLeader Congestion
+}
+
+func listClockAndLinkFaults() map[string]clockAndLinkFault {
+	const delay = 400 * time.Millisecond
+	links := map[string][2]Congestion{
+		"pings queue":        {{Delay: delay, BytesPerSecond: 4 << 10, QueuesPings: true}, {Delay: delay}},
+		"only entries queue": {{Delay: delay, BytesPerSecond: 1 << 10}, {Delay: delay}},
+		"requests delayed":   {{Delay: 1500 * time.Millisecond}, {}},
+		"replies delayed":    {{}, {Delay: 1500 * time.Millisecond}},
+	}
+	faults := map[string]clockAndLinkFault{}
+	for linkName, link := range links {
+		for role, isOnLeader := range map[string]bool{"leader": true, "follower": false} {
+			for _, offset := range []time.Duration{4 * time.Second, -4 * time.Second} {
+				faults[fmt.Sprintf("%s off by %v, %s", role, offset, linkName)] = clockAndLinkFault{isOnLeader, offset, link[0], link[1]}
+			}
+		}
+	}
+	return faults
+}
+
+// start returns once the leader has no reading of a clock from before the fault.
+func (f clockAndLinkFault) start(s *scenario) {
+	s.StartWorkload()
+	s.Network.Congest(s.leader, s.other, f.toOther)
+	s.Network.Congest(s.other, s.leader, f.toLeader)
+	s.RunFor(3 * time.Second)
+	if f.isOnLeader {
+		s.leader.SetClockOffset(f.offset)
+	} else {
+		s.follower.SetClockOffset(f.offset)
+	}
+	s.RunFor(5 * time.Second)
+}
+
+func TestWrongClockAndCongestedVoterDoNotMoveExpiry(t *testing.T) {
+	runScenarios(t, listClockAndLinkFaults(), func(s *scenario, fault clockAndLinkFault) {
+		const ttl = time.Second
+		fault.start(s)
+		for index := range 3 {
+			key, start := fmt.Sprint(seatKey, index), s.Elapsed()
+			s.executeThrough(s.leader, newPutIfAbsent(key, "held", ttl))
+			end := s.Elapsed()
+			s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
+			s.NotZero(s.executeOnce(s.leader, NewGet(key)).Records[0].Version)
+			s.RunFor(end + ttl + maxExpiryDelay - s.Elapsed())
+			s.Zero(s.executeOnce(s.leader, NewGet(key)).Records[0].Version)
+		}
+	})
+}
+
+func TestRequestsDoNotWaitForCongestedVoterToOutvoteWrongClock(t *testing.T) {
+	runScenarios(t, listClockAndLinkFaults(), func(s *scenario, fault clockAndLinkFault) {
+		fault.start(s)
+		for index := range 10 {
+			// The write carries no clock, so the leader has to confirm its time.
+			for _, request := range []*pb.Request{newPutIfAbsent(fmt.Sprint(seatKey, index), "held", time.Minute), NewGet(leftKey)} {
+				start := s.Elapsed()
+				s.executeOnce(s.leader, request)
+				s.Less(s.Elapsed()-start, 200*time.Millisecond, "%v", request)
+			}
+			s.RunFor(300 * time.Millisecond)
+		}
+	})
+}
