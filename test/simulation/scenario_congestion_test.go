@@ -48,19 +48,50 @@ func (f clockAndLinkFault) start(s *scenario) {
 	s.RunFor(5 * time.Second)
 }
 
+// requireTimelyExpiry holds key, and reads it just before and after the promised period of its expiry.
+func (s *scenario) requireTimelyExpiry(key string) {
+	const ttl = time.Second
+	start := s.Elapsed()
+	s.executeThrough(s.leader, newPutIfAbsent(key, "held", ttl))
+	end := s.Elapsed()
+	s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
+	if record := s.executeOnce(s.leader, NewGet(key)).Records[0]; s.Elapsed() < start+ttl {
+		s.NotZero(record.Version)
+	}
+	s.RunFor(end + ttl + maxExpiryDelay - s.Elapsed())
+	s.Zero(s.executeOnce(s.leader, NewGet(key)).Records[0].Version)
+}
+
 func TestWrongClockAndCongestedVoterDoNotMoveExpiry(t *testing.T) {
 	runScenarios(t, listClockAndLinkFaults(), func(s *scenario, fault clockAndLinkFault) {
-		const ttl = time.Second
 		fault.start(s)
 		for index := range 3 {
-			key, start := fmt.Sprint(seatKey, index), s.Elapsed()
-			s.executeThrough(s.leader, newPutIfAbsent(key, "held", ttl))
-			end := s.Elapsed()
-			s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
-			s.NotZero(s.executeOnce(s.leader, NewGet(key)).Records[0].Version)
-			s.RunFor(end + ttl + maxExpiryDelay - s.Elapsed())
-			s.Zero(s.executeOnce(s.leader, NewGet(key)).Records[0].Version)
+			s.requireTimelyExpiry(fmt.Sprint(seatKey, index))
 		}
+	})
+}
+
+func TestExpiryIsTimelyWhileClockAndDelaysKeepChanging(t *testing.T) {
+	runScenarios(t, map[string]bool{"leader": true, "follower": false}, func(s *scenario, isOnLeader bool) {
+		const maxRoundTrip = 500 * time.Millisecond
+		m, isStopped := s.follower, false
+		if isOnLeader {
+			m = s.leader
+		}
+		s.StartWorkload()
+		s.repeat(2*time.Second, &isStopped, func() {
+			offset := time.Minute >> s.Rand().IntN(9)
+			m.SetClockOffset(s.DrawDuration(-offset, offset))
+		})
+		s.repeat(4*time.Second, &isStopped, func() {
+			delay := s.DrawDuration(0, maxRoundTrip)
+			s.Network.Congest(s.leader, s.other, Congestion{Delay: delay, BytesPerSecond: 2 << 10 << s.Rand().IntN(4)})
+			s.Network.Congest(s.other, s.leader, Congestion{Delay: maxRoundTrip - delay, BytesPerSecond: 1 << 20})
+		})
+		for index := range 10 {
+			s.requireTimelyExpiry(fmt.Sprint(seatKey, index))
+		}
+		isStopped = true
 	})
 }
 
