@@ -127,6 +127,7 @@ func (c *testCluster) start(n *testNode) {
 func (c *testCluster) kill(nodes ...*testNode) {
 	for _, n := range nodes {
 		n.process.Kill()
+		n.faultTime = c.scheduler.Elapsed()
 		for _, s := range slices.Clone(n.leaders.values) {
 			(*s).setLeader(nil)
 		}
@@ -137,12 +138,13 @@ func (c *testCluster) kill(nodes ...*testNode) {
 // partition puts nodes on one side and the rest on the other. With no nodes, it heals.
 func (c *testCluster) partition(nodes ...*testNode) {
 	for _, n := range c.nodes {
-		if n != nil {
-			n.side = 0
+		side := 0
+		if slices.Contains(nodes, n) {
+			side = 1
 		}
-	}
-	for _, n := range nodes {
-		n.side = 1
+		if n != nil && n.side != side {
+			n.side, n.faultTime = side, c.scheduler.Elapsed()
+		}
 	}
 	c.scheduleElections()
 }

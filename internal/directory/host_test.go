@@ -17,6 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/keys"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/peers"
 	"github.com/finchline/splitkv/internal/routing"
 	"github.com/finchline/splitkv/internal/sim"
 )
@@ -34,6 +35,8 @@ type testNode struct {
 	leaders sortedMap[ids.ShardID, *modelShard]
 	// side is the node's side of a network partition.
 	side int
+	// faultTime is when the node was last killed, or changed sides.
+	faultTime time.Duration
 
 	usage usage
 }
@@ -198,6 +201,20 @@ func (n *testNode) ListLeaders() []*pb.ShardStatus {
 		statuses = append(statuses, (*s).getStatus())
 	}
 	return statuses
+}
+
+// ListPeerSilences lists only the peers of the shards that n leads, which is enough to cover every member.
+func (n *testNode) ListPeerSilences() (silences []peers.Silence) {
+	for _, s := range n.leaders.values {
+		for _, peer := range (*s).listVoters() {
+			silence := peers.Silence{Node: peer.getID()}
+			if !n.canReach(peer) {
+				silence.Duration = n.cluster.scheduler.Elapsed() - max(n.faultTime, peer.faultTime)
+			}
+			silences = append(silences, silence)
+		}
+	}
+	return silences
 }
 
 func (n *testNode) SaveState(state []byte) {

@@ -45,7 +45,11 @@ type member struct {
 	isSynchronized bool
 	load           *pb.NodeLoad
 
-	// reportTime starts at the leader's own start, so a new leader waits a whole timeout.
+	// startTime is when this leader learned of the node.
+	startTime time.Duration
+	// hasPeerReport means that another node has reported when it last heard this one.
+	hasPeerReport bool
+	// Until the first report, reportTime is the latest time that a peer reported, or else startTime.
 	reportTime, directReportTime time.Duration
 	liveSince, graceUntil        time.Duration
 	// isReplaced means that an empty node has joined at the same address or machine since the last report.
@@ -59,7 +63,7 @@ type relayGroup struct {
 
 func (r *registry) load(entry *directorypb.Entry, now time.Duration) {
 	for uint64(len(r.members)) < entry.Node.Id {
-		r.members = append(r.members, &member{reportTime: now})
+		r.members = append(r.members, &member{startTime: now, reportTime: now})
 	}
 	m := r.members[entry.Node.Id-1]
 	m.Node, m.joinToken = entry.Node, entry.JoinToken
@@ -92,7 +96,7 @@ func (r *registry) join(node *pb.Node, token uint64, now time.Duration) *member 
 			m.isReplaced = true
 		}
 	}
-	m := &member{joinToken: token, reportTime: now}
+	m := &member{joinToken: token, startTime: now, reportTime: now}
 	r.members = append(r.members, m)
 	r.setNode(m, newNodeRecord(ids.NodeID(len(r.members)), node, pb.Node_STATE_ACTIVE))
 	return m
@@ -109,8 +113,9 @@ func (r *registry) recordReport(m *member, report *directorypb.Report, now time.
 	} else if !m.isLive(now) {
 		m.liveSince = now
 	}
-	if now-m.reportTime > r.deadNodeTimeout/2 && now >= m.graceUntil {
-		r.extendGrace(m.reportTime, now)
+	isLate := !m.hasReported && now-m.startTime > liveTimeout
+	if (isLate || now-m.reportTime > r.deadNodeTimeout/2) && now >= m.graceUntil {
+		r.extendGrace(m, now)
 	}
 	m.isSynchronized = report.Node != nil || m.isSynchronized && isSameBoot && report.Sequence == m.sequence+1
 	m.hasReported = true
@@ -123,16 +128,33 @@ func (r *registry) recordReport(m *member, report *directorypb.Report, now time.
 		m.fullSequence = report.Sequence
 		r.setNode(m, newNodeRecord(ids.NodeID(m.Id), report.Node, m.State))
 	}
+	r.recordSilences(report.PeerSilences, now)
 	return true
 }
 
-// extendGrace spares the nodes that fell silent at about silenceStart. They
-// shared a cause, such as a partition that cut off the leader itself, and one
-// of them has just returned. Without this, the first nodes back would be told
-// to replace all the rest.
-func (r *registry) extendGrace(silenceStart, now time.Duration) {
+// recordSilences backdates the silence of nodes that have not reported to this
+// leader, so that a change of leader does not restart their timeouts. The
+// shortest silence counts, because a longer one may be a fault of the reporter.
+func (r *registry) recordSilences(silences []*directorypb.PeerSilence, now time.Duration) {
+	for _, silence := range silences {
+		m := r.find(ids.NodeID(silence.NodeId))
+		if m == nil || m.hasReported {
+			continue
+		}
+		messageTime := min(now-time.Duration(silence.Seconds)*time.Second, m.startTime)
+		if !m.hasPeerReport || messageTime > m.reportTime {
+			m.reportTime, m.hasPeerReport = messageTime, true
+		}
+	}
+}
+
+// extendGrace spares the nodes that fell silent together with returned, or that
+// like it were silent before this leader began. They shared a cause, such as a
+// partition that cut off the leader itself, and that cause may have just ended.
+// Without this, the first nodes back would be told to replace all the rest.
+func (r *registry) extendGrace(returned *member, now time.Duration) {
 	for _, m := range r.members {
-		if (m.reportTime - silenceStart).Abs() < liveTimeout {
+		if (m.reportTime-returned.reportTime).Abs() < liveTimeout || !m.hasReported && !returned.hasReported {
 			m.graceUntil = now + recoveryGrace
 		}
 	}

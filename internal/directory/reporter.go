@@ -65,6 +65,11 @@ func (r *reporter) buildReport(recordCount int) *directorypb.Report {
 	}
 	if r.needsFullReport {
 		report.Node = r.options.Self
+		for _, silence := range r.options.Host.ListPeerSilences() {
+			report.PeerSilences = append(report.PeerSilences, &directorypb.PeerSilence{
+				NodeId: uint64(silence.Node), Seconds: uint32(silence.Duration / time.Second),
+			})
+		}
 	}
 	for _, status := range r.options.Host.ListLeaders() {
 		shard := r.shards.getOrCreate(status.Route.Shard.ShardID())

@@ -13,7 +13,8 @@
 //
 // Reports go up. Each is a heartbeat and lists only what changed; a gap in its
 // sequence makes the leader ask for a full one. Liveness, load and leadership
-// stay in the leader's memory.
+// stay in the leader's memory. A new leader learns from the full reports how
+// long each node that does not report has been silent to its peers.
 //
 // The feed comes down. Each durable record carries the revision of its last
 // change, and each node keeps the current records in revision order. "Send what
@@ -39,6 +40,7 @@ import (
 	"github.com/finchline/splitkv/internal/env"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/peers"
 	"github.com/finchline/splitkv/internal/routing"
 )
 
@@ -70,6 +72,8 @@ type Host interface {
 	// ListLeaders describes the shards led here, the system shard included, in
 	// a repeatable order. The host does not modify the statuses afterwards.
 	ListLeaders() []*pb.ShardStatus
+	// ListPeerSilences describes the nodes that share a shard with this one, in a repeatable order.
+	ListPeerSilences() []peers.Silence
 	// SaveState makes state durable soon, for Options.State after a restart.
 	SaveState(state []byte)
 }

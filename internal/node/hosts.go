@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/gateway"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/peers"
 	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/split"
 	"github.com/finchline/splitkv/internal/statepb"
@@ -94,6 +95,8 @@ func (h directoryHost) ListLeaders() (statuses []*pb.ShardStatus) {
 	}
 	return statuses
 }
+
+func (h directoryHost) ListPeerSilences() []peers.Silence { return h.shared.Peers.ListSilences() }
 
 func (h directoryHost) SaveState(state []byte) {
 	h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {

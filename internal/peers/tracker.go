@@ -59,6 +59,8 @@ type peer struct {
 	sincePing      time.Duration
 	clock          peerClock
 	isDraining     bool
+	// startTime is Runtime.Elapsed when the tracking began.
+	startTime time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
 	lastMessageTime atomic.Int64
 }
@@ -84,7 +86,7 @@ func (t *Tracker) Replace(previous, next *pb.Shard) {
 			continue
 		}
 		if t.peers[replica.NodeID()] == nil {
-			t.peers[replica.NodeID()] = &peer{sincePing: pingInterval}
+			t.peers[replica.NodeID()] = &peer{sincePing: pingInterval, startTime: t.Runtime.Elapsed()}
 		}
 		t.peers[replica.NodeID()].referenceCount++
 	}

@@ -76,7 +76,7 @@ func (x Update_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Verdict.Descriptor instead.
 func (Update_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Plan is the initial layout of a cluster.
@@ -714,8 +714,10 @@ type Report struct {
 	Shards []*v1.ShardStatus `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
 	// Shards that the node no longer leads.
 	ResignedShardIds []uint64 `protobuf:"varint,7,rep,packed,name=resigned_shard_ids,json=resignedShardIds,proto3" json:"resigned_shard_ids,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// In a full report: the nodes that share a shard with this one, and have ever sent it a message.
+	PeerSilences  []*PeerSilence `protobuf:"bytes,8,rep,name=peer_silences,json=peerSilences,proto3" json:"peer_silences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Report) Reset() {
@@ -797,6 +799,66 @@ func (x *Report) GetResignedShardIds() []uint64 {
 	return nil
 }
 
+func (x *Report) GetPeerSilences() []*PeerSilence {
+	if x != nil {
+		return x.PeerSilences
+	}
+	return nil
+}
+
+// PeerSilence is the time since a node's last message to the reporter.
+type PeerSilence struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Seconds       uint32                 `protobuf:"varint,2,opt,name=seconds,proto3" json:"seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerSilence) Reset() {
+	*x = PeerSilence{}
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerSilence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerSilence) ProtoMessage() {}
+
+func (x *PeerSilence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerSilence.ProtoReflect.Descriptor instead.
+func (*PeerSilence) Descriptor() ([]byte, []int) {
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *PeerSilence) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PeerSilence) GetSeconds() uint32 {
+	if x != nil {
+		return x.Seconds
+	}
+	return 0
+}
+
 // Update travels away from the leader, as a reply or as a push.
 type Update struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -815,7 +877,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +889,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +902,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Update) GetVerdict() Update_Verdict {
@@ -900,7 +962,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +974,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +987,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1091,7 +1153,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1165,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1178,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Join) GetNode() *v1.Node {
@@ -1143,7 +1205,7 @@ type AllocateSplit struct {
 
 func (x *AllocateSplit) Reset() {
 	*x = AllocateSplit{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1217,7 @@ func (x *AllocateSplit) String() string {
 func (*AllocateSplit) ProtoMessage() {}
 
 func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1230,7 @@ func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateSplit.ProtoReflect.Descriptor instead.
 func (*AllocateSplit) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AllocateSplit) GetParentId() uint64 {
@@ -1202,7 +1264,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1276,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1289,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1336,7 +1398,7 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
 	"\x11system_generation\x18\x04 \x01(\x04R\x10systemGeneration\x12\x1f\n" +
 	"\vsystem_term\x18\x05 \x01(\x04R\n" +
-	"systemTerm\"\x85\x02\n" +
+	"systemTerm\"\xcd\x02\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x1a\n" +
@@ -1344,7 +1406,11 @@ const file_internal_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12(\n" +
 	"\x04load\x18\x05 \x01(\v2\x14.splitkv.v1.NodeLoadR\x04load\x12/\n" +
 	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12,\n" +
-	"\x12resigned_shard_ids\x18\a \x03(\x04R\x10resignedShardIds\"\xde\x02\n" +
+	"\x12resigned_shard_ids\x18\a \x03(\x04R\x10resignedShardIds\x12F\n" +
+	"\rpeer_silences\x18\b \x03(\v2!.splitkv.directory.v1.PeerSilenceR\fpeerSilences\"@\n" +
+	"\vPeerSilence\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xde\x02\n" +
 	"\x06Update\x12>\n" +
 	"\averdict\x18\x01 \x01(\x0e2$.splitkv.directory.v1.Update.VerdictR\averdict\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
@@ -1402,7 +1468,7 @@ func file_internal_directory_directorypb_directory_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(Update_Verdict)(0),             // 0: splitkv.directory.v1.Update.Verdict
 	(*Plan)(nil),                    // 1: splitkv.directory.v1.Plan
@@ -1415,64 +1481,66 @@ var file_internal_directory_directorypb_directory_proto_goTypes = []any{
 	(*Message)(nil),                 // 8: splitkv.directory.v1.Message
 	(*ReportBatch)(nil),             // 9: splitkv.directory.v1.ReportBatch
 	(*Report)(nil),                  // 10: splitkv.directory.v1.Report
-	(*Update)(nil),                  // 11: splitkv.directory.v1.Update
-	(*Call)(nil),                    // 12: splitkv.directory.v1.Call
-	(*Join)(nil),                    // 13: splitkv.directory.v1.Join
-	(*AllocateSplit)(nil),           // 14: splitkv.directory.v1.AllocateSplit
-	(*Answer)(nil),                  // 15: splitkv.directory.v1.Answer
-	(*v1.Node)(nil),                 // 16: splitkv.v1.Node
-	(*v1.Shard)(nil),                // 17: splitkv.v1.Shard
-	(*v1.Route)(nil),                // 18: splitkv.v1.Route
-	(*v1.NodeLoad)(nil),             // 19: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 20: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 21: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 22: splitkv.v1.SetAutomationRequest
-	(*v1.ScatterRequest)(nil),       // 23: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 24: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 25: splitkv.v1.ListSplitsRequest
-	(*v1.NodeStatus)(nil),           // 26: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 27: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 28: splitkv.v1.Split
+	(*PeerSilence)(nil),             // 11: splitkv.directory.v1.PeerSilence
+	(*Update)(nil),                  // 12: splitkv.directory.v1.Update
+	(*Call)(nil),                    // 13: splitkv.directory.v1.Call
+	(*Join)(nil),                    // 14: splitkv.directory.v1.Join
+	(*AllocateSplit)(nil),           // 15: splitkv.directory.v1.AllocateSplit
+	(*Answer)(nil),                  // 16: splitkv.directory.v1.Answer
+	(*v1.Node)(nil),                 // 17: splitkv.v1.Node
+	(*v1.Shard)(nil),                // 18: splitkv.v1.Shard
+	(*v1.Route)(nil),                // 19: splitkv.v1.Route
+	(*v1.NodeLoad)(nil),             // 20: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 21: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 22: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 23: splitkv.v1.SetAutomationRequest
+	(*v1.ScatterRequest)(nil),       // 24: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 25: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 26: splitkv.v1.ListSplitsRequest
+	(*v1.NodeStatus)(nil),           // 27: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 28: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 29: splitkv.v1.Split
 }
 var file_internal_directory_directorypb_directory_proto_depIdxs = []int32{
-	16, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
-	17, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
-	16, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
-	18, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
+	17, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
+	18, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
+	17, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
+	19, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
 	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
 	2,  // 5: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
 	6,  // 6: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
 	4,  // 7: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	18, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	16, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	19, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	17, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
 	9,  // 10: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
-	11, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
-	12, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	15, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	12, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
+	13, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
+	16, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
 	10, // 14: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	16, // 15: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	19, // 16: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	20, // 17: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	0,  // 18: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 19: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	18, // 20: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	13, // 21: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	14, // 22: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	21, // 23: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	22, // 24: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	23, // 25: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	24, // 26: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	25, // 27: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	16, // 28: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	26, // 29: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	27, // 30: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	28, // 31: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	28, // 32: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	17, // 15: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	20, // 16: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	21, // 17: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	11, // 18: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
+	0,  // 19: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 20: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	19, // 21: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	14, // 22: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	15, // 23: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	22, // 24: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	23, // 25: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	24, // 26: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	25, // 27: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	26, // 28: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	17, // 29: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	27, // 30: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	28, // 31: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	29, // 32: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	29, // 33: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_directory_directorypb_directory_proto_init() }
@@ -1480,7 +1548,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 	if File_internal_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_directory_directorypb_directory_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_directory_directorypb_directory_proto_msgTypes[12].OneofWrappers = []any{
 		(*Call_Join)(nil),
 		(*Call_AllocateSplit)(nil),
 		(*Call_SetNodeState)(nil),
@@ -1497,7 +1565,7 @@ func file_internal_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_directory_directorypb_directory_proto_rawDesc), len(file_internal_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
