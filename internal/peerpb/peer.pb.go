@@ -328,9 +328,12 @@ type Raft struct {
 	// The sender's applied index.
 	Applied uint64 `protobuf:"varint,12,opt,name=applied,proto3" json:"applied,omitempty"`
 	// On a heartbeat response: the sender's wall clock.
-	WallMicros    int64 `protobuf:"varint,13,opt,name=wall_micros,json=wallMicros,proto3" json:"wall_micros,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WallMicros int64 `protobuf:"varint,13,opt,name=wall_micros,json=wallMicros,proto3" json:"wall_micros,omitempty"`
+	// On a heartbeat response: the pressure of the sender's store, and its node's CPU utilization.
+	StoragePressure float64 `protobuf:"fixed64,14,opt,name=storage_pressure,json=storagePressure,proto3" json:"storage_pressure,omitempty"`
+	CpuUtilization  float64 `protobuf:"fixed64,15,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Raft) Reset() {
@@ -450,6 +453,20 @@ func (x *Raft) GetApplied() uint64 {
 func (x *Raft) GetWallMicros() int64 {
 	if x != nil {
 		return x.WallMicros
+	}
+	return 0
+}
+
+func (x *Raft) GetStoragePressure() float64 {
+	if x != nil {
+		return x.StoragePressure
+	}
+	return 0
+}
+
+func (x *Raft) GetCpuUtilization() float64 {
+	if x != nil {
+		return x.CpuUtilization
 	}
 	return 0
 }
@@ -1701,7 +1718,7 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"\fsplit_report\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SplitReportR\vsplitReport\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1e.splitkv.peer.v1.RecoveryQueryR\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
-	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xf1\x02\n" +
+	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xc5\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -1720,7 +1737,9 @@ const file_internal_peerpb_peer_proto_rawDesc = "" +
 	"recovering\x12\x18\n" +
 	"\aapplied\x18\f \x01(\x04R\aapplied\x12\x1f\n" +
 	"\vwall_micros\x18\r \x01(\x03R\n" +
-	"wallMicros\"Y\n" +
+	"wallMicros\x12)\n" +
+	"\x10storage_pressure\x18\x0e \x01(\x01R\x0fstoragePressure\x12'\n" +
+	"\x0fcpu_utilization\x18\x0f \x01(\x01R\x0ecpuUtilization\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

@@ -12,6 +12,7 @@ import (
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	io "io"
+	math "math"
 	unsafe "unsafe"
 )
 
@@ -111,6 +112,8 @@ func (m *Raft) CloneVT() *Raft {
 	r.Recovering = m.Recovering
 	r.Applied = m.Applied
 	r.WallMicros = m.WallMicros
+	r.StoragePressure = m.StoragePressure
+	r.CpuUtilization = m.CpuUtilization
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -760,6 +763,12 @@ func (this *Raft) EqualVT(that *Raft) bool {
 		return false
 	}
 	if this.WallMicros != that.WallMicros {
+		return false
+	}
+	if this.StoragePressure != that.StoragePressure {
+		return false
+	}
+	if this.CpuUtilization != that.CpuUtilization {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1703,6 +1712,18 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CpuUtilization != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CpuUtilization))))
+		i--
+		dAtA[i] = 0x79
+	}
+	if m.StoragePressure != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.StoragePressure))))
+		i--
+		dAtA[i] = 0x71
 	}
 	if m.WallMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallMicros))
@@ -3128,6 +3149,12 @@ func (m *Raft) SizeVT() (n int) {
 	}
 	if m.WallMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallMicros))
+	}
+	if m.StoragePressure != 0 {
+		n += 9
+	}
+	if m.CpuUtilization != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4569,6 +4596,28 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoragePressure", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StoragePressure = float64(math.Float64frombits(v))
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CpuUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8090,6 +8139,28 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoragePressure", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.StoragePressure = float64(math.Float64frombits(v))
+		case 15:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CpuUtilization", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CpuUtilization = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

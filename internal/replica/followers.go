@@ -51,6 +51,7 @@ type follower struct {
 	meanLag      float64
 	isRecovering bool
 	missingSince time.Duration
+	usage        followerUsage
 	// nextProbeTime is when a heartbeat response may next cause a probe.
 	nextProbeTime time.Duration
 
@@ -84,6 +85,9 @@ func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	state := f.get(sender)
 	state.lastHeard, state.hasResponded, state.missingSince = l.shared.Runtime.Elapsed(), true, 0
 	state.applied, state.isRecovering = ids.Index(envelope.Applied), envelope.Recovering
+	if messageType == raftpb.MsgHeartbeatResp {
+		state.usage.storagePressure, state.usage.cpuUtilization = envelope.StoragePressure, envelope.CpuUtilization
+	}
 
 	// Raft never lowers a match index within a term, so a follower that has
 	// lost acknowledged entries can catch up only in a new one.
@@ -117,6 +121,7 @@ func (f *followers) tick() {
 	for _, state := range f.byID {
 		if state.hasResponded {
 			state.meanLag += (max(float64(f.tickCommits[0])-float64(state.applied), 0) - state.meanLag) / lagAverageTicks
+			state.usage.tick()
 		}
 	}
 	f.checkQuorum()
@@ -239,7 +244,9 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 		id := member.ReplicaID()
 		// A node whose connection has just closed still counts as responsive, but not as live.
 		isLive := r.shared.Peers.IsLive(member.NodeID())
-		status := &pb.ReplicaStatus{NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: isLive && f.isCurrent(id)}
+		status := &pb.ReplicaStatus{
+			NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: isLive && f.isCurrent(id) && !f.hasStorageBacklog(id),
+		}
 		if id == r.id {
 			status.Current = true
 		} else if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {

@@ -223,6 +223,8 @@ func (g *group) sendRaft(message *raftpb.Message) {
 	envelope.Applied = uint64(r.applied.Entry.Index)
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		envelope.WallMicros = int64(r.shared.Runtime.Now())
+		envelope.StoragePressure = r.GetStoragePressure()
+		envelope.CpuUtilization = r.shared.Host.GetCPUUtilization()
 	}
 	envelope.Recovering = r.recovery.isActive()
 	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.quiescent.Load()

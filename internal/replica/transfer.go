@@ -62,17 +62,12 @@ func (t *leaderTransfer) setTarget(target ids.ReplicaID) {
 // an incoming one: moving the leader's replica is meant to move its load.
 func (t *leaderTransfer) handOver() {
 	r := t.leader.replica
-	members := r.applied.Shard.Replicas
 	if incoming := findRole(r.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil &&
 		t.leader.followers.isCurrent(incoming.ReplicaID()) {
 		t.setTarget(incoming.ReplicaID())
 	}
-	offset := int(r.shared.Runtime.Uint64() % uint64(len(members)))
-	for index := range members {
-		member := members[(index+offset)%len(members)]
-		if member.Role == pb.Replica_ROLE_VOTER && member.ReplicaID() != r.id && t.isEligible(member.ReplicaID()) {
-			t.setTarget(member.ReplicaID())
-		}
+	if successors := t.listSuccessors(); len(successors) > 0 {
+		t.setTarget(successors[r.shared.Runtime.Uint64()%uint64(len(successors))])
 	}
 }
 

@@ -115,7 +115,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options := node.Options{
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name,
 		Logger:             c.newLogger().With("machine", m.Name),
-		GetCPUUtilization:  func() float64 { return 0 },
+		GetCPUUtilization:  func() float64 { return m.CPUUtilization },
 		GetDiskUtilization: func() float64 { return 0 },
 	}
 	options.Storage.Deterministic = true

@@ -34,6 +34,8 @@ type Machine struct {
 	// ID is zero until the node has joined.
 	ID   ids.NodeID
 	Disk *sim.Disk
+	// CPUUtilization is what the node reads as its own. It slows nothing.
+	CPUUtilization float64
 
 	cluster     *Cluster
 	running     *incarnation // nil while the machine is down

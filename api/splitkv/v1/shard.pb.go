@@ -652,7 +652,8 @@ type ReplicaStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	NodeId     uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	MatchIndex uint64                 `protobuf:"varint,2,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
-	// Whether the replica answers and receives entries without a snapshot.
+	// Whether the replica could lead now: it answers, has applied nearly all of
+	// the log, and its flushes and compactions are no further behind than the leader's.
 	Current            bool   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
 	SnapshotBytes      uint64 `protobuf:"varint,4,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
 	SnapshotTotalBytes uint64 `protobuf:"varint,5,opt,name=snapshot_total_bytes,json=snapshotTotalBytes,proto3" json:"snapshot_total_bytes,omitempty"`
