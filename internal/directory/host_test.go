@@ -36,7 +36,8 @@ type testNode struct {
 	// side is the node's side of a network partition.
 	side int
 	// faultTime is when the node was last killed, or changed sides.
-	faultTime time.Duration
+	faultTime     time.Duration
+	queueingDelay time.Duration
 
 	usage usage
 }
@@ -191,7 +192,7 @@ func (n *testNode) GetLoad() *pb.NodeLoad {
 			load.CpuUtilization += s.writesPerSecond / 300_000
 		}
 	}
-	load.CpuUtilization = min(load.CpuUtilization, 1)
+	load.CpuUtilization, load.QueueingDelaySeconds = min(load.CpuUtilization, 1), n.queueingDelay.Seconds()
 	return load
 }
 

@@ -68,6 +68,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		DiskFreeBytes:   uint64(n.housekeeper.diskFreeBytes.Load()),
 		DiskTotalBytes:  uint64(n.housekeeper.diskTotalBytes.Load()),
 	}
+	load.QueueingDelaySeconds = n.shared.Peers.GetQueueingDelay().Seconds()
 	for _, r := range n.replicas.list() {
 		load.ReplicaCount++
 		load.StoragePressure = max(load.StoragePressure, min(r.GetStoragePressure(), 1))

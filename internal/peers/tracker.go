@@ -58,6 +58,7 @@ type peer struct {
 	silence        time.Duration
 	sincePing      time.Duration
 	clock          peerClock
+	roundTrips     roundTrips
 	isDraining     bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
@@ -203,6 +204,7 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 			p.sincePing = pingInterval
 		}
 	case ping.RequesterBootId == t.bootID:
+		p.roundTrips.observe(time.Duration(ping.SentNanos), t.Runtime.Elapsed())
 		changed = !p.isLive() || p.bootID != ping.BootId
 		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
 		t.observeClockLocked(&p.clock, ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos))

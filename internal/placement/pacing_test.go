@@ -55,6 +55,23 @@ func TestChildrenOfASaturatedShardMoveWithoutDelay(t *testing.T) {
 	require.Empty(t, m.run(t, time.Hour))
 }
 
+func TestQueueingDelayLimitsRepairButNotRelief(t *testing.T) {
+	countMoves := func(queueingDelay time.Duration, prepare func(*model)) int {
+		m := newModel(6)
+		for index := range m.Nodes {
+			m.Nodes[index].Machine, m.Nodes[index].Load.QueueingDelaySeconds = "shared", queueingDelay.Seconds()
+		}
+		m.addShard(20_000, 1, 2, 3)
+		m.addShard(20_000, 2, 1, 3)
+		prepare(m)
+		return len(m.decide())
+	}
+	loseNode := func(m *model) { m.Nodes[2].Health = Dead }
+	require.Equal(t, 2, countMoves(targetQueueingDelay, loseNode))
+	require.Equal(t, 1, countMoves(time.Second, loseNode), "repair must slow down, and must not stop")
+	require.Equal(t, 2, countMoves(time.Second, func(m *model) { m.Shards[0].Load.Saturated, m.Shards[1].Load.Saturated = true, true }))
+}
+
 func TestReliefKeepsTheSystemLeader(t *testing.T) {
 	m := newModel(5)
 	m.addShard(300, 1, 2, 3) // the system shard, while it records a repair

@@ -7,18 +7,6 @@ import (
 	"github.com/finchline/splitkv/internal/ids"
 )
 
-// Pacing. A node sends at most moveSlots' worth of snapshots at once, and
-// receives as many: two large shards or eight small ones. The nodes of one
-// machine share its disk and network, and together have machineMoveSlots.
-const (
-	moveSlots        = 8
-	machineMoveSlots = 2 * moveSlots
-	largeShardSlots  = 4
-	largeShardBytes  = 64 << 20
-	// maxTransfers bounds the concurrent leader transfers from or to a node.
-	maxTransfers = 8
-)
-
 // Work is an estimate of what a replica costs its node. The unit is one small
 // write applied by a follower, per second.
 const (
@@ -57,11 +45,6 @@ type node struct {
 	isFull bool
 }
 
-type machine struct {
-	nodes                   []*node
-	receiveSlots, sendSlots int
-}
-
 type shard struct {
 	*Shard
 	voters                   []*node
@@ -77,7 +60,10 @@ func decide(cluster *Cluster) []Action {
 	p := newPlanner(cluster)
 	p.repair()
 	if !p.frozen {
+		// Relief is what ends a delay, so it does not yield to one.
+		p.setSlotLimits((*machine).getFullSlotLimit)
 		p.relieve()
+		p.setSlotLimits((*machine).getYieldingSlotLimit)
 		p.balance()
 	}
 	return p.actions
@@ -96,6 +82,7 @@ func newPlanner(cluster *Cluster) *planner {
 		}
 		n.machine.nodes = append(n.machine.nodes, n)
 	}
+	p.setSlotLimits((*machine).getYieldingSlotLimit)
 	shards := make([]shard, len(cluster.Shards))
 	voters := make([]*node, ReplicationFactor*len(shards))
 	for index := range shards {
@@ -184,17 +171,6 @@ func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool
 	return true
 }
 
-func (s *shard) hasCapacity(kind Kind, to *node) bool {
-	switch {
-	case kind == TransferLeader:
-		return s.leader.transferCount < maxTransfers && to.transferCount < maxTransfers
-	case kind == MoveReplica && to != nil:
-		return s.leader.sendSlots < moveSlots && s.leader.machine.sendSlots < machineMoveSlots && !to.isFull
-	default:
-		return true
-	}
-}
-
 // project updates the layout as if the action had finished.
 func (p *planner) project(s *shard, kind Kind, from, to *node) {
 	s.busy = true
@@ -220,27 +196,6 @@ func (p *planner) project(s *shard, kind Kind, from, to *node) {
 			s.voters = append(s.voters, to)
 			to.addReplica(s, 1)
 			to.incomingBytes += s.Load.GetDiskBytes()
-		}
-	}
-}
-
-// takeSlots charges the snapshot of s to its sender and its receiver.
-func (p *planner) takeSlots(s *shard, to *node) {
-	slots := 1
-	if s.Load.GetDiskBytes() >= largeShardBytes {
-		slots = largeShardSlots
-	}
-	if s.leader != nil {
-		s.leader.sendSlots += slots
-		s.leader.machine.sendSlots += slots
-	}
-	to.receiveSlots += slots
-	to.machine.receiveSlots += slots
-	for _, n := range to.machine.nodes {
-		if !n.isFull && (n.receiveSlots >= moveSlots || n.machine.receiveSlots >= machineMoveSlots) {
-			p.targets.remove(n)
-			n.isFull = true
-			p.targets.insert(n)
 		}
 	}
 }

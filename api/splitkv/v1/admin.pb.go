@@ -165,8 +165,11 @@ type NodeLoad struct {
 	// The fraction of the disk's write bandwidth that the present rate of writes
 	// needs. 0 while the bandwidth is unknown, as until background writes stall the log.
 	DiskUtilization float64 `protobuf:"fixed64,7,opt,name=disk_utilization,json=diskUtilization,proto3" json:"disk_utilization,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// How much longer than the shortest the node's round trips to its peers take
+	// now. It rises when the machine's cores or its network are saturated.
+	QueueingDelaySeconds float64 `protobuf:"fixed64,8,opt,name=queueing_delay_seconds,json=queueingDelaySeconds,proto3" json:"queueing_delay_seconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -244,6 +247,13 @@ func (x *NodeLoad) GetLeaderCount() uint32 {
 func (x *NodeLoad) GetDiskUtilization() float64 {
 	if x != nil {
 		return x.DiskUtilization
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetQueueingDelaySeconds() float64 {
+	if x != nil {
+		return x.QueueingDelaySeconds
 	}
 	return 0
 }
@@ -1779,7 +1789,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xa3\x02\n" +
+	"\rSTATE_REMOVED\x10\x03\"\xd9\x02\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -1787,7 +1797,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x10disk_total_bytes\x18\x04 \x01(\x04R\x0ediskTotalBytes\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12)\n" +
-	"\x10disk_utilization\x18\a \x01(\x01R\x0fdiskUtilization\"p\n" +
+	"\x10disk_utilization\x18\a \x01(\x01R\x0fdiskUtilization\x124\n" +
+	"\x16queueing_delay_seconds\x18\b \x01(\x01R\x14queueingDelaySeconds\"p\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x12\n" +

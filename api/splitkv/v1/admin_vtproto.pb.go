@@ -55,6 +55,7 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.ReplicaCount = m.ReplicaCount
 	r.LeaderCount = m.LeaderCount
 	r.DiskUtilization = m.DiskUtilization
+	r.QueueingDelaySeconds = m.QueueingDelaySeconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -723,6 +724,9 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		return false
 	}
 	if this.DiskUtilization != that.DiskUtilization {
+		return false
+	}
+	if this.QueueingDelaySeconds != that.QueueingDelaySeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1611,6 +1615,12 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueingDelaySeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.QueueingDelaySeconds))))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.DiskUtilization != 0 {
 		i -= 8
@@ -3101,6 +3111,9 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if m.DiskUtilization != 0 {
 		n += 9
 	}
+	if m.QueueingDelaySeconds != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3945,6 +3958,17 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.DiskUtilization = float64(math.Float64frombits(v))
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueingDelaySeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.QueueingDelaySeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7338,6 +7362,17 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.DiskUtilization = float64(math.Float64frombits(v))
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueingDelaySeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.QueueingDelaySeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

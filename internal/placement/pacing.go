@@ -1,0 +1,89 @@
+package placement
+
+import "time"
+
+// A node sends at most moveSlots' worth of snapshots at once, and receives as
+// many: two large shards or eight small ones. The nodes of one machine share
+// its cores, disk and network, and together have machineMoveSlots.
+const (
+	moveSlots        = 8
+	machineMoveSlots = 2 * moveSlots
+	largeShardSlots  = 4
+	largeShardBytes  = 64 << 20
+	// maxTransfers bounds the concurrent leader transfers from or to a node.
+	maxTransfers = 8
+
+	// A machine whose queueing delay is n times targetQueueingDelay has 1/n of
+	// its slots, and at least one. Moves compete with requests and Raft's
+	// messages as equals, so their number sets their share of a saturated machine.
+	targetQueueingDelay = 2 * time.Millisecond
+)
+
+type machine struct {
+	nodes                   []*node
+	receiveSlots, sendSlots int
+	slotLimit               int
+}
+
+// getYieldingSlotLimit uses the mean delay of the machine's live nodes.
+func (m *machine) getYieldingSlotLimit() int {
+	var totalSeconds, liveCount float64
+	for _, n := range m.nodes {
+		if n.Health == Live {
+			totalSeconds, liveCount = totalSeconds+n.Load.GetQueueingDelaySeconds(), liveCount+1
+		}
+	}
+	if targetSeconds := liveCount * targetQueueingDelay.Seconds(); totalSeconds > targetSeconds {
+		return max(int(machineMoveSlots*targetSeconds/totalSeconds), 1)
+	}
+	return machineMoveSlots
+}
+
+func (*machine) getFullSlotLimit() int { return machineMoveSlots }
+
+// setSlotLimits applies to the actions that follow.
+func (p *planner) setSlotLimits(getLimit func(*machine) int) {
+	p.targets = nil // Its order depends on isFull.
+	for _, n := range p.nodes {
+		if n == n.machine.nodes[0] {
+			n.machine.slotLimit = getLimit(n.machine)
+		}
+		n.isFull = !n.hasReceiveSlot()
+	}
+}
+
+func (n *node) hasReceiveSlot() bool {
+	return n.receiveSlots < moveSlots && n.machine.receiveSlots < n.machine.slotLimit
+}
+
+func (s *shard) hasCapacity(kind Kind, to *node) bool {
+	switch {
+	case kind == TransferLeader:
+		return s.leader.transferCount < maxTransfers && to.transferCount < maxTransfers
+	case kind == MoveReplica && to != nil:
+		return s.leader.sendSlots < moveSlots && s.leader.machine.sendSlots < s.leader.machine.slotLimit && !to.isFull
+	default:
+		return true
+	}
+}
+
+// takeSlots charges the snapshot of s to its sender and its receiver.
+func (p *planner) takeSlots(s *shard, to *node) {
+	slots := 1
+	if s.Load.GetDiskBytes() >= largeShardBytes {
+		slots = largeShardSlots
+	}
+	if s.leader != nil {
+		s.leader.sendSlots += slots
+		s.leader.machine.sendSlots += slots
+	}
+	to.receiveSlots += slots
+	to.machine.receiveSlots += slots
+	for _, n := range to.machine.nodes {
+		if !n.isFull && !n.hasReceiveSlot() {
+			p.targets.remove(n)
+			n.isFull = true
+			p.targets.insert(n)
+		}
+	}
+}
