@@ -1,11 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/ids"
 	"github.com/finchline/splitkv/internal/peerpb"
 )
@@ -65,6 +67,14 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		})
 	})
 	return true
+}
+
+// isSendingSnapshot reports whether a member has accepted a snapshot, and does not have all of it yet.
+func (f *followers) isSendingSnapshot() bool {
+	return slices.ContainsFunc(f.leader.replica.applied.Shard.Replicas, func(member *pb.Replica) bool {
+		transfer := f.get(member.ReplicaID()).transfer
+		return transfer != nil && transfer.GetIndex() != 0
+	})
 }
 
 // acknowledgeSnapshot tells Raft that the member holds the committed log through

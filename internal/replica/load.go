@@ -86,7 +86,8 @@ func (m *loadMonitor) considerSize() {
 	r := m.leader.replica
 	m.sampler.Adjust(m.load.GetWritesPerSecond()+m.load.GetReadsPerSecond(), r.shared.Runtime.Elapsed())
 	r.publishStatus()
-	if r.applied.store.DiskBytes() > r.shared.Config.AutoSplitBytes {
+	// Size is not urgent, and a cutover would discard what a snapshot has copied.
+	if r.applied.store.DiskBytes() > r.shared.Config.AutoSplitBytes && !m.leader.followers.isSendingSnapshot() {
 		m.startSplit()
 	}
 }

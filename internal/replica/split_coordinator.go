@@ -224,7 +224,9 @@ func (c *splitCoordinator) tick() {
 		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
 			member.Progress = &pb.SplitProgress{} // alive, but it has not applied the begin entry
 		}
-		member.IsLost = l.now-l.followers.get(replica.ReplicaID()).lastHeard > lostMemberTimeout
+		// The node's silence counts too, or each new leader would wait the whole timeout again.
+		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
+		member.IsLost = silence > lostMemberTimeout
 		if members = append(members, member); member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}

@@ -33,9 +33,10 @@ type sender struct {
 	isAccepted bool
 	// locations has an element for each of offer.Files.
 	locations []location
-	// roundStart and roundBytes describe the last round, and previousBytes the one before.
-	roundStart                time.Duration
-	roundBytes, previousBytes uint64
+	// roundStart and roundBytes describe the last round that was offered.
+	roundStart     time.Duration
+	roundBytes     uint64
+	directoryCount int
 
 	// verifiedCount is the number of files that may be sent. The pulls of later ones wait.
 	verifiedCount int
@@ -94,10 +95,9 @@ func (s *sender) advance() error {
 	return nil
 }
 
-// isAnotherDraftUseful reports that flushes have had time to add files, and that the drafts converge.
+// isAnotherDraftUseful reports that flushes have had time to add files.
 func (s *sender) isAnotherDraftUseful() bool {
-	return s.Runtime.Elapsed()-s.roundStart >= minDraftDuration && s.offer.Round < maxDraftCount &&
-		(s.offer.Round == 1 || s.roundBytes < s.previousBytes)
+	return s.Runtime.Elapsed()-s.roundStart >= minDraftDuration && s.offer.Round < maxDraftCount
 }
 
 func (s *sender) verifyNextFile() {
@@ -124,7 +124,8 @@ func (s *sender) startLastRound(memory vfs.FS) {
 
 // startRound offers the files that write puts in a new directory, and in memory if that is set.
 func (s *sender) startRound(isDraft bool, memory vfs.FS, write func(string, func(ids.Index, error))) {
-	directories := []location{{s.FS, s.FS.PathJoin(s.getDirectory(), strconv.Itoa(int(s.offer.Round)))}}
+	directories := []location{{s.FS, s.FS.PathJoin(s.getDirectory(), strconv.Itoa(s.directoryCount))}}
+	s.directoryCount++
 	if memory != nil {
 		directories = append(directories, location{memory, ""})
 	}
@@ -140,7 +141,7 @@ func (s *sender) startRound(isDraft bool, memory vfs.FS, write func(string, func
 func (s *sender) offerFiles(directories []location, isDraft bool) error {
 	offer := s.offer.CloneVT()
 	offer.Index, offer.Round, offer.IsProvisional = s.index.Load(), offer.Round+1, isDraft
-	s.roundStart, s.roundBytes, s.previousBytes = s.Runtime.Elapsed(), 0, s.roundBytes
+	locations, roundBytes := s.locations, uint64(0)
 	isObsolete := map[string]bool{}
 	for _, file := range offer.Files {
 		isObsolete[file.Name] = true
@@ -163,10 +164,16 @@ func (s *sender) offerFiles(directories []location, isDraft bool) error {
 				return err
 			}
 			offer.Files = append(offer.Files, &peerpb.SnapshotFile{Name: name, Size: uint64(info.Size())})
-			s.locations = append(s.locations, location{directory.fs, path})
-			s.roundBytes += uint64(info.Size())
+			locations = append(locations, location{directory.fs, path})
+			roundBytes += uint64(info.Size())
 		}
 	}
+	// If the store gains files as fast as they are copied, each draft only makes the last round longer.
+	if isDraft && s.offer.Round > 0 && roundBytes >= s.roundBytes {
+		s.startLastRound(vfs.NewMem())
+		return nil
+	}
+	s.locations, s.roundStart, s.roundBytes = locations, s.Runtime.Elapsed(), roundBytes
 	offer.ObsoleteNames = slices.Sorted(maps.Keys(isObsolete))
 	s.setFiles(offer)
 	s.repeat()

@@ -221,6 +221,19 @@ func TestRoundIsSkippedUnlessItHelps(t *testing.T) {
 	}
 }
 
+func TestDraftThatDoesNotConvergeIsNotSent(t *testing.T) {
+	f := newFixture(t, 1)
+	f.receiver.options.BytesPerSecond = chunkBytes
+	f.getFiles = func(index uint64) map[string][]byte {
+		return map[string][]byte{fmt.Sprintf("%d.sst", index): files["e.sst"]}
+	}
+	transfer := f.send()
+	f.finish()
+	require.Equal(t, []error{nil}, f.results)
+	_, totalBytes := transfer.GetProgress()
+	require.EqualValues(t, 2*len(files["e.sst"]), totalBytes, "expected only the first draft and the last round")
+}
+
 func TestSlowTransferIsPacedAndDoesNotTimeOut(t *testing.T) {
 	f := newFixture(t, 1)
 	f.receiver.options.BytesPerSecond = chunkBytes / 2

@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/kv"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/replica"
 )
 
 // These tests script failures that random seeds found, because a seed means
@@ -120,6 +121,59 @@ func TestSplitAbortsWhenItsMajorityNeedsALostReplica(t *testing.T) {
 	c.Split(splitKey, pb.Cut_CUT_LINK)
 	c.RunFor(time.Second)
 	require.Equal(t, 1, c.Check().AbortedSplitCount)
+}
+
+func TestNewLeaderDoesNotWaitAgainForALostReplica(t *testing.T) {
+	t.Parallel()
+	c := startLoadedCluster(t, 3, nil)
+	leader, followers := c.FindLeader(splitKey), c.ListFollowers(splitKey)
+	followers[0].Kill()
+	followers[1].Stall("checkpoint.")
+	followers[1].FillDisk(256 << 20) // below the reserve, so it drops its staging stores
+	c.RunFor(time.Second)
+	split := c.Split(splitKey, pb.Cut_CUT_LINK)
+	c.RunFor(20 * time.Second)
+	c.Network.Isolate(leader)
+	c.RunFor(3 * time.Second)
+	c.Network.Heal()
+	c.RunFor(10 * time.Second)
+	status, err := c.GetStatus(split.ParentId)
+	require.NoError(t, err)
+	require.Equal(t, pb.Split_STATE_ABORTED, status.Split.State)
+	c.Check()
+}
+
+func TestSplitBySizeWaitsForARunningSnapshot(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.other.Kill()
+		s.RunFor(5 * time.Second)
+		s.NoError(s.other.Disk.RemoveAll(getFoundingStore(s.Cluster)))
+		pulls := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
+		s.other.Start()
+		s.WaitUntil("the voter pulls a chunk", func() bool { return len(pulls.Packets) > 0 })
+		s.SetAutomation(true)
+		s.RunFor(2*replica.MaintenanceInterval + time.Second)
+		s.Equal(s.parentID, s.FindRoute(splitKey).Shard.Id)
+		pulls.Release()
+		s.WaitUntil("the shard splits", func() bool { return s.FindRoute(splitKey).Shard.Id != s.parentID })
+	}, withNodeOptions(func(options *node.Options) { options.Config.AutoSplitBytes = 8 << 10 }))
+}
+
+func TestQueueingDelayIsReportedByTheSlowMachineOnly(t *testing.T) {
+	const delay = 20 * time.Millisecond
+	runScenario(t, func(s *scenario) {
+		s.RunFor(3 * time.Second)
+		s.Network.Drop(func(p *Packet) bool {
+			if p.To == s.other {
+				s.After(delay, func() { s.Network.Deliver(p) })
+			}
+			return p.To == s.other
+		})
+		s.RunFor(6 * time.Second)
+		s.InEpsilon(delay.Seconds(), s.other.Node().GetLoad().QueueingDelaySeconds, 0.2)
+		s.Less(s.leader.Node().GetLoad().QueueingDelaySeconds, delay.Seconds()/5)
+	})
 }
 
 func TestChildElectsLeaderWithOneVoterAbsentAndOneWiped(t *testing.T) {
