@@ -14,9 +14,11 @@ const (
 	maxTransfers = 8
 
 	// A machine whose queueing delay is n times targetQueueingDelay has 1/n of
-	// its slots, and at least one. Moves compete with requests and Raft's
-	// messages as equals, so their number sets their share of a saturated machine.
+	// its slots. Moves compete with requests and Raft's messages as equals, so
+	// their number sets their share of a saturated machine. minMachineMoveSlots
+	// keeps a repair going where the delay has another cause.
 	targetQueueingDelay = 2 * time.Millisecond
+	minMachineMoveSlots = largeShardSlots
 )
 
 type machine struct {
@@ -34,7 +36,7 @@ func (m *machine) getYieldingSlotLimit() int {
 		}
 	}
 	if targetSeconds := liveCount * targetQueueingDelay.Seconds(); totalSeconds > targetSeconds {
-		return max(int(machineMoveSlots*targetSeconds/totalSeconds), 1)
+		return max(int(machineMoveSlots*targetSeconds/totalSeconds), minMachineMoveSlots)
 	}
 	return machineMoveSlots
 }
