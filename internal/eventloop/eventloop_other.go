@@ -20,6 +20,7 @@ func NewSocket(connection *net.TCPConn) *Socket { return &Socket{connection} }
 func (*Socket) Wake()                           {}
 func (*Socket) HasBacklog() bool                { return false }
 func (*Socket) HasUnreadBytes() bool            { return false }
+func (*Socket) IsDrained() bool                 { return true }
 func (*Socket) WaitForBacklog()                 {}
 func NewGroup(int, func(loopIndex int)) *Group  { return &Group{} }
 func (*Group) Adopt(*Socket, TurnFunc) error    { return errors.ErrUnsupported }

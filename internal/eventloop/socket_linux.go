@@ -95,6 +95,10 @@ func (s *Socket) readOnce(buffer []byte) (int, error) {
 	return count, nil
 }
 
+// IsDrained reports, in a turn, that the last read emptied the kernel's buffer,
+// and that no event has come since.
+func (s *Socket) IsDrained() bool { return !s.isReadable }
+
 // HasUnreadBytes reports whether the kernel holds received bytes. Any goroutine may call it.
 func (s *Socket) HasUnreadBytes() bool {
 	s.mutex.Lock()

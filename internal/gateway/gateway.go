@@ -95,6 +95,18 @@ func (g *Gateway) execute(requests []*pb.Request, source origin) {
 	g.dispatch(calls)
 }
 
+// ShedWrite reports whether a write to key, not yet decoded, is refused by an
+// overloaded leader on this node. A write with a stale generation is not, because
+// its response must carry routes.
+func (g *Gateway) ShedWrite(key []byte, generation uint64, isLate bool) bool {
+	shard := g.Routes.Lookup(key).GetShard()
+	if generation != 0 && generation != shard.GetGeneration() {
+		return false
+	}
+	local := g.GetReplica(shard.ShardID())
+	return local != nil && local.ShedWrite(isLate)
+}
+
 // NotifyChange retries the waiting requests, because a route or a leader has changed.
 func (g *Gateway) NotifyChange() { g.waiting.notifyChange() }
 

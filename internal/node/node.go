@@ -150,6 +150,11 @@ func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
 	n.gateway.Execute(requests, responder)
 }
 
+// ShedWrite reports whether a write to key is refused as overloaded, and then counts it.
+func (n *Node) ShedWrite(key []byte, generation uint64, isLate bool) bool {
+	return n.gateway.ShedWrite(key, generation, isLate)
+}
+
 // ExecuteCommand runs command on its shard's leader.
 func (n *Node) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
 	n.gateway.ExecuteCommand(command, done)

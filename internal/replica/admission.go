@@ -20,7 +20,8 @@ const (
 )
 
 var (
-	overloaded = &pb.Failure{
+	// Overloaded is the failure of a call that its shard has no time for. It must not be modified.
+	Overloaded = &pb.Failure{
 		Reason: pb.Failure_REASON_OVERLOADED, Message: "shard is overloaded", RetryDelayMs: uint32(retryDelay.Milliseconds()),
 	}
 	diskFull = &pb.Failure{
@@ -54,8 +55,12 @@ func (q *admissionQueue) isLate(now time.Duration) bool {
 	return len(q.calls) > 0 && now-q.calls[0].arrival >= targetDelay
 }
 
+func (q *admissionQueue) hasRefusedRecently(now time.Duration) bool {
+	return q.lastRefusal != 0 && now-q.lastRefusal < burstTolerance
+}
+
 func (q *admissionQueue) isRefusing(now time.Duration) bool {
-	isOverloaded := now-q.lastHealthy > burstTolerance || q.lastRefusal != 0 && now-q.lastRefusal < burstTolerance
+	isOverloaded := now-q.lastHealthy > burstTolerance || q.hasRefusedRecently(now)
 	return len(q.calls) >= maxQueuedCalls || q.bytes >= maxQueuedBytes || isOverloaded && q.isLate(now)
 }
 
@@ -123,7 +128,7 @@ func (l *leader) reject(failure *pb.Failure, calls ...Call) {
 // with an overloaded node and shed load, and they must leave this one.
 func (l *leader) rejectExcess(call Call) {
 	if l.followers.hasHeardMajority(burstTolerance) {
-		l.reject(overloaded, call)
+		l.reject(Overloaded, call)
 	} else {
 		l.reject(stalled, call)
 	}

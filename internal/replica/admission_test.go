@@ -129,3 +129,19 @@ func TestShedderRefusesOnlyWrites(t *testing.T) {
 	require.Nil(t, read.response)
 	require.EqualValues(t, 1, shedder.shedCount.Load())
 }
+
+func TestLateWritesAreShedUntilOverloadEnds(t *testing.T) {
+	var r Replica
+	r.view.Store(&View{IsLeader: true})
+	require.False(t, r.ShedWrite(true), "a quiet shard serves a late write")
+
+	r.shedder.publish(false, true)
+	require.False(t, r.ShedWrite(false))
+	require.True(t, r.ShedWrite(true))
+	r.shedder.publish(true, true)
+	require.True(t, r.ShedWrite(false))
+	require.EqualValues(t, 2, r.shedder.shedCount.Load())
+
+	r.view.Store(&View{IsLeader: true, IsFrozen: true})
+	require.False(t, r.ShedWrite(true), "the write belongs to a child")
+}

@@ -210,7 +210,7 @@ func (l *leader) isIdle() bool {
 
 func (l *leader) close() {
 	l.closed = true
-	l.replica.shedder.isOn.Store(false)
+	l.replica.shedder.publish(false, false)
 	l.replica.quiescent.Store(l.replica.closed)
 	l.replica.election.reset()
 	l.clockGate.rerouteAll()

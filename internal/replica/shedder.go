@@ -10,8 +10,21 @@ import (
 // writeShedder refuses writes on their submitters' tasks while the leader's
 // queue would refuse them, so that the excess costs the Raft queue nothing.
 type writeShedder struct {
-	isOn      atomic.Bool
-	shedCount atomic.Int64
+	isOn atomic.Bool
+	// isOverloaded outlasts isOn, until no write has been refused for burstTolerance.
+	isOverloaded atomic.Bool
+	shedCount    atomic.Int64
+}
+
+// ShedWrite reports whether a write is refused. It then counts the refusal, and
+// the caller must answer with Overloaded. An overloaded shard refuses a write that
+// isLate even if its own queue is short, which gives the CPU to the late reader.
+func (r *Replica) ShedWrite(isLate bool) bool {
+	isShed := (r.shedder.isOn.Load() || isLate && r.shedder.isOverloaded.Load()) && !r.View().IsFrozen
+	if isShed {
+		r.shedder.shedCount.Add(1)
+	}
+	return isShed
 }
 
 // shedWrites returns the calls that it has not refused.
@@ -22,7 +35,7 @@ func (s *writeShedder) shedWrites(calls []Call) []Call {
 	kept := slices.DeleteFunc(calls, func(call Call) bool {
 		isWrite := call.Request().IsWrite()
 		if isWrite {
-			call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: overloaded})
+			call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: Overloaded})
 		}
 		return isWrite
 	})
@@ -36,8 +49,15 @@ func (l *leader) updateShedder() {
 		l.countRejections(int(shedder.shedCount.Swap(0)))
 		queue.lastRefusal = l.now
 	}
+	isRefusing, hasRefused := queue.isRefusing(l.now), queue.hasRefusedRecently(l.now)
+	hasMajority := (isRefusing || hasRefused) && l.followers.hasHeardMajority(burstTolerance)
+	shedder.publish(isRefusing && hasMajority, hasRefused && hasMajority)
+}
+
+func (s *writeShedder) publish(isOn, isOverloaded bool) {
 	// A store on every call would take the cache line from the submitters.
-	if isOn := queue.isRefusing(l.now) && l.followers.hasHeardMajority(burstTolerance); isOn != shedder.isOn.Load() {
-		shedder.isOn.Store(isOn)
+	if isOn != s.isOn.Load() || isOverloaded != s.isOverloaded.Load() {
+		s.isOn.Store(isOn)
+		s.isOverloaded.Store(isOverloaded)
 	}
 }

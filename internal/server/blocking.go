@@ -86,8 +86,8 @@ func (s *blockingStream) readUntilError() {
 			s.window.endReading(err)
 			return
 		}
-		for len(requests) > 0 {
-			s.window.waitForRoom()
+		// Refused writes fill the window too.
+		for s.window.waitForRoom(); len(requests) > 0; s.window.waitForRoom() {
 			requests = s.admitRequests(requests, s.node.Execute)
 		}
 	}

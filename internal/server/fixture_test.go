@@ -38,6 +38,8 @@ type fakeNode struct {
 	holding  bool
 	held     []func()
 	executed []*pb.Request
+	// shedWrite, if set, implements ShedWrite.
+	shedWrite func(key []byte, isLate bool) bool
 }
 
 func newFakeNode(splitKeys ...string) *fakeNode {
@@ -75,6 +77,12 @@ func (n *fakeNode) Execute(requests []*pb.Request, responder Responder) {
 			responder.Respond(response)
 		}
 	}
+}
+
+func (n *fakeNode) ShedWrite(key []byte, _ uint64, isLate bool) bool {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return n.shedWrite != nil && n.shedWrite(key, isLate)
 }
 
 func (n *fakeNode) evaluate(request *pb.Request) *pb.Response {

@@ -13,8 +13,12 @@ import (
 	"github.com/finchline/splitkv/internal/security"
 )
 
-// lingerTimeout gives a client time to read its last responses.
-const lingerTimeout = time.Second
+const (
+	// lingerTimeout gives a client time to read its last responses.
+	lingerTimeout = time.Second
+	// maxBacklogDuration is how long a socket may stay undrained before its requests count as late.
+	maxBacklogDuration = 20 * time.Millisecond
+)
 
 // frameLoops serve the ProtocolKV connections.
 type frameLoops struct {
@@ -39,6 +43,8 @@ type frameStream struct {
 	// waiting has been received, and waits for room in the window.
 	waiting   []*pb.Request
 	readError error
+	// undrainedSince is the end of the first turn that left bytes in the socket, or zero.
+	undrainedSince time.Time
 	// lingerDeadline is set once the last response of a draining server is sent.
 	lingerDeadline time.Time
 }
@@ -103,7 +109,21 @@ func (f *frameStream) exchangeBatches() error {
 			f.window.endReading(err)
 		}
 	}
+	f.measureBacklog()
 	return nil
+}
+
+// measureBacklog finds a standing queue in the socket, which no shard's queue
+// shows. It forms when the replicas leave the loop too little CPU.
+func (f *frameStream) measureBacklog() {
+	switch {
+	case f.frames.Socket.IsDrained():
+		f.undrainedSince, f.requests.isLate = time.Time{}, false
+	case f.undrainedSince.IsZero():
+		f.undrainedSince = time.Now()
+	default:
+		f.requests.isLate = time.Since(f.undrainedSince) > maxBacklogDuration
+	}
 }
 
 // linger discards requests until the client closes. Closing a socket with unread

@@ -41,6 +41,9 @@ type Responder = interface{ Respond(*pb.Response) }
 type Node interface {
 	// Execute validates each request and answers it exactly once, within seconds.
 	Execute(requests []*pb.Request, responder Responder)
+	// ShedWrite reports whether a write to key is refused as overloaded, and then
+	// counts it. generation is the request's. isLate says that it has waited to be read.
+	ShedWrite(key []byte, generation uint64, isLate bool) bool
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
 	ClusterTime() ids.Timestamp

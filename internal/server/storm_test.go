@@ -9,47 +9,126 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/histogram"
+	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/retry"
 )
 
-// refuseAttempt reports whether the refusal of an attempt is ready to be sent at once.
-func refuseAttempt(w *window, sequence uint64) (isPrompt bool) {
+// refusingStream refuses every write, before or after its admission.
+type refusingStream struct {
+	*window
+	isShed bool
+}
+
+func runOnEachRefusalPath(t *testing.T, test func(*testing.T, refusingStream)) {
+	for name, isShed := range map[string]bool{"shed": true, "admitted": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test(t, refusingStream{newWindow(&histogram.Durations{}, func() {}), isShed})
+			})
+		})
+	}
+}
+
+// refuseAttempt returns the refusal's advised delay, or zero if the refusal is not ready to be sent.
+func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Duration {
 	request := newPut(sequence, nil)
-	request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: sequence}
-	w.admit([]*pb.Request{request}).Respond(newRejection(sequence, pb.Failure_REASON_OVERLOADED, "busy"))
-	responses, _, _ := w.takeResponses(nil)
-	return len(responses) > 0
+	request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: sequence, InDoubt: inDoubt}
+	s.storms.countAttempt(request.WriteID(), s.storms.readClock())
+	if s.isShed {
+		s.refuse([]uint64{sequence}, getWriteIdentity(request.WriteID()))
+	} else {
+		s.admit([]*pb.Request{request}).Respond(
+			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded})
+	}
+	if responses, _, _ := s.takeResponses(nil); len(responses) > 0 {
+		return getRetryDelay(responses[0].Failure)
+	}
+	return 0
 }
 
 func TestClientWithinItsBudgetIsRefusedPromptly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w, start := newWindow(&histogram.Durations{}, func() {}), time.Now()
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		delay, start := getRetryDelay(replica.Overloaded), time.Now()
+		lag := uint64(delay / time.Millisecond)
 		var budget retry.Budget
 		for sequence := uint64(1); sequence < 20_000; sequence++ {
 			time.Sleep(time.Millisecond)
 			budget.Deposit(time.Since(start))
-			for isAllowed := true; isAllowed; isAllowed = budget.Withdraw(retry.CauseOverload) {
-				require.True(t, refuseAttempt(w, sequence))
+			require.Equal(t, delay, s.refuseAttempt(sequence, false))
+			if sequence > lag && budget.Withdraw(retry.CauseOverload) {
+				require.Equal(t, delay, s.refuseAttempt(sequence-lag, false))
 			}
 		}
 	})
 }
 
-func TestRetryStormIsRefusedLate(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		w := newWindow(&histogram.Durations{}, func() {})
-		for attemptCount := 0; refuseAttempt(w, 1); attemptCount++ {
-			require.Less(t, attemptCount, 100)
+func TestClientThatObeysDelaysWithoutBudgetIsAdvisedLongerOnes(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		var delay time.Duration
+		for range 100 {
+			delay = s.refuseAttempt(1, false)
+			require.NotZero(t, delay)
+			time.Sleep(delay)
 		}
-		require.True(t, refuseAttempt(w, 2), "a first attempt")
+		require.Equal(t, getRetryDelay(slowDown), delay)
+		time.Sleep(stormTimeout)
+		require.Equal(t, getRetryDelay(replica.Overloaded), s.refuseAttempt(2, false))
+	})
+}
 
-		w.finish(errDraining)
-		_, _, err := w.takeResponses(nil)
-		require.NoError(t, err, "the stream must not end before the delayed refusal")
-		time.Sleep(stormRefusalDelay)
+func TestEarlyRetryInDoubtIsNoStorm(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		require.NotZero(t, s.refuseAttempt(1, false))
+		require.NotZero(t, s.refuseAttempt(1, true))
+	})
+}
+
+// A long round trip hides an immediate retry from the shard's short delay.
+func TestStormBehindLongRoundTripIsDetected(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		for attemptCount := 0; s.refuseAttempt(1, false) != 0; attemptCount++ {
+			require.Less(t, attemptCount, 100)
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+}
+
+func TestRetryStormIsRefusedLate(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		require.NotZero(t, s.refuseAttempt(1, false))
+		require.Zero(t, s.refuseAttempt(1, false))
+		const delayedCount = 2 * maxWindowRequests
+		for sequence := uint64(2); sequence <= delayedCount; sequence++ {
+			require.Zero(t, s.refuseAttempt(sequence, false), "a first attempt")
+		}
+		require.False(t, s.isFull(), "delayed refusals must not stop the stream's other requests")
+
+		s.finish(errDraining)
+		time.Sleep((delayStepCount - 1) * delayStep)
 		synctest.Wait()
-		responses, _, _ := w.takeResponses(nil)
+		responses, _, err := s.takeResponses(nil)
+		require.NoError(t, err, "the stream must not end before the delayed refusals")
+		require.Empty(t, responses)
+		time.Sleep(delayStep)
+		synctest.Wait()
+		for err == nil {
+			responses, _, err = s.takeResponses(responses)
+		}
+		require.Len(t, responses, delayedCount)
+		for index, response := range responses {
+			require.EqualValues(t, index+1, response.Id)
+		}
+	})
+}
+
+func TestStormEndsWithTheRefusals(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		s.refuseAttempt(1, false)
+		require.Zero(t, s.refuseAttempt(1, false))
+		time.Sleep(max(stormTimeout, delayStepCount*delayStep))
+		synctest.Wait()
+		responses, _, _ := s.takeResponses(nil)
 		require.Len(t, responses, 1)
-		require.EqualValues(t, 1, responses[0].Id)
+		require.NotZero(t, s.refuseAttempt(2, false))
 	})
 }

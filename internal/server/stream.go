@@ -30,7 +30,7 @@ type stream struct {
 	identity security.Identity
 	window   *window
 	// requests belongs to the reader, and responses to the writer.
-	requests  pb.RequestBatch
+	requests  batchDecoder
 	responses pb.ResponseBatch
 }
 
@@ -39,9 +39,14 @@ func (s *Server) newStream(conn batchConn, identity security.Identity, wakeWrite
 	if err != nil {
 		return nil, err
 	}
-	return &stream{
+	created := &stream{
 		server: s, node: node, conn: conn, identity: identity, window: newWindow(&s.counters.requestDurations, wakeWriter),
-	}, nil
+	}
+	created.requests.storms = &created.window.storms
+	if identity.Role >= security.RoleReadWrite {
+		created.requests.shedWrite = node.ShedWrite
+	}
+	return created, nil
 }
 
 // register counts the stream, and makes Shutdown end it.
@@ -56,15 +61,16 @@ func (s *stream) register() (unregister func()) {
 	}
 }
 
-// receiveRequests returns the next batch, which is valid until the next call.
-// An empty batch is a ping.
+// receiveRequests returns the next batch, which is valid until the next call,
+// without the writes that it has refused. An empty batch is a ping.
 func (s *stream) receiveRequests() ([]*pb.Request, error) {
-	clear(s.requests.Requests)
-	s.requests = pb.RequestBatch{Requests: s.requests.Requests[:0]}
+	s.requests.reset()
 	if err := s.conn.Receive(&s.requests); err != nil {
 		return nil, err
 	}
-	if len(s.requests.Requests) == 0 {
+	if len(s.requests.refusedIDs) > 0 {
+		s.window.refuse(s.requests.refusedIDs, s.requests.lastRefused)
+	} else if len(s.requests.Requests) == 0 {
 		s.window.requestClock()
 	}
 	return s.requests.Requests, nil

@@ -32,7 +32,7 @@ const (
 // taken for sending. One reader admits, one writer takes, and any goroutine may respond.
 type window struct {
 	durations *histogram.Durations
-	start     time.Time
+	storms    stormDetector
 	// wakeWriter is called, under mutex, when takeResponses has something new to say.
 	wakeWriter func()
 
@@ -42,7 +42,7 @@ type window struct {
 	executingCount, executingBytes int
 	queue                          []queuedResponse
 	queuedBytes                    int
-	storms                         stormDetector
+	delayed                        delayedRefusals
 	// clockRequested calls for a batch even if it is empty.
 	clockRequested bool
 	// cause, once set, ends the stream as soon as the window is empty.
@@ -61,7 +61,7 @@ func newQueuedResponse(response *pb.Response) queuedResponse {
 }
 
 func newWindow(durations *histogram.Durations, wakeWriter func()) *window {
-	w := &window{durations: durations, start: time.Now(), wakeWriter: wakeWriter}
+	w := &window{durations: durations, storms: stormDetector{start: time.Now()}, wakeWriter: wakeWriter}
 	w.hasRoom.L = &w.mutex
 	return w
 }
@@ -72,9 +72,9 @@ type admission struct {
 	window                                *window
 	start                                 time.Time
 	requestCount, pendingCount, byteCount int
-	// During a storm, refusals wait in delayed, and still count as executing.
-	isStorm bool
-	delayed []queuedResponse
+	// The last request is the stormDetector's sample if it is refused.
+	lastRequestID uint64
+	lastWrite     writeIdentity
 }
 
 // admit returns nil if the window has closed, and then requests must not be
@@ -84,13 +84,13 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	admitted := &admission{window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests)}
 	for _, request := range requests {
 		admitted.byteCount += request.SizeVT()
+		admitted.lastRequestID, admitted.lastWrite = request.Id, getWriteIdentity(request.WriteID())
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.closed {
 		return nil
 	}
-	admitted.isStorm = w.storms.checkBatch(requests, admitted.start.Sub(w.start))
 	w.executingCount += len(requests)
 	w.executingBytes += admitted.byteCount
 	return admitted
@@ -105,7 +105,7 @@ func (w *window) waitForRoom() {
 	}
 }
 
-// isFull reports whether waitForRoom would block. Room appears only with a response.
+// isFull reports whether waitForRoom would block. New room comes with a call of wakeWriter.
 func (w *window) isFull() bool {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -117,37 +117,41 @@ func (w *window) isFullLocked() bool {
 }
 
 func (a *admission) Respond(response *pb.Response) {
+	isDelayed := a.countRefusal(response)
 	w, queued := a.window, newQueuedResponse(response)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
-		w.storms.refusalCount++
-		if a.isStorm {
-			if a.delayed = append(a.delayed, queued); len(a.delayed) == 1 {
-				time.AfterFunc(stormRefusalDelay, a.releaseRefusals)
-			}
-			return
-		}
-	}
-	a.enqueueResponse(queued)
-}
-
-func (a *admission) releaseRefusals() {
-	a.window.mutex.Lock()
-	defer a.window.mutex.Unlock()
-	for _, queued := range a.delayed {
-		a.enqueueResponse(queued)
-	}
-	a.delayed = nil
-}
-
-func (a *admission) enqueueResponse(queued queuedResponse) {
-	w := a.window
+	wasFull := w.isFullLocked()
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {
 		w.executingBytes -= a.byteCount
 		w.durations.Observe(time.Since(a.start), a.requestCount)
 	}
+	if isDelayed {
+		w.delayRefusals(response.Id)
+		// The window has more room, which the reader learns through the writer.
+		if wasFull {
+			w.wakeWriter()
+		}
+	} else {
+		w.enqueueResponse(queued)
+	}
+}
+
+// countRefusal reports whether response is the refusal of a storm. It may replace its failure.
+func (a *admission) countRefusal(response *pb.Response) (isStorm bool) {
+	if response.Outcome != pb.Outcome_OUTCOME_REJECTED || response.Failure.GetReason() != pb.Failure_REASON_OVERLOADED {
+		return false
+	}
+	var write writeIdentity
+	if response.Id == a.lastRequestID {
+		write = a.lastWrite
+	}
+	response.Failure, isStorm = a.window.storms.countRefusals(1, write, response.Failure)
+	return isStorm
+}
+
+func (w *window) enqueueResponse(queued queuedResponse) {
 	if w.closed {
 		return
 	}
@@ -187,7 +191,7 @@ func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDu
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isDue = len(w.queue) > 0 || w.clockRequested
-	if w.closed = w.closed || !isDue && w.cause != nil && w.executingCount == 0; w.closed {
+	if w.closed = w.closed || !isDue && w.cause != nil && w.executingCount+w.delayed.count == 0; w.closed {
 		return responses, false, w.cause
 	}
 	count, size := 0, 0
