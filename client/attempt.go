@@ -12,7 +12,7 @@ import (
 
 func (c *Client) sendAttempt(call *call, now time.Duration) {
 	request := call.request
-	call.route = c.routes.Lookup(request.FirstKey())
+	call.route = c.findRoute(call)
 	if call.failedNode != nil {
 		// The key may belong to a child of the shard that the node failed.
 		call.failedNode.avoidForShard(call.route, now)
@@ -62,6 +62,15 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.schedule.wakeCallAt(call, now+c.getCheckInterval())
 }
 
+// findRoute returns the newest route for call's key. Each look-up in a backlog
+// misses the CPU's cache several times, so a call keeps the result.
+func (c *Client) findRoute(call *call) *pb.Route {
+	if call.newestRoute == nil || call.routeUpdateCount != c.stats.RouteUpdateCount {
+		call.newestRoute, call.routeUpdateCount = c.routes.Lookup(call.request.FirstKey()), c.stats.RouteUpdateCount
+	}
+	return call.newestRoute
+}
+
 func (c *Client) chooseNode(call *call, now time.Duration) *node {
 	if call.suspect != nil {
 		return c.pool.chooseProbeNode(call.route, call.suspect, now)
@@ -106,14 +115,14 @@ func (c *Client) dropIfSilent(connection *connection, now time.Duration) bool {
 
 // hasLeaderChanged reports whether another leader has become known since the attempt was sent.
 func (c *Client) hasLeaderChanged(call *call) bool {
-	leader := c.routes.Lookup(call.request.FirstKey()).GetLeaderNodeId()
+	leader := c.findRoute(call).GetLeaderNodeId()
 	return call.route != nil && leader != 0 && leader != call.route.LeaderNodeId
 }
 
 // hasNodeBeenElected reports whether the attempt's node has become the leader
 // since the attempt was sent, and so failed only to forward it.
 func (c *Client) hasNodeBeenElected(call *call) bool {
-	route := c.routes.Lookup(call.request.FirstKey())
+	route := c.findRoute(call)
 	return route.GetTerm() > call.route.GetTerm() && c.pool.getLeader(route) == call.connection.node
 }
 

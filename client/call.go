@@ -43,6 +43,10 @@ type call struct {
 	sentAt     time.Duration
 	timeout    time.Duration
 
+	// newestRoute is valid while Stats.RouteUpdateCount equals routeUpdateCount.
+	newestRoute      *pb.Route
+	routeUpdateCount uint64
+
 	// failedNode could not serve the previous attempt.
 	failedNode *node
 	// suspect is set in a probe, which must go through another node.

@@ -24,7 +24,7 @@ func (c *Client) isStalled(connection *connection, now time.Duration) bool {
 
 // probeLeader starts at most one probe for each connection, shard and AttemptTimeout.
 func (c *Client) probeLeader(stalled *call, now time.Duration) {
-	connection, shard := stalled.connection, c.routes.Lookup(stalled.request.FirstKey()).GetShard().ShardID()
+	connection, shard := stalled.connection, c.findRoute(stalled).GetShard().ShardID()
 	if stalled.suspect != nil || now < connection.nextProbeTimes[shard] || !c.budget.Withdraw(retry.CauseFailover) {
 		return
 	}
@@ -58,7 +58,7 @@ func (c *Client) recheckStalledAttempts(now time.Duration) {
 // because the leader may hold the attempt, and it needs a better path: under
 // overload, clients that change forwarders only add to it.
 func (c *Client) claimFailover(call *call, now time.Duration) bool {
-	route := c.routes.Lookup(call.request.FirstKey())
+	route := c.findRoute(call)
 	switch leader := c.pool.getLeader(route); {
 	case leader == nil || leader == call.connection.node:
 		return false
