@@ -148,7 +148,9 @@ func (g *group) processReady() {
 			case raftpb.MsgSnap:
 				g.requestSnapshot(ids.ReplicaID(message.GetTo()))
 			default:
-				g.sendRaft(message)
+				if !g.isSuperseded(message) {
+					g.sendRaft(message)
+				}
 			}
 		}
 		if l := g.replica.leader; l != nil && l.term == g.term {
@@ -157,6 +159,15 @@ func (g *group) processReady() {
 			}
 		}
 	}
+}
+
+// isSuperseded reports that message is an empty append, which only carries the
+// commit index, and that an entry is about to carry it too. Empty appends also
+// detect lost entries, so those to a lagging follower or from a stalled leader are sent.
+func (g *group) isSuperseded(message *raftpb.Message) bool {
+	l := g.replica.leader
+	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
+		ids.Index(message.GetIndex())+1 >= g.lastIndex && l != nil && l.writes.isEntryImminent()
 }
 
 func (g *group) requestSnapshot(to ids.ReplicaID) {

@@ -8,6 +8,8 @@ const (
 	// which has no effect below 1/spacingPerWrite writes a second.
 	spacingPerWrite = 8 * time.Microsecond
 	maxSpacing      = time.Millisecond
+	// flowTimeout is the longest gap between the entries of a busy leader.
+	flowTimeout = 5 * time.Millisecond
 
 	unpacedBytesPerSecond = 512 << 20
 	pacingInterval        = 2 * time.Millisecond
@@ -18,7 +20,8 @@ const (
 type entryPacer struct {
 	// No entry is proposed before pacedTime, and none but a full one before spacedTime.
 	pacedTime, spacedTime time.Duration
-	pacedRate             float64 // the bytes per second from which pacedTime follows
+	entryTime             time.Duration // of the last entry
+	pacedRate             float64       // the bytes per second from which pacedTime follows
 	pressure              float64
 }
 
@@ -42,12 +45,23 @@ func (p *entryPacer) getDueTime(entryBytes int) time.Duration {
 	return max(p.pacedTime, p.spacedTime)
 }
 
+// getRoundDelay returns how long a round of reads waits, so that its heartbeats
+// share the frames of an entry.
+func (p *entryPacer) getRoundDelay(now time.Duration) time.Duration {
+	if now == p.entryTime {
+		return 0
+	}
+	return max(p.spacedTime-now, 0)
+}
+
+func (p *entryPacer) isFlowing(now time.Duration) bool { return now < p.entryTime+flowTimeout }
+
 func (p *entryPacer) getEntryLimit() int {
 	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*pacingInterval.Seconds()))
 }
 
 func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
-	p.spacedTime = now + min(time.Duration(writeCount)*spacingPerWrite, maxSpacing)
+	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, maxSpacing)
 	if p.pressure > 0 {
 		p.pacedRate = p.getBytesPerSecond()
 		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)

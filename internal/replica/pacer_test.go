@@ -25,3 +25,14 @@ func TestPacingDelayEndsWithThePressureThatSetIt(t *testing.T) {
 	pacer.setPressure(0, now)
 	require.Less(t, pacer.getDueTime(maxEntryBytes), now+pacingInterval)
 }
+
+func TestReadRoundsWaitOnlyWithinTheSpacingOfEntries(t *testing.T) {
+	const now = time.Minute
+	var pacer entryPacer
+	require.Zero(t, pacer.getRoundDelay(now), "a shard without writes")
+
+	pacer.countEntry(1000, 1000, now)
+	require.Zero(t, pacer.getRoundDelay(now), "the round leaves with the entry")
+	require.Equal(t, maxSpacing*3/4, pacer.getRoundDelay(now+maxSpacing/4))
+	require.Zero(t, pacer.getRoundDelay(now+maxSpacing), "no further entry came")
+}

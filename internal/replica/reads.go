@@ -97,7 +97,11 @@ func (p *readPipeline) advance() {
 		p.startReadyTasks()
 	}
 	if len(p.queue.calls)+len(p.barriers) > 0 && p.hasRoomForRound() {
-		p.startRound()
+		if delay := l.writes.pacer.getRoundDelay(l.now); delay > 0 {
+			l.writes.wakeAfter(delay)
+		} else {
+			p.startRound()
+		}
 	}
 }
 

@@ -314,6 +314,11 @@ func (w *writePipeline) rerouteUnevaluated() {
 	reroute(w.queue.popAll())
 }
 
+// isEntryImminent is false once entries have stopped, even if writes are waiting.
+func (w *writePipeline) isEntryImminent() bool {
+	return len(w.queue.calls)+len(w.fetches) > 0 && w.leader.canPropose() && w.pacer.isFlowing(w.leader.now)
+}
+
 func (w *writePipeline) isEmpty() bool {
 	return len(w.queue.calls) == 0 && len(w.fetches) == 0 && len(w.proposals) == 0
 }
