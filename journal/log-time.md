@@ -64,6 +64,68 @@ are now among the faults of the random seeds.
 
 Neither the gate's CPU nor the added latency of a write without a clock was measured.
 
+## A wrong clock and a congested voter
+
+On separate machines, one clock 4 s fast and another replica delayed by 400 ms made holds
+expire late, and raised p99 to 7 s. The simulation had no queues, so it first got a link with
+a delay and a bandwidth. Of twelve combinations of a wrong clock and a slow link, six then expired
+a hold late, and the six with a fast clock delayed requests by 1.5 to 2.6 s. There were three causes:
+
+1. **Pings queued behind entries.** A lagging follower always has Raft's 8 MiB window in front
+   of it. Its samples became seconds wide, or it counted as dead.
+2. **The bounds were medians.** With clocks at 0, +4 s and [0, +3 s], the median high is +3 s.
+   Yet the fast clock agrees with neither of the others, so the first one must be correct.
+3. **Every confirmation waited for the third clock.** A fast clock always looked like evidence
+   of a freeze. Writes older than 1 s need a confirmation, so a backlog probably sustained itself.
+
+| Option | Verdict |
+|---|---|
+| Pings first in the lane's queue | Not built: they cannot overtake the socket's buffer |
+| A ping connection to every peer | Not built: it doubles the connections, or lets the followers' Raft connections go idle before an election |
+| A ping connection to peers that were sent entries in the last minute | Built. It needs no new wire field, and older nodes accept it |
+| Leave out a clock that disagrees with a majority, as NTP does | Built. It needs no history, so it also works if the delay is permanent |
+| Keep a narrow sample for longer, widened by a drift bound | Not built: it hides any step or freeze below the round trip for minutes |
+| A clock that has not moved against ours rules out a freeze, however wrong it is | Built. The third voter is awaited only until it has been sampled after a jump |
+| A monotonic reading in pings, to tell a step from a freeze | Not built. If two machines freeze together and one then corrects its wall clock, it reports a step, and the TTL ends early |
+
+Real processes ran behind a proxy that delayed one follower by 400 ms and limited each of its
+connections to 1 MB in flight, at 20,000 writes/s for 22 s. A test build added 4 s to one wall
+clock. Two clusters ran at once on a shared machine, with load averages of 30 to 60, so the
+latencies are noisy. Lateness is that of a probe every 0.3 s, and includes the grace of 100 ms.
+
+| Build | Fast clock | Checker violations | Worst lateness, ms | p99, ms |
+|---|---|---|---|---|
+| Before | leader | 15,014, 14,807, 13,701 | 4,086 | 37, 29, 86 |
+| Before | follower | 11,331, 9,094, 8,412 | 4,092 | 3,604, 3,195, 3,686 |
+| Only the ping connection | leader | 0, 0 | 97 | 24, 95 |
+| Only the ping connection | follower | 0, 0 | 98 | 45, 90 |
+| Only the clock rules | leader | 102, 93, 128 | 4,094 | 63, 164, 508 |
+| Only the clock rules | follower | 41, 0, 0 | 98 | 1,606, 1,933, 253 |
+| Both | leader | 0 in 4 runs | 97 | 63, 39, 170, 449 |
+| Both | follower | 0 in 4 runs | 97 | 62, 60, 289, 668 |
+
+So the connection alone cures this case. The rules matter for writes without a clock, which the
+benchmark does not send, and for delays that pings share. At 60,000 writes/s with 3 MB in flight,
+one run each, p99 fell from 778 to 15 ms and lateness from 802 to 98 ms. A clock 4 s slow caused
+no violation with either build, nor did the fast one with either follower on the old version.
+
+Without the ping connection, the violations that were traced came from gaps of over 2.5 s between
+replies, in which the slow voter had no vote. A router's buffer could do the same. Letting any
+message keep the vote would cover that, and was not built.
+
+A property test of freezes, steps and delays broke the exclusion rule twice, and an older test once:
+
+- After a freeze, an old sample of a correct clock is behind. It was excluded as the wrong one,
+  and the leader's own wrong clock then advanced log time.
+- That old sample and the frozen leader together excluded the one fresh, correct clock.
+  Two samples are now compared only if each was taken after the other clock's last jump.
+- Dropping narrow samples at a jump widened the bounds before the exclusion could apply.
+  A sample is now replaced by the first one from after the jump.
+
+One gap is known from reading only, and is older than these changes. A corrected clock keeps its
+wrong vote until its next reply, so a second clock that goes wrong in the same direction within
+that second makes a majority with it.
+
 ## Expiry does no work
 
 An index of expiries would add a row to every hold and a burst of deletions to

@@ -204,4 +204,4 @@ Open:
 | `TestCutoverPause`, which had failed at idle priority on a saturated machine | It passes unchanged at normal priority |
 | `TestParentRetiresOnlyOnceMajorityHasChildren`, `TestEarlyVoteRequestIsParked...`, `TestParentThatHasNotAppliedCutover...` | They failed five times in 30 other seeds, because the script suspended the system shard's replica, or stalled a replica too late. Corrected with the same assertions (624f077): 200 seeds pass, and each still catches its mutation |
 
-Not checked on real processes: unsynced writes, wrong or frozen clocks, full disks, separate machines, TLS, and a 25 GB shard. Nothing confirms that the capped run sent memory tables in a snapshot; the simulation does send them. The benchmark can under-report a fault's `writes_resumed_ms` just after a longer pause: it printed 33 ms for a partition whose second had a p99 of 635 ms.
+Not checked on real processes: unsynced writes, wrong or frozen clocks, full disks, separate machines, TLS, and a 25 GB shard. Nothing confirms that the capped run sent memory tables in a snapshot; the simulation does send them. The benchmark can under-report a fault's `writes_resumed_ms` just after a longer pause: it printed 33 ms for a partition whose second had a p99 of 635 ms. That has since been fixed: the recorder remembered only the longer gap.

@@ -84,7 +84,7 @@ With one clock 4 s ahead, 2 runs of 8 had holds that outlived their TTL by over 
 | A fast clock, and another replica delayed by 400 ms, 6,000 writes/s | 4 of 4 | 3 of 8 |
 | The same at 60,000/s | 8 of 8 | 8 of 8 |
 
-So the fix is partial. At 60,000/s the delayed replica was up to 12 s behind, and its pings queue behind its entries, so it probably counts as down; that was not traced. The waiting also costs latency under this double fault: the worst second's p99 rose from 0.5 s or less to as much as 7 s. Ten of those violations were labelled stale reads or phantom writes. With the limit on lateness lifted, eight more runs had no violation of any kind.
+So the fix is partial. At 60,000/s the delayed replica was up to 12 s behind, and its pings queue behind its entries, so it probably counts as down; that was not traced. The waiting also costs latency under this double fault: the worst second's p99 rose from 0.5 s or less to as much as 7 s. Ten of those violations were labelled stale reads or phantom writes. With the limit on lateness lifted, eight more runs had no violation of any kind. Since traced and fixed: see [log-time.md](log-time.md#a-wrong-clock-and-a-congested-voter).
 
 ### A leader with a full disk kept its leadership
 
@@ -97,7 +97,7 @@ A follower counted as current for 0.5 s after its last answer, even with its con
 ### Still open
 
 - One rolling restart at 60,000/s, with each node down for 20 s, refused 279,972 requests after the second node stopped. Its peer had just caught up. The cause was not isolated.
-- After one-way partitions between all three nodes, writes resumed 3 to 4 s after the heal. In the one run examined, the connections were back within 1 s; the election backoff is the suspect.
+- After one-way partitions between all three nodes, writes resumed 3 to 4 s after the heal. In the one run examined, the connections were back within 1 s; the election backoff is the suspect. It was TCP's backoff: see [transport.md](transport.md#resuming-after-a-one-way-partition).
 - In a zone loss on 30 machines, the system shard again changed its leader during the repair. No transfer was logged, so it was probably an election on a saturated machine. Pauses reached 5.9 s during the repair, against 1.4 s at the loss.
 
 ## Not fixed after the first series

@@ -29,7 +29,7 @@ Frames win every row. One process flatters them in the first rows, because both 
 
 The design around the frames was reasoned, not measured:
 
-- **Three connections for each peer**, not one with priorities. A priority queue cannot overtake the megabytes of snapshot that are already in the socket buffers.
+- **Three connections for each peer** (pings later got a fourth: see [log-time.md](log-time.md#a-wrong-clock-and-a-congested-voter)), not one with priorities. A priority queue cannot overtake the megabytes of snapshot that are already in the socket buffers.
 - **At most once.** A broken connection discards its queue. Resending would be harmless for Raft, but would repeat a forwarded write that has no write ID.
 - **The receiver sends heartbeats**, and the sender gives up after 4 s without one. The kernel of a stopped process still acknowledges, and after a partition TCP backs off for far longer than the partition lasted. Acknowledging frames instead would let idle lanes be silent, but a large frame on a slow link would then time out for ever.
 - **"Down" belongs to a lane.** With one flag for the peer, a bulk lane that cannot dial (an expired certificate, no descriptors) would silence a Raft connection that still works.
@@ -98,6 +98,40 @@ Two runs each, in rotation; * marks a run from which the host's other tenants to
 **Wrong guess:** that loops would save a third of the CPU, as the section above says. They save none. What looked like the scheduler's cost was mostly cache misses on 5,000 cold connections, which any design pays, and the kernel's 10 to 14 us for each write is unchanged. The whole gain is in the tail.
 
 `Config.ShareEventLoops` is off by default, because an ordinary client has few connections, and one slow callback would delay every client in the process. The benchmark sets it from 500 clients on: independent clients do not share a collector, so theirs should not decide the result.
+
+## Resuming after a one-way partition
+
+On separate machines, writes resumed 3 to 4 s after one-way partitions of all three nodes healed.
+
+**Wrong guess:** the election backoff. In 60 simulated runs a write succeeded within 0.6 s of the heal.
+A proxy cannot show the cause either, because it acknowledges what it drops. Three processes in a private
+network namespace, with a packet filter between them, did, but only for partitions of 3.4 to 3.8 s.
+
+TCP retransmits after about 0.2, 0.4, 0.8, 1.6, 3.3 and 6.6 s. The receiver's heartbeats still crossed the
+open direction for a while, so the sender's 4 s timeout did not fire before the heal. The connection then
+waited for the retransmission at 6.6 s. The log had shown connections "back within 1 s" because only those
+that break are logged.
+
+| Option | Verdict |
+|---|---|
+| A shorter heartbeat timeout, or heartbeats that acknowledge frames | Not built: both depend on the peer's process, so an overloaded node would lose its connections and start elections |
+| `TCP_RTO_MAX_MS` | Not built: it needs a very recent kernel |
+| `TCP_USER_TIMEOUT` of 2 s, and no backoff after a dial that timed out | Built. A busy node's kernel still acknowledges |
+| Ping a suspected node every 100 ms, and repeat a failed pre-vote when it returns | Built. A leader also needs a reply before it can write |
+
+| Thirty partitions of 3.4 to 3.8 s, ten clusters at once on a shared machine | Pause after the heal |
+|---|---|
+| Before | over 3.2 s in at least 8, at most 5.0 s |
+| With the user timeout | 0.6 to 1.7 s |
+| And the pings and pre-votes | 0.4 to 1.6 s, median 0.8 s |
+
+In simulation, 40 runs had 16 pauses over 300 ms (at most 930), 11 with the faster pings (573), and none with
+the pre-vote as well. On real processes, 32 more partitions of 1 to 9 s, one-way and both-way, paused writes
+for 0.15 to 0.83 s after the heal. What remains is the kernel's second between two SYNs.
+
+The cost is that a link which loses every retransmission for 2 s, or a process that reads nothing for 2 s
+with a full socket, now loses its connection, where it had 4 s. Four runs with one core a node and
+200,000 writes/s offered had no broken connection and no election.
 
 ## Bugs that tests found
 
