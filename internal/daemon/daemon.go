@@ -30,7 +30,6 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/replica"
 	"github.com/finchline/splitkv/internal/rpc"
-	"github.com/finchline/splitkv/internal/runqueue"
 	"github.com/finchline/splitkv/internal/security"
 	"github.com/finchline/splitkv/internal/server"
 	"github.com/finchline/splitkv/internal/storage"
@@ -127,7 +126,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usa
 		OnFailure:          d.exit,
 		Storage: storage.Options{
 			BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4,
-			TableIndexBytes: config.TableIndexBytes, YieldCPU: runqueue.YieldCPU,
+			TableIndexBytes: config.TableIndexBytes,
 		},
 		Config: replica.Config{
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,

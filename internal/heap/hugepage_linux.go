@@ -1,11 +1,9 @@
 package heap
 
 import (
-	"github.com/finchline/splitkv/internal/runqueue"
 	"math"
 	"runtime"
 	"runtime/debug"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -50,12 +48,8 @@ func adviseHugePages() hugePages {
 // content of a page, and passes quickly over those that are present.
 func (p hugePages) populate(startOffset, endOffset uint64) {
 	for offset := startOffset - startOffset%stepBytes; offset+stepBytes <= min(endOffset, p.size); offset += stepBytes {
-		start := time.Now()
 		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, p.start+uintptr(offset), stepBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
 			return // Linux before 5.14
-		}
-		if duration := time.Since(start); duration > time.Millisecond {
-			runqueue.YieldCPU(2 * duration)
 		}
 	}
 }

@@ -9,21 +9,10 @@
 package runqueue
 
 import (
-	"runtime"
 	"runtime/metrics"
 	"slices"
 	"time"
 )
-
-// YieldCPU sleeps for duration if no core is idle. runtime.Gosched is no
-// substitute: the scheduler resumes its caller before it polls the network.
-func YieldCPU(duration time.Duration) {
-	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/goroutines/runnable:goroutines"}}
-	metrics.Read(samples)
-	if samples[0].Value.Uint64()+samples[1].Value.Uint64() >= uint64(runtime.GOMAXPROCS(0)) {
-		time.Sleep(duration)
-	}
-}
 
 // Delays is a cumulative histogram of the times that goroutines were runnable before they ran.
 type Delays metrics.Float64Histogram

@@ -11,17 +11,14 @@ import (
 
 // bufferedFS batches the writes of compactions. Pebble makes a system call for
 // each block, and blocks are small for the sake of point reads.
-type bufferedFS struct {
-	vfs.FS
-	store *Store
-}
+type bufferedFS struct{ vfs.FS }
 
 func (b bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := b.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return newBufferedFile(&yieldingFile{file, cpuYielder{store: b.store}}), nil
+	return newBufferedFile(file), nil
 }
 
 func (b bufferedFS) Unwrap() vfs.FS { return b.FS }

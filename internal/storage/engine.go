@@ -9,7 +9,6 @@ import (
 	"runtime"
 	"strings"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -38,8 +37,6 @@ type Options struct {
 	// MemoryBytes is the size of all the node's memory tables above which
 	// they need a Seal earlier.
 	MemoryBytes int64
-	// YieldCPU, if set, pauses a flush or compaction for the given time if requests need its core.
-	YieldCPU func(time.Duration)
 	// Deterministic turns off Pebble's background work, for a simulation.
 	Deterministic bool
 	// OnFailure is called once, after an error that leaves the state of the

@@ -134,13 +134,11 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 		return generation
 	}
 	prefetch := func(keys [][]byte) { s.engine.rowCache.Prefetch(namespace, keys) }
-	yielder := cpuYielder{store: s}
 	for _, view := range slices.Backward(tables.views) {
 		for key, value := range view.AllRows(prefetch) {
 			if containsKey(spans, key) {
 				s.engine.rowCache.Refresh(namespace, generation, key, value)
 			}
-			yielder.countBytes(len(key) + len(value))
 		}
 	}
 	return generation

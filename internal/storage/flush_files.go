@@ -28,11 +28,10 @@ type rowTableWriter struct {
 	bounds     [][]byte // the previous flush's bounds that lie ahead
 	nextBounds [][]byte
 	tables     []RowTable
-	yielder    cpuYielder
 }
 
 func (s *Store) writeRowTables(views []memtable.View, spans []keys.Span) ([]RowTable, error) {
-	w := rowTableWriter{store: s, bounds: s.flushBounds, yielder: cpuYielder{store: s}}
+	w := rowTableWriter{store: s, bounds: s.flushBounds}
 	for _, span := range clipSpans(spans, rowSpan) {
 		w.cursor = memtable.NewCursor(views, span.Start, span.End)
 		for w.key, w.value = w.cursor.Next(); w.key != nil; {
@@ -62,7 +61,6 @@ func (w *rowTableWriter) writeTable() error {
 			divisions = append(divisions, bytes.Clone(w.key))
 		}
 		err = writer.Add(w.key, w.value)
-		w.yielder.countBytes(len(w.key) + len(w.value))
 		w.key, w.value = w.cursor.Next()
 	}
 	err = errors.Join(err, writer.Close())

@@ -60,7 +60,7 @@ func newWriterOptions() sstable.WriterOptions {
 func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 	e := s.engine
 	options := newTuningOptions()
-	options.FS, options.Cache, options.FileCache = bufferedFS{e.fs, s}, e.blockCache, e.fileCache
+	options.FS, options.Cache, options.FileCache = bufferedFS{e.fs}, e.blockCache, e.fileCache
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{s}
 	options.Experimental.CompactionScheduler = s.compactions
