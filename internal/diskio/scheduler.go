@@ -20,6 +20,9 @@ const (
 	minPieceBytes = 4 << 10
 	// burstDuration is the budget that an idle disk saves. It absorbs timer overshoot.
 	burstDuration = 10 * time.Millisecond
+	// logReserveDuration is a further budget that only the log may spend. Without
+	// it, a flush would make each batch of the log wait for its own bytes.
+	logReserveDuration = 10 * time.Millisecond
 	// maxDebtDuration bounds how long background writes wait after a burst of the log.
 	maxDebtDuration = 20 * time.Millisecond
 )
@@ -81,7 +84,7 @@ func (s *Scheduler) reserveLocked(now time.Duration, byteCount int) time.Duratio
 func (s *Scheduler) admitLog(byteCount int) {
 	now := s.lockAndAdvance()
 	s.bandwidth.current.logBytes += byteCount
-	delay := s.reserveLocked(now, byteCount)
+	delay := s.reserveLocked(now, byteCount) - logReserveDuration
 	if !s.bandwidth.isFixed {
 		delay, s.busyUntil = 0, min(s.busyUntil, now+maxDebtDuration)
 	}

@@ -60,3 +60,23 @@ func TestLogWaitsBehindAtMostOnePiece(t *testing.T) {
 		writers.Wait()
 	})
 }
+
+func TestFlushDoesNotDelayALogWithinItsReserve(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		fs := NewScheduler(vfs.NewMem(), testBytesPerSecond)
+		var writers sync.WaitGroup
+		startBackgroundWrites(t, fs, &writers, 1)
+		log, err := fs.Create("log", LogCategory)
+		require.NoError(t, err)
+		const batchInterval = 5 * time.Millisecond
+		start := time.Now()
+		for range 100 {
+			time.Sleep(batchInterval)
+			_, err = log.Write(make([]byte, int(0.7*testBytesPerSecond*batchInterval.Seconds())))
+			require.NoError(t, err)
+		}
+		require.Equal(t, 100*batchInterval, time.Since(start))
+		writers.Wait()
+		require.InDelta(t, 1350*time.Millisecond, time.Since(start), float64(pieceDuration), "both share the cap")
+	})
+}
