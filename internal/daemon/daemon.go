@@ -121,6 +121,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usa
 		Network: d.transport, Witness: witness,
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetCPUUtilization:  usage.getCPUUtilization,
+		GetRunQueueDelay:   usage.getRunQueueDelay,
 		GetDiskUtilization: fs.GetUtilization,
 		MaxOpenFiles:       d.maxOpenFiles,
 		OnFailure:          d.exit,

@@ -8,17 +8,21 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/cputime"
+	"github.com/finchline/splitkv/internal/runqueue"
 )
 
 const (
 	sampleInterval = 250 * time.Millisecond
 	// samplesPerSecond is the length of the window of the CPU utilization.
 	samplesPerSecond = int(time.Second / sampleInterval)
+	// delaySampleCount is that of the run queue delay, which must show a short stall.
+	delaySampleCount = 2
 )
 
-// usageMonitor samples the process's CPU time.
+// usageMonitor samples the process's CPU time and its waits for a core.
 type usageMonitor struct {
 	cpuUtilization atomic.Uint64 // the bits of a float64
+	runQueueDelay  atomic.Int64
 	stop           func()
 }
 
@@ -34,12 +38,17 @@ func (m *usageMonitor) getCPUUtilization() float64 {
 	return math.Float64frombits(m.cpuUtilization.Load())
 }
 
+// getRunQueueDelay returns the p99 of the goroutines' waits for a core in the last half second.
+func (m *usageMonitor) getRunQueueDelay() time.Duration { return time.Duration(m.runQueueDelay.Load()) }
+
 func (m *usageMonitor) run(ctx context.Context) {
 	type cpuSample struct {
 		time    time.Time
 		cpuTime time.Duration
+		delays  *runqueue.Delays
 	}
-	window := []cpuSample{{time.Now(), cputime.Read()}}
+	readSample := func() cpuSample { return cpuSample{time.Now(), cputime.Read(), runqueue.ReadDelays()} }
+	window := []cpuSample{readSample()}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {
@@ -49,7 +58,8 @@ func (m *usageMonitor) run(ctx context.Context) {
 		case <-ticker.C:
 		}
 		coreCount := runtime.GOMAXPROCS(0)
-		latest := cpuSample{time.Now(), cputime.Read()}
+		latest := readSample()
+		m.runQueueDelay.Store(int64(latest.delays.GetP99Since(window[max(0, len(window)-delaySampleCount)].delays)))
 		window = append(window[max(0, len(window)-samplesPerSecond):], latest)
 		utilization := float64(latest.cpuTime-window[0].cpuTime) / float64(latest.time.Sub(window[0].time)) / float64(coreCount)
 		m.cpuUtilization.Store(math.Float64bits(min(utilization, 1)))

@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/catalog"
@@ -24,6 +25,8 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
 
 func (h replicaHost) GetDiskFreeBytes() int64    { return h.housekeeper.diskFreeBytes.Load() }
 func (h replicaHost) GetCPUUtilization() float64 { return h.options.GetCPUUtilization() }
+
+func (h replicaHost) GetRunQueueDelay() time.Duration { return h.options.GetRunQueueDelay() }
 
 func (h replicaHost) GetDiskUtilization() float64 { return h.options.GetDiskUtilization() }
 func (h replicaHost) Fail(err error)              { h.options.OnFailure(err) }

@@ -54,6 +54,8 @@ type Options struct {
 	Address, Machine, Zone string
 	// GetCPUUtilization returns the fraction of the process's cores in recent use.
 	GetCPUUtilization func() float64
+	// GetRunQueueDelay returns the p99 of the recent waits of tasks for a core.
+	GetRunQueueDelay func() time.Duration
 	// GetDiskUtilization returns the fraction of the disk's bandwidth that recent writes need.
 	GetDiskUtilization func() float64
 	// MaxOpenFiles is the process's limit, or zero if it has none.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -40,6 +41,7 @@ type Host interface {
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
 	GetDiskFreeBytes() int64
 	GetCPUUtilization() float64
+	GetRunQueueDelay() time.Duration
 	GetDiskUtilization() float64
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
 	CheckOpenFileLimit(addedCount int) error

@@ -63,7 +63,7 @@ func (m *loadMonitor) tick() {
 	m.sampler.Adjust(m.load.WritesPerSecond+m.load.ReadsPerSecond+m.load.RejectionsPerSecond, l.now)
 	m.saturation.endWindow(m.load, nodeUsage{
 		cpuUtilization: l.shared.Host.GetCPUUtilization(), diskUtilization: l.shared.Host.GetDiskUtilization(),
-		storagePressure: l.replica.GetStoragePressure(),
+		storagePressure: l.replica.GetStoragePressure(), runQueueDelay: l.shared.Host.GetRunQueueDelay(),
 	})
 	m.load.Saturated = m.saturation.isSaturated()
 	l.replica.publishStatus()

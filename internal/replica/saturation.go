@@ -23,6 +23,12 @@ const (
 	queueingCPUUtilization  = 0.5
 	queueingDiskUtilization = 0.8
 	maxDelayedShare         = 0.01
+	// Utilization alone says little about the CPU, as batches grow with the load. It
+	// explains delayed writes only from queueingRunQueueDelay on. From
+	// starvedRunQueueDelay on, clients see a delay even if the leader does not: a
+	// request passes through about eight tasks, several of them outside the leader.
+	queueingRunQueueDelay = time.Millisecond
+	starvedRunQueueDelay  = 4 * time.Millisecond
 	// A write is delayed if it takes longer than maxLatency, and than
 	// maxCommitMultiple of the fastest recent commits. Those measure the distance
 	// to a majority and its disks' sync time, neither of which a split shortens.
@@ -33,11 +39,14 @@ const (
 	// were. They need not be adjacent, as a backlog comes and goes with the flushes.
 	minSaturatedWindows = 3
 	historyWindows      = 8
+	// Starvation may recur only with each flush, so its windows count for longer.
+	starvationHistoryWindows = 20
 )
 
 // nodeUsage is the state of the resources that a leader uses.
 type nodeUsage struct {
 	cpuUtilization, diskUtilization, storagePressure float64
+	runQueueDelay                                    time.Duration
 }
 
 // saturationDetector decides whether a shard's own load exceeds what its leader can serve promptly.
@@ -45,8 +54,20 @@ type saturationDetector struct {
 	minCommitDuration time.Duration
 	// committedCount and delayedCount are the writes of the current window.
 	committedCount, delayedCount int
-	// history has a bit for each window, the newest lowest.
-	history uint
+	history, starvationHistory   windowHistory
+}
+
+// windowHistory has a bit for each window, the newest lowest.
+type windowHistory uint32
+
+func (h *windowHistory) addWindow(isSet bool) {
+	if *h <<= 1; isSet {
+		*h |= 1
+	}
+}
+
+func (h *windowHistory) countSetWindows(windowCount int) int {
+	return bits.OnesCount32(uint32(*h) & (1<<windowCount - 1))
 }
 
 // observeCommit records an entry of writeCount writes, the oldest of which was
@@ -62,18 +83,18 @@ func (d *saturationDetector) observeCommit(writeCount int, latency, commitDurati
 
 func (d *saturationDetector) endWindow(load *pb.ShardLoad, usage nodeUsage) {
 	rate := load.WritesPerSecond + load.ReadsPerSecond + load.WriteBytesPerSecond/bytesPerRequest
+	isCPUContended := usage.cpuUtilization >= queueingCPUUtilization && usage.runQueueDelay >= queueingRunQueueDelay
 	isQueueing := float64(d.delayedCount) > maxDelayedShare*float64(d.committedCount) &&
-		(usage.cpuUtilization >= queueingCPUUtilization || usage.diskUtilization >= queueingDiskUtilization)
+		(isCPUContended || usage.diskUtilization >= queueingDiskUtilization)
 	isBacklogged := load.RejectionsPerSecond > 0 || usage.storagePressure >= busyStoragePressure
 	isExhausted := isQueueing || max(usage.cpuUtilization, usage.diskUtilization) >= fullUtilization
-	d.history = d.history << 1 & (1<<historyWindows - 1)
-	if isBacklogged && rate >= minBackloggedRate || isExhausted && rate >= minBusyRate {
-		d.history |= 1
-	}
+	isStarved := isCPUContended && usage.runQueueDelay >= starvedRunQueueDelay
+	d.history.addWindow(isBacklogged && rate >= minBackloggedRate || isExhausted && rate >= minBusyRate)
+	d.starvationHistory.addWindow(isStarved && rate >= minBusyRate)
 	d.committedCount, d.delayedCount = 0, 0
 	d.minCommitDuration += d.minCommitDuration / 16 // so that it follows a majority that moves farther away
 }
 
 func (d *saturationDetector) isSaturated() bool {
-	return bits.OnesCount(d.history) >= minSaturatedWindows
+	return max(d.history.countSetWindows(historyWindows), d.starvationHistory.countSetWindows(starvationHistoryWindows)) >= minSaturatedWindows
 }

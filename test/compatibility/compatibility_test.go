@@ -105,6 +105,7 @@ func startNodeAt(t *testing.T, directory string, now time.Time) *node.Node {
 		FS: vfs.Default, Directory: directory, Runtime: stoppedClock{system, ids.Timestamp(now.UnixMicro())},
 		Logger: slog.New(slog.DiscardHandler), Network: noNetwork{}, Witness: &diskio.MemoryWitness{},
 		GetCPUUtilization:  func() float64 { return 0 },
+		GetRunQueueDelay:   func() time.Duration { return 0 },
 		GetDiskUtilization: func() float64 { return 0 },
 		OnFailure:          func(err error) { t.Errorf("node failed: %v", err) },
 	})

@@ -116,6 +116,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name,
 		Logger:             c.newLogger().With("machine", m.Name),
 		GetCPUUtilization:  func() float64 { return m.CPUUtilization },
+		GetRunQueueDelay:   func() time.Duration { return 0 },
 		GetDiskUtilization: func() float64 { return 0 },
 	}
 	options.Storage.Deterministic = true
