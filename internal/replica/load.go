@@ -70,6 +70,10 @@ func (m *loadMonitor) tick() {
 
 	if l.replica.applied.Shard.IsMoving() {
 		m.nextSplitTime = l.now + moveCooldown
+		// The move will end the disk's overload, and refusals would not shorten it. See journal/relief.md.
+		if l.shared.isDiskContended() {
+			l.replica.applied.store.ExtendBacklog()
+		}
 	}
 	if m.load.Saturated {
 		m.startSplit()

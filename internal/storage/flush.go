@@ -155,6 +155,9 @@ func (s *Store) completeFlush(tables *sealedTables, generation rowcache.Generati
 	defer s.publishFilesLocked(generation).releaseBlocking()
 	s.setSealedLocked(slices.Delete(s.sealed, 0, 1))
 	s.addMemoryLocked(-tables.byteCount)
+	if s.MemoryBytes() < s.engine.options.TableBytes {
+		s.isBacklogExtended.Store(false)
+	}
 	s.endInheritanceLocked()
 	if len(s.sealed) > 0 {
 		s.queue.Post(s.flushOldest)

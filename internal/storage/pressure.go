@@ -6,6 +6,8 @@ const (
 	pressureStartTables = 1.75
 	pressureFullTables  = 2.75
 	backloggedTables    = 3
+	// extensionTables is what ExtendBacklog adds to each of those.
+	extensionTables = 2
 	// maxSealedCount bounds the tables that a read probes, however small they are.
 	maxSealedCount = 8
 )
@@ -15,15 +17,27 @@ func (s *Store) IsBacklogged() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.frozen && len(s.sealed) > 0 &&
-		(len(s.sealed) >= maxSealedCount || s.memoryBytes.Load() >= backloggedTables*s.engine.options.TableBytes)
+		(len(s.sealed) >= maxSealedCount || s.getBacklogTables() >= backloggedTables)
+}
+
+// ExtendBacklog raises the limits of Pressure and IsBacklogged, until a flush
+// leaves less than one memory table. It suits an overload that is about to end.
+func (s *Store) ExtendBacklog() { s.isBacklogExtended.Store(true) }
+
+// getBacklogTables returns the flush backlog beyond any extension, in multiples of Options.TableBytes.
+func (s *Store) getBacklogTables() float64 {
+	tables := float64(s.memoryBytes.Load()) / float64(s.engine.options.TableBytes)
+	if s.isBacklogExtended.Load() {
+		return tables - extensionTables
+	}
+	return tables
 }
 
 // Pressure is 0 while flushes and compactions keep up, and rises with their
 // backlog. At 1 or more, the leader should admit no writes.
 func (s *Store) Pressure() float64 {
-	tables := float64(s.memoryBytes.Load()) / float64(s.engine.options.TableBytes)
 	return max(0,
-		(tables-pressureStartTables)/(pressureFullTables-pressureStartTables),
+		(s.getBacklogTables()-pressureStartTables)/(pressureFullTables-pressureStartTables),
 		float64(s.ReadAmplification()-HealthyReadAmplification)/(maxReadAmplification-HealthyReadAmplification))
 }
 

@@ -48,6 +48,7 @@ type Store struct {
 	opened            atomic.Bool // db is set
 	statsMu           sync.Mutex  // keeps an older reading from replacing a newer one
 	memoryBytes       atomic.Int64
+	isBacklogExtended atomic.Bool
 	diskBytes         atomic.Int64
 	readAmplification atomic.Int64
 

@@ -175,6 +175,30 @@ func TestFullDiskDelaysFlushAndLosesNothing(t *testing.T) {
 	f.requireRows()
 }
 
+func TestExtendedBacklogLastsUntilItIsFlushed(t *testing.T) {
+	f := createFixture(t, 2)
+	defer f.close()
+	fillBacklog := func() (byteCount int64) {
+		f.Disk.SetFreeBytes(100)
+		for f.store.Pressure() < 1 {
+			require.False(t, f.store.IsBacklogged(), "admission stops before applying does")
+			if f.apply(1); f.store.NeedsSeal() {
+				f.seal()
+			}
+		}
+		return f.store.MemoryBytes()
+	}
+	normalBytes := fillBacklog()
+	f.store.ExtendBacklog()
+	require.Zero(t, f.store.Pressure())
+	require.InEpsilon(t, 4.75/2.75, float64(fillBacklog())/float64(normalBytes), 0.1)
+
+	f.Disk.SetFreeBytes(sim.DiskBytes)
+	f.Scheduler.RunFor(10 * time.Second)
+	require.InEpsilon(t, normalBytes, fillBacklog(), 0.1)
+	f.requireRows()
+}
+
 func TestFailedSyncStopsTheNodeAndKeepsTheStoreReadable(t *testing.T) {
 	for _, name := range []string{"ingest-", "MANIFEST", "store"} {
 		t.Run(name, func(t *testing.T) {
