@@ -72,3 +72,31 @@ func TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow(t *testing.T) {
 		options.Storage.TableBytes, options.Config.LogRetainBytes, options.Log.SegmentBytes = 16<<20, 1<<20, 1<<20
 	}))
 }
+
+func TestChildOnContendedDiskSendsItsMemoryTablesAfterItsFirstFlush(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		var releases []func()
+		for _, m := range []*Machine{s.leader, s.follower, s.other} {
+			releases = append(releases, m.Stall("child.first-flush.before"))
+		}
+		var last *peerpb.SnapshotOffer
+		s.Network.Drop(func(p *Packet) bool {
+			if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 {
+				last = offer
+			}
+			return false
+		})
+		shardID := s.completeSplit().LeftId
+		s.transferLeader(shardID, s.leader)
+		s.executeCommandThrough(s.leader, s.newMove(shardID, s.other, s.spare))
+		s.RunFor(5 * time.Second)
+		for _, release := range releases {
+			release()
+		}
+		s.moveReplica(shardID, s.other, s.spare)
+		s.Contains(last.Files[len(last.Files)-1].Name, "unflushed-")
+	}, withNodeCount(4), withNodeOptions(func(o *node.Options) {
+		o.GetDiskUtilization, o.Storage.TableBytes = func() float64 { return 1 }, 16<<20
+	}))
+}
