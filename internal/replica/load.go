@@ -68,10 +68,12 @@ func (m *loadMonitor) tick() {
 	m.load.Saturated = m.saturation.isSaturated()
 	l.replica.publishStatus()
 
+	isDiskContended := l.shared.isDiskContended()
+	l.writes.pacer.isDiskContended = isDiskContended
 	if l.replica.applied.Shard.IsMoving() {
 		m.nextSplitTime = l.now + moveCooldown
 		// The move will end the disk's overload, and refusals would not shorten it. See journal/relief.md.
-		if l.shared.isDiskContended() {
+		if isDiskContended {
 			l.replica.applied.store.ExtendBacklog()
 		}
 	}

@@ -10,6 +10,11 @@ const (
 	maxSpacing      = time.Millisecond
 	// flowTimeout is the longest gap between the entries of a busy leader.
 	flowTimeout = 5 * time.Millisecond
+	// The log pads each batch to a block, which can take a quarter of a slow disk's
+	// bandwidth. On a contended disk, an entry below minDenseEntryBytes therefore
+	// waits for contendedSpacing after the previous one.
+	contendedSpacing   = 3 * time.Millisecond
+	minDenseEntryBytes = 64 << 10
 
 	unpacedBytesPerSecond = 512 << 20
 	pacingInterval        = 2 * time.Millisecond
@@ -23,6 +28,7 @@ type entryPacer struct {
 	entryTime             time.Duration // of the last entry
 	pacedRate             float64       // the bytes per second from which pacedTime follows
 	pressure              float64
+	isDiskContended       bool
 }
 
 func (p *entryPacer) getBytesPerSecond() float64 {
@@ -39,8 +45,11 @@ func (p *entryPacer) setPressure(pressure float64, now time.Duration) {
 }
 
 func (p *entryPacer) getDueTime(entryBytes int) time.Duration {
-	if entryBytes >= maxEntryBytes {
+	switch {
+	case entryBytes >= maxEntryBytes:
 		return p.pacedTime
+	case p.isDiskContended && entryBytes < minDenseEntryBytes:
+		return max(p.pacedTime, p.entryTime+contendedSpacing)
 	}
 	return max(p.pacedTime, p.spacedTime)
 }
