@@ -107,6 +107,45 @@ over 10,000 dials and about half the goodput; with probes, goodput was 33,000 to
 59,000/s. We think that a socket goes unread for a second, and its client drops it and goes through the followers.
 Whether the peer's kernel has acknowledged the ping would tell a busy node from a lost one; that is not built.
 
+## A starved client took its own delay for a silent node
+
+One run with 5,000 clients in a saturated process dialed 234,000 times after a pause, and applied no write for 25 s. With
+three cores for the driver it happened in each of three runs. The command was `--local-nodes 3 --cores-per-node 4
+--connections 5000 --mix mass-expiry --faults pause --shard-size 64MiB`, on a shared machine.
+
+The driver's profile showed two feedback loops:
+
+1. **Silence was measured in a process that could not listen.** A ping counted from when it was queued, and a response
+   from when it was handled. Both waited for over a second in the run queue, so the client closed healthy connections, and
+   the dials lengthened the run queue.
+2. **Waiting cost CPU in proportion to the backlog.** Each call without a connection polled for one every 50 ms. With
+   200,000 calls that is four million polls a second, and it was 58% of the profile.
+
+| Build | Rate | Dials | Applied/s | Failed or unknown |
+|---|---|---|---|---|
+| Before | 60,000 | 260,000 | 13,100 | 815,000 |
+| Only the first waiting call of a shard polls | 60,000 | 335,000 | 8,900 | 757,000 |
+| And the client's own delay is not silence | 60,000 | 11,300 | 21,900 | 45,000 |
+| Before | 35,000 | 348,000 | 640 | 735,000 |
+| Both | 35,000 | 9,100 | 8,600 | 101,000 |
+| Before | 40,000, quieter machine | 258,000 | 14,000; none from 3 s after the pause | 484,000 |
+| Final, two runs | 40,000, quieter machine | 9,700, 9,700 | 37,600, 37,800 | 0, 0 |
+
+In the third and fifth rows the machine was so busy that the driver could not offer the rate even before the fault. They
+show only that a starved client keeps working. In the last row the backlog was gone 2 to 3 s after the pause began.
+
+**Wrong guess:** that the largest item of the profile was the cause. Removing the polls alone gained nothing. The second
+change was not measured without the first.
+
+The evidence for "my delay" is the kernel's count of unread bytes, asked only of a connection that seems silent. A paused
+node leaves none, so a real failover is not delayed. Two other designs were rejected on paper. The lateness of the client's
+timers says little about its readers: one event loop competes with thousands of timer goroutines. And a longer timeout
+after each redial would slow the second of two real failovers. Off Linux only the ping's half of the fix applies.
+
+Two more costs grew with the backlog, and were removed on the evidence of profiles, without a timing of their own:
+comparisons in the timer heap dereferenced each call (29% of one profile; afterwards 5%, and 6% for the swaps), and each check of a stalled
+attempt looked up its route twice (11%).
+
 ## Known costs
 
 - The fixed 10 retries add up: 5,000 clients hold 50,000. In one starved run at 40,000/s the worst second had 2.97
@@ -125,3 +164,9 @@ sender yielded before each batch to gather more, which there only wakes a thread
 in flight changed the driver's CPU per request from 59.8, 59.7 and 98.1 us to 59.0, 52.8 and 55.2 us (alternating runs, 8
 cores, 40,000/s; the 98.1 was the starved run above). The gain is small and near the noise. Writing from the caller's
 goroutine would remove the wake-up altogether, but `Submit` could then block. It was built later, for small writes on an idle connection, which cannot block (`client/sender.go`).
+
+The `seat-maps` mix over 5,000 connections (75,000 requests/s, a driver of 7 cores, shared machine) costs the driver 43 us
+a request. System calls are 47% of it, mostly the one `write`, to which loopback charges the receiver's TCP work. The
+workload and its checker are 12%, and decoding responses, scans included, 3%. Routing, encoding and scheduling are 10%, and
+handling a response 5%, mostly cache misses on 5,000 cold clients. No item in the client is worth more than 3%, so nothing
+was changed for it.

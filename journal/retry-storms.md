@@ -79,6 +79,46 @@ Against naive clients that is not enough: the faster a refusal, the sooner the n
 
 These runs used the budget itself as the threshold. **That was wrong:** a normal client spends exactly its budget, so it tripped the detector, and its p99 rose from 371 to 606 ms. Hence the factor of three.
 
+The last two rows stayed bad: decoding and refusing an attempt cost about 2 us, and a node of two cores has one loop. Delays of 250 and 900 ms gave 65,000 and 103,000/s there. The next section replaces this design.
+
+## The queue that no shard could see
+
+These runs have nodes of 2 cores and `--no-split --freeze-automation --shard-size 64MiB --surge-at 1s --duration 10s --request-timeout 1s --max-in-flight 1000000`. Goodput is the mean of the last 6 s. The machine was shared, at load averages of 10 to 100, and a node's capacity moved between 100,000 and 190,000/s, so compare only neighbors in a table.
+
+**Wrong guess:** that this was a problem of naive clients. On the slower machine, normal clients at 350,000/s also went to zero goodput within 6 s. The leader's loop had 0.7 of a core, because it takes turns with the replica's goroutines. It fell behind, and the sockets held over a second of requests. The shard saw only its own queue of 10 ms, and went on executing writes whose callers had given up.
+
+One run each, 64 connections, 200,000/s offered, each change on top of the last:
+
+| Change | Normal clients | Naive clients |
+|---|---|---|
+| Before | 63,000, falling to 13,000 | 5,000 |
+| Refuse without decoding; all of a storm's refusals wait 0.5 s | 65,000, falling to 3,000 | 41,000, falling to 14,000 |
+| They wait 2 s | not run again | 103,000 |
+| An overloaded shard refuses writes from a socket that has stayed undrained for 20 ms | 95,000, steady | 89,000; 88,000 with 0.5 s |
+
+- **Cheap refusals alone gained nothing** that these runs can show. `BenchmarkRefusal` has 0.50 to 0.53 us and no allocation of its own for a write, against 1.1 to 1.5 us and 8 allocations. But the CPU that they freed went to the replica, and the loop stayed behind. They matter once something gives the loop priority, because they set how fast it catches up.
+- **Refusing late requests is that priority.** Go's scheduler has none, but a replica with no admitted work needs no CPU. Only a shard that has refused within 200 ms does this, so a quiet shard's writes on the same socket are served. A drained socket ends it, so it cannot sustain itself.
+- **The delay must cover first attempts.** Otherwise every refused write has a second attempt at once. At 2 s, attempts per write fall from about 1.6 to 1.0 with a timeout of 1 s. A delay of 0.5 to 0.75 s (250,000/s, one run) gave 36,000/s against 63,000/s for normal clients, and saturated the driver.
+
+A delay of 2 s exceeds the Go client's `AttemptTimeout`, so it must never hit a well-behaved client, and a budget cannot ensure that. The client's budget also counts its reads and its traffic to other nodes, and it arrives on a new leader's stream with a second's savings. So exceeding the budget now only raises the advised delay to 500 ms. The late answer is for a stream that returns a refused write before the advised delay has passed. One sampled refusal at a time proves that, and queueing can only hide it, never fake it. The longer advice also exposes a client whose round trip exceeds 50 ms.
+
+Rejected on paper: holding a connection's reads would stop its pings and its requests to quiet shards. The age of `WriteID.sent_micros` would measure the queue exactly, but a client whose clock stepped back would be refused for the whole overload.
+
+The final design, in alternation:
+
+| Load | Naive, before | Naive, after | Normal, before | Normal, after |
+|---|---|---|---|---|
+| 64 connections, 200,000/s | 41,000, 59,000, 120,000 | 131,000, 158,000, 136,000 | not run | 158,000, 154,000, 163,000 |
+| 64 connections, 350,000/s, with a quiet shard | 14,000, 0 | 101,000, 95,000 | 102,000, 28,000 | 121,000, 90,000 |
+| 64 connections, 200,000/s, timeout 10 s, 200,000 in flight (the driver saturated) | 29,000 | 49,000 | not run | not run |
+| 5,000 connections, 140,000/s | 45,000, 52,000, 48,000 | 56,000, 35,000, 52,000 | not run | 60,000, 68,000, 65,000 |
+
+With 64 connections, naive clients get 83 to 106% of the goodput of normal ones in the same round, and 91% over all five rounds. The quiet shard had no failure; its p99 was 22 and 29 ms with naive clients, and 14 and 16 ms with normal ones. A naive caller pays for this: a refused write with a timeout under 2 s ends as unknown.
+
 ## Still open
 
-The last two rows. Decoding and refusing an attempt costs about 2 us, and a node of two cores has one loop, so above roughly 500,000 attempts a second it cannot even refuse in time. Delays of 250 and 900 ms gave 65,000 and 103,000/s there. A loop that sees a standing queue could refuse from the request's ID alone, without decoding it; that was not built.
+**5,000 connections on nodes of 2 cores**, with normal clients too. Two later runs of naive clients, on a quieter machine, gave 77,000 and 128,000/s. Each read drains its socket, so no request counts as late. We think that the queue is in epoll's ready list instead: median latency is 0.3 to 1 s. Clients then probe and move to the followers (over 10,000 dials), and a quiet shard's p99 rises to between 150 and 700 ms. With `AttemptTimeout` at 20 s they stayed: the quiet shard's p99 was 32 to 45 ms, normal clients got 79,000 and 100,000/s, and naive ones 37,000 and 59,000/s. So moving explains the harm to the neighbor, but not the lost goodput. The next thing to try is to time a marker through the ready list, and to count requests as late in the rest of a round that has lasted too long. Refusing for the whole round would not do: one system call for each of 5,000 sockets already takes about as long as the limit.
+
+**Naive clients with long timeouts** abandon a delayed attempt after `AttemptTimeout`, and repeat it through a follower. Forwarded writes are decoded in full.
+
+Nodes of 4 and 8 cores were not run with this design: 16 cores cannot hold three of them and a driver that overloads them.
