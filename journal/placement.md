@@ -64,7 +64,7 @@ The logs of those runs are gone, so the cause is not proven. Reading found two p
 - The system shard writes a route for each finished move, which makes it a busy shard. Relief then transferred its leadership away from any node under pressure (`TestReliefKeepsTheSystemLeader`).
 - A leader whose flush was slow sealed a table for every request to release log, four a second. At eight sealed tables it stopped applying, and a second later gave up its term (`TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow`). That transfer was silent, and is logged now.
 
-The loss of a zone was not run again. A new system leader still starts every timeout afresh.
+The loss of a zone was not run again. [repair.md](repair.md) has the later pacing by delay, and the timeouts that outlast a system leader.
 
 ## Not done
 

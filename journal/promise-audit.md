@@ -193,7 +193,7 @@ No run gave a wrong answer or lost an acknowledged write. Two promises were brok
 Open:
 
 - **5,000 clients in one saturated process can collapse.** In one run of `--connections 5000 --mix mass-expiry --faults kill-leader,pause` at 0e96760, with a driver of 4 cores, no write applied for 25 s after the pause. Clients dropped connections that were silent for 1 s, and dialed 234,000 times. The driver's own progress output stalled for seconds, so its saturation is the likely cause; that was not isolated. Another run on 4 cores did not collapse, nor did two on 8. It was [found and fixed later](client-retries.md#a-starved-client-took-its-own-delay-for-a-silent-node).
-- **Seeds 941353 (0e96760) and 951764 (c9f8260) timed out** waiting for a repair under load. Their snapshots were capped at 32 KiB/s and advanced at that rate, but were 3 to 6 MB. In the first, automatic splits also restarted them twice. The shards served meanwhile. The test's limits are unchanged.
+- **Seeds 941353 (0e96760) and 951764 (c9f8260) timed out** waiting for a repair under load. Their snapshots were capped at 32 KiB/s and advanced at that rate, but were 3 to 6 MB. In the first, automatic splits also restarted them twice. The shards served meanwhile. The test's limits are unchanged. Since fixed: see [repair.md](repair.md).
 
 ### Tests
 

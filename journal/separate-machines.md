@@ -96,9 +96,9 @@ A follower counted as current for 0.5 s after its last answer, even with its con
 
 ### Still open
 
-- One rolling restart at 60,000/s, with each node down for 20 s, refused 279,972 requests after the second node stopped. Its peer had just caught up. The cause was not isolated.
+- One rolling restart at 60,000/s, with each node down for 20 s, refused 279,972 requests after the second node stopped. Its peer had just caught up. The cause was not isolated; [repair.md](repair.md) closes two that fit.
 - After one-way partitions between all three nodes, writes resumed 3 to 4 s after the heal. In the one run examined, the connections were back within 1 s; the election backoff is the suspect. It was TCP's backoff: see [transport.md](transport.md#resuming-after-a-one-way-partition).
-- In a zone loss on 30 machines, the system shard again changed its leader during the repair. No transfer was logged, so it was probably an election on a saturated machine. Pauses reached 5.9 s during the repair, against 1.4 s at the loss.
+- In a zone loss on 30 machines, the system shard again changed its leader during the repair. No transfer was logged, so it was probably an election on a saturated machine. Pauses reached 5.9 s during the repair, against 1.4 s at the loss. See [repair.md](repair.md).
 
 ## Not fixed after the first series
 
