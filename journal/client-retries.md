@@ -138,7 +138,9 @@ show only that a starved client keeps working. In the last row the backlog was g
 change was not measured without the first.
 
 The evidence for "my delay" is the kernel's count of unread bytes, asked only of a connection that seems silent. A paused
-node leaves none, so a real failover is not delayed. Two other designs were rejected on paper. The lateness of the client's
+node leaves none, so a real failover should not be delayed. With 64 connections at 20,000/s, in seven alternating pairs,
+writes resumed after a pause in 590 to 653 ms before (mean 627) and 622 to 678 ms after (mean 654). We know no cause for
+that difference, and did not show it to be noise. Two other designs were rejected on paper. The lateness of the client's
 timers says little about its readers: one event loop competes with thousands of timer goroutines. And a longer timeout
 after each redial would slow the second of two real failovers. Off Linux only the ping's half of the fix applies.
 

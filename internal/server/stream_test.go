@@ -193,7 +193,9 @@ func TestShutdownStopsWaitingWithContext(t *testing.T) {
 func TestShutdownEndsWriteToClientThatDoesNotRead(t *testing.T) {
 	runOnEachStream(t, func(t *testing.T, node *fakeNode, server *testServer, stream testStream) {
 		const requestCount = 24 // More megabytes than the sockets' buffers hold.
+		node.mutex.Lock()
 		node.records["large"] = make([]byte, 1<<20)
+		node.mutex.Unlock()
 		for id := range uint64(requestCount) {
 			sendRequests(t, stream, newGet(id, "large"))
 		}
