@@ -39,7 +39,9 @@ const (
 	// were. They need not be adjacent, as a backlog comes and goes with the flushes.
 	minSaturatedWindows = 3
 	historyWindows      = 8
-	// Starvation may recur only with each flush, so its windows count for longer.
+	// Starvation may recur only with each flush, seconds apart. So a shard is also
+	// saturated while minStarvationCount began in the last starvationHistoryWindows.
+	minStarvationCount       = 2
 	starvationHistoryWindows = 20
 )
 
@@ -66,6 +68,9 @@ func (h *windowHistory) addWindow(isSet bool) {
 	}
 }
 
+// getStarts keeps the first window of each run of set windows.
+func (h *windowHistory) getStarts() *windowHistory { return new(*h &^ (*h >> 1)) }
+
 func (h *windowHistory) countSetWindows(windowCount int) int {
 	return bits.OnesCount32(uint32(*h) & (1<<windowCount - 1))
 }
@@ -89,12 +94,13 @@ func (d *saturationDetector) endWindow(load *pb.ShardLoad, usage nodeUsage) {
 	isBacklogged := load.RejectionsPerSecond > 0 || usage.storagePressure >= busyStoragePressure
 	isExhausted := isQueueing || max(usage.cpuUtilization, usage.diskUtilization) >= fullUtilization
 	isStarved := isCPUContended && usage.runQueueDelay >= starvedRunQueueDelay
-	d.history.addWindow(isBacklogged && rate >= minBackloggedRate || isExhausted && rate >= minBusyRate)
+	d.history.addWindow(isBacklogged && rate >= minBackloggedRate || (isExhausted || isStarved) && rate >= minBusyRate)
 	d.starvationHistory.addWindow(isStarved && rate >= minBusyRate)
 	d.committedCount, d.delayedCount = 0, 0
 	d.minCommitDuration += d.minCommitDuration / 16 // so that it follows a majority that moves farther away
 }
 
 func (d *saturationDetector) isSaturated() bool {
-	return max(d.history.countSetWindows(historyWindows), d.starvationHistory.countSetWindows(starvationHistoryWindows)) >= minSaturatedWindows
+	return d.history.countSetWindows(historyWindows) >= minSaturatedWindows ||
+		d.starvationHistory.getStarts().countSetWindows(starvationHistoryWindows) >= minStarvationCount
 }

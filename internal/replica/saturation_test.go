@@ -98,7 +98,7 @@ func TestStallOfEachFlushSaturatesOnlyAStarvedNode(t *testing.T) {
 		require.False(t, d.isSaturated(), "an isolated stall")
 		healthy.feed(&d, starvationHistoryWindows)
 	}
-	for range minSaturatedWindows {
+	for range minStarvationCount {
 		healthy.feed(&d, windowsPerFlush-1)
 		cpuStall.feed(&d, 1)
 	}
