@@ -41,6 +41,17 @@ With the later changes to compaction ([compaction.md](compaction.md)), 65,000 wr
 
 The log's rate over the bandwidth says that a disk is too slow long before a backlog does. That is what starts a split in [relief.md](relief.md). Two changes made it early enough, measured together: the estimate is kept for an hour instead of a minute, and a replica's first flush is 24 MiB instead of 128.
 
+## A reserve for the log
+
+Under `--disk-throttle 25MB`, p99 was about 20 ms while any flush ran, and 6 ms between flushes. The flush spent the whole burst budget, so each batch of the log waited for its own bytes and for a timer. The log now has 10 ms of budget that nothing else may spend. A measured bandwidth never delayed the log, so nothing changes there.
+
+| 42,000 writes/s, 4 connections, tmpfs, shared machine, in alternation | p99, ms | Seconds with the second flush, ms |
+|---|---|---|
+| Before | 18.0, 15.3 | 13 to 21 |
+| After | 9.4, 14.1 (one slow first second) | 4 to 11 |
+
+The cost was missed at first. The delay had also made batches large, and small ones waste bandwidth on padding; [relief.md](relief.md#the-logs-padding) has the cure.
+
 ## Reads of a lagging follower's log
 
 A rolling restart at 15,000 writes/s on 40 MiB/s disks failed 21,203 requests in the 3 s after one node returned. Its leader read the missing log at the cap, and row fetches that missed the page cache queued behind those reads. Now a leader whose writes were recently delayed reads at three times the shard's write rate. A fixed share of the bandwidth was rejected on paper: it could be below the write rate, and the follower would never catch up.

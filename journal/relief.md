@@ -4,7 +4,7 @@
 
 At 1.5 times the unsplit capacity, p99 should be back under 25 ms within 10 s if CPU-bound, and within 60 s if disk-bound. [placement.md](placement.md) could show neither.
 
-[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them.
+[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity).
 
 ## First attempts
 
@@ -138,3 +138,71 @@ Two cores held no tested rate at 25 ms, so 82,500/s is at least 1.5 times their 
 - **A follower sends the snapshot.** Disk-bound, the only other members are as overloaded as the leader. CPU-bound it would help, but only a leader's snapshot may replace a running replica. Not built.
 - **Always sending the memory tables.** On two cores a later move raised p99 to 49 to 68 ms in one run, against about 44 ms with a flush. They are now sent only from a disk that is behind; the gain is within the noise.
 - **Starting a round only when the last has arrived.** The receiver was idle for 3 to 4 s each time.
+
+## Against a searched capacity
+
+The earlier runs never searched the capacity by its definition, which limits every second's p99. These runs are on 13 to 16 cores of a **shared** virtual machine (load average 15 to 140, up to 5% stolen time), with `--share-preload --request-timeout 1s --surge-at 4s`. Data is on tmpfs, because other jobs stalled the real disk for up to 300 ms. Every run passed the checker.
+
+### The wait for a core
+
+At 100,000 writes/s on two cores, two runs of three had stayed at a p99 of 30 to 37 ms without a split. Those runs did not recur on this noisier machine, so their cause is inferred from a log of each half second's readings:
+
+| Leader | CPU utilization | p99 of a goroutine's wait for a core, ms | Clients' p99, ms |
+|---|---|---|---|
+| 8 cores, 60,000/s, 5,000 connections | 56 to 70% | 0.2 to 0.3, also in a window with a stall of 38 ms | 11 |
+| 8 cores, 300,000/s (two runs) | 59 to 74% | 0.2 to 1.6 | 13, 31 |
+| 2 cores, 45,000/s | 68 to 89% | 0.7 to 2.6; 8 to 10 in three windows of 70 | 24, 31 |
+| 2 cores, 90,000/s | 74 to 85% | 5 to 29 in all windows but one | 130 |
+
+Utilization separates none of these, because batches grow with the load. The old rule therefore erred both ways:
+
+- Three stalls of the disk or the network could split a healthy shard on eight cores, since 50% was enough. Delayed writes now count against the CPU only with a wait of 1 ms.
+- A stall that comes with each flush, every seventh window at 100,000/s, never fills three of eight. A wait of 4 ms now counts by itself, and two separate periods of it within 10 s suffice.
+
+The first guess was that the leader misses much of the latency, and needs a lower limit than 20 ms. Clients saw about 1.4 times the leader's p99, so that explains only clients at 25 to 28 ms. A longer history for every cause was rejected on paper: the second run at 300,000/s would have split.
+
+At 70,000/s both rules split within about 3 s, so those runs show no gain. In alternation, relief took 4.7, 4.4 and 5.3 s before, and 14.9 s, never and 9.7 s after. The slow seconds that decided this came after the moves had ended; most were at the children's first full flush. [background-cpu.md](background-cpu.md) has a failed attempt to remove such seconds.
+
+### The capacity of a 25 MB/s disk
+
+`--local-nodes 3 --shard-size 2GiB --disk-throttle 25MB --freeze-automation`, with 2 or 4 connections. With 64, two cores and not the disk were the limit. Noise put some second of every long trial over 25 ms, so the table shows where the disk ends a trial. That is an upper bound of the capacity.
+
+| Build | Writes/s | Result |
+|---|---|---|
+| With the [log's reserve](disk-scheduling.md#a-reserve-for-the-log) | 38,000 | Refusals from 73 s: flushes fall behind |
+| | 36,000 | Seconds of 300 to 700 ms from 180 s, then refusals |
+| | 34,000 | No refusal in 400 s; p99 10 ms |
+| And spaced entries | 38,000 | No refusal for 773 s. Then goodput fell to 21,000/s |
+
+A trial of 400 s is thus far from compaction's steady state. Level 0 absorbs about 70 flushes first.
+
+### At 1.5 times that
+
+A write costs about 390 bytes of log and 250 of flush. At 1.5 times the bound, the log alone takes 85 to 90% of each disk, and each of the three nodes logs both children until a move ends. A child of 1.1 GB needs S / (B - F) = 60 s on its new disk. So **no move can end within 60 s at 25 MB/s**, and the question is whether clients notice meanwhile.
+
+| Build, cumulative | Writes/s | Failed requests | Time to relief, s | Moves ended, s |
+|---|---|---|---|---|
+| Before | 51,000 | 0, with most seconds at 18 to 30 ms | 7.7 | 58, 74 |
+| The log's reserve | 52,500 | 394,000 and 409,000, from about 42 s | 84, 84 | 67, 69 (first run) |
+| Two more memory tables during a move | 52,500 | 358,000, from 71 s | 90 | never |
+| Spaced entries | 57,000 | 543,000, from 73 s | never | never |
+| The last round waits for one flush | 57,000 | 289,000, from 73 to 81 s | 94 | 82, 82 |
+| The same | 54,000 | 0, 0, 0 | 0, 0, 0 | 65 to 70 |
+
+#### The log's padding
+
+The reserve made relief worse, which no short run had shown. The log pads each batch to 4 KiB, and the old delay had limited the batches by accident. Without it, flushes were left with an estimated 1 to 3 MB/s, and the split took 6 to 9 s instead of 3.5. A leader on a contended disk now proposes a small entry only every 3 ms. Its own gain is the last row of the capacity table; it raises the p99 of a calm second from about 5 to 9 ms. Spacing the log's batches instead would also cover many small shards, but was not built.
+
+#### A move that never ended
+
+A child cannot export its memory tables before its first flush, which took 54 to 63 s here. Its last round then fell back to a checkpoint, and waited for every sealed table. Refusals used to free the disk for that. More memory postponed them, and exposed the wait.
+
+#### Not built
+
+- **Export before the first flush.** At 57,000/s the target's disk idles for about 10 s until then.
+- **Split in four before moving.** A quarter arrives in half the time, and three spare nodes could each take one at once.
+- **Let the outgoing replica trail.** It is the only remedy that does not depend on the shard's size, and was [rejected](#rejected) for what one more fault would cost.
+
+### The receiver's verification
+
+In an execution trace, each of two receivers spent 0.53 s verifying 620 MB: 0.85 s a GB, or 2% of a core at 25 MB/s and 11% at the default 128 MiB/s. It overlaps the transfer, so only the last file adds to a move, about 30 ms.
