@@ -82,8 +82,7 @@ func convertOutcome(ctx context.Context, response *pb.Response) error {
 		cause = context.DeadlineExceeded
 	}
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
-		delay := time.Duration(failure.GetRetryDelayMs()) * time.Millisecond
-		return &RejectedError{Reason: failure.GetReason(), Message: failure.GetMessage(), RetryDelay: delay, cause: cause}
+		return &RejectedError{Reason: failure.GetReason(), Message: failure.GetMessage(), RetryDelay: failure.RetryDelay(), cause: cause}
 	}
 	return &UnknownError{Message: failure.GetMessage(), cause: cause}
 }

@@ -30,8 +30,9 @@ func (c *cluster) findBusiestShard(ctx context.Context, keyRange keys.Range) (*p
 			return shard, nil
 		}
 	}
-	getLoad := func(s *pb.ShardStatus) float64 { return s.Load.GetWritesPerSecond() + s.Load.GetReadsPerSecond() }
-	return slices.MaxFunc(listing.Shards, func(a, b *pb.ShardStatus) int { return cmp.Compare(getLoad(a), getLoad(b)) }), nil
+	return slices.MaxFunc(listing.Shards, func(a, b *pb.ShardStatus) int {
+		return cmp.Compare(a.Load.AdmittedPerSecond(), b.Load.AdmittedPerSecond())
+	}), nil
 }
 
 // separateSales gives each sale but the first a shard that starts with it, and

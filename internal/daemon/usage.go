@@ -15,7 +15,7 @@ const (
 	sampleInterval = 250 * time.Millisecond
 	// samplesPerSecond is the length of the window of the CPU utilization.
 	samplesPerSecond = int(time.Second / sampleInterval)
-	// delaySampleCount is that of the run queue delay, which must show a short stall.
+	// delaySampleCount is the length of the window of the run queue delay, which must show a short stall.
 	delaySampleCount = 2
 )
 
@@ -42,13 +42,13 @@ func (m *usageMonitor) getCPUUtilization() float64 {
 func (m *usageMonitor) getRunQueueDelay() time.Duration { return time.Duration(m.runQueueDelay.Load()) }
 
 func (m *usageMonitor) run(ctx context.Context) {
-	type cpuSample struct {
+	type usageSample struct {
 		time    time.Time
 		cpuTime time.Duration
 		delays  *runqueue.Delays
 	}
-	readSample := func() cpuSample { return cpuSample{time.Now(), cputime.Read(), runqueue.ReadDelays()} }
-	window := []cpuSample{readSample()}
+	readSample := func() usageSample { return usageSample{time.Now(), cputime.Read(), runqueue.ReadDelays()} }
+	window := []usageSample{readSample()}
 	ticker := time.NewTicker(sampleInterval)
 	defer ticker.Stop()
 	for {

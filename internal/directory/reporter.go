@@ -101,15 +101,11 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 }
 
 func hasRateJumped(old, current *pb.ShardLoad) bool {
-	return hasValueChanged(getRequestRate(old), getRequestRate(current), urgentRateChange)
-}
-
-func getRequestRate(load *pb.ShardLoad) float64 {
-	return load.GetWritesPerSecond() + load.GetReadsPerSecond() + load.GetRejectionsPerSecond()
+	return hasValueChanged(old.OfferedPerSecond(), current.OfferedPerSecond(), urgentRateChange)
 }
 
 func hasLoadChanged(old, current *pb.ShardLoad) bool {
-	return (getRequestRate(old) == 0) != (getRequestRate(current) == 0) ||
+	return (old.OfferedPerSecond() == 0) != (current.OfferedPerSecond() == 0) ||
 		hasValueChanged(old.GetWritesPerSecond(), current.GetWritesPerSecond(), minRateChange) ||
 		hasValueChanged(old.GetReadsPerSecond(), current.GetReadsPerSecond(), minRateChange) ||
 		hasValueChanged(old.GetRejectionsPerSecond(), current.GetRejectionsPerSecond(), minRateChange) ||

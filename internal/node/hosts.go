@@ -23,13 +23,11 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
 	h.options.Network.Send(to, &peerpb.Message{Replica: message})
 }
 
-func (h replicaHost) GetDiskFreeBytes() int64    { return h.housekeeper.diskFreeBytes.Load() }
-func (h replicaHost) GetCPUUtilization() float64 { return h.options.GetCPUUtilization() }
-
+func (h replicaHost) GetDiskFreeBytes() int64         { return h.housekeeper.diskFreeBytes.Load() }
+func (h replicaHost) GetCPUUtilization() float64      { return h.options.GetCPUUtilization() }
 func (h replicaHost) GetRunQueueDelay() time.Duration { return h.options.GetRunQueueDelay() }
-
-func (h replicaHost) GetDiskUtilization() float64 { return h.options.GetDiskUtilization() }
-func (h replicaHost) Fail(err error)              { h.options.OnFailure(err) }
+func (h replicaHost) GetDiskUtilization() float64     { return h.options.GetDiskUtilization() }
+func (h replicaHost) Fail(err error)                  { h.options.OnFailure(err) }
 
 func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
 	storeCount := addedCount + h.shared.Snapshots.GetIncomingCount()

@@ -63,12 +63,12 @@ func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
 // GetLoad returns the node's current load.
 func (n *Node) GetLoad() *pb.NodeLoad {
 	load := &pb.NodeLoad{
-		CpuUtilization:  n.options.GetCPUUtilization(),
-		DiskUtilization: n.options.GetDiskUtilization(),
-		DiskFreeBytes:   uint64(n.housekeeper.diskFreeBytes.Load()),
-		DiskTotalBytes:  uint64(n.housekeeper.diskTotalBytes.Load()),
+		CpuUtilization:       n.options.GetCPUUtilization(),
+		DiskUtilization:      n.options.GetDiskUtilization(),
+		DiskFreeBytes:        uint64(n.housekeeper.diskFreeBytes.Load()),
+		DiskTotalBytes:       uint64(n.housekeeper.diskTotalBytes.Load()),
+		QueueingDelaySeconds: n.shared.Peers.GetQueueingDelay().Seconds(),
 	}
-	load.QueueingDelaySeconds = n.shared.Peers.GetQueueingDelay().Seconds()
 	for _, r := range n.replicas.list() {
 		load.ReplicaCount++
 		load.StoragePressure = max(load.StoragePressure, min(r.GetStoragePressure(), 1))

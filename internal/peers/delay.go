@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// baseLifetime is how long a shortest round trip stands for the path, which may become longer.
-const baseLifetime = 10 * time.Minute
+// baseRoundTripLifetime is how long the shortest round trip is kept, because the path may become longer.
+const baseRoundTripLifetime = 10 * time.Minute
 
 // roundTrips separates a peer's queueing delay from its distance, as LEDBAT does.
 type roundTrips struct {
@@ -18,7 +18,7 @@ type roundTrips struct {
 func (r *roundTrips) observe(sent, received time.Duration) {
 	roundTrip := max(received-sent, 0)
 	if roundTrip <= r.base || received >= r.baseExpiry {
-		r.base, r.baseExpiry = roundTrip, received+baseLifetime
+		r.base, r.baseExpiry = roundTrip, received+baseRoundTripLifetime
 	}
 	// A reply that follows a pause or a partition must not count for longer than a few pings.
 	r.queueingDelay += (min(roundTrip-r.base, pingInterval) - r.queueingDelay) / 2

@@ -18,7 +18,7 @@ func TestQueueingDelayExcludesDistance(t *testing.T) {
 	}
 	require.Zero(t, observeFor(time.Minute, 80*time.Millisecond))
 	require.InDelta(t, 30, observeFor(time.Minute, 110*time.Millisecond), 1)
-	require.InDelta(t, 0, observeFor(baseLifetime, 110*time.Millisecond), 1, "the path has become longer")
+	require.InDelta(t, 0, observeFor(baseRoundTripLifetime, 110*time.Millisecond), 1, "the path has become longer")
 	trips.observe(now-time.Hour, now)
 	require.InDelta(t, 0, observeFor(10*time.Second, 110*time.Millisecond), 1, "one late reply")
 }

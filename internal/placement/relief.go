@@ -38,7 +38,7 @@ func isDiskBound(load *pb.NodeLoad) bool {
 
 // IsOverloaded reports whether a shard with this load puts its leader under pressure.
 func IsOverloaded(load *pb.ShardLoad) bool {
-	return load.GetSaturated() || load.GetRejectionsPerSecond() > refusalShare*(load.GetWritesPerSecond()+load.GetReadsPerSecond())
+	return load.GetSaturated() || load.GetRejectionsPerSecond() > refusalShare*load.AdmittedPerSecond()
 }
 
 // relieve sheds work from the nodes under pressure, busiest first. All leader

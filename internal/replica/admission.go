@@ -20,7 +20,7 @@ const (
 )
 
 var (
-	// Overloaded is the failure of a call that its shard has no time for. It must not be modified.
+	// Overloaded is the failure of a call that admission control refuses. It must not be modified.
 	Overloaded = &pb.Failure{
 		Reason: pb.Failure_REASON_OVERLOADED, Message: "shard is overloaded", RetryDelayMs: uint32(retryDelay.Milliseconds()),
 	}

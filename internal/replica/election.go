@@ -194,7 +194,7 @@ func (e *election) retrySplitVote() {
 	e.campaignAfter(delay*time.Duration(1+e.getRank(0)), func() bool { return g.term == term })
 }
 
-// retryPreVote cuts the delay after a failed pre-vote short, because a node has returned.
+// retryPreVote shortens the delay after a failed pre-vote, because a node has returned.
 func (e *election) retryPreVote() {
 	isPreCandidate := func() bool { return e.replica.group.raft.BasicStatus().RaftState == raft.StatePreCandidate }
 	if isPreCandidate() {

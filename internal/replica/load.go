@@ -60,7 +60,7 @@ func (m *loadMonitor) tick() {
 		HotPartitions:       m.sampler.ListHotPartitions(hotPartitionCount),
 	}
 	m.window, m.windowStart = loadCounts{}, l.now
-	m.sampler.Adjust(m.load.WritesPerSecond+m.load.ReadsPerSecond+m.load.RejectionsPerSecond, l.now)
+	m.sampler.Adjust(m.load.OfferedPerSecond(), l.now)
 	m.saturation.endWindow(m.load, nodeUsage{
 		cpuUtilization: l.shared.Host.GetCPUUtilization(), diskUtilization: l.shared.Host.GetDiskUtilization(),
 		storagePressure: l.replica.GetStoragePressure(), runQueueDelay: l.shared.Host.GetRunQueueDelay(),
@@ -90,7 +90,7 @@ func (m *loadMonitor) reset() {
 
 func (m *loadMonitor) considerSize() {
 	r := m.leader.replica
-	m.sampler.Adjust(m.load.GetWritesPerSecond()+m.load.GetReadsPerSecond(), r.shared.Runtime.Elapsed())
+	m.sampler.Adjust(m.load.AdmittedPerSecond(), r.shared.Runtime.Elapsed())
 	r.publishStatus()
 	// Size is not urgent, and a cutover would discard what a snapshot has copied.
 	if r.applied.store.DiskBytes() > r.shared.Config.AutoSplitBytes && !m.leader.followers.isSendingSnapshot() {

@@ -87,7 +87,7 @@ func (d *saturationDetector) observeCommit(writeCount int, latency, commitDurati
 }
 
 func (d *saturationDetector) endWindow(load *pb.ShardLoad, usage nodeUsage) {
-	rate := load.WritesPerSecond + load.ReadsPerSecond + load.WriteBytesPerSecond/bytesPerRequest
+	rate := load.AdmittedPerSecond() + load.WriteBytesPerSecond/bytesPerRequest
 	isCPUContended := usage.cpuUtilization >= queueingCPUUtilization && usage.runQueueDelay >= queueingRunQueueDelay
 	isQueueing := float64(d.delayedCount) > maxDelayedShare*float64(d.committedCount) &&
 		(isCPUContended || usage.diskUtilization >= queueingDiskUtilization)

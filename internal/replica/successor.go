@@ -9,10 +9,10 @@ import (
 )
 
 const (
-	// Leading costs a node three to four times the CPU of following, so a shard
-	// of minBusyRequestsPerSecond needs the follower with the most headroom.
-	// Quieter shards spread over all followers.
-	minBusyRequestsPerSecond = 5000
+	// Leading costs a node three to four times the CPU of following, so from
+	// minCPUChoiceRate requests a second on, a shard needs the follower with the
+	// most headroom. Quieter shards spread over all followers.
+	minCPUChoiceRate = 5000
 	// CPU utilizations count as equal within this ratio.
 	cpuUtilizationTolerance = 1.25
 	// cpuAverageTicks spans a few flushes of a busy shard.
@@ -57,7 +57,7 @@ func (t *leaderTransfer) listSuccessors() (successors []ids.ReplicaID) {
 		})
 	}
 	keepLowest(1, func(usage followerUsage) float64 { return usage.storagePressure })
-	if load := l.load.load; load.GetWritesPerSecond()+load.GetReadsPerSecond() >= minBusyRequestsPerSecond {
+	if l.load.load.AdmittedPerSecond() >= minCPUChoiceRate {
 		keepLowest(cpuUtilizationTolerance, func(usage followerUsage) float64 { return usage.meanCPUUtilization })
 	}
 	return successors

@@ -102,7 +102,7 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 			backoff = overBudgetBackoff
 		}
 	}
-	minDelay := time.Duration(response.Failure.GetRetryDelayMs()) * time.Millisecond
+	minDelay := response.Failure.RetryDelay()
 	return Decision{
 		Delay:     minDelay + time.Duration(random()*float64(max(backoff, minDelay))),
 		AvoidNode: reason == pb.Failure_REASON_UNAVAILABLE,

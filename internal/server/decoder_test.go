@@ -151,7 +151,7 @@ func BenchmarkRefusal(b *testing.B) {
 			for b.Loop() {
 				decoder.reset()
 				_ = decoder.UnmarshalVTUnsafe(bytes.Clone(data))
-				w.refuse(decoder.refusedIDs, writeIdentity{})
+				w.refuseWrites(decoder.refusedIDs, writeIdentity{})
 				admitted := w.admit(decoder.Requests)
 				for _, request := range decoder.Requests {
 					_ = request.Validate()

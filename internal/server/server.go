@@ -10,7 +10,9 @@
 //
 // A client cannot exhaust the node's memory through one connection: a stream
 // stops reading at its limits of requests and bytes in flight, which TCP turns
-// into back-pressure.
+// into back-pressure. Nor can its retries exhaust the CPU: batchDecoder refuses
+// the writes of an overloaded shard without decoding them, and stormDetector
+// delays the refusals of a client that ignores the advised retry delay.
 package server
 
 import (
@@ -96,7 +98,8 @@ func New(options Options) *Server {
 		refusals: newRefusalLog(options.Logger),
 	}
 	s.loops = newFrameLoops(func(requests []*pb.Request, responder Responder) { (*s.node.Load()).Execute(requests, responder) })
-	if s.serveFrames = s.serveFramesBlocking; eventloop.IsSupported {
+	s.serveFrames = s.serveFramesBlocking
+	if eventloop.IsSupported {
 		s.serveFrames = s.serveFramesOnLoop
 	}
 	s.stopped, s.stop = context.WithCancel(context.Background())

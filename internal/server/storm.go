@@ -18,8 +18,8 @@ const (
 	stormTimeout = 2 * time.Second
 )
 
-// slowDown replaces the refusals of a stream whose retries are excessive.
-var slowDown = &pb.Failure{
+// excessiveRetries replaces the refusals of a stream whose retries are excessive.
+var excessiveRetries = &pb.Failure{
 	Reason: pb.Failure_REASON_OVERLOADED, Message: "shard is overloaded, and the client retries too often", RetryDelayMs: 500,
 }
 
@@ -106,14 +106,10 @@ func (d *stormDetector) countRefusals(count int, write writeIdentity, failure *p
 	d.refusalCount.Add(uint64(count))
 	d.refusedUntil.Store(int64(now + stormTimeout))
 	if int64(now) < d.excessiveUntil.Load() {
-		failure = slowDown
+		failure = excessiveRetries
 	}
 	if sample := d.sample.Load(); write.sequence != 0 && (sample == nil || now >= sample.earliestRetry) {
-		d.sample.Store(&refusalSample{write, now + getRetryDelay(failure)})
+		d.sample.Store(&refusalSample{write, now + failure.RetryDelay()})
 	}
 	return failure, d.isStorm.Load()
-}
-
-func getRetryDelay(failure *pb.Failure) time.Duration {
-	return time.Duration(failure.RetryDelayMs) * time.Millisecond
 }

@@ -35,20 +35,20 @@ func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Durati
 	request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: sequence, InDoubt: inDoubt}
 	s.storms.countAttempt(request.WriteID(), s.storms.readClock())
 	if s.isShed {
-		s.refuse([]uint64{sequence}, getWriteIdentity(request.WriteID()))
+		s.refuseWrites([]uint64{sequence}, getWriteIdentity(request.WriteID()))
 	} else {
 		s.admit([]*pb.Request{request}).Respond(
 			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded})
 	}
 	if responses, _, _ := s.takeResponses(nil); len(responses) > 0 {
-		return getRetryDelay(responses[0].Failure)
+		return responses[0].Failure.RetryDelay()
 	}
 	return 0
 }
 
 func TestClientWithinItsBudgetIsRefusedPromptly(t *testing.T) {
 	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
-		delay, start := getRetryDelay(replica.Overloaded), time.Now()
+		delay, start := replica.Overloaded.RetryDelay(), time.Now()
 		lag := uint64(delay / time.Millisecond)
 		var budget retry.Budget
 		for sequence := uint64(1); sequence < 20_000; sequence++ {
@@ -70,9 +70,9 @@ func TestClientThatObeysDelaysWithoutBudgetIsAdvisedLongerOnes(t *testing.T) {
 			require.NotZero(t, delay)
 			time.Sleep(delay)
 		}
-		require.Equal(t, getRetryDelay(slowDown), delay)
+		require.Equal(t, excessiveRetries.RetryDelay(), delay)
 		time.Sleep(stormTimeout)
-		require.Equal(t, getRetryDelay(replica.Overloaded), s.refuseAttempt(2, false))
+		require.Equal(t, replica.Overloaded.RetryDelay(), s.refuseAttempt(2, false))
 	})
 }
 

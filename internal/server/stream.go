@@ -69,7 +69,7 @@ func (s *stream) receiveRequests() ([]*pb.Request, error) {
 		return nil, err
 	}
 	if len(s.requests.refusedIDs) > 0 {
-		s.window.refuse(s.requests.refusedIDs, s.requests.lastRefused)
+		s.window.refuseWrites(s.requests.refusedIDs, s.requests.lastRefused)
 	} else if len(s.requests.Requests) == 0 {
 		s.window.requestClock()
 	}

@@ -66,36 +66,6 @@ func newWindow(durations *histogram.Durations, wakeWriter func()) *window {
 	return w
 }
 
-// admission is the Responder of requests that were admitted together. Their
-// bytes alias one buffer, so they are released together.
-type admission struct {
-	window                                *window
-	start                                 time.Time
-	requestCount, pendingCount, byteCount int
-	// The last request is the stormDetector's sample if it is refused.
-	lastRequestID uint64
-	lastWrite     writeIdentity
-}
-
-// admit returns nil if the window has closed, and then requests must not be
-// executed. The reader checks for room first. A response can fill the window
-// after that check, but admit must not wait: an event loop is also the writer.
-func (w *window) admit(requests []*pb.Request) *admission {
-	admitted := &admission{window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests)}
-	for _, request := range requests {
-		admitted.byteCount += request.SizeVT()
-		admitted.lastRequestID, admitted.lastWrite = request.Id, getWriteIdentity(request.WriteID())
-	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.closed {
-		return nil
-	}
-	w.executingCount += len(requests)
-	w.executingBytes += admitted.byteCount
-	return admitted
-}
-
 // waitForRoom blocks until the window is below its limits, or has closed.
 func (w *window) waitForRoom() {
 	w.mutex.Lock()
@@ -114,41 +84,6 @@ func (w *window) isFull() bool {
 
 func (w *window) isFullLocked() bool {
 	return !w.closed && (w.executingCount+len(w.queue) >= maxWindowRequests || w.executingBytes+w.queuedBytes >= maxWindowBytes)
-}
-
-func (a *admission) Respond(response *pb.Response) {
-	isDelayed := a.countRefusal(response)
-	w, queued := a.window, newQueuedResponse(response)
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	wasFull := w.isFullLocked()
-	w.executingCount--
-	if a.pendingCount--; a.pendingCount == 0 {
-		w.executingBytes -= a.byteCount
-		w.durations.Observe(time.Since(a.start), a.requestCount)
-	}
-	if isDelayed {
-		w.delayRefusals(response.Id)
-		// The window has more room, which the reader learns through the writer.
-		if wasFull {
-			w.wakeWriter()
-		}
-	} else {
-		w.enqueueResponse(queued)
-	}
-}
-
-// countRefusal reports whether response is the refusal of a storm. It may replace its failure.
-func (a *admission) countRefusal(response *pb.Response) (isStorm bool) {
-	if response.Outcome != pb.Outcome_OUTCOME_REJECTED || response.Failure.GetReason() != pb.Failure_REASON_OVERLOADED {
-		return false
-	}
-	var write writeIdentity
-	if response.Id == a.lastRequestID {
-		write = a.lastWrite
-	}
-	response.Failure, isStorm = a.window.storms.countRefusals(1, write, response.Failure)
-	return isStorm
 }
 
 func (w *window) enqueueResponse(queued queuedResponse) {

@@ -61,7 +61,7 @@ const (
 type peer struct {
 	id    ids.NodeID
 	lanes [laneCount]lane
-	// pingLaneExpiry is the time since Transport.origin until which entries may be queued for the peer.
+	// pingLaneExpiry is when pings return to the control lane, counted from Transport.startTime.
 	pingLaneExpiry atomic.Int64
 }
 
@@ -79,8 +79,8 @@ func (p *peer) chooseLane(message *peerpb.Message) *lane {
 	l := &p.lanes[getLaneKind(message)]
 	switch t := l.transport; {
 	case len(message.Replica.GetRaft().GetEntries()) > 0:
-		p.pingLaneExpiry.Store(int64(time.Since(t.origin) + t.timing.idleTimeout))
-	case message.Ping != nil && int64(time.Since(t.origin)) < p.pingLaneExpiry.Load() && p.lanes[pingLane].keepConnected():
+		p.pingLaneExpiry.Store(int64(time.Since(t.startTime) + t.timing.idleTimeout))
+	case message.Ping != nil && int64(time.Since(t.startTime)) < p.pingLaneExpiry.Load() && p.lanes[pingLane].keepConnected():
 		return &p.lanes[pingLane]
 	}
 	return l

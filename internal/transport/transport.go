@@ -2,10 +2,9 @@
 //
 // Raft must not wait behind a snapshot or a burst of forwarded requests, nor a
 // ping behind Raft's entries. So each peer has four lanes, each with its own
-// bounded queue and TCP connection.
-// A lane connects on its first message and disconnects when idle, so only nodes
-// that talk to each other hold connections. Whatever is queued when the lane's
-// writer becomes free goes out as one frame.
+// bounded queue and TCP connection. A lane connects on its first message and
+// disconnects when idle, so only nodes that exchange messages hold connections.
+// Whatever is queued when the lane's writer becomes free goes out as one frame.
 //
 // Delivery is at most once: a forwarded write without a WriteID would apply
 // twice if it were sent again. When a connection breaks, the lane discards its
@@ -60,9 +59,9 @@ type timing struct {
 
 // Transport is a node's network. Its methods are safe for concurrent use.
 type Transport struct {
-	options Options
-	timing  timing
-	origin  time.Time
+	options   Options
+	timing    timing
+	startTime time.Time
 
 	// started is closed once the four fields below are set.
 	started   chan struct{}
@@ -85,10 +84,10 @@ type Transport struct {
 // New returns a transport that queues messages until Start.
 func New(options Options) *Transport {
 	t := &Transport{
-		options: options,
-		timing:  timing{heartbeatInterval: time.Second, heartbeatTimeout: 4 * time.Second, idleTimeout: time.Minute},
-		origin:  time.Now(),
-		started: make(chan struct{}),
+		options:   options,
+		timing:    timing{heartbeatInterval: time.Second, heartbeatTimeout: 4 * time.Second, idleTimeout: time.Minute},
+		startTime: time.Now(),
+		started:   make(chan struct{}),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
 	return t

@@ -1,5 +1,7 @@
 package splitkvv1
 
+import "time"
+
 // FirstKey returns the key whose owner serves the request, which must be valid.
 func (r *Request) FirstKey() []byte {
 	switch {
@@ -23,4 +25,9 @@ func (r *Request) WriteID() *WriteID {
 		return r.Txn.WriteId
 	}
 	return r.Load.GetWriteId()
+}
+
+// RetryDelay returns the advised delay before a retry, or zero if f is nil.
+func (f *Failure) RetryDelay() time.Duration {
+	return time.Duration(f.GetRetryDelayMs()) * time.Millisecond
 }

@@ -50,3 +50,13 @@ func (s *Shard) IsMoving() bool {
 	}
 	return false
 }
+
+// AdmittedPerSecond returns the rate of writes and reads, without rejections, or zero if l is nil.
+func (l *ShardLoad) AdmittedPerSecond() float64 {
+	return l.GetWritesPerSecond() + l.GetReadsPerSecond()
+}
+
+// OfferedPerSecond returns the rate of writes, reads and rejections, or zero if l is nil.
+func (l *ShardLoad) OfferedPerSecond() float64 {
+	return l.AdmittedPerSecond() + l.GetRejectionsPerSecond()
+}

@@ -7,8 +7,8 @@ import (
 	"github.com/finchline/splitkv/internal/replica"
 )
 
-// The refusals of a storm wait for up to delayStepCount steps, and at least one
-// step less. Those of one step share a write, so their retries share a read.
+// The refusals of a storm wait between delayStepCount-1 and delayStepCount times
+// delayStep. Those of one step share a write, so their retries share a read.
 const (
 	delayStep      = 500 * time.Millisecond
 	delayStepCount = 4
@@ -24,8 +24,8 @@ type delayedRefusals struct {
 	count int
 }
 
-// refuse answers writes that were shed before admission. last is one of them.
-func (w *window) refuse(requestIDs []uint64, last writeIdentity) {
+// refuseWrites answers writes that were shed before admission. last is one of them.
+func (w *window) refuseWrites(requestIDs []uint64, last writeIdentity) {
 	w.durations.Observe(0, len(requestIDs))
 	failure, isStorm := w.storms.countRefusals(len(requestIDs), last, replica.Overloaded)
 	w.mutex.Lock()
@@ -53,7 +53,7 @@ func (w *window) releaseRefusals() {
 	due := steps[0]
 	copy(steps[:], steps[1:])
 	steps[delayStepCount-1] = nil
-	w.enqueueRefusals(due, slowDown)
+	w.enqueueRefusals(due, excessiveRetries)
 	if w.delayed.count -= len(due); w.delayed.count > 0 {
 		time.AfterFunc(delayStep, w.releaseRefusals)
 	}
