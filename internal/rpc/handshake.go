@@ -47,7 +47,8 @@ var handshakeKeepAlive = net.KeepAliveConfig{Enable: true, Idle: time.Second, In
 // peerUserTimeout ends a connection to a peer whose kernel acknowledges nothing.
 // TCP doubles the interval between retransmissions, so a connection that survived
 // a partition would stay silent for as long again. Within this timeout, the
-// interval is at most a second. A busy node's kernel still acknowledges.
+// interval is at most a second. A busy node's kernel still acknowledges, but the
+// timeout also ends a connection whose receive window stays closed for as long.
 const peerUserTimeout = 2 * time.Second
 
 // getReadBufferBytes returns a small size for client connections, of which a
