@@ -58,7 +58,7 @@ The space rule first compacted when level 0 equalled the other levels. That made
 shards of the standard benchmark compact after nearly every flush, so it is now twice.
 
 Another size and workload, with only new keys and a store that grows from 4 to 12 GiB. The
-two sides ran together, once, and include every storage change of this round:
+two sides ran together, once, and include the other storage changes made with the compaction policy:
 
     go test ./internal/storage -run - -bench Write/new=100/store -benchtime 30000000x \
         -seed-mib 4096 -rows-per-second 300000

@@ -1,6 +1,6 @@
 # Restarts and repair under load
 
-Three failures were left by the runs in [separate-machines.md](separate-machines.md) and [promise-audit.md](promise-audit.md). All figures below are from one machine that was shared with builds and other benchmarks. "Before" is 3db0fe2. The later runs of the new code also had the other changes of that day.
+Three failures were left by the runs in [separate-machines.md](separate-machines.md) and [promise-audit.md](promise-audit.md). All figures below are from one machine that was shared with builds and other benchmarks. "Before" is 3db0fe2. The later runs of the new code also had the changes to clocks, transport and retry storms that were made alongside.
 
 ## A rolling restart refused requests
 
