@@ -40,7 +40,7 @@ const (
 	minSaturatedWindows = 3
 	historyWindows      = 8
 	// Starvation may recur only with each flush, seconds apart. So a shard is also
-	// saturated while minStarvationCount began in the last starvationHistoryWindows.
+	// saturated while minStarvationCount periods of it began in the last starvationHistoryWindows.
 	minStarvationCount       = 2
 	starvationHistoryWindows = 20
 )
@@ -68,11 +68,14 @@ func (h *windowHistory) addWindow(isSet bool) {
 	}
 }
 
-// getStarts keeps the first window of each run of set windows.
-func (h *windowHistory) getStarts() *windowHistory { return new(*h &^ (*h >> 1)) }
-
 func (h *windowHistory) countSetWindows(windowCount int) int {
 	return bits.OnesCount32(uint32(*h) & (1<<windowCount - 1))
+}
+
+// countPeriods counts the runs of set windows that began in the last windowCount.
+func (h *windowHistory) countPeriods(windowCount int) int {
+	starts := *h &^ (*h >> 1)
+	return starts.countSetWindows(windowCount)
 }
 
 // observeCommit records an entry of writeCount writes, the oldest of which was
@@ -102,5 +105,5 @@ func (d *saturationDetector) endWindow(load *pb.ShardLoad, usage nodeUsage) {
 
 func (d *saturationDetector) isSaturated() bool {
 	return d.history.countSetWindows(historyWindows) >= minSaturatedWindows ||
-		d.starvationHistory.getStarts().countSetWindows(starvationHistoryWindows) >= minStarvationCount
+		d.starvationHistory.countPeriods(starvationHistoryWindows) >= minStarvationCount
 }
