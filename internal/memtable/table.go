@@ -204,6 +204,9 @@ type View struct {
 	lastKey, lastVersion position
 }
 
+// KeyCount returns the number of distinct keys.
+func (v View) KeyCount() int { return v.keyCount }
+
 // Prefetch makes a Get of each of keys that follows shortly faster.
 func Prefetch(views []View, keys [][]byte) {
 	hashes, found := make([]uint32, 0, batchRowCount), make([]position, 0, batchRowCount)

@@ -62,6 +62,7 @@ func (s *Store) flushOldest() {
 
 	err := s.withDB(func() error {
 		if err := s.ingestTables(tables, from, spans); err != nil {
+			s.flushProgressBytes.Store(0)
 			return errors.Join(err, s.removeTemporaryFiles())
 		}
 		s.completeFlush(tables, s.refreshCache(tables, spans))
@@ -82,7 +83,7 @@ func (s *Store) flushOldest() {
 
 func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.Span) (err error) {
 	flush := Flush{From: from, To: tables.record.mark.Index, AppliedBytes: tables.byteCount}
-	if flush.RowTables, err = s.writeRowTables(tables.views, spans); err != nil {
+	if flush.RowTables, err = s.writeRowTables(tables, spans); err != nil {
 		return err
 	}
 	if flush.StatePath, err = s.writeStateTable(tables.record); err != nil {
@@ -155,6 +156,7 @@ func (s *Store) completeFlush(tables *sealedTables, generation rowcache.Generati
 	defer s.publishFilesLocked(generation).releaseBlocking()
 	s.setSealedLocked(slices.Delete(s.sealed, 0, 1))
 	s.addMemoryLocked(-tables.byteCount)
+	s.flushProgressBytes.Store(0)
 	if s.MemoryBytes() < s.engine.options.TableBytes {
 		s.isBacklogExtended.Store(false)
 	}

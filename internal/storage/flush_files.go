@@ -20,6 +20,9 @@ const (
 	maxFlushFileBytes    = targetFlushFileBytes * 2
 )
 
+// progressStepCount is the number of steps in which a flush reports its progress.
+const progressStepCount = 256
+
 // rowTableWriter writes the rows of one flush.
 type rowTableWriter struct {
 	store      *Store
@@ -28,12 +31,21 @@ type rowTableWriter struct {
 	bounds     [][]byte // the previous flush's bounds that lie ahead
 	nextBounds [][]byte
 	tables     []RowTable
+
+	// Each rowsPerStep rows stand for bytesPerStep of the memory tables.
+	rowsPerStep, stepRowCount int
+	bytesPerStep              int64
 }
 
-func (s *Store) writeRowTables(views []memtable.View, spans []keys.Span) ([]RowTable, error) {
-	w := rowTableWriter{store: s, bounds: s.flushBounds}
+func (s *Store) writeRowTables(tables *sealedTables, spans []keys.Span) ([]RowTable, error) {
+	keyCount := 0
+	for _, view := range tables.views {
+		keyCount += view.KeyCount()
+	}
+	w := rowTableWriter{store: s, bounds: s.flushBounds, rowsPerStep: keyCount/progressStepCount + 1}
+	w.bytesPerStep = tables.byteCount * int64(w.rowsPerStep) / int64(max(keyCount, 1))
 	for _, span := range clipSpans(spans, rowSpan) {
-		w.cursor = memtable.NewCursor(views, span.Start, span.End)
+		w.cursor = memtable.NewCursor(tables.views, span.Start, span.End)
 		for w.key, w.value = w.cursor.Next(); w.key != nil; {
 			if err := w.writeTable(); err != nil {
 				return nil, err
@@ -62,6 +74,10 @@ func (w *rowTableWriter) writeTable() error {
 		}
 		err = writer.Add(w.key, w.value)
 		w.key, w.value = w.cursor.Next()
+		if w.stepRowCount++; w.stepRowCount == w.rowsPerStep {
+			w.stepRowCount = 0
+			w.store.flushProgressBytes.Add(w.bytesPerStep)
+		}
 	}
 	err = errors.Join(err, writer.Close())
 	if table.ByteCount = writer.ByteCount(); table.ByteCount > maxFlushFileBytes && len(divisions) > 0 {

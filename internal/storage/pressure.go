@@ -1,11 +1,12 @@
 package storage
 
 // Limits on the flush backlog, in multiples of Options.TableBytes. Admission
-// stops before applying does, so that admitted writes do not wait.
+// stops before applying does, so that admitted writes do not wait. Pressure
+// excludes the table that a flush has nearly written, and IsBacklogged does not.
 const (
-	pressureStartTables = 1.75
-	pressureFullTables  = 2.75
-	backloggedTables    = 3
+	pressureStartTables = 1.5
+	pressureFullTables  = 2.5
+	backloggedTables    = pressureFullTables + 1
 	// extensionTables is what ExtendBacklog adds to each of those.
 	extensionTables = 2
 	// maxSealedCount bounds the tables that a read probes, however small they are.
@@ -17,7 +18,7 @@ func (s *Store) IsBacklogged() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return !s.frozen && len(s.sealed) > 0 &&
-		(len(s.sealed) >= maxSealedCount || s.getBacklogTables() >= backloggedTables)
+		(len(s.sealed) >= maxSealedCount || s.getBacklogTables(0) >= backloggedTables)
 }
 
 // ExtendBacklog raises the limits of Pressure and IsBacklogged, until a flush
@@ -25,8 +26,8 @@ func (s *Store) IsBacklogged() bool {
 func (s *Store) ExtendBacklog() { s.isBacklogExtended.Store(true) }
 
 // getBacklogTables returns the flush backlog beyond any extension, in multiples of Options.TableBytes.
-func (s *Store) getBacklogTables() float64 {
-	tables := float64(s.memoryBytes.Load()) / float64(s.engine.options.TableBytes)
+func (s *Store) getBacklogTables(excludedBytes int64) float64 {
+	tables := float64(s.memoryBytes.Load()-excludedBytes) / float64(s.engine.options.TableBytes)
 	if s.isBacklogExtended.Load() {
 		return tables - extensionTables
 	}
@@ -35,9 +36,12 @@ func (s *Store) getBacklogTables() float64 {
 
 // Pressure is 0 while flushes and compactions keep up, and rises with their
 // backlog. At 1 or more, the leader should admit no writes.
+//
+// It falls as a flush proceeds. If it fell only at the end, a slow disk would
+// make the leader alternate between admitting everything and nearly nothing.
 func (s *Store) Pressure() float64 {
 	return max(0,
-		(s.getBacklogTables()-pressureStartTables)/(pressureFullTables-pressureStartTables),
+		(s.getBacklogTables(s.flushProgressBytes.Load())-pressureStartTables)/(pressureFullTables-pressureStartTables),
 		float64(s.ReadAmplification()-HealthyReadAmplification)/(maxReadAmplification-HealthyReadAmplification))
 }
 

@@ -49,8 +49,10 @@ type Store struct {
 	statsMu           sync.Mutex  // keeps an older reading from replacing a newer one
 	memoryBytes       atomic.Int64
 	isBacklogExtended atomic.Bool
-	diskBytes         atomic.Int64
-	readAmplification atomic.Int64
+	// flushProgressBytes is the part of memoryBytes that the running flush has written.
+	flushProgressBytes atomic.Int64
+	diskBytes          atomic.Int64
+	readAmplification  atomic.Int64
 
 	// Only the writer uses this field.
 	active *memtable.Table

@@ -175,6 +175,34 @@ func TestFullDiskDelaysFlushAndLosesNothing(t *testing.T) {
 	f.requireRows()
 }
 
+// pressureObserver records a store's pressure when each flush has written its files.
+type pressureObserver struct {
+	store     *storage.Store
+	pressures []float64
+}
+
+func (o *pressureObserver) AfterIngest() {}
+
+func (o *pressureObserver) BeforeIngest(storage.Flush) {
+	o.pressures = append(o.pressures, o.store.Pressure())
+}
+
+func TestPressureFallsBeforeAFlushEnds(t *testing.T) {
+	f := createFixture(t, 2)
+	defer f.close()
+	observer := &pressureObserver{store: f.store}
+	f.store.SetFlushObserver(observer, nil)
+	for f.store.Pressure() < 1 {
+		if f.apply(1); f.store.NeedsSeal() {
+			f.seal()
+		}
+	}
+	pressure := f.store.Pressure()
+	f.flush()
+	require.Less(t, observer.pressures[0], pressure-0.9)
+	require.Zero(t, f.store.Pressure())
+}
+
 func TestExtendedBacklogLastsUntilItIsFlushed(t *testing.T) {
 	f := createFixture(t, 2)
 	defer f.close()
@@ -191,7 +219,7 @@ func TestExtendedBacklogLastsUntilItIsFlushed(t *testing.T) {
 	normalBytes := fillBacklog()
 	f.store.ExtendBacklog()
 	require.Zero(t, f.store.Pressure())
-	require.InEpsilon(t, 4.75/2.75, float64(fillBacklog())/float64(normalBytes), 0.1)
+	require.InEpsilon(t, 4.5/2.5, float64(fillBacklog())/float64(normalBytes), 0.1)
 
 	f.Disk.SetFreeBytes(sim.DiskBytes)
 	f.Scheduler.RunFor(10 * time.Second)
