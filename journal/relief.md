@@ -161,7 +161,18 @@ Utilization separates none of these, because batches grow with the load. The old
 
 The first guess was that the leader misses much of the latency, and needs a lower limit than 20 ms. Clients saw about 1.4 times the leader's p99, so that explains only clients at 25 to 28 ms. A longer history for every cause was rejected on paper: the second run at 300,000/s would have split.
 
-At 70,000/s both rules split within about 3 s, so those runs show no gain. In alternation, relief took 4.7, 4.4 and 5.3 s before, and 14.9 s, never and 9.7 s after. The slow seconds that decided this came after the moves had ended; most were at the children's first full flush. [background-cpu.md](background-cpu.md) has a failed attempt to remove such seconds.
+The first version needed three starved windows of 20. On `--mix monotonic-orders` at 120,000/s it split after the third flush, and relief took 14.6 s; hence the two periods.
+
+| `--local-nodes 5 --cores-per-node 2` | Searched capacity | Offered | Time to relief, s |
+|---|---|---|---|
+| Default mix, 256 MiB | 29,700 | 45,000 | 0, 0, 0.9, 0, 0, 0, without a split |
+| | | 100,000 | 12.5, 12.1, 7.8, 7.5, 7.6, 3.6; the first version had 5.7, 7.2 |
+| `monotonic-orders`, 1 GiB, 8 connections | 38,300 | 57,500 | 0, 0, 0, without a split |
+| | | 120,000 | 7.7, 4.7, 8.2; the old rule, in alternation, 14.3, 10.5, never |
+
+Single noisy seconds ended both searches, so only the higher rates test the rule. On a noisier machine, the first version had 10.4, 2.8, 0, 6.2 and 8.3 s at 45,000/s. The old rule's binary also lacks other changes of the same day.
+
+At 70,000/s the old rule and the first version both split within about 3 s, so those runs show no gain. In alternation, relief took 4.7, 4.4 and 5.3 s before, and 14.9 s, never and 9.7 s after. The slow seconds that decided this came after the moves had ended; most were at the children's first full flush. [background-cpu.md](background-cpu.md) has a failed attempt to remove such seconds.
 
 ### The capacity of a 25 MB/s disk
 
@@ -173,6 +184,7 @@ At 70,000/s both rules split within about 3 s, so those runs show no gain. In al
 | | 36,000 | Seconds of 300 to 700 ms from 180 s, then refusals |
 | | 34,000 | No refusal in 400 s; p99 10 ms |
 | And spaced entries | 38,000 | No refusal for 773 s. Then goodput fell to 21,000/s |
+| | 36,000 | Seconds over 200 ms from 956 s, and 1.3 million refusals by 1,080 s |
 
 A trial of 400 s is thus far from compaction's steady state. Level 0 absorbs about 70 flushes first.
 
@@ -188,10 +200,11 @@ A write costs about 390 bytes of log and 250 of flush. At 1.5 times the bound, t
 | Spaced entries | 57,000 | 543,000, from 73 s | never | never |
 | The last round waits for one flush | 57,000 | 289,000, from 73 to 81 s | 94 | 82, 82 |
 | The same | 54,000 | 0, 0, 0 | 0, 0, 0 | 65 to 70 |
+| The same without the two more tables (one run) | 54,000 | 98,000, from 58 to 63 s | 78 | |
 
 #### The log's padding
 
-The reserve made relief worse, which no short run had shown. The log pads each batch to 4 KiB, and the old delay had limited the batches by accident. Without it, flushes were left with an estimated 1 to 3 MB/s, and the split took 6 to 9 s instead of 3.5. A leader on a contended disk now proposes a small entry only every 3 ms. Its own gain is the last row of the capacity table; it raises the p99 of a calm second from about 5 to 9 ms. Spacing the log's batches instead would also cover many small shards, but was not built.
+The reserve made relief worse, which no short run had shown. The log pads each batch to 4 KiB, and the old delay had limited the batches by accident. Without it, flushes were left with an estimated 1 to 3 MB/s, and the split took 6 to 9 s instead of 3.5. A leader on a contended disk now proposes a small entry only every 3 ms. Its own gain is in the capacity table, where 38,000/s lasted 773 s instead of 73 (with 2 connections instead of 4); it raises the p99 of a calm second from about 5 to 9 ms. Spacing the log's batches instead would also cover many small shards, but was not built.
 
 #### A move that never ended
 
