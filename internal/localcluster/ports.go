@@ -1,10 +1,11 @@
 package localcluster
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
-	"sync/atomic"
+	"sync"
 )
 
 // Free ports come from below the kernel's ephemeral range, so that no outgoing
@@ -14,23 +15,36 @@ const (
 	freePortCount = 22_000
 )
 
-// portCursor keeps this process's clusters apart; its random origin keeps processes apart.
-var (
-	portOrigin = rand.IntN(freePortCount)
-	portCursor atomic.Int64
-)
+// reservations holds a UDP socket for each address that FindFreeAddress has
+// returned. It locks the port number against every other caller on the machine,
+// while it leaves the TCP port to the node. The kernel releases it at exit.
+var reservations sync.Map
 
 func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
-// FindFreeAddress returns a loopback address on which nothing listens.
+// FindFreeAddress returns a loopback address on which nothing listens. Until this
+// process exits, no other call returns it, in any process, even while its node is down.
 func FindFreeAddress() (address string, err error) {
-	for range freePortCount {
-		address = formatAddress(firstFreePort + (portOrigin+int(portCursor.Add(1)))%freePortCount)
-		if err = checkBindable(address); err == nil {
+	origin := rand.IntN(freePortCount)
+	for offset := range freePortCount {
+		address = formatAddress(firstFreePort + (origin+offset)%freePortCount)
+		if err = lockAddress(address); err == nil {
 			return address, nil
 		}
 	}
 	return "", err
+}
+
+func lockAddress(address string) error {
+	lock, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	if err := checkBindable(address); err != nil {
+		return errors.Join(err, lock.Close())
+	}
+	reservations.Store(address, lock)
+	return nil
 }
 
 // reserveAddress checks a node's port before any node starts. Otherwise a node

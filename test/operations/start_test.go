@@ -101,7 +101,10 @@ func TestClusterStartReopensItsData(t *testing.T) {
 	require.Equal(t, "held\n", harness.Run(t, "get", "seat#1", "--endpoints", endpoint).RequireSuccess(t))
 	require.NoError(t, launcher.Process.Kill())
 	waitUntil(t, "the nodes die with their launcher", func() bool {
-		return harness.Run(t, "node", "status", "--endpoints", endpoint).ExitCode == exitUnavailable
+		// The launcher's reservation of the port has ended, so another cluster may answer.
+		result := harness.Run(t, "node", "status", "--endpoints", endpoint, "-o", "json")
+		return result.ExitCode == exitUnavailable ||
+			result.ExitCode == 0 && decode(t, &pb.GetNodeResponse{}, result).ClusterId != status.ClusterId
 	})
 }
 
