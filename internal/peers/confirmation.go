@@ -34,7 +34,7 @@ type confirmation struct {
 //
 // BoundTime extrapolates samples by the local monotonic clock. If a virtual
 // machine is frozen together with that clock, all of them fall behind, and
-// nothing local shows it. Any peer's clock does, even a wrong one, by a jump.
+// nothing local need show it. A correct clock does, by a jump.
 // So a confirmation needs the replies of a majority, and of the other voters
 // only until they have been sampled after the last jump.
 func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(isConfirmed bool)) {
@@ -78,6 +78,9 @@ func (t *Tracker) finishConfirmations() {
 		if !isConfirmed && age < confirmationTimeout {
 			return false
 		}
+		if isConfirmed {
+			t.discardUncheckedSamplesLocked(c)
+		}
 		callbacks = append(callbacks, func() { c.done(isConfirmed) })
 		return true
 	})
@@ -88,6 +91,7 @@ func (t *Tracker) finishConfirmations() {
 }
 
 func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
+	t.replaceOlderSamplesLocked(c)
 	_, confirmedLatest, ok := t.boundTimeLocked(c.shard, c.since)
 	if ok {
 		if _, latest, _ := t.boundTimeLocked(c.shard, 0); confirmedLatest.Sub(latest) <= ClockTolerance || t.excludesFreezeLocked(c) {
@@ -117,18 +121,59 @@ func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
 	return true
 }
 
-// excludesFreezeLocked reports whether the clocks that have answered c have been
-// steady since before the other voters' samples were taken.
+// discardUncheckedSamplesLocked keeps the samples that c has not seen from
+// undoing it: those of silent voters, and those in flight since before a jump.
+func (t *Tracker) discardUncheckedSamplesLocked(c confirmation) {
+	elapsed, steadySince := t.Runtime.Elapsed(), t.localClock.steadySince
+	for _, replica := range c.shard.Replicas {
+		if p := t.peers[replica.NodeID()]; p.hasClockVote(elapsed) {
+			steadySince = max(steadySince, p.clock.steadySince)
+		} else if p != nil {
+			p.clock.sample = clockSample{}
+		}
+	}
+	t.oldestUsablePing = max(t.oldestUsablePing, min(steadySince, c.since))
+}
+
+// replaceOlderSamplesLocked gives the voters that have answered c their latest
+// samples. An older, narrower one would hide a freeze shorter than the round trip.
+func (t *Tracker) replaceOlderSamplesLocked(c confirmation) {
+	var answered []*peerClock
+	voterCount := 0
+	for _, replica := range c.shard.Replicas {
+		if !replica.IsVoter() {
+			continue
+		}
+		voterCount++
+		if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.lastSent >= c.since {
+			answered = append(answered, &p.clock)
+		}
+	}
+	// If two of three clocks disagree, the third is correct, and would have jumped after a freeze.
+	isLocalClockCorrect := voterCount == 3 && len(answered) == 2 &&
+		!answered[0].lastSample.overlaps(answered[1].lastSample.interval, maxClockOffset)
+	for _, clock := range answered {
+		if clock.sample.sent < c.since && (!isLocalClockCorrect || clock.sample.sent < t.localClock.steadySince) {
+			clock.sample = clock.lastSample
+		}
+	}
+}
+
+// excludesFreezeLocked reports whether the local clock and those that have answered
+// c have been steady since before the other voters' samples were taken. They are a
+// majority, so one of them is correct, and a freeze would have made that one jump.
 func (t *Tracker) excludesFreezeLocked(c confirmation) bool {
 	elapsed := t.Runtime.Elapsed()
-	steadySince, oldestSent := time.Duration(0), c.since
+	steadySince, oldestSent := t.localClock.steadySince, c.since
 	for _, replica := range c.shard.Replicas {
 		switch p := t.peers[replica.NodeID()]; {
 		case !replica.IsVoter() || !p.hasClockVote(elapsed):
-		case p.clock.lastSent >= c.since:
-			steadySince = max(steadySince, p.clock.steadySince)
-		default:
+		case p.clock.lastSent < c.since:
 			oldestSent = min(oldestSent, p.clock.sample.sent)
+		case p.clock.roundTrip > ClockTolerance:
+			return false // A jump shorter than the round trip does not show.
+		default:
+			steadySince = max(steadySince, p.clock.steadySince)
 		}
 	}
 	return steadySince <= oldestSent

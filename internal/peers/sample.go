@@ -51,18 +51,19 @@ func (s clockSample) isBetterThan(next clockSample) bool {
 // peerClock is what the replies to pings have shown of a peer's wall clock.
 type peerClock struct {
 	sample clockSample
-	// lastSent and roundTrip belong to the latest ping that was answered.
+	// lastSample, lastSent and roundTrip belong to the latest ping that was answered.
+	lastSample          clockSample
 	lastSent, roundTrip time.Duration
-	// Every sample after steadySince has agreed with baseline. So the peer's
-	// clock, however wrong, shows that this node has not been frozen since.
+	// Every sample after steadySince has agreed with baseline. So this node has
+	// not been frozen since, unless the clock is wrong and was frozen with it.
 	baseline    ids.Timestamp
 	steadySince time.Duration
 }
 
 // observeClockLocked takes the reply to the ping that was sent to c's peer at sent.
 func (t *Tracker) observeClockLocked(c *peerClock, wall ids.Timestamp, sent time.Duration) {
-	if sent < c.lastSent {
-		return // overtaken, so it may predate a jump
+	if sent < max(c.lastSent, t.oldestUsablePing) {
+		return // overtaken by a reply or a confirmation, so it may predate a jump
 	}
 	received := t.Runtime.Elapsed()
 	next := newClockSample(wall, sent, received)
@@ -77,5 +78,12 @@ func (t *Tracker) observeClockLocked(c *peerClock, wall ids.Timestamp, sent time
 	if isFirstAfterJump || !c.sample.isValid(received) || !c.sample.isBetterThan(next) {
 		c.sample = next
 	}
-	c.lastSent, c.roundTrip = sent, received-sent
+	c.lastSample, c.lastSent, c.roundTrip = next, sent, received-sent
+}
+
+// observeLocalClockLocked samples this node's wall clock. A jump of it may be the
+// correction after a freeze, which a peer that was frozen too does not show.
+func (t *Tracker) observeLocalClockLocked() {
+	before := t.Runtime.Elapsed()
+	t.observeClockLocked(&t.localClock, t.Runtime.Now(), before)
 }

@@ -47,9 +47,13 @@ type Tracker struct {
 	// clusterOffset is cluster time minus the monotonic clock, if known.
 	clusterOffset ids.Timestamp
 	lastPingTime  time.Duration
-	// lastJumpTime is when a peer's clock was last found ahead of its sample.
-	lastJumpTime  time.Duration
-	confirmations []confirmation
+	// localClock is sampled like a peer's, to find its jumps.
+	localClock peerClock
+	// lastJumpTime is when a clock was last found ahead of its sample.
+	lastJumpTime time.Duration
+	// The reply to a ping sent before oldestUsablePing could undo a confirmation.
+	oldestUsablePing time.Duration
+	confirmations    []confirmation
 }
 
 type peer struct {
@@ -75,7 +79,9 @@ func (p *peer) hasClockVote(elapsed time.Duration) bool {
 
 // NewTracker returns a Tracker with no peers.
 func NewTracker(options Options) *Tracker {
-	return &Tracker{Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer)}
+	t := &Tracker{Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer)}
+	t.localClock.baseline = t.Runtime.Now().Add(-t.Runtime.Elapsed())
+	return t
 }
 
 // Replace tracks the nodes of next in place of those of previous. Either may be nil.
@@ -134,6 +140,7 @@ func (t *Tracker) Tick(interval time.Duration) {
 	var due, suspected []ids.NodeID
 	elapsed := t.Runtime.Elapsed()
 	t.mu.Lock()
+	t.observeLocalClockLocked()
 	for id, p := range t.peers {
 		wasLive := p.isLive()
 		p.silence += interval
@@ -207,6 +214,7 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 		p.roundTrips.observe(time.Duration(ping.SentNanos), t.Runtime.Elapsed())
 		changed = !p.isLive() || p.bootID != ping.BootId
 		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
+		t.observeLocalClockLocked()
 		t.observeClockLocked(&p.clock, ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos))
 	}
 	t.mu.Unlock()
