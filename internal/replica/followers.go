@@ -203,12 +203,14 @@ func (f *followers) getApplied(id ids.ReplicaID) ids.Index {
 	return f.get(id).applied
 }
 
-// areSettled reports whether every member on a live node has applied the whole log.
+// areSettled reports whether every member on a live node has applied the whole log
+// and has no storage backlog, whose end a quiescent leader would not learn.
 func (f *followers) areSettled() bool {
 	l := f.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		id := member.ReplicaID()
-		if l.shared.Peers.IsLive(member.NodeID()) && (!f.isResponsive(id) || f.getApplied(id) != l.group.lastIndex) {
+		if l.shared.Peers.IsLive(member.NodeID()) &&
+			(!f.isResponsive(id) || f.getApplied(id) != l.group.lastIndex || f.hasStorageBacklog(id)) {
 			return false
 		}
 	}

@@ -48,6 +48,21 @@ func TestFollowerWithFlushBacklogIsNeitherCurrentNorSuccessor(t *testing.T) {
 	})
 }
 
+func TestIdleShardReportsFlushBacklogUntilItEnds(t *testing.T) {
+	runWithEachFollower(t, func(s *scenario, backlogged, _ *Machine) {
+		resumeFlushes := backlogged.Stall("flush.")
+		for backlogged.Node().GetLoad().StoragePressure == 0 {
+			s.put(leftKey, string(make([]byte, 512)))
+		}
+		s.RunFor(10 * time.Second)
+		status, err := s.GetStatus(s.parentID)
+		s.NoError(err)
+		s.False(isCurrentIn(status, backlogged))
+		resumeFlushes()
+		s.waitForStatus(s.parentID, "the follower is current", func(status *pb.ShardStatus) bool { return isCurrentIn(status, backlogged) })
+	})
+}
+
 func TestBusyShardHandsOverToFollowerWithMoreCPUHeadroom(t *testing.T) {
 	runWithEachFollower(t, func(s *scenario, slow, fast *Machine) {
 		slow.CPUUtilization, fast.CPUUtilization = 0.2, 0.1
