@@ -124,7 +124,11 @@ A property test of freezes, steps and delays broke the exclusion rule twice, and
 
 One gap is known from reading only, and is older than these changes. A corrected clock keeps its
 wrong vote until its next reply, so a second clock that goes wrong in the same direction within
-that second makes a majority with it.
+that second makes a majority with it. No rule can close it: clocks are read at different times, so
+two that were wrong in turn look like two that are wrong together. Demanding a newer sample after each
+jump would only shorten the window, and cost every freeze a second round trip. The manual now counts a
+corrected clock as wrong until its next reply. A [later review](promise-audit.md#review-of-the-changes-since-3db0fe2)
+found three more gaps, which were closed.
 
 ## Expiry does no work
 

@@ -205,3 +205,41 @@ Open:
 | `TestParentRetiresOnlyOnceMajorityHasChildren`, `TestEarlyVoteRequestIsParked...`, `TestParentThatHasNotAppliedCutover...` | They failed five times in 30 other seeds, because the script suspended the system shard's replica, or stalled a replica too late. Corrected with the same assertions (624f077): 200 seeds pass, and each still catches its mutation |
 
 Not checked on real processes: unsynced writes, wrong or frozen clocks, full disks, separate machines, TLS, and a 25 GB shard. Nothing confirms that the capped run sent memory tables in a snapshot; the simulation does send them. The benchmark can under-report a fault's `writes_resumed_ms` just after a longer pause: it printed 33 ms for a partition whose second had a p99 of 635 ms. That has since been fixed: the recorder remembered only the longer gap.
+
+## Review of the changes since 3db0fe2
+
+The changes were read against the promises, and each suspicion that led to a fix was first shown by a test.
+
+### Findings
+
+The first three let a TTL start in the past after the leader's machine was frozen, although a majority of the clocks was correct. The property test of freezes had stepped only the leader's clock. One that also steps and freezes a peer's found cases of the second and third, after 700 to 2,000 runs; the default is 100, so each also has a scripted test.
+
+| Finding | Error in its test | Fix |
+|---|---|---|
+| "A steady clock rules out a freeze" is false for a peer that was frozen too, as on the same host. Once the leader had corrected its wall clock, it took that clock for the wrong one | the whole freeze, 60 s | The local clock's jumps count too. The clocks that answered and the local one are a majority, so one of them is correct |
+| A narrow sample from before a freeze was preferred to a wide one that overlapped it, and a reply with a long round trip counted as steady | 390 ms of a 400 ms freeze | A confirmation uses the replies to its own pings, and a round trip over 50 ms proves no steadiness |
+| A reply from before the freeze, or the sample of a silent voter that returned, counted again just after the confirmation | 60 s | A confirmation discards both |
+| An idle leader became quiescent, and then reported a follower with a flush backlog as current | `cluster status --wait` returns early | It stays awake until the backlog ends |
+| A local cluster checked a port and released it, so another process could take it first | a node is sent to another cluster | A UDP socket of the same number locks the port until the launcher exits. Programs that do not take the lock can still bind it |
+
+**What failed:** replacing the narrow sample for every confirmation. It made expiry late by a slow voter's delay right after another clock's step, which two existing tests forbid. The narrow sample now stays if the two peers disagree, because the local clock is then the correct one.
+
+Found correct by reading, without a new test:
+
+- **Refusals without decoding** are about one attempt, as before, and the Go client never reports one once a write is in doubt. The manual did not tell other clients to do the same, and now does. A storm needs a retry that is early and not in doubt, which the client's rules never send. The decoder's fuzz test ran 336,000 inputs.
+- **A dropped empty append** delays the commit index by at most a heartbeat. Drops end 5 ms after the last entry, and a leader is not quiescent until its followers have applied everything.
+- **The peers' user timeout** cannot fire because of a slow disk: a connection's reader only posts tasks. A process that reads nothing for 2 s loses the connection, which costs a dial and no safety.
+- **A backdated dead-node timeout** needs 4 s without a report to the new leader, and no peer that reports having heard the node.
+
+Open: `cluster status --wait` has no timeout, and waits for as long as one follower's disk stays behind. A leader that stays overloaded after its move keeps its two extra memory tables, and reports its pressure without them.
+
+### Tests
+
+| Test | Verdict |
+|---|---|
+| `TestRetryStormIsRefusedLate`: a first attempt is now refused late too | The design changed, for a [measured reason](retry-storms.md#the-queue-that-no-shard-could-see), and the manual with it. The test is stricter elsewhere: detection at the second attempt instead of within 100, both refusal paths, order, and room in the window |
+| `TestClientWithinItsBudgetIsRefusedPromptly`: its client waits the advised delay | The old client was wrong: it retried at once, which the Go client never does. The new one spends the same budget, and the advised delay is checked too |
+| Congestion in the simulation | Only additions. Old seeds now give other schedules, and each older fault is drawn a little less often |
+| `TestSaturation...`: the busy CPU also has a wait for a core | The rule changed. The old input is kept, with the opposite result, as "latency while cores are idle" |
+| `TestStallOfEachFlush...`: two periods instead of three | Follows its constant; an isolated stall must still not saturate |
+| `TestGCHeadroomDoesNotGrowWithTheLiveHeap`, and the fixtures of `directory` and `server` | Stricter, or unchanged in what they assert |
