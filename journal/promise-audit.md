@@ -240,6 +240,6 @@ Open: `cluster status --wait` has no timeout, and waits for as long as one follo
 | `TestRetryStormIsRefusedLate`: a first attempt is now refused late too | The design changed, for a [measured reason](retry-storms.md#the-queue-that-no-shard-could-see), and the manual with it. The test is stricter elsewhere: detection at the second attempt instead of within 100, both refusal paths, order, and room in the window |
 | `TestClientWithinItsBudgetIsRefusedPromptly`: its client waits the advised delay | The old client was wrong: it retried at once, which the Go client never does. The new one spends the same budget, and the advised delay is checked too |
 | Congestion in the simulation | Only additions. Old seeds now give other schedules, and each older fault is drawn a little less often |
-| `TestSaturation...`: the busy CPU also has a wait for a core | The rule changed. The old input is kept, with the opposite result, as "latency while cores are idle" |
+| `TestSaturation...`: the busy CPU also has a wait for a core | The rule changed. A busy CPU without that wait is now a case with the opposite result, "latency while cores are idle" |
 | `TestStallOfEachFlush...`: two periods instead of three | Follows its constant; an isolated stall must still not saturate |
 | `TestGCHeadroomDoesNotGrowWithTheLiveHeap`, and the fixtures of `directory` and `server` | Stricter, or unchanged in what they assert |
