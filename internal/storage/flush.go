@@ -157,9 +157,7 @@ func (s *Store) completeFlush(tables *sealedTables, generation rowcache.Generati
 	s.setSealedLocked(slices.Delete(s.sealed, 0, 1))
 	s.addMemoryLocked(-tables.byteCount)
 	s.flushProgressBytes.Store(0)
-	if s.MemoryBytes() < s.engine.options.TableBytes {
-		s.isBacklogExtended.Store(false)
-	}
+	s.shrinkExtension()
 	s.endInheritanceLocked()
 	if len(s.sealed) > 0 {
 		s.queue.Post(s.flushOldest)

@@ -8,7 +8,8 @@ const (
 	pressureFullTables  = 2.5
 	backloggedTables    = pressureFullTables + 1
 	// extensionTables is what ExtendBacklog adds to each of those.
-	extensionTables = 2
+	extensionTables        = 2
+	extensionStepsPerTable = 4
 	// maxSealedCount bounds the tables that a read probes, however small they are.
 	maxSealedCount = 8
 )
@@ -21,17 +22,27 @@ func (s *Store) IsBacklogged() bool {
 		(len(s.sealed) >= maxSealedCount || s.getBacklogTables(0) >= backloggedTables)
 }
 
-// ExtendBacklog raises the limits of Pressure and IsBacklogged, until a flush
-// leaves less than one memory table. It suits an overload that is about to end.
-func (s *Store) ExtendBacklog() { s.isBacklogExtended.Store(true) }
+// ExtendBacklog raises the limits of Pressure and IsBacklogged. It suits an
+// overload that is about to end.
+func (s *Store) ExtendBacklog() {
+	s.extensionBytes.Store(extensionTables * s.engine.options.TableBytes)
+}
 
-// getBacklogTables returns the flush backlog beyond any extension, in multiples of Options.TableBytes.
-func (s *Store) getBacklogTables(excludedBytes int64) float64 {
-	tables := float64(s.memoryBytes.Load()-excludedBytes) / float64(s.engine.options.TableBytes)
-	if s.isBacklogExtended.Load() {
-		return tables - extensionTables
+// shrinkExtension follows each flush. Ending the extension at once would stop
+// writes if the overload has continued.
+func (s *Store) shrinkExtension() {
+	tableBytes := s.engine.options.TableBytes
+	if s.MemoryBytes() < tableBytes {
+		s.extensionBytes.Store(0)
+	} else {
+		s.extensionBytes.Store(max(s.extensionBytes.Load()-tableBytes/extensionStepsPerTable, 0))
 	}
-	return tables
+}
+
+// getBacklogTables returns the flush backlog beyond excludedBytes and any
+// extension, in multiples of Options.TableBytes.
+func (s *Store) getBacklogTables(excludedBytes int64) float64 {
+	return float64(s.memoryBytes.Load()-excludedBytes-s.extensionBytes.Load()) / float64(s.engine.options.TableBytes)
 }
 
 // Pressure is 0 while flushes and compactions keep up, and rises with their

@@ -45,10 +45,10 @@ type Store struct {
 	// hasBadBlock is set inside the read that finds corruption, before any hook runs.
 	hasBadBlock atomic.Bool
 
-	opened            atomic.Bool // db is set
-	statsMu           sync.Mutex  // keeps an older reading from replacing a newer one
-	memoryBytes       atomic.Int64
-	isBacklogExtended atomic.Bool
+	opened         atomic.Bool // db is set
+	statsMu        sync.Mutex  // keeps an older reading from replacing a newer one
+	memoryBytes    atomic.Int64
+	extensionBytes atomic.Int64 // see ExtendBacklog
 	// flushProgressBytes is the part of memoryBytes that the running flush has written.
 	flushProgressBytes atomic.Int64
 	diskBytes          atomic.Int64

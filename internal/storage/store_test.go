@@ -203,6 +203,27 @@ func TestPressureFallsBeforeAFlushEnds(t *testing.T) {
 	require.Zero(t, f.store.Pressure())
 }
 
+func TestExtendedBacklogEndsUnderContinuedOverload(t *testing.T) {
+	f := createFixture(t, 2)
+	defer f.close()
+	var backlogBytes []int64
+	fillBacklog := func(storage.Mark) {
+		for len(backlogBytes) <= 12 && f.store.Pressure() < 1 {
+			if f.apply(1); f.store.NeedsSeal() {
+				f.seal()
+			}
+		}
+		backlogBytes = append(backlogBytes, f.store.MemoryBytes())
+	}
+	fillBacklog(storage.Mark{})
+	f.store.ExtendBacklog()
+	f.store.SetHooks(storage.Hooks{OnDurable: fillBacklog})
+	f.flush()
+	f.Scheduler.RunFor(10 * time.Second)
+	require.Greater(t, backlogBytes[1], backlogBytes[0]*3/2)
+	require.InEpsilon(t, backlogBytes[0], backlogBytes[12], 0.15)
+}
+
 func TestExtendedBacklogLastsUntilItIsFlushed(t *testing.T) {
 	f := createFixture(t, 2)
 	defer f.close()
