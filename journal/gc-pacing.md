@@ -55,3 +55,23 @@ The first two runs refused nothing, and no second had fewer than 52,000 writes. 
 ran at the lowest priority, and refused 50,220 requests in three seconds near its end, about
 when another benchmark began on the same cores. One pair of runs over 5,000 connections
 showed no cost of the second fix: a p99 of 16 ms with it, and 22 without.
+
+## The rest of the creep
+
+RSS still rose by 500 MiB in ten minutes on a quiet machine. We suspected the live heap, and logged
+it each 100 ms with the goal and the time that populating took. One sample explained it: live 204 MiB,
+goal **2,368** MiB, 1,143 ms. Just after a collection, the runtime's goal is the new live heap times
+the old `GOGC`. The same sample corrected `GOGC`, but then populated up to the stale goal. The runtime
+counts those pages as released, so it never returns them, and each collection that raised the live
+heap could set a new high-water mark.
+
+`b54def9` populates up to the pacer's own goal. It also caps the default headroom: a live heap above
+1 GiB, which a large table index makes common, had as much headroom again. No run below has so large a heap.
+
+| `--rate 310000 --duration 63s --split-at 30s`, alternated | Largest RSS at the end, MiB | CPU a write, us |
+|---|---|---|
+| Before | 2,590, 2,564, 2,562 | 32.9, 31.3, 29.6 |
+| After | 2,312, 2,292, 2,326 | 31.5, 30.8, 29.3 |
+
+In the ten-minute run, RSS then reached 2,254 MiB in the fifth minute, and ended at 2,277. We had also
+expected this to cure the occasional slow second. It did not: `write-path.md` has that trace.

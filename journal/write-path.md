@@ -119,5 +119,43 @@ Fewer, larger entries were the last cheap idea for CPU. Three runs each, in rota
 At 124,000/s over 5,000 connections the last row saved 6 us of 83, and cost 0.8 ms. We kept 1 ms:
 the nodes have idle cores, and every caller pays the latency. The other two were never on main.
 
-Still untraced: in about one run in four at 310,000/s, one second has a p99 of 30 to 55 ms, often
-3 to 4 s after the split. The driver collects at about that time.
+## Messages between replicas
+
+A profile of a 60 s surge put 2.5 us of each write in the replicas' socket calls, and as much in the
+scheduler. We had taken that for the cost of the entries' bytes. But a tenth of the requests are reads,
+and their rounds ran back to back. Raft answers each heartbeat response of a follower that has entries
+in flight with an empty append, so one round was eight messages, and each commit four more.
+
+`292bd19` starts a busy leader's rounds together with its entries, and drops an empty append when an entry
+is about to follow. CPU a write in us, three runs each, in rotation, over 11 s:
+
+| | 310,000/s, 64 connections | 124,000/s, 5,000 connections |
+|---|---|---|
+| Before | 30.2, 28.2, 28.4 | 80.4, 82.6, 82.4 |
+| Rounds only | 25.4, 26.8, 25.5 | |
+| Empty appends only | 27.2, 27.9, 26.9 | |
+| Both | 26.8, 23.9, 26.1 | 76.2, 76.7, 75.1 |
+
+The second change adds nothing measurable to the first in this mix; a mix without reads was not timed.
+p99 did not change beyond the noise.
+
+**The first version wedged a shard.** It took "writes are waiting" to mean that an entry would follow.
+Empty appends are also how Raft finds out that entries were lost, and a leader whose last entries were
+lost has waiting writes and proposes nothing. Simulation seed 37 found it before it was merged. An append is
+now dropped only within 5 ms of an entry.
+
+Two further ideas, never on main, against 27.7*, 26.2 and 23.6 us: gathering 64 writes for each fetch
+gave 28.7*, 25.9 and 24.4, and three event loops instead of six gave 28.0*, 23.9 and 25.2.
+
+## The slow second
+
+One second, 3 to 4 s after the split, often had a p99 of 25 to 60 ms. A traced build showed two causes,
+and neither is the split.
+
+- Over 64 connections, slow seconds came only in runs from which the host took CPU: of six runs of a
+  minute, the two with under 1 s of stolen time had none. The driver's collections take 3 to 10 ms there.
+- Over 5,000 connections it is the driver's first collection, at 12.3 s. It marks the 5,000 clients
+  for 66 to 136 ms, while the nodes show no slow sync, fetch or commit. Go's idle mark workers do not
+  look at timers, so we let the driver sleep on a `timerfd`: worst seconds of 23, 26 and 29 ms, against
+  61*, 49 and 24. That did not remove the second, and was not kept. Independent clients do not share a
+  collector, so this counts against our figure but would not against a user's.
