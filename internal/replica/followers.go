@@ -20,8 +20,8 @@ const (
 	responsiveTimeout = 500 * time.Millisecond
 	// retentionTimeout is how long the leader keeps log for a silent follower.
 	retentionTimeout = time.Minute
-	// A current follower's applied index lags by a tick, or by at most
-	// currentLagBytes of log and currentLagTicks of time.
+	// A current follower's applied index lags by at most currentLagTicks of time,
+	// and by at most currentLagBytes of log or the latency of replication.
 	currentLagBytes = 2 << 20
 	currentLagTicks = 10
 	lagAverageTicks = 8
@@ -37,10 +37,12 @@ const (
 type followers struct {
 	leader *leader
 	byID   map[ids.ReplicaID]*follower
-	// tickCommits holds the commit index at each recent tick, newest first.
-	tickCommits   [currentLagTicks]ids.Index
+	// recentTicks holds the log's indexes at each recent tick, newest first.
+	recentTicks   [currentLagTicks]logIndexes
 	isolatedTicks int
 }
+
+type logIndexes struct{ commit, last ids.Index }
 
 type follower struct {
 	// lastHeard is the leader's start until hasResponded is set.
@@ -116,11 +118,12 @@ func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
 }
 
 func (f *followers) tick() {
-	copy(f.tickCommits[1:], f.tickCommits[:])
-	f.tickCommits[0] = f.leader.group.commit
+	group := f.leader.group
+	copy(f.recentTicks[1:], f.recentTicks[:])
+	f.recentTicks[0] = logIndexes{commit: group.commit, last: group.lastIndex}
 	for _, state := range f.byID {
 		if state.hasResponded {
-			state.meanLag += (max(float64(f.tickCommits[0])-float64(state.applied), 0) - state.meanLag) / lagAverageTicks
+			state.meanLag += (max(float64(group.commit)-float64(state.applied), 0) - state.meanLag) / lagAverageTicks
 			state.usage.tick()
 		}
 	}
@@ -186,14 +189,28 @@ func (f *followers) hasMajority(condition func(ids.ReplicaID) bool) bool {
 	return margin > 0
 }
 
-// isCurrent reports whether the member could take over within a few milliseconds.
+// isCurrent reports whether the member could take over in about the time of one commit.
 func (f *followers) isCurrent(id ids.ReplicaID) bool {
 	applied := f.getApplied(id)
 	if first, _ := f.leader.group.log.FirstIndex(); !f.isResponsive(id) || uint64(applied)+1 < first {
 		return false
 	}
-	return f.tickCommits[1] != 0 && applied >= f.tickCommits[1] ||
-		applied >= f.tickCommits[currentLagTicks-1] && f.leader.group.log.BytesAfter(applied) <= currentLagBytes
+	replicatedCommit := f.getReplicatedCommit()
+	return replicatedCommit != 0 && applied >= replicatedCommit ||
+		applied >= f.recentTicks[currentLagTicks-1].commit && f.leader.group.log.BytesAfter(applied) <= currentLagBytes
+}
+
+// getReplicatedCommit returns the commit index of the newest earlier tick whose
+// entries have all committed since, or zero if replication is slower than that.
+// A follower's report is as old as the latency of replication, so on a busy
+// shard even one that applies at once cannot report a later index.
+func (f *followers) getReplicatedCommit() ids.Index {
+	for _, tick := range f.recentTicks[1:] {
+		if tick.last <= f.leader.group.commit {
+			return tick.commit
+		}
+	}
+	return 0
 }
 
 func (f *followers) getApplied(id ids.ReplicaID) ids.Index {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -107,5 +108,30 @@ func TestRequestsDoNotWaitForCongestedVoterToOutvoteWrongClock(t *testing.T) {
 			}
 			s.RunFor(300 * time.Millisecond)
 		}
+	})
+}
+
+func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
+	delays := map[string]time.Duration{"150 ms": 150 * time.Millisecond, "300 ms": 300 * time.Millisecond}
+	runScenarios(t, delays, func(s *scenario, delay time.Duration) {
+		s.StartWorkload()
+		split, release := s.prepareSplit()
+		for _, m := range []*Machine{s.follower, s.other} {
+			s.Network.Congest(s.leader, m, Congestion{Delay: delay})
+		}
+		// Several MiB of the log are in flight at all times.
+		value, isStopped := strings.Repeat("x", 512<<10), false
+		s.repeat(40*time.Millisecond, &isStopped, func() {
+			// Concurrent writes of one partition would take the linearizability check exponential time.
+			s.NewClient().Submit(NewPut(fmt.Sprint("large", s.Elapsed(), "#"), value))
+		})
+		s.RunFor(time.Second)
+		release()
+		s.RunFor(1500 * time.Millisecond)
+		isStopped = true
+		s.NotZero(s.reachCounts[s.leader]["cutover.record.after"])
+		s.waitForChildren(split)
+		s.RunFor(maxWritePause)
+		s.requireWritePause(maxWritePause)
 	})
 }
