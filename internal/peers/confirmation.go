@@ -116,20 +116,32 @@ func (t *Tracker) confirmLocked(c confirmation, age time.Duration) bool {
 	}
 	for _, p := range unanswered {
 		// No older sample, nor one that is still in flight, may outvote the confirmed time.
-		p.clock.sample, p.clock.lastSent = clockSample{}, c.since-1
+		p.clock.discardSamples()
+		p.clock.lastSent = c.since - 1
 	}
 	return true
 }
 
-// discardUncheckedSamplesLocked keeps the samples that c has not seen from
-// undoing it: those of silent voters, and those in flight since before a jump.
+// discardUncheckedSamplesLocked keeps the samples that c has not seen from undoing
+// it: those of silent voters, and those from before a jump that are in flight or behind.
+// One that is behind is outvoted only while the voters that answered stay reachable.
 func (t *Tracker) discardUncheckedSamplesLocked(c confirmation) {
 	elapsed, steadySince := t.Runtime.Elapsed(), t.localClock.steadySince
+	var unanswered []*peerClock
 	for _, replica := range c.shard.Replicas {
 		if p := t.peers[replica.NodeID()]; p.hasClockVote(elapsed) {
 			steadySince = max(steadySince, p.clock.steadySince)
+			if replica.IsVoter() && p.clock.lastSent < c.since {
+				unanswered = append(unanswered, &p.clock)
+			}
 		} else if p != nil {
-			p.clock.sample = clockSample{}
+			p.clock.discardSamples()
+		}
+	}
+	_, latest, _ := t.boundTimeLocked(c.shard, 0)
+	for _, clock := range unanswered {
+		if clock.sample.sent < steadySince && clock.sample.isBehind(latest, elapsed) {
+			clock.discardSamples()
 		}
 	}
 	t.oldestUsablePing = max(t.oldestUsablePing, min(steadySince, c.since))
@@ -145,7 +157,7 @@ func (t *Tracker) replaceOlderSamplesLocked(c confirmation) {
 			continue
 		}
 		voterCount++
-		if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.lastSent >= c.since {
+		if p := t.peers[replica.NodeID()]; p != nil && p.isLive() && p.clock.lastSample.sent >= c.since {
 			answered = append(answered, &p.clock)
 		}
 	}

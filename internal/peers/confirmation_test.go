@@ -14,7 +14,7 @@ import (
 
 const networkStep = 10 * time.Millisecond
 
-// delayedNetwork answers the pings of node 1's tracker for nodes 2 and 3.
+// delayedNetwork answers the pings of node 1's tracker for nodes 2 to 4.
 type delayedNetwork struct {
 	*Tracker
 	shard *pb.Shard
@@ -22,7 +22,7 @@ type delayedNetwork struct {
 	// trueElapsed also advances while node 1 is frozen.
 	trueElapsed time.Duration
 	// The arrays are indexed by node.
-	skews, requestDelays, replyDelays [4]time.Duration
+	skews, requestDelays, replyDelays [5]time.Duration
 	// events holds the deliveries that are due at each value of trueElapsed.
 	events map[time.Duration][]func()
 }

@@ -60,6 +60,9 @@ type peerClock struct {
 	steadySince time.Duration
 }
 
+// discardSamples includes lastSample, which another shard's confirmation would otherwise restore.
+func (c *peerClock) discardSamples() { c.sample, c.lastSample = clockSample{}, clockSample{} }
+
 // observeClockLocked takes the reply to the ping that was sent to c's peer at sent.
 func (t *Tracker) observeClockLocked(c *peerClock, wall ids.Timestamp, sent time.Duration) {
 	if sent < max(c.lastSent, t.oldestUsablePing) {
