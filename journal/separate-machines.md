@@ -100,6 +100,53 @@ A follower counted as current for 0.5 s after its last answer, even with its con
 - After one-way partitions between all three nodes, writes resumed 3 to 4 s after the heal. In the one run examined, the connections were back within 1 s; the election backoff is the suspect. It was TCP's backoff: see [transport.md](transport.md#resuming-after-a-one-way-partition).
 - In a zone loss on 30 machines, the system shard again changed its leader during the repair. No transfer was logged, so it was probably an election on a saturated machine. Pauses reached 5.9 s during the repair, against 1.4 s at the loss. See [repair.md](repair.md).
 
+## The third series
+
+130 more faults at 60,000 writes/s (8 of them at 6,000), with no violation. [docs/performance.md](../docs/performance.md#on-separate-machines) has the tables.
+
+### Reaching the replay
+
+The second series never stopped a node in the replay, because there was nothing to replay. A run is a flush of the parent, and at 60,000 writes/s the parent flushes every 6.8 s, while those copies took a second or two. A copy paced to 18 s leaves two runs. The test build now tags each ingestion with the replica's stage, and writes a marker before it stops. All 24 runs reached their point: before the first ingestion, between the two children of either run, or between the runs.
+
+### An overloaded shard did not cut over
+
+With 5,000 clients, two link splits of three took 33 and 18 s. In the first, the progress showed "3 of 3 replicas ready" for over 25 s, while 300,000 requests failed. A run with a slow leader had shown the same for 9 s.
+
+A member counted only if it was also current: its reported applied index had to be from the last 50 ms, or within 2 MiB of the log's end. A report is one round of replication old, and the log's end is another round ahead. At 20 MB/s, no follower can therefore be current once replication takes over 50 ms, however fast it applies. The shard that most needed its split got it only when the queues happened to drain. Learners and leader transfers use the same test.
+
+| Option | Result |
+|---|---|
+| Slow admission while a majority is ready but not current | Not built: it refuses writes, and does nothing for a link that is merely long |
+| Drop the 2 MiB limit, and keep only that of 450 ms | Not built: on a fast network, a follower that applies 450 ms late could lead a child |
+| Compare with the commit index of the newest tick whose entries have all committed | Kept. While replication takes under a tick, it is the old rule |
+
+| | Before | After |
+|---|---|---|
+| Simulation, 150 and 300 ms of delay, about 25 MB/s: cutover within 1.5 s | 0 of 2 | 16 of 16 |
+| Link split with 5,000 clients, on different machines each time | 33, 3.9, 18 s | 3.8, 2.7 s |
+
+Replication slower than 450 ms still postpones a cutover. Two such rounds are already near half of the promised pause.
+
+### The open items of the second series
+
+| Item | Now |
+|---|---|
+| Late expiry with a fast clock and a delayed replica | 0 of 18 runs, against 11 of 16 |
+| Writes after a one-way partition heals | 0.3 to 1.1 s in 8 runs, against 3 to 4 s |
+| A second change of the system leader during a zone's repair | None, in one run on 30 machines. The longest pause fell from 5.9 to 2.5 s, and the repair took 195 s instead of 124 s. Its last 1% took about 35 s |
+| Refusals in a rolling restart | **Still there**, in 1 run of 6: 112,642 |
+
+In that restart, storage pressure was 0 on every node, and the first two stops refused nothing. The third made a node leader that needed 2.3 to 2.9 cores where its peers had needed about 2, on a host that took 8% of its time in one sample. As followers, it had used 8% of its cores and the other candidate 11%, so CPU use did not predict that. Refusals went on for over 15 s after the stopped node was back. Automation was frozen, so nothing moved the leadership. The leader was not profiled.
+
+### Still open after the third series
+
+- **Disk-bound relief at 20 MiB/s did not come in 140 s**, in six runs. The cap was chosen to keep the rates far below the tunnel's limit. It also makes the target unreachable by moves: a child of 1 GiB needs 51 s at the cap, and the children had grown to 1.5 GB. Each child needs two moves before no old node holds both, and those run one after the other. Goodput during the moves was 14,000 to 42,000/s. An unsplit shard offered 35,000/s applied 30,000/s, so within the run the moves gained nothing. These machines also cannot show 25 ms: without a cap, p99 was 35 ms.
+- **5,000 clients fared worse than in the second series**: four link runs of five failed requests, against one of three. The machines differed, and the commits were not alternated, so a regression is neither shown nor excluded.
+- **A leader whose packets are delayed by 400 ms** keeps its leadership. With a follower's clock fast as well, it served about half of 6,000 writes/s and a tenth of 60,000/s. The two faults were not separated.
+- **34 simultaneous scatters on 1,020 nodes timed out**, with 2-core machines that were 70 to 95% busy without load. The system leader's machine had no idle time, and the leader got a tenth of a core. Each poll of a scatter plans over all 10,000 shards, which is the suspect; it was not profiled. The smaller machines were chosen to save cost, and a rehearsal on nine of them had not shown the problem. Of 34 splits there, 11 drivers were still in their final checks when they were ended.
+- **A catch-up stays paced after the load ends.** A follower that had missed 10 s at 60,000 writes/s needed 11.6 s on one machine, although the load ended a second after its restart. The pacing lasts 10 s after a delayed write, at 8 MiB/s when the log does not grow. `shard verify` waits for it.
+- **The benchmark can split twice.** If the leader dies before it answers `SplitShard`, the benchmark asks again about 10 s later, and splits a child. Its final scan also gives up if other drivers keep the shard overloaded.
+
 ## Not fixed after the first series
 
 - **All three clocks set back by 60 s.** The promises assume a majority of right clocks. Holds expired late, and early when the clocks returned: 318 violations. Writes were refused as `DEADLINE_PASSED` until then, because clients take deadlines from the nodes' clocks, and log time cannot go back. One clock that was wrong by 4 s or an hour, either way, had no effect.
