@@ -80,7 +80,6 @@ func TestTimeBoundsHoldThroughConcurrentConfirmations(t *testing.T) {
 		n := newDelayedNetwork()
 		shards := []*pb.Shard{n.shard, n.addSecondShard()}
 		// confirmedTimes holds the time of each shard's latest successful call of ConfirmTime.
-		// It holds until the local clock steps: the next request then needs a new confirmation.
 		confirmedTimes := make([]ids.Timestamp, len(shards))
 		checkBounds := func() {
 			for index, shard := range shards {
@@ -98,10 +97,7 @@ func TestTimeBoundsHoldThroughConcurrentConfirmations(t *testing.T) {
 				}
 			},
 			"freeze": func(*rapid.T) { n.freeze(drawDuration("duration")) },
-			"step": func(*rapid.T) {
-				n.clock.skew = drawDuration("forward") - drawDuration("back")
-				clear(confirmedTimes)
-			},
+			"step":   func(*rapid.T) { n.clock.skew = drawDuration("forward") - drawDuration("back") },
 			"delay": func(t *rapid.T) {
 				node := rapid.IntRange(2, 4).Draw(t, "node")
 				n.requestDelays[node], n.replyDelays[node] = drawDuration("request"), drawDuration("reply")
