@@ -243,3 +243,70 @@ Open: `cluster status --wait` has no timeout, and waits for as long as one follo
 | `TestSaturation...`: the busy CPU also has a wait for a core | The rule changed. A busy CPU without that wait is now a case with the opposite result, "latency while cores are idle" |
 | `TestStallOfEachFlush...`: two periods instead of three | Follows its constant; an isolated stall must still not saturate |
 | `TestGCHeadroomDoesNotGrowWithTheLiveHeap`, and the fixtures of `directory` and `server` | Stricter, or unchanged in what they assert |
+
+## Audit of the changes since a549bdd
+
+By a model that wrote none of them, on a shared 32-core machine, with each run on its own 3 to 12 cores. It began at 054c191. The last commit audited is 540cf15, whose product code is that of fc5aa47. Some runs overlapped other work at a load average of 450, so none of this measures speed.
+
+### The checker
+
+The second checker of the previous audit, which is not in the repository, had four gaps. Its load was closed-loop, so no node ever refused it. It compared only consecutive holds, and so missed an early expiry that only a read saw, and a record that returned. Its holds all carried the writer's clock, so few needed a confirmation. Its nodes had one version, correct clocks and free disks. It now also has:
+
+- **An open-loop flood**, in bursts of up to 250,000 transactions/s at eight partitions, from 16 clients. Four retry naively, and five give up an attempt after 100 ms. Each write increments a key of its own, so the final scan counts its applications. A quarter depend on a key that comes and goes, so that a stale attempt of a conflict could apply.
+- **Clocks that step** by 0.3 s to an hour either way, and freezes of a process together with its monotonic clock. One clock is wrong at a time. These runs use a build whose two clock reads add an offset.
+- **A proxy** before each node that delays or resets connections, disks that shrink to 0 to 600 MiB of free space, and wipes during restarts of all other nodes.
+
+It fails when it should. A client that forgets that a write is in doubt gave 8,375 violations in 40 s, and a leader that trusts its own clock 2,692 in 70 s. A leader that holds no write for a confirmation was **not** caught in nine freezes; that race needs the scripted tests.
+
+| Promise | Check |
+|---|---|
+| P1, and a full disk loses nothing | every applied write is present at its version, after a reboot of all nodes |
+| P2, atomic transactions, versions | an exact model of each partition; digests in concurrent scans; contended version conditions |
+| P3, F2 | the same, through link and copy cuts with `--verify`, moves and faults; `shard verify` of every shard at the end |
+| P4 | `TestCutoverPause`, and `TestConsecutiveSplits`, which also looks for orphans |
+| F1 | splits and moves on disks capped at 30 to 80 MiB/s, under more than they can write. The buffer's cap was not reached |
+| F3, exactly once | a flood key is 1 if applied, absent if rejected or a conflict, and at most 1 if unknown; replays of idempotency keys |
+| TTL | each read, scan and conflict is compared with the last hold: not early, not over 1 s late, never back. Half the keys also get unary writes without a clock |
+| Upgrades | from v0.1.0 and from 3db0fe2, a node at a time by SIGTERM or SIGKILL, on the old data directories, with the old client; from v0.1.0 with the new client too, at 054c191 |
+| Backups | interrupted, resumed and restored; each partition matches its digest |
+
+### Runs
+
+| | At 054c191 | At fc5aa47 or 540cf15 |
+|---|---|---|
+| Histories | 11 | 19 |
+| Modeled transactions; key reads; replays | 4.0 million; 7.4 million; 132,000 | 4.1 million; 7.5 million; 135,000 |
+| Flood writes: applied, conflict, rejected, unknown | 28.8, 3.9, 10.0 and 10.3 million | 21.0, 2.8, 8.6 and 9.8 million |
+| Holds; observations of them | 72,000; 2.4 million | 103,000; 4.6 million |
+| Faults; clock steps; freezes | 182; 13; 29 | 340; 155; 12 |
+| Verified splits; moves | 87; 83 | 158; 194 |
+| Rolling upgrades | 3 | 3 |
+| New simulation seeds, none failed | 1,800 from 7,300,001 | 1,200 from 7,400,001, and 900 from 7,500,001 |
+| `test/mutations` | 27 of 27 caught | 27 of 27 |
+| Consecutive splits, in two clusters | | 220 completed, 20 aborted, 39 hit by a fault |
+| Longest pause at the cutover with one fault | | 0.98 s in 48 trials |
+
+The README's two commands pass at fc5aa47. Most unknown outcomes come from the flood's timeouts, which start at 200 ms.
+
+### Findings
+
+No history had a wrong answer, a lost or repeated write, or an early expiry. Reading 4f244e9, and a property test with two shards, found two ways for a TTL to start in the past by the length of a leader's freeze, although a majority of the clocks was correct. Both are fixed in fc5aa47.
+
+1. **One shard's confirmation restored the sample that another's had discarded.** A voter that a confirmation stopped waiting for kept `lastSample`, and looked to an older confirmation as if it had answered. 4f244e9 introduced this; every earlier test had one shard and one confirmation at a time. `TestDiscardedSampleDoesNotPassAnotherShardsConfirmation` was off by 59 s.
+2. **A stale sample was outvoted, but kept.** If the voter that had answered was lost, or the local clock stepped back, before the write was evaluated, that sample decided the time. A confirmation now discards a sample that is behind and predates a jump. Without the second condition, a correct clock that is 90 ms slow loses its vote, and a fast one then decides: `TestConfirmationKeepsTheSampleOfASteadyClockThatIsBehind`.
+
+**A wrong guess:** the property test's first failure after fix 1 looked like the test's fault, so it briefly exempted steps of the local clock. It was finding 2. The exemption is gone, and 30,000 runs pass.
+
+Observed, and not changed:
+
+- **Holds expired up to 4.1 s late in runs with both a wrong clock and node faults**, which therefore checked lateness only afterwards. Six further runs logged the times. Each burst of late holds began while one clock was wrong and another node was down or cut off, which is the documented exception. With wrong clocks and delays alone, the latest sighting was 0.19 s after the TTL.
+- 4f244e9 added an exception to the TTL promise: a corrected clock counts as wrong for up to 10 s. The checker waits 11 s between wrong clocks, so it does not test that interval.
+- **A node exited** when its disk had no byte left and Pebble could not write a manifest, once in 32 fillings. It restarted and lost nothing. The manual did not list that, and now does.
+- On capped and overloaded disks, with a fault every few seconds, three moves outlasted the checker's 60 s, and one split took 64 s. It cut over 7 s after the load ended; one replica had been restarted and had cut again, and the leader was behind in applying. How much of the wait each caused was not isolated.
+- Two runs reported every partition missing from the restored backup. The checker was wrong: it had killed each attempt of the backup, or made them all while the cluster was down, and `restore` rightly refused the result. It now resumes until the backup ends. The live histories of both runs were clean.
+
+### Tests
+
+The three tests of storage pressure in `store_test.go` are sound. The expected ratio is (limit + extension) / limit, so 4.5/2.5 follows from the constants, at the same tolerance. Each of six seeded bugs in `pressure.go` fails at least one of them. bc75d71 changes only when a leader cuts over or hands over, and a follower that it newly counts as current lags by under 0.5 s.
+
+Not checked on real processes: unsynced writes, failed fsyncs, separate machines, TLS, loss of single packets, a 25 GB shard, 5,000 connections, and five voters. Most runs kept their data in tmpfs. Nothing confirms that a run reached a child's snapshot before its first flush, or a dead-node timeout that spanned two system leaders. The choice of a successor was exercised, but not judged.
