@@ -42,3 +42,11 @@ Three nodes of 8 cores that share one real disk, quiet machine, alternated. `--r
 The mean is the disk's, and does not change. Far fewer callers are left in doubt. But the third run had a
 slow second that we did not trace, and the quiet shard was worse in two runs. (Two earlier runs of the old
 rule, on a disturbed host, had 22 and 3,183 such failures.)
+
+There, three bandwidth estimators compete for one disk. With `--disk-throttle 200MB --duration 53s` each node has a share
+of its own, as on separate disks, and the quiet shard gains. The first pair ran on a badly disturbed host.
+
+| Build | Applied | Lowest second | Longest pause, ms | Unknown, thousands | Quiet shard's p99, ms | Its failures |
+|---|---|---|---|---|---|---|
+| Before | 248, 286, 287 | 71, 105, 97 | 197, 164, 43 | 195, 152, 84 | 56, 60, 58 | 0 |
+| After | 267, 293, 279 | 180, 244, 238 | 348, 21, 24 | 170, 32, 37 | 59, 31, 18 | 0 |
