@@ -155,3 +155,16 @@ In that restart, storage pressure was 0 on every node, and the first two stops r
 - **A slow disk makes relief slow.** At 40 MiB/s and 90,000 writes/s the shard split by itself and began two moves. One had not ended after 75 s of surge, and goodput had fallen from about 75,000/s to 45,000/s, probably because snapshots and the children's compactions share the disk. At 40,000/s, `time_to_relief_seconds` reported 5.7 s although the last 35 s had a p99 above 400 ms: it takes the first 3 good seconds, not the last bad one.
 - **34 simultaneous splits at 30,000 writes/s each**, with `--verify` and several hot shards on some 4-core machines, failed a tenth of their requests, and one shard was nearly stalled for 9 s. The cause was not isolated. At 10,000/s each, none failed.
 - **Founding 1,020 nodes** takes 16 s, so the early nodes win the elections: 0 to 22 leaders a node. Balance made that 8 to 11 within 10 s.
+
+## Was the 5,000-client run a regression?
+
+The second series failed more requests than the first, on other machines. So we alternated `3db0fe2` and `fc5aa47`,
+nodes and drivers alike, three times on each of two clusters: TLS, 5,000 clients, 60,000 writes/s, 256 MiB, no disk cap.
+
+| Build | Failed or unknown | p99 of the worst driver, s | Split, s |
+|---|---|---|---|
+| `3db0fe2` | 242,000, 0, unknown; 0, 0, 0 | 5.2, 1.2, 0.5; 1.1, 0.9, 1.2 | 19, 3.3, unknown; 1.1, 0.7, 3.0 |
+| `fc5aa47` | 165,000, 0, 0; 0, 0, 0 | 3.3, 1.2, 1.2; 1.1, 1.1, 0.8 | 7.0, 1.3, 1.5; 2.0, 1.8, 1.0 |
+
+No difference shows. Both builds failed in the first three minutes of one cluster, and not afterwards. In the run marked
+unknown, one driver's scan was refused as overloaded, so it gave no result; the other three failed nothing.
