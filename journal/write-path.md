@@ -104,7 +104,7 @@ values from keys in the tables. The last seemed the only one that could close th
 
 ## Where it stands
 
-`docs/performance.md` has the current figures. The steady cost is 30 us, of which storage is 9.4
+`docs/performance.md` has the current figures. The steady cost was then 30 us, of which storage is 9.4
 (`compaction.md`). The slow second that followed a cutover over 5,000 connections was the
 driver's own collector (`transport.md`).
 
@@ -159,3 +159,7 @@ and neither is the split.
   look at timers, so we let the driver sleep on a `timerfd`: worst seconds of 23, 26 and 29 ms, against
   61*, 49 and 24. That did not remove the second, and was not kept. Independent clients do not share a
   collector, so this counts against our figure but would not against a user's.
+
+A last series at `fc5aa47` qualifies both findings. One run at 412,000/s and one of a minute at 310,000/s had slow
+seconds with little stolen time; we did not trace them, and suspect the disk, which other tenants share too. And the
+minute's CPU was 31, 29 and 29 us, so the gain from fewer messages shows clearly only in the short runs.
