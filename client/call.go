@@ -7,7 +7,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/retry"
+	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
 const (

@@ -29,9 +29,9 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/retry"
-	"github.com/finchline/splitkv/internal/routing"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
 // Config configures a Client. Only Endpoints is required.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/retry"
-	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // dialTimeout allows for a node that thousands of clients dial together.

@@ -11,8 +11,8 @@ import (
 	"go.uber.org/goleak"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/eventloop"
+	"github.com/finchline/splitkv/internal/platform/eventloop"
 )
 
 // getSharedLoops returns the event loops of Config.ShareEventLoops.
@@ -17,7 +17,7 @@ var getSharedLoops = sync.OnceValue(func() *eventloop.Group {
 // startReceiving handles connection's responses until it fails, and then drops it.
 func (c *Client) startReceiving(connection *connection) error {
 	var batch pb.ResponseBatch
-	takeTurn := func(int) (isDone bool) {
+	handleReadiness := func(int) (isDone bool) {
 		err := connection.socket.Receive(&batch)
 		for ; err == nil; err = connection.socket.Receive(&batch) {
 			c.handleResponses(connection, &batch)
@@ -35,8 +35,8 @@ func (c *Client) startReceiving(connection *connection) error {
 	}
 	c.goroutines.Add(1)
 	if !c.config.ShareEventLoops || !eventloop.IsSupported {
-		go takeTurn(0)
-	} else if err := getSharedLoops().Adopt(connection.socket.Socket, takeTurn); err != nil {
+		go handleReadiness(0)
+	} else if err := getSharedLoops().Adopt(connection.socket.Socket, handleReadiness); err != nil {
 		c.goroutines.Done()
 		return err
 	}

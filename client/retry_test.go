@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/retry"
+	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
 func TestRetryKeepsWriteIDAndReportsDoubt(t *testing.T) {

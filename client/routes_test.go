@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/routing"
+	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
 func TestOldRedirectAfterNewOneIsIgnored(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (

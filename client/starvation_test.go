@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/eventloop"
+	"github.com/finchline/splitkv/internal/platform/eventloop"
 )
 
 func waitUntilLocked(t *testing.T, c *Client, condition func() bool) {

@@ -4,7 +4,7 @@ import (
 	"container/list"
 	"time"
 
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // connectionPollInterval is how often the pool is asked again for a usable

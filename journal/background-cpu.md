@@ -16,7 +16,7 @@ At 70,000 writes/s the request path needs about 1.3 cores, of which the event lo
 | A flush's sort and write | about 100 ms, in slices of up to 20 ms | 20 ms |
 | Its refresh of the row cache | 75 ms | 19 ms |
 | A collection and its sweep, every 1.3 s | 40 ms | 15 to 23 ms |
-| Populating huge pages (`internal/heap`) | 5 s after a surge, then 0.3 to 0.5 s after a collection while the heap grows | 20 to 60 ms |
+| Populating huge pages (`internal/platform/heap`) | 5 s after a surge, then 0.3 to 0.5 s after a collection while the heap grows | 20 to 60 ms |
 
 The first guess was compaction, but none ran in these traces. The largest cause was unexpected: the first touch of a huge page takes 10 to 20 ms on this machine, whose hypervisor takes back free memory.
 

@@ -24,7 +24,7 @@ apply task, which is the shard's bottleneck.
 
 ## Replay against arrival
 
-    go test ./internal/split -run - -bench Replay -benchtime 1x -v
+    go test ./internal/shard/split -run - -bench Replay -benchtime 1x -v
 
 A 2 GiB parent takes 60,000 rows/s of 300 bytes (80% Zipf, 20% new keys) on a
 disk throttled to 64 MiB/s, which also carries 18 MB/s in place of the Raft

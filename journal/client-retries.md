@@ -12,7 +12,7 @@ Every figure below comes from a 32-core machine shared with other builds and tes
 
 ## What the caller hears
 
-`internal/retry` is pure, and the simulation runs the same code. Two rules carry exactly-once:
+`internal/protocol/retry` is pure, and the simulation runs the same code. Two rules carry exactly-once:
 
 - Once an attempt has no definite answer, the write is in doubt, and can end only as a logged result or as unknown.
 - Only the current attempt's response counts. Hedging (keep both, take the first answer) was rejected on paper: the

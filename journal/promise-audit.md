@@ -140,11 +140,11 @@ A review of the diff by models that wrote none of it, on a shared machine. Each 
 
 | Finding | Effect | Test |
 |---|---|---|
-| An event loop checked for room in a stream's window, and `admit` then waited for room. A response could fill the window in between, and only that loop empties it | The loop hung permanently, with all its connections. One client that pipelined 1 MiB reads caused it within 4 s | `TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck` in `internal/server` |
+| An event loop checked for room in a stream's window, and `admit` then waited for room. A response could fill the window in between, and only that loop empties it | The loop hung permanently, with all its connections. One client that pipelined 1 MiB reads caused it within 4 s | `TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck` in `internal/frontend/server` |
 | `Export` relied on `Store.Freeze` to refuse a frozen parent. A cutover that is replayed after the children are durable never calls it | Under disk pressure, the parent's snapshot held the state after the cutover. Its receiver never applied the cutover, and so built no child. 360 random seeds missed this | `TestSnapshotOfRestartedFrozenParentPrecedesCutover` |
 | A confirmation of the time that timed out ended the clock gate's doubt | A leader that had been frozen, and got no reply to its pings for 3 s, served the waiting reads by its own clock, and so an expired record | `TestFailedTimeConfirmationServesNoExpiredRecord` |
 | A leader counted as idle while its clock gate held writes | After 1 s it stopped its heartbeats and timeouts, and then admitted those writes | `TestLeaderIsNotQuiescentWhileWriteWaitsForClocks` |
-| A loaded table's `dataEnd` was never set | A long scan read ahead past the end of the file, and finished through Pebble. Its rows were right | `TestLongScanReadsNoFurtherThanTheLastBlock` in `internal/tableindex` |
+| A loaded table's `dataEnd` was never set | A long scan read ahead past the end of the file, and finished through Pebble. Its rows were right | `TestLongScanReadsNoFurtherThanTheLastBlock` in `internal/storage/tableindex` |
 
 Two tests had become less strict, and are restored:
 

@@ -86,7 +86,7 @@ predecessor's sync, so a later *batch header* does prove it. Batches start on
 from synced bytes, and is what `O_DIRECT` needs.
 
 What cannot be told apart is damage to the very last batch after a crash. The
-witness (`internal/diskio`) covers that: the log then comes back behind it.
+witness (`internal/platform/diskio`) covers that: the log then comes back behind it.
 
 `Open` writes the last batch again and syncs it. After SIGKILL that batch may be
 in the page cache only, and the node is about to act on it.

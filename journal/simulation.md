@@ -9,7 +9,7 @@ wanted the production code, unchanged, under a scheduler that one seed decides.
 
 ## Design
 
-`internal/sim` has the scheduler and the disk. `test/simulation` runs
+`internal/base/sim` has the scheduler and the disk. `test/simulation` runs
 `node.Open` on them, with a network, clients, faults and checks.
 
 **Tasks that can block.** An event loop whose tasks take no time never runs

@@ -8,13 +8,13 @@ A leader has 8 cores. At 120,000 writes/s that is 67 us of CPU for each write, a
 
 ## Decision
 
-One port speaks both. After the optional TLS handshake, the first 8 bytes say whether the connection is gRPC or frames (`internal/rpc`). A frame is a length, a CRC-32C and one protobuf message. The Go client and the peer transport use frames. `KV.Stream` stays for other languages, and both follow the same rules in `internal/server/stream.go`.
+One port speaks both. After the optional TLS handshake, the first 8 bytes say whether the connection is gRPC or frames (`internal/protocol/rpc`). A frame is a length, a CRC-32C and one protobuf message. The Go client and the peer transport use frames. `KV.Stream` stays for other languages, and both follow the same rules in `internal/frontend/server/stream.go`.
 
 What frames give up: gRPC's keepalive and flow control had to be replaced by heartbeats and a window of our own, and an HTTP/2 proxy cannot carry them. A TCP proxy can.
 
 ## Between nodes
 
-`go test -bench Append ./internal/rpc`, `GOMAXPROCS=4 GOGC=off GOMEMLIMIT=96MiB`: one entry and its acknowledgement, both ends in one process.
+`go test -bench Append ./internal/protocol/rpc`, `GOMAXPROCS=4 GOGC=off GOMEMLIMIT=96MiB`: one entry and its acknowledgement, both ends in one process.
 
 | Entry | TLS | Frames, CPU us | gRPC, CPU us | Frames, round trip us | gRPC, round trip us |
 |---|---|---|---|---|---|
@@ -37,7 +37,7 @@ The design around the frames was reasoned, not measured:
 
 ## From clients
 
-`go test -bench Streams -benchtime 2000x ./internal/server`, `GOMAXPROCS=3 GOGC=400`: 300-byte writes at a fixed rate into a server process whose stand-in node answers each millisecond.
+`go test -bench Streams -benchtime 2000x ./internal/frontend/server`, `GOMAXPROCS=3 GOGC=400`: 300-byte writes at a fixed rate into a server process whose stand-in node answers each millisecond.
 
 | Connections, rate | TLS | Frames, CPU us a request | gRPC, CPU us a request | Frames, mean ms | gRPC, mean ms |
 |---|---|---|---|---|---|
@@ -82,7 +82,7 @@ Commit 99a7d2b. These figures are from a quiet machine: three nodes and the driv
 
 With two goroutines for each connection, the worst second was 80 to 160 ms, and one slow second came about 4 s after the cutover in every run. **It had nothing to do with the cutover.** The driver had by then allocated its 2 GiB of headroom, and `gctrace` showed its first collection: 77 ms, with 193 ms of CPU in assists, during which it allocated 6 MB instead of 15. A goroutine that allocates while the collector marks must first scan at least 64 KiB. Ten thousand goroutines owe more than the whole heap, so the "concurrent" phase stops them all. Nodes had the same pauses, and their Raft goroutines also waited in the run queue behind a commit's hundreds of writers.
 
-Now a few goroutines serve all client sockets through epoll (`internal/eventloop`). TLS needed no code of its own: `crypto/tls` resumes after a temporary read error, and a socket below it that never blocks on writes keeps a backlog instead. The same commit makes the client write on its caller's goroutine when the connection is idle, and makes the driver touch its memory before the run. Those two were not measured apart from the node's loops.
+Now a few goroutines serve all client sockets through epoll (`internal/platform/eventloop`). TLS needed no code of its own: `crypto/tls` resumes after a temporary read error, and a socket below it that never blocks on writes keeps a backlog instead. The same commit makes the client write on its caller's goroutine when the connection is idle, and makes the driver touch its memory before the run. Those two were not measured apart from the node's loops.
 
 | Node's loops | Driver's clients | p99, ms | Worst second, ms | CPU a write, us |
 |---|---|---|---|---|

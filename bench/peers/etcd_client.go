@@ -8,8 +8,8 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/bench"
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/tools/bench"
 )
 
 // maxTxnOperations is etcd's default limit.

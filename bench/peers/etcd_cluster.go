@@ -15,10 +15,10 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/adminclient"
-	"github.com/finchline/splitkv/internal/bench"
-	"github.com/finchline/splitkv/internal/localcluster"
-	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
 
 const electionTimeout = 30 * time.Second

@@ -25,8 +25,8 @@ import (
 	"github.com/spf13/pflag"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/bench"
-	"github.com/finchline/splitkv/internal/bench/workload"
+	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
 
 const memberCount = 3

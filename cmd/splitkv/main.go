@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"github.com/finchline/splitkv/internal/cli"
+	"github.com/finchline/splitkv/internal/tools/cli"
 )
 
 func main() { os.Exit(cli.Run(os.Args[1:], os.Stdin, os.Stdout, os.Stderr)) }

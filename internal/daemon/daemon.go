@@ -3,7 +3,7 @@
 //
 // A node listens before it belongs to a cluster, because `cluster init` reaches
 // it through the same port. Its parts start once it is a member: at once after
-// a restart, else when the formation service founds or joins.
+// a restart, else when the bootstrap service founds or joins.
 package daemon
 
 import (
@@ -19,21 +19,21 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/admin"
-	"github.com/finchline/splitkv/internal/buildinfo"
-	"github.com/finchline/splitkv/internal/directory"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/formation"
-	"github.com/finchline/splitkv/internal/formationpb"
-	"github.com/finchline/splitkv/internal/monitor"
+	"github.com/finchline/splitkv/internal/base/buildinfo"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/cluster/bootstrap"
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/frontend/admin"
+	"github.com/finchline/splitkv/internal/frontend/monitor"
+	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/rpc"
-	"github.com/finchline/splitkv/internal/security"
-	"github.com/finchline/splitkv/internal/server"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/protocol/transport"
+	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage"
-	"github.com/finchline/splitkv/internal/transport"
 )
 
 // shutdownTimeout bounds the wait for clients' requests during a graceful stop.
@@ -51,7 +51,7 @@ type daemon struct {
 	node      *node.Node
 	server    *server.Server
 	admin     *admin.Service
-	formation *formation.Service
+	bootstrap *bootstrap.Service
 }
 
 // Run runs a node until ctx ends, then stops it gracefully. config must be
@@ -71,11 +71,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := d.checkCluster(ctx); err != nil {
 		return err
 	}
-	witness, err := diskio.OpenWitness(diskio.DefaultWitnessPath(config.DataDirectory))
+	detector, err := diskio.OpenRollbackDetector(diskio.DefaultRollbackDetectorPath(config.DataDirectory))
 	if err != nil {
 		return err
 	}
-	defer witness.Close()
+	defer detector.Close()
 	runtime := env.NewSystem()
 	defer runtime.Close()
 	usage := startUsageMonitor()
@@ -85,7 +85,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	})
 	defer d.transport.Close()
 
-	if d.node, err = node.Open(d.newNodeOptions(runtime, witness, usage)); err != nil {
+	if d.node, err = node.Open(d.newNodeOptions(runtime, detector, usage)); err != nil {
 		return err
 	}
 	return errors.Join(d.serve(ctx), waitForCallback(d.node.Close))
@@ -93,14 +93,14 @@ func Run(ctx context.Context, config Config) (err error) {
 
 // checkCluster refuses a data directory of another cluster before anything is written.
 func (d *daemon) checkCluster(ctx context.Context) error {
-	clusterID, err := formation.ReadClusterID(d.config.DataDirectory)
+	clusterID, err := bootstrap.ReadClusterID(d.config.DataDirectory)
 	if err != nil || clusterID == "" {
 		return err
 	}
 	if expected := d.config.ClusterID; expected != "" && expected != clusterID {
 		err = fmt.Errorf("--cluster-id is %s", expected)
 	} else {
-		_, err = formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
+		_, err = bootstrap.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w",
@@ -113,12 +113,12 @@ func (d *daemon) dial(address string) (*grpc.ClientConn, error) {
 	return rpc.Dial(address, d.credentials.ClientTLS())
 }
 
-func (d *daemon) newNodeOptions(runtime env.Runtime, witness diskio.Witness, usage *usageMonitor) node.Options {
+func (d *daemon) newNodeOptions(runtime env.Runtime, detector diskio.RollbackDetector, usage *usageMonitor) node.Options {
 	config := d.config
 	fs := diskio.NewScheduler(diskio.ReclaimGradually(vfs.Default), config.DiskBytesPerSecond)
 	return node.Options{
 		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
-		Network: d.transport, Witness: witness,
+		Network: d.transport, RollbackDetector: detector,
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetCPUUtilization:  usage.getCPUUtilization,
 		GetRunQueueDelay:   usage.getRunQueueDelay,
@@ -166,11 +166,11 @@ func (d *daemon) serve(ctx context.Context) error {
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial,
 		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
-			return d.formation.Init(ctx, request)
+			return d.bootstrap.Init(ctx, request)
 		},
 	})
 	wasMember := d.GetID() != 0
-	d.formation, err = formation.Open(formation.Options{
+	d.bootstrap, err = bootstrap.Open(bootstrap.Options{
 		Member: d, Dial: d.dial, Logger: config.Logger, DataDirectory: config.DataDirectory,
 		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, MaxOpenFiles: d.maxOpenFiles,
 	})
@@ -178,7 +178,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		return err
 	}
 	pb.RegisterAdminServer(d.server, d.admin)
-	formationpb.RegisterFormationServer(d.server, d.formation)
+	formationpb.RegisterFormationServer(d.server, d.bootstrap)
 
 	if httpListener != nil {
 		stopMonitor := monitor.Start(httpListener, monitor.Options{
@@ -201,7 +201,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		}
 	} else {
 		config.Logger.Info("waiting for cluster init, or to join", "join", config.JoinAddresses)
-		err = d.formation.JoinCluster(ctx)
+		err = d.bootstrap.JoinCluster(ctx)
 	}
 	if err != nil {
 		return err
@@ -234,7 +234,7 @@ func (d *daemon) start() error {
 // addresses. Without it, nodes that have all moved could not find each other.
 func (d *daemon) learnAddresses(ctx context.Context) {
 	clusterID, _ := d.node.Identity()
-	peers, _ := formation.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
+	peers, _ := bootstrap.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
 	for id, address := range peers {
 		d.node.Directory().LearnAddress(id, address)
 	}
@@ -244,7 +244,7 @@ func (d *daemon) learnAddresses(ctx context.Context) {
 // last requests are forwarded and none fails, and only then ends their connections.
 func (d *daemon) stop() {
 	d.config.Logger.Info("stopping")
-	d.formation.Close()
+	d.bootstrap.Close()
 	if started, err := d.admin.GetStartedNode(); err == nil {
 		drained := make(chan struct{})
 		started.Drain(func() { close(drained) })

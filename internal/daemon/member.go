@@ -7,19 +7,19 @@ import (
 	"path/filepath"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/admin"
-	"github.com/finchline/splitkv/internal/directory"
-	"github.com/finchline/splitkv/internal/formationpb"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/frontend/admin"
+	"github.com/finchline/splitkv/internal/protocol/formationpb"
 )
 
-// GetID implements formation.Member.
+// GetID implements bootstrap.Member.
 func (d *daemon) GetID() ids.NodeID {
 	_, id := d.node.Identity()
 	return id
 }
 
-// Initialize implements formation.Member. A failure ends the process, because
+// Initialize implements bootstrap.Member. A failure ends the process, because
 // only a restart makes memory agree with a partly initialized disk.
 func (d *daemon) Initialize(clusterID string, id ids.NodeID, plan *directory.Plan, directoryState []byte) error {
 	seedTables, err := d.listSeedTables(plan)
@@ -46,7 +46,7 @@ func (d *daemon) listSeedTables(plan *directory.Plan) (paths []string, err error
 	return paths, err
 }
 
-// Register implements formation.Member.
+// Register implements bootstrap.Member.
 func (d *daemon) Register(ctx context.Context, joiner *pb.Node, token uint64) (ids.NodeID, []byte, error) {
 	started, err := d.admin.GetStartedNode()
 	if err != nil {

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/finchline/splitkv/internal/cputime"
-	"github.com/finchline/splitkv/internal/runqueue"
+	"github.com/finchline/splitkv/internal/platform/cputime"
+	"github.com/finchline/splitkv/internal/platform/runqueue"
 )
 
 const (

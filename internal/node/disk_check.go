@@ -3,8 +3,8 @@ package node
 import (
 	"errors"
 
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 // checkUninitialized refuses stores that have lost their log, and would
@@ -18,7 +18,7 @@ func (n *Node) checkUninitialized() error {
 }
 
 // checkDisk starts a new epoch, in which every replica is recovering, unless
-// the witness confirms that the log holds all that the node has acknowledged.
+// the rollback detector confirms that the log holds all that the node has acknowledged.
 // The record precedes every later vote and acknowledgement in the log.
 func (n *Node) checkDisk(isDiskCurrent bool) {
 	records := n.shared.Catalog

@@ -5,15 +5,15 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/gateway"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/peers"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/split"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/peers"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 // replicaHost implements replica.Host.

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 const (
@@ -97,7 +97,7 @@ func (h *housekeeper) releaseLog() {
 		} else if record := h.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED &&
 			retention != replica.RetainForAll {
 			h.node.replicas.requestLogRelease(record)
-			h.node.replicas.rewriteDamagedLog(blocker.Shard)
+			h.node.replicas.rewriteCorruptReplicaLog(blocker.Shard)
 		}
 	}
 }
@@ -112,7 +112,7 @@ func (h *housekeeper) removeStaleReplicas() {
 			continue
 		}
 		if r == nil {
-			h.node.replicas.announceDamage(record)
+			h.node.replicas.announceCorruption(record)
 		}
 		state, delay := statepb.Catalog_STATE_REMOVED, removalDelay
 		switch route := h.node.routes.Get(shard); {
@@ -136,7 +136,7 @@ func (h *housekeeper) removeStaleReplicas() {
 		switch staleSince[shard] = since; {
 		case now-since < delay:
 		case r == nil:
-			h.node.replicas.removeDamaged(shard, state)
+			h.node.replicas.removeCorruptReplica(shard, state)
 		case state == statepb.Catalog_STATE_RETIRED:
 			h.node.replicas.Retire(r)
 		default:

@@ -2,11 +2,11 @@ package node
 
 import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/raftlog"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // A replica's catalog record moves through these states:
@@ -93,7 +93,7 @@ func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bo
 	s.sorted, s.changing[shard] = nil, true
 	endTask := s.beginTaskLocked()
 	r.Close(true, func() {
-		s.shared.Runtime.Reach("destroy.record.before")
+		s.shared.Runtime.HitFailpoint("destroy.record.before")
 		s.recordEnd(shard, state, endTask)
 		s.node.notifyChange()
 	})
@@ -106,11 +106,11 @@ func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, d
 	s.shared.Logger.Info("replica stopped", "shard", shard, "state", state)
 	s.shared.Catalog.Update(func() {
 		s.shared.Runtime.Go(func() {
-			s.shared.Runtime.Reach("destroy.record.after")
+			s.shared.Runtime.HitFailpoint("destroy.record.after")
 			if record := s.shared.Catalog.Get(shard); isTombstone(record) {
 				s.removeDirectory(s.shared.Layout.Store(record.Directory))
 			}
-			s.shared.Runtime.Reach("destroy.delete.after")
+			s.shared.Runtime.HitFailpoint("destroy.delete.after")
 			s.mu.Lock()
 			delete(s.changing, shard)
 			s.mu.Unlock()
@@ -120,8 +120,8 @@ func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, d
 	s.abandonOrphanedChildren()
 }
 
-// removeDamaged forgets a damaged replica that its shard no longer needs.
-func (s *replicaSet) removeDamaged(shard ids.ShardID, state statepb.Catalog_State) {
+// removeCorruptReplica forgets a damaged replica that its shard no longer needs.
+func (s *replicaSet) removeCorruptReplica(shard ids.ShardID, state statepb.Catalog_State) {
 	s.mu.Lock()
 	if s.closed || s.changing[shard] || s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_DAMAGED {
 		s.mu.Unlock()

@@ -18,18 +18,18 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/directory"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/gateway"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/kv"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/raftlog"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/routing"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // drainTimeout bounds the wait for other nodes to take over leaderships.
@@ -44,12 +44,12 @@ type Network interface {
 
 // Options configures a Node.
 type Options struct {
-	FS        vfs.FS
-	Directory string
-	Runtime   env.Runtime
-	Logger    *slog.Logger
-	Network   Network
-	Witness   diskio.Witness
+	FS               vfs.FS
+	Directory        string
+	Runtime          env.Runtime
+	Logger           *slog.Logger
+	Network          Network
+	RollbackDetector diskio.RollbackDetector
 
 	Address, Machine, Zone string
 	// GetCPUUtilization returns the fraction of the process's cores in recent use.
@@ -76,7 +76,7 @@ type Node struct {
 	lock    io.Closer
 	shared  *replica.Shared
 	routes  *routing.Table
-	// diskEpoch is what the witness stores beside the log's position.
+	// diskEpoch is what the rollback detector stores beside the log's position.
 	diskEpoch atomic.Uint64
 	// preparedStores are open from Initialize or PrepareStores until Start.
 	preparedStores map[ids.ShardID]replica.Options
@@ -115,9 +115,9 @@ func Open(options Options) (_ *Node, err error) {
 	logOptions.Runtime = options.Runtime
 	logOptions.Logger = options.Logger
 	logOptions.OnFailure = options.OnFailure
-	logOptions.OnSynced = func(position raftlog.Position) { options.Witness.Store(n.diskEpoch.Load(), uint64(position)) }
-	// The witness is read first, because opening the log may sync it.
-	epoch, position, hasWitness := options.Witness.Load()
+	logOptions.OnSynced = func(position raftlog.Position) { options.RollbackDetector.Store(n.diskEpoch.Load(), uint64(position)) }
+	// The rollback detector is read first, because opening the log may sync it.
+	epoch, position, hasRollbackDetector := options.RollbackDetector.Load()
 	if n.shared.Log, err = raftlog.Open(logOptions); errors.Is(err, raftlog.ErrCorrupt) {
 		return nil, fmt.Errorf("%w; move the directory aside, start the node with an empty directory and --join, "+
 			"and keep the old one until its replicas have been rebuilt from their peers", err)
@@ -131,7 +131,7 @@ func Open(options Options) (_ *Node, err error) {
 		n.shared.Log.Close(func(error) {})
 		return nil, err
 	}
-	n.checkDisk(hasWitness && epoch == n.shared.Catalog.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()))
+	n.checkDisk(hasRollbackDetector && epoch == n.shared.Catalog.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()))
 
 	storageOptions := options.Storage
 	storageOptions.FS, storageOptions.Runtime, storageOptions.Logger = options.FS, options.Runtime, options.Logger

@@ -4,10 +4,10 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/split"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 // removeOrphans deletes every directory that neither the catalog nor a running

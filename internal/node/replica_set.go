@@ -9,10 +9,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 const (
@@ -149,7 +149,7 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 			Term: uint64(log.HardState().Term), LastTerm: uint64(log.LastEntry().Term), LastIndex: uint64(log.LastEntry().Index),
 		}
 	case message.RecoveryReply != nil:
-		s.releaseDamagedLog(shard, message.RecoveryReply)
+		s.releaseCorruptReplicaLog(shard, message.RecoveryReply)
 		return nil
 	case message.Raft == nil:
 		return nil

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 var errCannotCreate = errors.New("the node cannot create the replica now")
@@ -104,7 +104,7 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 		return
 	}
 	installation := &replica.Installation{From: from, Offer: offer, Name: name, Store: store, State: state}
-	s.shared.Runtime.Reach("snapshot.install.before")
+	s.shared.Runtime.HitFailpoint("snapshot.install.before")
 	if r := s.get(shard); r != nil && r.ID() == id {
 		r.Install(installation, finish)
 	} else if !s.create(installation, id, func() { finish(nil) }) {
@@ -126,7 +126,7 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	s.changing[shard] = true
 	previous := s.shared.Catalog.Get(shard)
 	onDurable := func() {
-		s.shared.Runtime.Reach("snapshot.install.after")
+		s.shared.Runtime.HitFailpoint("snapshot.install.after")
 		if previous.GetState() == statepb.Catalog_STATE_DAMAGED {
 			s.RemoveDirectory(s.shared.Layout.Store(previous.Directory))
 		}

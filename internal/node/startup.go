@@ -9,18 +9,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/directory"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/gateway"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/peers"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/snapshot"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/peers"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 // maxParallelStores are created or opened at a time, because each waits for a series of fsyncs.
@@ -135,7 +135,7 @@ func (n *Node) openStores() (opened []replica.Options, _ error) {
 		switch {
 		case err == nil:
 			opened = append(opened, options)
-		case !isDamage(err) || len(record.Shard.Replicas) == 1:
+		case !isCorruption(err) || len(record.Shard.Replicas) == 1:
 			return opened, fmt.Errorf("open store of shard %d: %w", shard, err)
 		default:
 			n.options.Logger.Error("store is corrupt; waiting for a snapshot", "shard", shard, "error", err)
@@ -148,7 +148,9 @@ func (n *Node) openStores() (opened []replica.Options, _ error) {
 
 var errStoreMismatch = errors.New("the store does not fit the log")
 
-func isDamage(err error) bool { return storage.IsCorruption(err) || errors.Is(err, errStoreMismatch) }
+func isCorruption(err error) bool {
+	return storage.IsCorruption(err) || errors.Is(err, errStoreMismatch)
+}
 
 func (n *Node) openStore(shard ids.ShardID, record *statepb.Catalog) (options replica.Options, err error) {
 	if options = n.preparedStores[shard]; options.Store != nil {

@@ -4,11 +4,11 @@ import (
 	"fmt"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/raftlog"
-	"github.com/finchline/splitkv/internal/replica"
-	"github.com/finchline/splitkv/internal/split"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // Stats is a reading of a node's gauges and cumulative counters.

@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // PostIO runs task on the store's I/O queue, where the durable state does not
@@ -56,8 +56,8 @@ func (s *Store) WriteCheckpoint(directory string, spans []keys.Span) error {
 		included = append(included, pebble.CheckpointSpan(stateSpan))
 	}
 	return s.withDB(func() error {
-		s.engine.options.Runtime.Reach("checkpoint.before")
-		defer s.engine.options.Runtime.Reach("checkpoint.after")
+		s.engine.options.Runtime.HitFailpoint("checkpoint.before")
+		defer s.engine.options.Runtime.HitFailpoint("checkpoint.after")
 		return s.db.Checkpoint(directory, pebble.WithRestrictToSpans(included))
 	})
 }
@@ -83,8 +83,8 @@ func (s *Store) openExcisedCheckpoint(directory string, spans []keys.Span) (*Sto
 		return nil, err
 	}
 	return s.engine.openStore(directory, openMode{pauseCompactions: true}, func(child *Store) error {
-		s.engine.options.Runtime.Reach("excise.before")
-		defer s.engine.options.Runtime.Reach("excise.after")
+		s.engine.options.Runtime.HitFailpoint("excise.before")
+		defer s.engine.options.Runtime.HitFailpoint("excise.after")
 		// A file that crosses a bound of spans still has rows outside them.
 		readErrorCount := s.engine.fs.readErrorCount.Load()
 		for _, gap := range complementSpans(spans) {

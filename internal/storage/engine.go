@@ -14,10 +14,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/memtable"
-	"github.com/finchline/splitkv/internal/rowcache"
-	"github.com/finchline/splitkv/internal/tableindex"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 // Options configures an Engine. A zero size selects a default for a node with

@@ -27,8 +27,8 @@ func newTableError(path string, err error) error {
 	return fmt.Errorf("%w: %w", errCorruption, &fs.PathError{Op: "read", Path: path, Err: err})
 }
 
-// FindDamagedFile returns the path of the file that a corruption error names, or "".
-func FindDamagedFile(err error) string {
+// FindCorruptFile returns the path of the file that a corruption error names, or "".
+func FindCorruptFile(err error) string {
 	if info := pebble.ExtractDataCorruptionInfo(err); info != nil {
 		return info.Path
 	}

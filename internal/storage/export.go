@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/memtable"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
 // unflushedPrefix starts the names of the table files that hold an Export's memory tables.

@@ -9,9 +9,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/rowcache"
-	"github.com/finchline/splitkv/internal/tableindex"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 // fileSet is the content of Pebble between two ingestions. Compactions change

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/rowcache"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/rowcache"
 )
 
 const (
@@ -98,15 +98,15 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 	if s.observer != nil {
 		s.observer.BeforeIngest(flush)
 	}
-	crashPoint := "flush.ingest"
+	failpoint := "flush.ingest"
 	if tables.isInherited {
-		crashPoint = "child.first-flush"
+		failpoint = "child.first-flush"
 	}
-	s.engine.options.Runtime.Reach(crashPoint + ".before")
+	s.engine.options.Runtime.HitFailpoint(failpoint + ".before")
 	if err := s.ingest(paths); err != nil {
 		return err
 	}
-	s.engine.options.Runtime.Reach(crashPoint + ".after")
+	s.engine.options.Runtime.HitFailpoint(failpoint + ".after")
 	s.updateDiskStats()
 	s.raiseDemand(func(d *compactionDemand) {
 		for _, table := range flush.RowTables {

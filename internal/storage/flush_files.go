@@ -5,8 +5,8 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/memtable"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
 // A compaction takes every file that overlaps its inputs, transitively. Files

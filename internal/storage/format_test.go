@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/finchline/splitkv/internal/memtable"
-	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
 func FuzzRangeEffects(f *testing.F) {

@@ -3,10 +3,10 @@ package storage
 import (
 	"time"
 
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/memtable"
-	"github.com/finchline/splitkv/internal/rowcache"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/rowcache"
 )
 
 // firstFlushDelay, with as much jitter, keeps the children's first flushes out

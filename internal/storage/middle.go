@@ -7,7 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 const (

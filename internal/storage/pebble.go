@@ -9,8 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/tableindex"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/memtable"
-	"github.com/finchline/splitkv/internal/rowcache"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/rowcache"
 )
 
 // Snapshot is the state of a store at one mark. One task at a time may use it.

@@ -9,13 +9,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/keys"
-	"github.com/finchline/splitkv/internal/memtable"
-	"github.com/finchline/splitkv/internal/prefetch"
-	"github.com/finchline/splitkv/internal/rowcache"
-	"github.com/finchline/splitkv/internal/tableindex"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
+	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 // maxPrefetchedEffectBytes fit in a core's cache.

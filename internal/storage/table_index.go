@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/finchline/splitkv/internal/tableindex"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 // minPreloadedTables is the size of a large store's files, in multiples of Options.TableBytes.

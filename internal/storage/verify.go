@@ -11,7 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // VerifyFile checks a table's blocks that a store with the rows in spans can

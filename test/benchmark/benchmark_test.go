@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/finchline/splitkv/internal/bench"
-	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 

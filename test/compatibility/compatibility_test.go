@@ -12,13 +12,13 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/env"
-	"github.com/finchline/splitkv/internal/gateway"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -103,7 +103,7 @@ func startNodeAt(t *testing.T, directory string, now time.Time) *node.Node {
 	t.Cleanup(system.Close)
 	opened, err := node.Open(node.Options{
 		FS: vfs.Default, Directory: directory, Runtime: stoppedClock{system, ids.Timestamp(now.UnixMicro())},
-		Logger: slog.New(slog.DiscardHandler), Network: noNetwork{}, Witness: &diskio.MemoryWitness{},
+		Logger: slog.New(slog.DiscardHandler), Network: noNetwork{}, RollbackDetector: &diskio.MemoryRollbackDetector{},
 		GetCPUUtilization:  func() float64 { return 0 },
 		GetRunQueueDelay:   func() time.Duration { return 0 },
 		GetDiskUtilization: func() float64 { return 0 },

@@ -20,9 +20,9 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/adminclient"
-	"github.com/finchline/splitkv/internal/localcluster"
-	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 

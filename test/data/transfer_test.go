@@ -20,10 +20,10 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/adminclient"
-	"github.com/finchline/splitkv/internal/backup"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/tools/backup"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 

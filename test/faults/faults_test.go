@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -65,7 +65,7 @@ func (a *audit) restart(index int) {
 }
 
 func (a *audit) reboot(index int) {
-	require.NoError(a.t, a.cluster.RemoveWitness(index))
+	require.NoError(a.t, a.cluster.RemoveRollbackDetector(index))
 	a.restart(index)
 }
 
@@ -81,7 +81,7 @@ func (a *audit) killAll(int) { a.forEachNode(a.cluster.Kill) }
 
 func (a *audit) restartAll(isReboot bool) {
 	if isReboot {
-		a.forEachNode(a.cluster.RemoveWitness)
+		a.forEachNode(a.cluster.RemoveRollbackDetector)
 	}
 	a.forEachNode(func(index int) error { return a.cluster.Restart(harness.NewContext(a.t), index) })
 }
@@ -108,7 +108,7 @@ func (a *audit) copyDisk(index int) {
 	a.restart(index)
 }
 
-// restoreDisk starts the node on the copy, with a witness that contradicts it or with none.
+// restoreDisk starts the node on the copy, with a rollback detector that contradicts it or with none.
 func (a *audit) restoreDisk(index int) {
 	require.NoError(a.t, os.RemoveAll(a.cluster.NodeDirectory(index)))
 	require.NoError(a.t, os.Rename(a.getDiskCopyPath(index), a.cluster.NodeDirectory(index)))

@@ -15,7 +15,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/rpc"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/test/harness"
 )
 

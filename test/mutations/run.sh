@@ -3,8 +3,14 @@
 # seeds one bug, and its "Test:" line names the test that must catch it. The
 # script applies the patches one at a time to a temporary copy of the tree.
 #
-# Usage: test/mutations/run.sh [PATCH...]
+# Usage: test/mutations/run.sh [--compile-only] [PATCH...]
 set -euo pipefail
+
+is_compile_only=false
+if [[ ${1-} == --compile-only ]]; then
+	is_compile_only=true
+	shift
+fi
 
 root=$(cd "$(dirname "$0")/../.." && pwd)
 if (($# == 0)); then
@@ -21,6 +27,16 @@ get_test_name() { sed -n 's/^Test: //p' "$1"; }
 build_tests() { go -C "$copy" test -trimpath -vet=off -c -o simulation.test ./test/simulation; }
 
 run_tests() { "$copy/simulation.test" -test.timeout 5m -test.run "^($1)\$" >"$output" 2>&1; }
+
+if $is_compile_only; then
+	for patch in "$@"; do
+		echo "compiling $(basename "$patch" .patch)"
+		git -C "$copy" apply <"$patch"
+		go -C "$copy" build -trimpath ./test/simulation
+		git -C "$copy" apply --reverse <"$patch"
+	done
+	exit
+fi
 
 build_tests
 if ! run_tests "$(for patch in "$@"; do get_test_name "$patch"; done | paste -sd '|')"; then

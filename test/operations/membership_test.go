@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -102,7 +102,7 @@ func TestConfirmDiskEndsWaitForLostVoter(t *testing.T) {
 	seats := cluster.loadSeats(100)
 	for index := range cluster.Endpoints() {
 		require.NoError(t, cluster.Kill(index))
-		require.NoError(t, cluster.RemoveWitness(index))
+		require.NoError(t, cluster.RemoveRollbackDetector(index))
 	}
 	remainingIndexes := []int{0, 1}
 	for _, index := range remainingIndexes {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/localcluster"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -48,7 +48,7 @@ func TestEveryShardServesAfterAllNodesAreKilled(t *testing.T) {
 		for index := range options.NodeCount {
 			require.NoError(t, cluster.Kill(index))
 			if isReboot {
-				require.NoError(t, cluster.RemoveWitness(index))
+				require.NoError(t, cluster.RemoveRollbackDetector(index))
 			}
 		}
 		start := time.Now()

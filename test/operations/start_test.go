@@ -15,9 +15,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/localcluster"
-	"github.com/finchline/splitkv/internal/security"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
@@ -45,10 +45,10 @@ func stopGracefully(t *testing.T, command *exec.Cmd) {
 	require.NoError(t, command.Wait())
 }
 
-// newNodeDirectory returns a data directory whose witness is deleted with it.
+// newNodeDirectory returns a data directory whose rollback detector is deleted with it.
 func newNodeDirectory(t *testing.T, parent, name string) string {
 	directory := filepath.Join(parent, name)
-	t.Cleanup(func() { _ = os.Remove(diskio.DefaultWitnessPath(directory)) })
+	t.Cleanup(func() { _ = os.Remove(diskio.DefaultRollbackDetectorPath(directory)) })
 	return directory
 }
 

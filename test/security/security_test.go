@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/finchline/splitkv/internal/localcluster"
-	"github.com/finchline/splitkv/internal/security"
+	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 

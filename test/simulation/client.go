@@ -6,10 +6,10 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/gateway"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/retry"
+	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
 const (

@@ -11,18 +11,18 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/directory"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 const (
 	clusterID = "simulation"
 	// waitTimeout is how long WaitUntil gives the cluster.
 	waitTimeout = 2 * time.Minute
-	// syncPointPrefix, followed by a path, names the crash point before each sync.
+	// syncPointPrefix, followed by a path, names the failpoint before each sync.
 	syncPointPrefix = "sync:"
 )
 
@@ -74,7 +74,7 @@ type Cluster struct {
 type trigger struct {
 	machine *Machine // nil means any
 	prefix  string
-	action  func(m *Machine, crashPoint string)
+	action  func(m *Machine, failpoint string)
 }
 
 // NewCluster initializes a cluster and runs it until every shard serves.
@@ -104,7 +104,7 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 
 // AddMachine adds a machine with an empty disk. Its Start joins the cluster.
 func (c *Cluster) AddMachine() *Machine {
-	m := &Machine{Name: fmt.Sprint("m", len(c.Machines)+1), Disk: sim.NewDisk(), cluster: c, witness: &diskio.MemoryWitness{}}
+	m := &Machine{Name: fmt.Sprint("m", len(c.Machines)+1), Disk: sim.NewDisk(), cluster: c, detector: &diskio.MemoryRollbackDetector{}}
 	c.Machines = append(c.Machines, m)
 	return m
 }
@@ -210,19 +210,19 @@ func (c *Cluster) waitForSuccess(description string, attempt func() error) {
 	}
 }
 
-// OnReach runs action once, inside the next task of m (of any machine if m is
-// nil) that reaches a crash point with the given prefix. The crash points are
-// those of env.Runtime.Reach, and "sync:" with a path before each sync.
-func (c *Cluster) OnReach(m *Machine, prefix string, action func(*Machine)) {
+// OnFailpoint runs action once, inside the next task of m (of any machine if m is
+// nil) that reaches a failpoint with the given prefix. The failpoints are
+// those of env.Runtime.HitFailpoint, and "sync:" with a path before each sync.
+func (c *Cluster) OnFailpoint(m *Machine, prefix string, action func(*Machine)) {
 	var cancel func()
-	cancel = c.OnEachReach(m, prefix, func(m *Machine, _ string) {
+	cancel = c.OnEachFailpoint(m, prefix, func(m *Machine, _ string) {
 		cancel()
 		action(m)
 	})
 }
 
-// OnEachReach is like OnReach, but repeats until cancel is called.
-func (c *Cluster) OnEachReach(m *Machine, prefix string, action func(m *Machine, crashPoint string)) (cancel func()) {
+// OnEachFailpoint is like OnFailpoint, but repeats until cancel is called.
+func (c *Cluster) OnEachFailpoint(m *Machine, prefix string, action func(m *Machine, failpoint string)) (cancel func()) {
 	added := &trigger{m, prefix, action}
 	c.triggers = append(c.triggers, added)
 	return func() {
@@ -230,10 +230,10 @@ func (c *Cluster) OnEachReach(m *Machine, prefix string, action func(m *Machine,
 	}
 }
 
-func (c *Cluster) runTriggers(m *Machine, crashPoint string) {
+func (c *Cluster) runTriggers(m *Machine, failpoint string) {
 	for _, t := range c.triggers {
-		if (t.machine == nil || t.machine == m) && strings.HasPrefix(crashPoint, t.prefix) {
-			t.action(m, crashPoint)
+		if (t.machine == nil || t.machine == m) && strings.HasPrefix(failpoint, t.prefix) {
+			t.action(m, failpoint)
 		}
 	}
 }

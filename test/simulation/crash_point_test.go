@@ -11,7 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 const (
@@ -26,8 +26,8 @@ type splitRun struct {
 	isLeader bool
 }
 
-// run calls onReach at each crash point of the chosen replica during the split.
-func (r splitRun) run(t *testing.T, onReach func(m *Machine, crashPoint string)) *Cluster {
+// run calls onFailpoint at each failpoint of the chosen replica during the split.
+func (r splitRun) run(t *testing.T, onFailpoint func(m *Machine, failpoint string)) *Cluster {
 	c := NewCluster(t, Options{Seed: *firstSeed, Log: getLogWriter(), Configure: func(options *node.Options) {
 		options.Storage.TableBytes = 2 << 10
 	}})
@@ -37,9 +37,9 @@ func (r splitRun) run(t *testing.T, onReach func(m *Machine, crashPoint string))
 	if !r.isLeader {
 		target = c.ListFollowers(splitKey)[0]
 	}
-	cancel := c.OnEachReach(target, "", func(m *Machine, crashPoint string) {
-		if !strings.HasPrefix(crashPoint, syncPointPrefix) {
-			onReach(m, crashPoint)
+	cancel := c.OnEachFailpoint(target, "", func(m *Machine, failpoint string) {
+		if !strings.HasPrefix(failpoint, syncPointPrefix) {
+			onFailpoint(m, failpoint)
 		}
 	})
 	command := c.NewSplitCommand(splitKey, r.cut)
@@ -69,21 +69,21 @@ func TestCrashAtEachStepOfSplit(t *testing.T) {
 	for _, cut := range []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY} {
 		for _, isLeader := range []bool{true, false} {
 			r := splitRun{cut, isLeader}
-			var crashPoints []string
+			var failpoints []string
 			counts := map[string]int{}
-			r.run(t, func(_ *Machine, crashPoint string) {
-				if counts[crashPoint]++; counts[crashPoint] == 1 {
-					crashPoints = append(crashPoints, crashPoint)
+			r.run(t, func(_ *Machine, failpoint string) {
+				if counts[failpoint]++; counts[failpoint] == 1 {
+					failpoints = append(failpoints, failpoint)
 				}
 			})
-			require.Subset(t, crashPoints, []string{"checkpoint.before", "run.link.after", "child.first-flush.after"})
-			for _, crashPoint := range crashPoints {
-				runParallel(t, fmt.Sprintf("%v/leader=%t/%s", cut, isLeader, crashPoint), func(t *testing.T) {
-					r.crashAt(t, crashPoint, 1)
+			require.Subset(t, failpoints, []string{"checkpoint.before", "run.link.after", "child.first-flush.after"})
+			for _, failpoint := range failpoints {
+				runParallel(t, fmt.Sprintf("%v/leader=%t/%s", cut, isLeader, failpoint), func(t *testing.T) {
+					r.crashAt(t, failpoint, 1)
 				})
-				if last := counts[crashPoint]; last > 1 {
-					runParallel(t, fmt.Sprintf("%v/leader=%t/%s/last", cut, isLeader, crashPoint), func(t *testing.T) {
-						r.crashAt(t, crashPoint, last)
+				if last := counts[failpoint]; last > 1 {
+					runParallel(t, fmt.Sprintf("%v/leader=%t/%s/last", cut, isLeader, failpoint), func(t *testing.T) {
+						r.crashAt(t, failpoint, last)
 					})
 				}
 			}
@@ -92,8 +92,8 @@ func TestCrashAtEachStepOfSplit(t *testing.T) {
 }
 
 func (r splitRun) crashAt(t *testing.T, target string, occurrence int) {
-	c := r.run(t, func(m *Machine, crashPoint string) {
-		if crashPoint != target {
+	c := r.run(t, func(m *Machine, failpoint string) {
+		if failpoint != target {
 			return
 		}
 		if occurrence--; occurrence == 0 {
@@ -101,7 +101,7 @@ func (r splitRun) crashAt(t *testing.T, target string, occurrence int) {
 			m.cluster.After(maxWritePause+time.Second, m.Start)
 		}
 	})
-	require.LessOrEqual(t, occurrence, 0, "the crash point was not reached")
+	require.LessOrEqual(t, occurrence, 0, "the failpoint was not reached")
 	c.RunFor(maxWritePause)
 	pause, slowest := c.History.MeasureWritePause()
 	t.Logf("longest write: %v", pause)

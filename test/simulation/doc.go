@@ -9,7 +9,7 @@
 //
 //	c := NewCluster(t, Options{Seed: 1})
 //	c.StartWorkload()
-//	c.OnReach(nil, "child.first-flush.before", func(m *Machine) { m.LosePower(false) })
+//	c.OnFailpoint(nil, "child.first-flush.before", func(m *Machine) { m.LosePower(false) })
 //	c.Split("p08#", pb.Cut_CUT_LINK)
 //	c.RunFor(time.Second)
 //	c.Check()

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 const (
@@ -32,13 +32,13 @@ func (c *Cluster) listTransientFaults() []fault {
 		}
 		return m.Start
 	}
-	// crashAt crashes whichever machine next reaches a crash point with one of the prefixes.
+	// crashAt crashes whichever machine next reaches a failpoint with one of the prefixes.
 	crashAt := func(prefixes ...string) fault {
 		return func(*Machine) (undo func()) {
 			skipCount := c.Rand().IntN(6)
-			return c.OnEachReach(nil, drawElement(c, prefixes), func(m *Machine, crashPoint string) {
+			return c.OnEachFailpoint(nil, drawElement(c, prefixes), func(m *Machine, failpoint string) {
 				if skipCount--; skipCount == -1 {
-					c.Logf("%s: crash at %s", m.Name, crashPoint)
+					c.Logf("%s: crash at %s", m.Name, failpoint)
 					c.After(c.drawFaultDuration(), crash(m))
 				}
 			})
@@ -161,8 +161,8 @@ func (c *Cluster) startTransientFaults(maxInterval time.Duration) {
 
 	// A split takes only milliseconds, so faults are also aimed at its steps.
 	probability := c.Rand().Float64() / 5
-	for _, crashPoint := range []string{"begin.apply.before", "cutover.record.before", "snapshot.install.before"} {
-		c.OnEachReach(nil, crashPoint, func(m *Machine, _ string) {
+	for _, failpoint := range []string{"begin.apply.before", "cutover.record.before", "snapshot.install.before"} {
+		c.OnEachFailpoint(nil, failpoint, func(m *Machine, _ string) {
 			if c.drawChance(probability) {
 				c.After(c.DrawDuration(0, 200*time.Millisecond>>c.Rand().IntN(10)), func() {
 					if !c.isHealed {

@@ -7,11 +7,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 // incarnation is one process of a machine.
@@ -156,13 +156,13 @@ func (i *incarnation) exitIfManifest(path string, err error) bool {
 }
 
 // reach gives each durable step its latency, during which other tasks run.
-func (i *incarnation) reach(crashPoint string) {
+func (i *incarnation) reach(failpoint string) {
 	m, c := i.machine, i.machine.cluster
 	if i.isDead {
 		return
 	}
-	c.runTriggers(m, crashPoint)
-	isStalled := func(prefix *string) bool { return !i.isDead && strings.HasPrefix(crashPoint, *prefix) }
+	c.runTriggers(m, failpoint)
+	isStalled := func(prefix *string) bool { return !i.isDead && strings.HasPrefix(failpoint, *prefix) }
 	for isInTask := true; isInTask && slices.ContainsFunc(m.stalls, isStalled); {
 		isInTask = i.process.Sleep(5 * time.Millisecond)
 	}

@@ -13,7 +13,7 @@ import (
 	"github.com/anishathalye/porcupine"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // partitionState is the sequential specification of one partition, without markers.

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/raftlog"
-	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 const (
@@ -39,10 +39,10 @@ type Machine struct {
 
 	cluster     *Cluster
 	running     *incarnation // nil while the machine is down
-	witness     *diskio.MemoryWitness
+	detector    *diskio.MemoryRollbackDetector
 	clockOffset time.Duration
 	isPowerOff  bool
-	stalls      []*string // prefixes of crash points
+	stalls      []*string // prefixes of failpoints
 	// syncsUntilFailure, if positive, counts down to a failed sync.
 	syncsUntilFailure int
 	isLogCorrupt      bool
@@ -76,12 +76,12 @@ func (m *Machine) openNode() *incarnation {
 	c.Logf("%s: start", m.Name)
 	i := &incarnation{machine: m, process: c.NewProcess(m.Name), disk: m.Disk, mayFail: m.isDiskFull}
 	m.running, m.isPowerOff = i, false
-	i.process.ClockOffset, i.process.OnReach = m.clockOffset, i.reach
+	i.process.ClockOffset, i.process.OnFailpoint = m.clockOffset, i.reach
 	i.process.MaxTaskDelay = cmp.Or(c.options.MaxTaskDelay, i.process.MaxTaskDelay)
 	m.Disk.OnSync, m.Disk.OnFull = i.beforeSync, func(path string) { i.exitIfManifest(path, syscall.ENOSPC) }
 
 	options := c.newNodeOptions(m)
-	options.FS, options.Runtime, options.Witness = m.Disk, i.process, m.witness
+	options.FS, options.Runtime, options.RollbackDetector = m.Disk, i.process, m.detector
 	options.Network, options.OnFailure = i, i.fail
 	var err error
 	if i.node, err = node.Open(options); errors.Is(err, raftlog.ErrCorrupt) && m.isLogCorrupt {
@@ -105,23 +105,23 @@ func (m *Machine) Call(action func(*node.Node)) {
 	}
 }
 
-// Kill is SIGKILL: unsynced writes and the witness survive, and peers see their connections close.
+// Kill is SIGKILL: unsynced writes and the rollback detector survive, and peers see their connections close.
 func (m *Machine) Kill() {
 	if i := m.running; i != nil {
 		m.cluster.Logf("%s: kill", m.Name)
-		m.running, m.Disk, m.witness = nil, m.Disk.Clone(), cloneWitness(m.witness)
+		m.running, m.Disk, m.detector = nil, m.Disk.Clone(), cloneRollbackDetector(m.detector)
 		i.shutDown()
 		m.cluster.Network.breakConnections(m)
 	}
 }
 
 // LosePower drops unsynced writes, and peers are not told. A real reboot also
-// clears the witness; keepWitness is for a disk that loses its cache alone.
-func (m *Machine) LosePower(keepWitness bool) {
-	m.cluster.Logf("%s: power loss, keepWitness=%t", m.Name, keepWitness)
-	m.Disk, m.witness, m.isPowerOff = m.Disk.CloneAfterPowerLoss(m.cluster.Rand()), cloneWitness(m.witness), true
-	if !keepWitness {
-		m.witness = &diskio.MemoryWitness{}
+// clears the rollback detector; keepRollbackDetector is for a disk that loses its cache alone.
+func (m *Machine) LosePower(keepRollbackDetector bool) {
+	m.cluster.Logf("%s: power loss, keepRollbackDetector=%t", m.Name, keepRollbackDetector)
+	m.Disk, m.detector, m.isPowerOff = m.Disk.CloneAfterPowerLoss(m.cluster.Rand()), cloneRollbackDetector(m.detector), true
+	if !keepRollbackDetector {
+		m.detector = &diskio.MemoryRollbackDetector{}
 	}
 	if i := m.running; i != nil {
 		m.running = nil
@@ -152,9 +152,9 @@ func (m *Machine) WipeDisk() {
 	m.ID, m.cluster.hasLostStore = 0, true
 }
 
-func cloneWitness(witness *diskio.MemoryWitness) *diskio.MemoryWitness {
-	clone := &diskio.MemoryWitness{}
-	if epoch, position, ok := witness.Load(); ok {
+func cloneRollbackDetector(detector *diskio.MemoryRollbackDetector) *diskio.MemoryRollbackDetector {
+	clone := &diskio.MemoryRollbackDetector{}
+	if epoch, position, ok := detector.Load(); ok {
 		clone.Store(epoch, position)
 	}
 	return clone
@@ -189,7 +189,7 @@ func (m *Machine) SetClockOffset(offset time.Duration) {
 	}
 }
 
-// Stall blocks each task that reaches a crash point with the given prefix,
+// Stall blocks each task that reaches a failpoint with the given prefix,
 // until release is called. "raftlog." stalls the log, and "" the whole disk.
 func (m *Machine) Stall(prefix string) (release func()) {
 	m.cluster.Logf("%s: stall at %q", m.Name, prefix)

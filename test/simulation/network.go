@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 const (

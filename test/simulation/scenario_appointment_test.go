@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // sendToBothChildren sends a write to each child, and allows time for their proposals.
@@ -39,23 +39,23 @@ func TestAppointedLeaderProposesBeforeAnyFollowerAnswers(t *testing.T) {
 }
 
 func TestAppointedLeaderNeverLeadsItsTermTwice(t *testing.T) {
-	runScenarios(t, map[string]bool{"witness kept": true, "rebooted": false}, func(s *scenario, keepWitness bool) {
+	runScenarios(t, map[string]bool{"detector kept": true, "rebooted": false}, func(s *scenario, keepRollbackDetector bool) {
 		s.keepParent()
 		split, release := s.prepareSplit()
 		term := s.FindRoute(splitKey).Term
 		// The leader's child sends entries while its own creation is not durable.
 		var releaseLog func()
-		s.OnReach(s.leader, "cutover.record.before", func(m *Machine) { releaseLog = m.Stall("raftlog.before-sync") })
+		s.OnFailpoint(s.leader, "cutover.record.before", func(m *Machine) { releaseLog = m.Stall("raftlog.before-sync") })
 		release()
 		appends := matchChildren(split).from(s.leader).ofType(raftpb.MsgApp, raftpb.MsgHeartbeat).ofTerm(term)
 		s.waitForPacket("the appointed leader appends", appends)
 		s.sendToBothChildren(s.leader)
-		s.leader.LosePower(keepWitness)
+		s.leader.LosePower(keepRollbackDetector)
 		releaseLog()
 
 		s.forgetPackets()
 		s.leader.Start()
-		s.waitForReach(s.leader, "cutover.record.after")
+		s.waitForFailpoint(s.leader, "cutover.record.after")
 		s.sendToBothChildren(s.leader)
 		s.waitForChildren(split)
 		s.Nil(s.findPacket(appends))
@@ -70,14 +70,14 @@ func TestRestoredDiskDeclinesAppointment(t *testing.T) {
 		release()
 		s.waitForChildren(split)
 		s.sendToBothChildren(s.leader)
-		s.waitForReach(s.leader, "cutover.record.after")
+		s.waitForFailpoint(s.leader, "cutover.record.after")
 
 		// The restored log lacks the commit entry, as if the replica had never applied it.
 		s.leader.Kill()
 		s.leader.RestoreDisk(backup)
 		s.forgetPackets()
 		s.leader.Start()
-		s.WaitUntil("the cutover is replayed", func() bool { return s.reachCounts[s.leader]["cutover.record.after"] == 2 })
+		s.WaitUntil("the cutover is replayed", func() bool { return s.failpointCounts[s.leader]["cutover.record.after"] == 2 })
 		s.RunFor(time.Second)
 		s.Nil(s.findPacket(matchChildren(split).from(s.leader).ofType(raftpb.MsgApp, raftpb.MsgHeartbeat).ofTerm(term)))
 	})

@@ -129,7 +129,7 @@ func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
 		release()
 		s.RunFor(1500 * time.Millisecond)
 		isStopped = true
-		s.NotZero(s.reachCounts[s.leader]["cutover.record.after"])
+		s.NotZero(s.failpointCounts[s.leader]["cutover.record.after"])
 		s.waitForChildren(split)
 		s.RunFor(maxWritePause)
 		s.requireWritePause(maxWritePause)

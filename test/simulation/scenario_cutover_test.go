@@ -9,9 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 func TestLeaderKilledAtEachHandoverStepLeavesOneOwner(t *testing.T) {
@@ -29,8 +29,8 @@ func TestLeaderKilledAtEachHandoverStepLeavesOneOwner(t *testing.T) {
 			s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
 				return p.Message.Replica.GetRaft().GetCommit() >= index
 			}))
-			s.waitForReach(s.leader, "cutover.record.after")
-			s.Zero(s.reachCounts[s.follower]["cutover.record.before"])
+			s.waitForFailpoint(s.leader, "cutover.record.after")
+			s.Zero(s.failpointCounts[s.follower]["cutover.record.before"])
 		},
 		"child campaigns": func(s *scenario, split *pb.Split) {
 			defer s.silenceAppointedLeaders(split).Release()
@@ -39,7 +39,7 @@ func TestLeaderKilledAtEachHandoverStepLeavesOneOwner(t *testing.T) {
 		"child replicates": func(s *scenario, split *pb.Split) {
 			s.waitForPacket("a child appends", matchChildren(split).and(hasEntries))
 		},
-		"parent retires": func(s *scenario, _ *pb.Split) { s.waitForReach(s.leader, "destroy.record.after") },
+		"parent retires": func(s *scenario, _ *pb.Split) { s.waitForFailpoint(s.leader, "destroy.record.after") },
 	}
 	runScenarios(t, steps, func(s *scenario, reachStep func(*scenario, *pb.Split)) {
 		s.StartWorkload()
@@ -116,7 +116,7 @@ func TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart(t *testing.T) {
 		resume := s.suspendBeforeCutover(s.follower, release)
 		s.Network.Drop(matchChildren(split).to(s.other))
 		s.Network.Drop(matchChildren(split).from(s.other))
-		s.waitForReach(s.leader, "cutover.record.after")
+		s.waitForFailpoint(s.leader, "cutover.record.after")
 		s.Network.Drop(matchChildren(split).ofTerm(term))
 		// An appointed leader requests no vote, so this makes the replica campaign in a later term.
 		s.injectMessage(s.other, s.leader, split.LeftId, &peerpb.Raft{Type: int32(raftpb.MsgTimeoutNow), Term: term + 1})
@@ -130,28 +130,28 @@ func TestEarlyVoteRequestIsParkedAndVoteSurvivesRestart(t *testing.T) {
 		s.Equal(request.Raft.Term, vote.Term)
 
 		// The restart replays the cutover, which must not reset the vote.
-		s.waitForReach(s.follower, "cutover.record.after")
+		s.waitForFailpoint(s.follower, "cutover.record.after")
 		s.follower.Kill()
 		s.Equal(statepb.Catalog_STATE_PENDING, s.readCatalogState(s.follower, request.ShardId))
 		s.Network.Isolate(s.follower)
 		s.follower.Start()
-		s.WaitUntil("the cutover is replayed", func() bool { return s.reachCounts[s.follower]["cutover.record.after"] == 2 })
+		s.WaitUntil("the cutover is replayed", func() bool { return s.failpointCounts[s.follower]["cutover.record.after"] == 2 })
 		s.injectMessage(s.other, s.follower, request.ShardId, request.Raft)
 		s.True(isRejection(s.waitForPacket("the second request is answered", answers.to(s.other))))
 	})
 }
 
 func TestPowerLossOfAllMachinesAtEachCutoverStep(t *testing.T) {
-	crashPoints := nameVariants(
+	failpoints := nameVariants(
 		"cutover.record.before", "cutover.record.after", "child.first-flush.before", "child.first-flush.after",
 		"child.mark_active.before", "child.mark_active.after", "destroy.record.before",
 		"destroy.record.after", "destroy.delete.after",
 	)
-	runScenarios(t, crashPoints, func(s *scenario, crashPoint string) {
+	runScenarios(t, failpoints, func(s *scenario, failpoint string) {
 		s.StartWorkload()
 		split, release := s.prepareSplit()
 		release()
-		s.crashAt(nil, crashPoint, func(*Machine) { s.rebootAll() })
+		s.crashAt(nil, failpoint, func(*Machine) { s.rebootAll() })
 		for _, m := range s.Machines {
 			// One record freezes the parent and creates both children, with their logs.
 			hasCutOver, log := s.readCatalogState(m, s.parentID) != statepb.Catalog_STATE_ACTIVE, s.openLogCopy(m)
@@ -188,7 +188,7 @@ func TestCrashWhileHalfBuiltChildrenAreDeleted(t *testing.T) {
 		s.Equal(statepb.Catalog_STATE_PENDING, s.readCatalogState(s.follower, split.RightId))
 		s.follower.Start()
 		s.waitUntilHealthy()
-		s.Zero(s.reachCounts[s.follower]["snapshot.install.before"])
+		s.Zero(s.failpointCounts[s.follower]["snapshot.install.before"])
 	})
 }
 
@@ -273,7 +273,7 @@ func TestAbortByNewLeaderReplacesUncommittedCommitEntry(t *testing.T) {
 
 		commit.Release()
 		s.Network.Heal()
-		s.waitForReach(s.leader, "abort.apply.after")
+		s.waitForFailpoint(s.leader, "abort.apply.after")
 		s.transferLeader(s.parentID, s.leader)
 		s.executeOnce(s.leader, NewIncrement(rightKey))
 		s.Nil(s.findPacket(matchChildren(split)))

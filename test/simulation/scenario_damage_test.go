@@ -13,10 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 // removeStore kills m, and deletes its store of the shard but not its log.
@@ -125,7 +125,7 @@ func TestDamageOutsideRangeOfLinkCutChildStopsNoReplica(t *testing.T) {
 		for _, m := range []*Machine{s.follower, s.other, s.leader} {
 			s.corruptMarker(m, s.listStores(m, split.RightId)[0], leftMarker)
 			s.NotEmpty(s.runChecksum(m, split.LeftId))
-			s.waitForReach(m, "snapshot.install.after")
+			s.waitForFailpoint(m, "snapshot.install.after")
 			s.waitUntilHealthy()
 			s.Empty(s.runChecksum(m, split.RightId))
 			s.Equal(1, s.countSnapshots(m))
@@ -158,7 +158,7 @@ func TestLeaderCreditsOnlyIndexOfFrozenParentsSnapshot(t *testing.T) {
 		s.Network.Drop(matchChildren(split).to(s.other))
 		s.forgetPackets()
 		s.other.Start()
-		s.waitForReach(s.other, "cutover.record.after")
+		s.waitForFailpoint(s.other, "cutover.record.after")
 		s.Nil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgVote)), "the leader had to reset a match index")
 	})
 }
@@ -177,8 +177,8 @@ func TestSnapshotOfRestartedFrozenParentPrecedesCutover(t *testing.T) {
 		}
 		s.Network.Drop(matchChildren(split).to(s.other))
 		s.startAll()
-		s.waitForReach(s.other, "snapshot.install.after")
-		s.waitForReach(s.other, "cutover.record.after")
+		s.waitForFailpoint(s.other, "snapshot.install.after")
+		s.waitForFailpoint(s.other, "cutover.record.after")
 	}, withNodeOptions(func(options *node.Options) { options.GetDiskUtilization = func() float64 { return 1 } }))
 }
 
@@ -264,7 +264,7 @@ func TestLearnerThatMissedItsRemovalAndSplitIsDestroyed(t *testing.T) {
 			return p.To == s.spare && s.countSnapshots(s.spare) > 0 && (p.Message.Directory != nil || matchShards(s.parentID)(p))
 		})
 		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.follower, s.spare))
-		s.waitForReach(s.spare, "snapshot.install.after")
+		s.waitForFailpoint(s.spare, "snapshot.install.after")
 		s.executeCommandThrough(s.leader, &peerpb.Command{
 			ShardId: s.parentID, Action: &peerpb.Command_Move{Move: &peerpb.Move{Cancel: true}},
 		})

@@ -11,11 +11,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/diskio"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 const bufferCapBytes = 256 << 10
@@ -40,7 +40,7 @@ func (s *scenario) beginSlowCopy(bytesPerSecond uint64) *pb.Split {
 	result, err := s.ExecuteCommand(command)
 	s.NoError(err)
 	for _, m := range s.Machines {
-		s.waitForReach(m, "checkpoint.after")
+		s.waitForFailpoint(m, "checkpoint.after")
 	}
 	return result.Split.Split
 }
@@ -50,11 +50,11 @@ func TestChildrenReceiveEveryBufferedRun(t *testing.T) {
 		s.putRows(32)
 		split := s.beginSlowCopy(8 << 10)
 		s.putRows(100)
-		s.Zero(s.reachCounts[s.leader]["replay.ingest.before"])
-		s.GreaterOrEqual(s.reachCounts[s.leader]["run.link.after"], 8)
+		s.Zero(s.failpointCounts[s.leader]["replay.ingest.before"])
+		s.GreaterOrEqual(s.failpointCounts[s.leader]["run.link.after"], 8)
 		for _, m := range s.Machines {
 			s.requireVerified(m, split)
-			s.Zero(s.reachCounts[m]["excise.before"], "the children came from a link cut, not from the buffer")
+			s.Zero(s.failpointCounts[m]["excise.before"], "the children came from a link cut, not from the buffer")
 		}
 	})
 }
@@ -113,20 +113,20 @@ func TestCopyCutResumesFromLastFinishedFile(t *testing.T) {
 		split := s.beginSlowCopy(16 << 10)
 		s.putRows(16)
 		for _, fileCount := range []int{5, 10} {
-			s.WaitUntil("the copy is under way", func() bool { return s.reachCounts[s.other]["copy.file.after"] >= fileCount })
+			s.WaitUntil("the copy is under way", func() bool { return s.failpointCounts[s.other]["copy.file.after"] >= fileCount })
 			reboot(s.other)
 			s.other.Start()
 		}
 		for _, m := range []*Machine{s.follower, s.other} {
 			s.waitForPacket(m.Name+" is ready", matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(m))
 		}
-		s.Equal(1, s.reachCounts[s.other]["checkpoint.before"])
+		s.Equal(1, s.failpointCounts[s.other]["checkpoint.before"])
 		const fileRecorded = "staging.manifest.before"
-		s.LessOrEqual(s.reachCounts[s.other][fileRecorded], s.reachCounts[s.follower][fileRecorded]+2,
+		s.LessOrEqual(s.failpointCounts[s.other][fileRecorded], s.failpointCounts[s.follower][fileRecorded]+2,
 			"each crash may repeat one file")
 		readyReports.Release()
 		s.requireVerified(s.other, split)
-		s.Zero(s.reachCounts[s.other]["excise.before"])
+		s.Zero(s.failpointCounts[s.other]["excise.before"])
 	})
 }
 
@@ -168,7 +168,7 @@ func TestShardServesWhileOneDiskHasNoSpace(t *testing.T) {
 		s.executeOnce(s.other, NewPut(leftKey, "1"))
 		split := s.completeSplit()
 		s.executeThrough(s.other, NewPut(rightKey, "1"))
-		s.Zero(s.reachCounts[full]["cutover.record.before"])
+		s.Zero(s.failpointCounts[full]["cutover.record.before"])
 		release()
 		s.waitForLeader(split.RightId, s.Machines...)
 	})
@@ -239,7 +239,7 @@ func TestTornLogTailIsRepaired(t *testing.T) {
 		s.waitForResponse(write)
 		s.transferLeader(s.parentID, s.follower)
 		s.requireValue(leftKey, value)
-		// The witness tells a lost acknowledgement from a batch that was never synced.
+		// The rollback detector tells a lost acknowledgement from a batch that was never synced.
 		s.Equal(isAcknowledged, s.findPacket(func(p *Packet) bool { return p.Message.Replica.RecoveryQuery != nil }) != nil)
 	})
 }
@@ -272,7 +272,7 @@ func TestCorruptStoreIsNeverServedAndIsRebuiltFromPeers(t *testing.T) {
 		s.Equal(statepb.Catalog_STATE_DAMAGED, s.readCatalogState(s.follower, s.parentID))
 
 		snapshots.Release()
-		s.waitForReach(s.follower, "snapshot.install.after")
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
 		s.transferLeader(s.parentID, s.follower)
 		s.requireValue(leftKey, value)
 		s.NotContains(s.listStores(s.follower, s.parentID), damaged)

@@ -11,7 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 func TestSuccessorOfSilentLeaderIsElectedInTime(t *testing.T) {

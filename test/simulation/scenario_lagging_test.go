@@ -10,18 +10,20 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 const shortRetireTimeout = 2 * time.Second
 
 var withShortRetireTimeout = withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = shortRetireTimeout })
 
-func (s *scenario) countSnapshots(m *Machine) int { return s.reachCounts[m]["snapshot.install.before"] }
+func (s *scenario) countSnapshots(m *Machine) int {
+	return s.failpointCounts[m]["snapshot.install.before"]
+}
 
 // requireVerified requires that m built the children itself, and found them equal to its parent.
 func (s *scenario) requireVerified(m *Machine, split *pb.Split) {
@@ -55,17 +57,17 @@ func TestLaggingReplicaBuildsChildrenFromParentLog(t *testing.T) {
 		}
 		split, release := s.beginHeldSplit()
 		s.RunFor(time.Second)
-		s.Equal(absence.missesBegin, s.reachCounts[s.other]["begin.apply.before"] == 0)
+		s.Equal(absence.missesBegin, s.failpointCounts[s.other]["begin.apply.before"] == 0)
 		if absence.missesCutover {
 			reboot(s.other)
 			release()
 			s.waitForChildren(split)
 			s.RunFor(3 * time.Second)
-			s.Zero(s.reachCounts[s.other]["cutover.record.before"])
+			s.Zero(s.failpointCounts[s.other]["cutover.record.before"])
 			s.NotEmpty(s.listStores(s.leader, s.parentID), "the parent retired while a replica needed its log")
 		}
 		s.other.Start()
-		s.waitForReach(s.other, "begin.apply.after")
+		s.waitForFailpoint(s.other, "begin.apply.after")
 		release()
 
 		s.requireVerified(s.other, split)
@@ -79,7 +81,7 @@ func TestLaggingReplicaBuildsChildrenFromParentLog(t *testing.T) {
 func TestLaggingReplicaCrossesSplitAfterParentSnapshot(t *testing.T) {
 	catchUp := func(s *scenario) {
 		s.Network.Heal()
-		s.waitForReach(s.other, "snapshot.install.before")
+		s.waitForFailpoint(s.other, "snapshot.install.before")
 	}
 	// Each variant starts with other isolated, and returns the split once it may cut over.
 	variants := map[string]func(*scenario) *pb.Split{
@@ -95,7 +97,7 @@ func TestLaggingReplicaCrossesSplitAfterParentSnapshot(t *testing.T) {
 			s.waitForTruncation(s.other)
 			catchUp(s)
 			s.waitForPacket("other is ready", matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(s.other))
-			s.Zero(s.reachCounts[s.other]["begin.apply.before"])
+			s.Zero(s.failpointCounts[s.other]["begin.apply.before"])
 			return split
 		},
 		"replaces ready staging stores": func(s *scenario) *pb.Split {
@@ -104,9 +106,9 @@ func TestLaggingReplicaCrossesSplitAfterParentSnapshot(t *testing.T) {
 			defer release()
 			s.Network.Isolate(s.other)
 			s.waitForTruncation(s.other)
-			cutCount := s.reachCounts[s.other]["excise.after"]
+			cutCount := s.failpointCounts[s.other]["excise.after"]
 			catchUp(s)
-			s.WaitUntil("other cuts again", func() bool { return s.reachCounts[s.other]["excise.after"] > cutCount })
+			s.WaitUntil("other cuts again", func() bool { return s.failpointCounts[s.other]["excise.after"] > cutCount })
 			return split
 		},
 		"taken after cutover": func(s *scenario) *pb.Split {
@@ -141,7 +143,7 @@ func TestChildSnapshotsReplaceStaleParent(t *testing.T) {
 		parentMessages := s.Network.Drop(matchShards(s.parentID))
 		secondMessages := s.Network.Drop(matchShards(secondID).to(s.other))
 		s.Network.Heal()
-		s.waitForReach(s.other, "snapshot.install.after")
+		s.waitForFailpoint(s.other, "snapshot.install.after")
 		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.other, firstID))
 		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.other, s.parentID))
 		for _, key := range []string{leftKey, rightKey} {
@@ -151,7 +153,7 @@ func TestChildSnapshotsReplaceStaleParent(t *testing.T) {
 		parentMessages.Release()
 		secondMessages.Release()
 		s.waitForParentDeletion(s.other)
-		s.Zero(s.reachCounts[s.other]["cutover.record.before"])
+		s.Zero(s.failpointCounts[s.other]["cutover.record.before"])
 	}, withShortRetireTimeout)
 }
 
@@ -206,7 +208,7 @@ func TestCutoverDoesNotRecreateChildThatCameBySnapshot(t *testing.T) {
 		parentMessages := s.Network.Drop(matchShards(s.parentID).to(s.other))
 		rightMessages := s.Network.Drop(matchShards(split.RightId).to(s.other))
 		s.Network.Heal()
-		s.waitForReach(s.other, "snapshot.install.after")
+		s.waitForFailpoint(s.other, "snapshot.install.after")
 		stores := s.listStores(s.other, split.LeftId)
 
 		parentMessages.Release()
@@ -224,13 +226,13 @@ func TestUnreadyReplicaCutsFrozenParent(t *testing.T) {
 		s.RunFor(time.Second)
 		release := s.other.Stall("checkpoint.before")
 		split := s.Split(splitKey, pb.Cut_CUT_COPY)
-		s.waitForReach(s.other, "cutover.record.after")
+		s.waitForFailpoint(s.other, "cutover.record.after")
 		s.Nil(s.findPacket(matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(s.other)))
-		s.Zero(s.reachCounts[s.other]["excise.before"])
+		s.Zero(s.failpointCounts[s.other]["excise.before"])
 
 		release()
 		s.requireVerified(s.other, split)
-		s.NotZero(s.reachCounts[s.other]["excise.before"], "only a link cut excises")
+		s.NotZero(s.failpointCounts[s.other]["excise.before"], "only a link cut excises")
 		s.requireWritePause(maxWritePause)
 	})
 }
@@ -242,7 +244,7 @@ func TestParentRetiresOnlyOnceMajorityHasChildren(t *testing.T) {
 		resume := s.suspendBeforeCutover(s.follower, release)
 		s.Network.Isolate(s.other)
 		s.other.Stall("apply.before")
-		s.waitForReach(s.leader, "cutover.record.after")
+		s.waitForFailpoint(s.leader, "cutover.record.after")
 		s.RunFor(5 * shortRetireTimeout)
 		s.Equal(statepb.Catalog_STATE_FROZEN, s.readCatalogState(s.leader, s.parentID))
 
@@ -297,7 +299,7 @@ func TestStartUpDeletesOnlyUnclaimedDirectories(t *testing.T) {
 			_, err := s.other.Disk.Create(path.Join(directory, "000001.sst"), vfs.WriteCategoryUnspecified)
 			s.NoError(err)
 		}
-		cutCount := s.reachCounts[s.other]["checkpoint.before"]
+		cutCount := s.failpointCounts[s.other]["checkpoint.before"]
 		s.forgetPackets()
 		s.other.Start()
 		for _, directory := range orphans {
@@ -305,18 +307,18 @@ func TestStartUpDeletesOnlyUnclaimedDirectories(t *testing.T) {
 			s.Error(err, directory)
 		}
 		s.waitForPacket("other is ready again", matchReport(pb.SplitPhase_SPLIT_PHASE_READY).from(s.other))
-		s.Equal(cutCount, s.reachCounts[s.other]["checkpoint.before"], "the staging stores were cut again")
+		s.Equal(cutCount, s.failpointCounts[s.other]["checkpoint.before"], "the staging stores were cut again")
 		release()
 		s.requireVerified(s.other, split)
 	})
 }
 
 func TestCrashDuringAbortLeavesNoStagingFiles(t *testing.T) {
-	runScenarios(t, nameVariants("abort.apply.before", "staging.remove.before", "staging.remove.after"), func(s *scenario, crashPoint string) {
+	runScenarios(t, nameVariants("abort.apply.before", "staging.remove.before", "staging.remove.after"), func(s *scenario, failpoint string) {
 		s.StartWorkload()
 		split, _ := s.prepareSplit()
 		s.leader.SendCommand(s.newAbort(split), func(*peerpb.CommandResult) {})
-		s.crashAt(s.other, crashPoint, reboot)
+		s.crashAt(s.other, failpoint, reboot)
 		s.NotEmpty(s.listStores(s.other, split.RightId))
 		s.other.Start()
 		s.waitForStatus(s.parentID, "the split aborts", isAborted)

@@ -9,9 +9,9 @@ import (
 	"google.golang.org/grpc/codes"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 func (s *scenario) moveReplica(shardID uint64, from, to *Machine) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 // runWithBothDisks runs script with disks that are contended, and idle.
@@ -45,7 +45,7 @@ func TestOutgoingReplicaDefersFlushesOnlyOnContendedDisk(t *testing.T) {
 		s.StartWorkload()
 		snapshots := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot != nil })
 		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
-		countFlushes := func(m *Machine) int { return s.reachCounts[m]["flush.ingest.after"] }
+		countFlushes := func(m *Machine) int { return s.failpointCounts[m]["flush.ingest.after"] }
 		outgoingCount, stayingCount := countFlushes(s.other), countFlushes(s.follower)
 		s.WaitUntil("the staying follower flushes", func() bool { return countFlushes(s.follower) >= stayingCount+20 })
 		outgoingCount = countFlushes(s.other) - outgoingCount

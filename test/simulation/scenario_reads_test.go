@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 func TestReadsFindEveryKeyDuringCutoverAndCleanUp(t *testing.T) {
@@ -26,7 +26,7 @@ func TestReadsFindEveryKeyDuringCutoverAndCleanUp(t *testing.T) {
 		release()
 		s.waitForChildren(split)
 		s.RunFor(300 * time.Millisecond)
-		s.Zero(s.reachCounts[s.other]["cutover.record.before"])
+		s.Zero(s.failpointCounts[s.other]["cutover.record.before"])
 		heldCommit.Release()
 		s.waitForParentDeletion(s.leader, s.follower, s.other)
 		s.RunFor(100 * time.Millisecond)

@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 func (s *scenario) waitForRecovery(m *Machine, shardID uint64) {
@@ -19,7 +19,7 @@ func (s *scenario) waitForRecovery(m *Machine, shardID uint64) {
 }
 
 func TestRestoredDiskDoesNotVoteAwayAcknowledgedWrite(t *testing.T) {
-	runScenarios(t, map[string]bool{"witness disagrees": false, "witness is lost": true}, func(s *scenario, isRebooted bool) {
+	runScenarios(t, map[string]bool{"detector disagrees": false, "detector is lost": true}, func(s *scenario, isRebooted bool) {
 		backup := s.follower.Disk.Clone()
 		s.Network.Isolate(s.other)
 		s.executeOnce(s.leader, NewPut(leftKey, "1"))
@@ -35,7 +35,7 @@ func TestRestoredDiskDoesNotVoteAwayAcknowledgedWrite(t *testing.T) {
 		read := s.NewClient().Submit(NewGet(leftKey))
 		s.requireUndecided(read, 5*time.Second)
 		s.NotNil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgPreVote).from(s.other).to(s.follower)))
-		// A restart with a matching witness does not end the recovery.
+		// A restart with a matching rollback detector does not end the recovery.
 		s.follower.Kill()
 		s.follower.Start()
 		s.requireUndecided(read, 5*time.Second)

@@ -12,12 +12,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/catalog"
-	"github.com/finchline/splitkv/internal/ids"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/peerpb"
-	"github.com/finchline/splitkv/internal/raftlog"
-	"github.com/finchline/splitkv/internal/statepb"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 var scenarioSeedCount = flag.Uint64("scenario-seeds", 1, "the number of seeds of each scripted scenario")
@@ -38,8 +38,8 @@ type scenario struct {
 	// The parent's members at the start. spare holds none of its replicas, and is nil on three nodes.
 	leader, follower, other, spare *Machine
 
-	packets     []*Packet // every message sent to a replica
-	reachCounts map[*Machine]map[string]int
+	packets         []*Packet // every message sent to a replica
+	failpointCounts map[*Machine]map[string]int
 }
 
 // runScenario runs script, and then Check. Unless an option says otherwise, the
@@ -95,18 +95,18 @@ func newScenario(t *testing.T, seed uint64, scenarioOptions []scenarioOption) *s
 	for _, option := range scenarioOptions {
 		option(&options)
 	}
-	s := &scenario{Cluster: NewCluster(t, options), Assertions: require.New(t), reachCounts: map[*Machine]map[string]int{}}
+	s := &scenario{Cluster: NewCluster(t, options), Assertions: require.New(t), failpointCounts: map[*Machine]map[string]int{}}
 	s.Network.Drop(func(p *Packet) bool {
 		if p.Message.Replica != nil {
 			s.packets = append(s.packets, p)
 		}
 		return false
 	})
-	s.OnEachReach(nil, "", func(m *Machine, crashPoint string) {
-		if s.reachCounts[m] == nil {
-			s.reachCounts[m] = map[string]int{}
+	s.OnEachFailpoint(nil, "", func(m *Machine, failpoint string) {
+		if s.failpointCounts[m] == nil {
+			s.failpointCounts[m] = map[string]int{}
 		}
-		s.reachCounts[m][crashPoint]++
+		s.failpointCounts[m][failpoint]++
 	})
 	s.put(leftKey, "0")
 	s.put(rightKey, "0")
@@ -311,37 +311,37 @@ func (s *scenario) readCatalogState(m *Machine, shardID uint64) statepb.Catalog_
 
 // Tasks.
 
-func (s *scenario) waitForReach(m *Machine, crashPoint string) {
-	s.WaitUntil(m.Name+" reaches "+crashPoint, func() bool { return s.reachCounts[m][crashPoint] > 0 })
+func (s *scenario) waitForFailpoint(m *Machine, failpoint string) {
+	s.WaitUntil(m.Name+" reaches "+failpoint, func() bool { return s.failpointCounts[m][failpoint] > 0 })
 }
 
-// suspendTask calls start, and returns once a task of m is suspended at crashPoint.
+// suspendTask calls start, and returns once a task of m is suspended at failpoint.
 // Unlike Stall, it lets later tasks pass.
-func (s *scenario) suspendTask(m *Machine, crashPoint string, start func()) (resume func()) {
+func (s *scenario) suspendTask(m *Machine, failpoint string, start func()) (resume func()) {
 	isSuspended := false
-	s.OnReach(m, crashPoint, func(m *Machine) {
+	s.OnFailpoint(m, failpoint, func(m *Machine) {
 		isSuspended = true
 		for i := m.running; isSuspended && !i.isDead && i.process.Sleep(time.Millisecond); {
 			continue
 		}
 	})
 	start()
-	s.WaitUntil("a task reaches "+crashPoint, func() bool { return isSuspended })
+	s.WaitUntil("a task reaches "+failpoint, func() bool { return isSuspended })
 	return func() { isSuspended = false }
 }
 
 // suspendBeforeCutover calls release, and returns once m is about to apply the commit entry.
 func (s *scenario) suspendBeforeCutover(m *Machine, release func()) (resume func()) {
-	// The system shard first records the split, and its replica reaches the same crash point.
+	// The system shard first records the split, and its replica reaches the same failpoint.
 	s.RunFor(time.Second)
 	return s.suspendTask(m, "apply.before", release)
 }
 
-// crashAt returns once crash has run inside the next task of m that reaches crashPoint.
-func (s *scenario) crashAt(m *Machine, crashPoint string, crash func(*Machine)) {
+// crashAt returns once crash has run inside the next task of m that reaches failpoint.
+func (s *scenario) crashAt(m *Machine, failpoint string, crash func(*Machine)) {
 	hasCrashed := false
-	s.OnReach(m, crashPoint, func(m *Machine) { crash(m); hasCrashed = true })
-	s.WaitUntil("a task reaches "+crashPoint, func() bool { return hasCrashed })
+	s.OnFailpoint(m, failpoint, func(m *Machine) { crash(m); hasCrashed = true })
+	s.WaitUntil("a task reaches "+failpoint, func() bool { return hasCrashed })
 }
 
 func reboot(m *Machine) { m.LosePower(false) }

@@ -29,7 +29,7 @@ func TestScriptedSplit(t *testing.T) {
 
 	// The first machine to reach the cutover loses power before a child is durable.
 	var crashed *Machine
-	c.OnReach(nil, "child.first-flush.before", func(m *Machine) {
+	c.OnFailpoint(nil, "child.first-flush.before", func(m *Machine) {
 		m.LosePower(false)
 		crashed = m
 	})

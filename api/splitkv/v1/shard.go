@@ -2,8 +2,8 @@
 package splitkvv1
 
 import (
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // ShardID returns the shard's typed ID.

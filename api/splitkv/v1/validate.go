@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/finchline/splitkv/internal/keys"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // Limits on one request.

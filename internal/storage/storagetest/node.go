@@ -5,20 +5,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/finchline/splitkv/internal/ids"
-	"github.com/finchline/splitkv/internal/sim"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
 // Node is an engine in a simulated process. Other tasks run at each of its
-// crash points.
+// failpoints.
 type Node struct {
 	Scheduler *sim.Scheduler
 	Process   *sim.Process
 	Disk      *sim.Disk
 	Engine    *storage.Engine
-	// OnReach, if set, runs at each crash point.
-	OnReach func(crashPoint string)
+	// OnFailpoint, if set, runs at each failpoint.
+	OnFailpoint func(failpoint string)
 	// Failure is the error that the engine passed to OnFailure.
 	Failure error
 }
@@ -27,9 +27,9 @@ type Node struct {
 func NewNode(seed uint64, disk *sim.Disk) *Node {
 	n := &Node{Scheduler: sim.NewScheduler(seed), Disk: disk}
 	n.Process = n.Scheduler.NewProcess("node")
-	n.Process.OnReach = func(crashPoint string) {
-		if n.OnReach != nil {
-			n.OnReach(crashPoint)
+	n.Process.OnFailpoint = func(failpoint string) {
+		if n.OnFailpoint != nil {
+			n.OnFailpoint(failpoint)
 		}
 		n.Process.Sleep(n.Scheduler.DrawDuration(0, time.Millisecond))
 	}

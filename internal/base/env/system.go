@@ -1,0 +1,82 @@
+package env
+
+import (
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// maxIdleWorkers bounds the goroutines that System keeps between tasks.
+const maxIdleWorkers = 64
+
+// System is the production Runtime. It reuses goroutines, because a new one
+// regrows its stack on every trip through Raft or Pebble.
+type System struct {
+	start time.Time
+
+	mu     sync.Mutex
+	idle   []chan func() // last in, first out, to keep few stacks in the CPU cache
+	closed bool
+}
+
+// NewSystem returns a Runtime backed by the Go scheduler and the system clock.
+func NewSystem() *System { return &System{start: time.Now()} }
+
+// Now implements Runtime.
+func (*System) Now() ids.Timestamp { return ids.NewTimestamp(time.Now()) }
+
+// Elapsed implements Runtime.
+func (s *System) Elapsed() time.Duration { return time.Since(s.start) }
+
+// Uint64 implements Runtime.
+func (*System) Uint64() uint64 { return rand.Uint64() }
+
+// HitFailpoint implements Runtime.
+func (*System) HitFailpoint(string) {}
+
+// After implements Runtime.
+func (*System) After(delay time.Duration, task func()) func() {
+	timer := time.AfterFunc(delay, task)
+	return func() { timer.Stop() }
+}
+
+// Go implements Runtime.
+func (s *System) Go(task func()) {
+	s.mu.Lock()
+	last := len(s.idle) - 1
+	if last < 0 {
+		s.mu.Unlock()
+		go s.runWorker(task)
+		return
+	}
+	worker := s.idle[last]
+	s.idle = s.idle[:last]
+	s.mu.Unlock()
+	worker <- task
+}
+
+func (s *System) runWorker(task func()) {
+	tasks := make(chan func(), 1)
+	for ; task != nil; task = <-tasks {
+		task()
+		s.mu.Lock()
+		if s.closed || len(s.idle) >= maxIdleWorkers {
+			s.mu.Unlock()
+			return
+		}
+		s.idle = append(s.idle, tasks)
+		s.mu.Unlock()
+	}
+}
+
+// Close ends the idle goroutines. Later tasks still run.
+func (s *System) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, worker := range s.idle {
+		close(worker)
+	}
+	s.idle, s.closed = nil, true
+}

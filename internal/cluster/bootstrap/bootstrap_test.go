@@ -1,0 +1,227 @@
+package bootstrap
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+)
+
+const joinedID = 100
+
+// fakeNode is a Member whose ID stands for the rest of its disk.
+type fakeNode struct {
+	*Service
+	t         *testing.T
+	address   string
+	directory string
+	server    *grpc.Server
+	id        atomic.Uint64
+	// failedMethod names the gRPC method that fails before it runs.
+	failedMethod atomic.Value
+	isCrashing   atomic.Bool
+}
+
+func (n *fakeNode) GetID() ids.NodeID { return ids.NodeID(n.id.Load()) }
+
+func (n *fakeNode) Initialize(_ string, id ids.NodeID, _ *directory.Plan, _ []byte) error {
+	if n.isCrashing.Load() {
+		return errors.New("crashed")
+	}
+	if !n.id.CompareAndSwap(0, uint64(id)) {
+		n.t.Errorf("node %s was initialized twice", n.address)
+	}
+	return nil
+}
+
+func (n *fakeNode) Register(context.Context, *pb.Node, uint64) (ids.NodeID, []byte, error) {
+	return joinedID, nil, nil
+}
+
+func dialPlaintext(address string) (*grpc.ClientConn, error) { return rpc.Dial(address, nil) }
+
+func (n *fakeNode) restart(joinAddresses ...string) {
+	if n.server != nil {
+		n.server.GracefulStop()
+	}
+	listener, err := net.Listen("tcp", n.address)
+	require.NoError(n.t, err)
+	n.address = listener.Addr().String()
+	n.failedMethod.Store("")
+	n.isCrashing.Store(false)
+	n.Service, err = Open(Options{
+		Member: n, Dial: dialPlaintext, Logger: slog.New(slog.DiscardHandler),
+		DataDirectory: n.directory, Self: &pb.Node{Address: n.address}, JoinAddresses: joinAddresses,
+	})
+	require.NoError(n.t, err)
+	server := grpc.NewServer(grpc.UnaryInterceptor(func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
+		if info.FullMethod == n.failedMethod.Load() {
+			return nil, status.Error(codes.Unavailable, "injected failure")
+		}
+		return handle(ctx, request)
+	}))
+	formationpb.RegisterFormationServer(server, n.Service)
+	go func() { _ = server.Serve(listener) }()
+	n.server = server
+	n.t.Cleanup(server.GracefulStop)
+}
+
+func (n *fakeNode) wipe(joinAddresses ...string) {
+	n.server.GracefulStop()
+	n.directory = n.t.TempDir()
+	n.id.Store(0)
+	n.restart(joinAddresses...)
+}
+
+// startNodes returns three empty nodes, the index of the one that Init founds first, and a request to found all.
+func startNodes(t *testing.T) (nodes []*fakeNode, arbiter int, request *pb.InitClusterRequest) {
+	request = &pb.InitClusterRequest{SplitKeys: [][]byte{[]byte("m")}}
+	for index := range 3 {
+		address, err := localcluster.FindFreeAddress()
+		require.NoError(t, err)
+		node := &fakeNode{t: t, address: address, directory: t.TempDir()}
+		node.restart()
+		nodes, request.Addresses = append(nodes, node), append(request.Addresses, node.address)
+		if node.record.Load().DiskId < nodes[arbiter].record.Load().DiskId {
+			arbiter = index
+		}
+	}
+	return nodes, arbiter, request
+}
+
+func requireFounded(t *testing.T, nodes []*fakeNode, clusterID string) {
+	t.Helper()
+	for index, node := range nodes {
+		require.EqualValues(t, index+1, node.GetID())
+		require.Equal(t, clusterID, node.record.Load().ClusterId)
+		require.Nil(t, node.record.Load().Founding)
+	}
+}
+
+func TestInterruptedInitCanBeRepeatedThroughAnyNode(t *testing.T) {
+	for _, method := range []string{formationpb.Formation_Found_FullMethodName, formationpb.Formation_Complete_FullMethodName} {
+		for failed := range 3 {
+			nodes, _, request := startNodes(t)
+			nodes[failed].failedMethod.Store(method)
+			_, err := nodes[0].Init(t.Context(), request)
+			require.ErrorContains(t, err, "injected failure")
+			for _, node := range nodes {
+				node.restart()
+			}
+			response, err := nodes[2].Init(t.Context(), request)
+			require.NoError(t, err)
+			require.EqualValues(t, 2, response.ShardCount)
+			requireFounded(t, nodes, response.ClusterId)
+
+			_, err = nodes[1].Init(t.Context(), request)
+			require.Equal(t, codes.AlreadyExists, status.Code(err))
+		}
+	}
+}
+
+func TestRestartFinishesOwnFounding(t *testing.T) {
+	nodes, arbiter, request := startNodes(t)
+	nodes[arbiter].isCrashing.Store(true)
+	_, err := nodes[0].Init(t.Context(), request)
+	require.ErrorContains(t, err, "crashed")
+	nodes[arbiter].restart()
+	require.EqualValues(t, arbiter+1, nodes[arbiter].GetID())
+}
+
+func TestWipedFounderNeverRegainsItsID(t *testing.T) {
+	for _, isInterrupted := range []bool{false, true} {
+		nodes, _, request := startNodes(t)
+		if isInterrupted {
+			nodes[0].failedMethod.Store(formationpb.Formation_Complete_FullMethodName)
+		}
+		_, err := nodes[0].Init(t.Context(), request)
+		require.Equal(t, isInterrupted, err != nil)
+		require.EqualValues(t, 3, nodes[2].GetID())
+		nodes[0].restart()
+		nodes[2].wipe(nodes[0].address)
+
+		_, err = nodes[2].Init(t.Context(), request)
+		require.Equal(t, isInterrupted, err == nil, "only an unfinished init can be repeated: %v", err)
+		require.Zero(t, nodes[2].GetID())
+		require.NoError(t, nodes[2].JoinCluster(t.Context()))
+		require.EqualValues(t, joinedID, nodes[2].GetID())
+	}
+}
+
+func TestJoiningFounderTakesItsPlannedID(t *testing.T) {
+	nodes, arbiter, request := startNodes(t)
+	missed := (arbiter + 1) % len(nodes)
+	nodes[missed].failedMethod.Store(formationpb.Formation_Found_FullMethodName)
+	_, err := nodes[0].Init(t.Context(), request)
+	require.Error(t, err)
+	nodes[missed].restart(nodes[arbiter].address)
+	require.NoError(t, nodes[missed].JoinCluster(t.Context()))
+	require.EqualValues(t, missed+1, nodes[missed].GetID())
+}
+
+func TestConcurrentInitsFoundOneCluster(t *testing.T) {
+	nodes, _, request := startNodes(t)
+	responses := make([]*pb.InitClusterResponse, len(nodes))
+	var group sync.WaitGroup
+	for index, node := range nodes {
+		group.Go(func() { responses[index], _ = node.Init(t.Context(), request) })
+	}
+	group.Wait()
+	successCount := 0
+	for _, response := range responses {
+		if response != nil {
+			requireFounded(t, nodes, response.ClusterId)
+			successCount++
+		}
+	}
+	require.Positive(t, successCount)
+}
+
+func TestInitRefusesMoreReplicasThanOpenFilesAllow(t *testing.T) {
+	descriptions := []*formationpb.Description{
+		{Node: &pb.Node{Address: "kv1:7400"}, MaxOpenFiles: 2 * diskio.OpenFilesPerReplica},
+	}
+	_, err := selectFounding(descriptions, nil)
+	require.NoError(t, err)
+	_, err = selectFounding(descriptions, [][]byte{[]byte("m")})
+	require.ErrorContains(t, err, "would hold 3 replicas")
+}
+
+func TestDecodeRecordRefusesNewerFormat(t *testing.T) {
+	content, err := encodeRecord(&formationpb.Record{FormatVersion: formatVersion + 1})
+	require.NoError(t, err)
+	_, err = decodeRecord(content)
+	require.ErrorContains(t, err, "format version is 2")
+}
+
+func FuzzDecodeRecord(f *testing.F) {
+	valid, err := encodeRecord(&formationpb.Record{FormatVersion: formatVersion, DiskId: "disk", ClusterId: "cluster"})
+	require.NoError(f, err)
+	f.Add(valid, uint(3))
+	f.Add([]byte{}, uint(0))
+	f.Fuzz(func(t *testing.T, content []byte, bit uint) {
+		if _, err := decodeRecord(content); err == nil {
+			damaged := bytes.Clone(content)
+			damaged[bit/8%uint(len(content))] ^= 1 << (bit % 8)
+			_, err = decodeRecord(damaged)
+			require.Error(t, err)
+		}
+	})
+}

@@ -1,0 +1,185 @@
+package bootstrap
+
+import (
+	"context"
+	"crypto/rand"
+	"slices"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/formationpb"
+)
+
+const (
+	// startTimeout is how long Init waits for a founder to listen.
+	startTimeout     = 10 * time.Second
+	maxParallelCalls = 64
+	clusterIDLength  = 16
+)
+
+// Init founds a cluster on request.Addresses, this node and its join
+// addresses, or completes the founding that an earlier Init left unfinished.
+func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
+	descriptions, err := s.describeAll(ctx,
+		slices.Concat(request.Addresses, []string{s.options.Self.Address}, s.options.JoinAddresses))
+	if err != nil {
+		return nil, err
+	}
+	founding, err := selectFounding(descriptions, request.SplitKeys)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := decodePlan(founding)
+	if err != nil {
+		return nil, err
+	}
+	addresses := listFounderAddresses(founding, plan, descriptions)
+	found := func(ctx context.Context, _ int, address string) error {
+		response, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Found, founding)
+		if response.GetIsOtherDisk() {
+			s.options.Logger.Warn("founder has a new disk and must join under a new ID", "address", address)
+		}
+		return err
+	}
+	// Concurrent Inits of the same nodes meet at the lowest disk ID, where all but one are refused.
+	arbiter := slices.Index(founding.DiskIds, slices.Min(founding.DiskIds))
+	if err := found(ctx, arbiter, addresses[arbiter]); err != nil {
+		return nil, err
+	}
+	if err := forEachAddress(ctx, addresses, found); err != nil {
+		return nil, err
+	}
+	err = forEachAddress(ctx, addresses, func(ctx context.Context, _ int, address string) error {
+		_, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Complete,
+			&formationpb.CompleteRequest{ClusterId: founding.ClusterId})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	// The plan also holds the system shard.
+	return &pb.InitClusterResponse{
+		ClusterId: founding.ClusterId, Nodes: plan.GetNodes(), ShardCount: uint32(len(plan.GetShards()) - 1),
+	}, nil
+}
+
+// describeAll returns one description for each distinct node, in the order of addresses.
+func (s *Service) describeAll(ctx context.Context, addresses []string) ([]*formationpb.Description, error) {
+	all := make([]*formationpb.Description, len(addresses))
+	err := forEachAddress(ctx, addresses, func(ctx context.Context, index int, address string) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, startTimeout)
+		defer cancel()
+		all[index], err = callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Describe,
+			&formationpb.DescribeRequest{}, grpc.WaitForReady(true))
+		return err
+	})
+	if err != nil {
+		// That the cluster exists is the better explanation, whoever is down.
+		if record := s.record.Load(); record.ClusterId != "" && record.Founding == nil {
+			return nil, newAlreadyInitializedError(s.options.Self.Address, record.ClusterId)
+		}
+		return nil, status.Errorf(codes.Unavailable, "every founding node must answer: %s", status.Convert(err).Message())
+	}
+	var distinct []*formationpb.Description
+	for _, description := range all {
+		diskID, address := description.Record.GetDiskId(), description.Node.GetAddress()
+		index := slices.IndexFunc(distinct, func(other *formationpb.Description) bool {
+			return other.Record.GetDiskId() == diskID || other.Node.GetAddress() == address
+		})
+		switch {
+		case index < 0:
+			distinct = append(distinct, description)
+		case distinct[index].Record.GetDiskId() != diskID:
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"two nodes advertise the address %s; set --advertise on each", address)
+		case distinct[index].Node.GetAddress() != address:
+			return nil, status.Errorf(codes.FailedPrecondition,
+				"nodes %s and %s have copies of one data directory; empty one of them",
+				distinct[index].Node.GetAddress(), address)
+		}
+	}
+	return distinct, nil
+}
+
+// selectFounding returns the unfinished founding that a node holds, or a new one if all nodes are empty.
+func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte) (*formationpb.Founding, error) {
+	var unfinished *formationpb.Founding
+	for _, description := range descriptions {
+		if founding := description.Record.GetFounding(); founding != nil {
+			unfinished = founding
+		}
+	}
+	founding := &formationpb.Founding{ClusterId: strings.ToLower(rand.Text()[:clusterIDLength])}
+	var nodes []*pb.Node
+	for _, description := range descriptions {
+		if clusterID := description.Record.GetClusterId(); clusterID != "" && clusterID != unfinished.GetClusterId() {
+			return nil, newAlreadyInitializedError(description.Node.GetAddress(), clusterID)
+		}
+		nodes = append(nodes, description.Node)
+		founding.DiskIds = append(founding.DiskIds, description.Record.GetDiskId())
+	}
+	if unfinished != nil {
+		return unfinished, nil
+	}
+	plan, err := directory.NewPlan(nodes, splitKeys)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, status.Convert(err).Message())
+	}
+	if err := checkCapacity(plan, descriptions); err != nil {
+		return nil, err
+	}
+	founding.Plan, err = plan.MarshalVT()
+	return founding, err
+}
+
+// checkCapacity refuses a plan that a founder would store and then fail to carry out at every start.
+func checkCapacity(plan *directory.Plan, descriptions []*formationpb.Description) error {
+	replicaCounts := map[uint64]uint64{}
+	for _, shard := range plan.GetShards() {
+		for _, replica := range shard.Replicas {
+			replicaCounts[replica.NodeId]++
+		}
+	}
+	for index, node := range plan.GetNodes() {
+		if err := diskio.CheckOpenFileLimit(replicaCounts[node.Id], descriptions[index].MaxOpenFiles); err != nil {
+			return status.Errorf(codes.FailedPrecondition, "node %s %v", node.Address, err)
+		}
+	}
+	return nil
+}
+
+// listFounderAddresses returns each founder's current address if it was described, else the plan's.
+func listFounderAddresses(
+	founding *formationpb.Founding, plan *directory.Plan, descriptions []*formationpb.Description,
+) []string {
+	addresses := make([]string, len(founding.DiskIds))
+	for index, node := range plan.GetNodes() {
+		addresses[index] = node.Address
+	}
+	for _, description := range descriptions {
+		if index := slices.Index(founding.DiskIds, description.Record.GetDiskId()); index >= 0 {
+			addresses[index] = description.Node.GetAddress()
+		}
+	}
+	return addresses
+}
+
+// forEachAddress makes every call, even after one has failed, and returns the first error.
+func forEachAddress(
+	ctx context.Context, addresses []string, call func(ctx context.Context, index int, address string) error,
+) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelCalls)
+	for index, address := range addresses {
+		group.Go(func() error { return call(ctx, index, address) })
+	}
+	return group.Wait()
+}

@@ -1,0 +1,113 @@
+package bootstrap
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/formationpb"
+)
+
+const (
+	joinTimeout     = 5 * time.Second
+	joinInterval    = 250 * time.Millisecond
+	joinLogInterval = 10 * time.Second
+	describeTimeout = time.Second
+)
+
+// JoinCluster asks the join addresses in turn until the node is a member, in
+// whichever way, or ctx ends. It returns an error only for a refusal that a
+// retry cannot change.
+func (s *Service) JoinCluster(ctx context.Context) error {
+	addresses := s.options.JoinAddresses
+	// The token dies with the process. A stored one would let a restored copy
+	// of the empty directory claim the ID of a node that has since voted.
+	request := &formationpb.JoinRequest{
+		Node: s.options.Self, DiskId: s.record.Load().DiskId, Token: rand.Uint64(), ClusterId: s.options.ClusterID,
+	}
+	nextLog := time.Now().Add(joinLogInterval)
+	for len(addresses) > 0 && !s.isMember() {
+		isLogged := time.Now().After(nextLog)
+		if isLogged {
+			nextLog = time.Now().Add(joinLogInterval)
+		}
+		for _, address := range addresses {
+			err := s.tryJoin(ctx, address, request)
+			switch code := status.Code(err); {
+			case err == nil || ctx.Err() != nil:
+				return nil
+			case code != codes.Unavailable && code != codes.DeadlineExceeded:
+				return fmt.Errorf("join: %w", err)
+			case isLogged:
+				s.options.Logger.Warn("cannot join yet", "reason", status.Convert(err).Message())
+			}
+		}
+		select {
+		case <-time.After(joinInterval):
+		case <-ctx.Done():
+			return nil
+		}
+	}
+	return nil
+}
+
+func (s *Service) tryJoin(ctx context.Context, address string, request *formationpb.JoinRequest) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.isMember() {
+		return nil
+	}
+	if s.record.Load().Founding != nil {
+		return s.initializeFounder()
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	response, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Join, request)
+	if err != nil {
+		return err
+	}
+	if response.Founding != nil {
+		if err := s.saveCluster(response.Founding.ClusterId, response.Founding); err != nil {
+			return err
+		}
+		return s.initializeFounder()
+	}
+	if err := s.saveCluster(response.ClusterId, nil); err != nil {
+		return err
+	}
+	return s.options.Member.Initialize(response.ClusterId, ids.NodeID(response.NodeId), nil, response.DirectoryState)
+}
+
+// FindPeers returns the members of a cluster that answer at addresses, by ID.
+// It fails if there are none while a member of another cluster answers.
+func FindPeers(ctx context.Context, dial Dialer, clusterID string, addresses []string) (map[ids.NodeID]string, error) {
+	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+	defer cancel()
+	descriptions := make([]*formationpb.Description, len(addresses))
+	// A node that does not answer says nothing about the cluster, so no call fails.
+	_ = forEachAddress(ctx, addresses, func(ctx context.Context, index int, address string) error {
+		descriptions[index], _ = callNode(ctx, dial, address, formationpb.FormationClient.Describe,
+			&formationpb.DescribeRequest{})
+		return nil
+	})
+	peers := map[ids.NodeID]string{}
+	var mismatch error
+	for index, description := range descriptions {
+		switch other := description.GetRecord().GetClusterId(); {
+		case description.GetNode().GetId() == 0:
+		case other == clusterID:
+			peers[ids.NodeID(description.Node.Id)] = description.Node.Address
+		default:
+			mismatch = fmt.Errorf("--join address %s belongs to cluster %s", addresses[index], other)
+		}
+	}
+	if len(peers) == 0 {
+		return nil, mismatch
+	}
+	return peers, nil
+}

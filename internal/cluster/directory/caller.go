@@ -1,0 +1,74 @@
+package directory
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+)
+
+// call runs done exactly once, on the queue. Its error is a gRPC status.
+func (s *Service) call(call *directorypb.Call, timeout time.Duration, done func(*directorypb.Answer, error)) {
+	s.queue.Post(func() {
+		c := s.caller
+		c.lastID++
+		call.Id = c.lastID
+		*c.pending.getOrCreate(call.Id) = pendingCall{call: call, deadline: s.getElapsed() + timeout, done: done}
+		if s.isClosed.Load() {
+			c.failAll()
+			return
+		}
+		c.send(call)
+	})
+}
+
+// caller repeats each call until the leader answers it or its deadline passes.
+type caller struct {
+	service *Service
+	lastID  uint64
+	pending sortedMap[uint64, pendingCall]
+}
+
+type pendingCall struct {
+	call     *directorypb.Call
+	deadline time.Duration
+	done     func(*directorypb.Answer, error)
+}
+
+func (c *caller) send(call *directorypb.Call) {
+	c.service.sendMessage(c.service.upstream.getLeaderID(), &directorypb.Message{Call: call})
+}
+
+func (c *caller) resendAll() {
+	for _, pending := range c.pending.values {
+		c.send(pending.call)
+	}
+}
+
+func (c *caller) tick() {
+	now := c.service.getElapsed()
+	c.pending.retain(func(_ uint64, pending *pendingCall) bool {
+		if now >= pending.deadline {
+			pending.done(nil, status.Error(codes.Unavailable,
+				"the system shard's leader did not answer; the request may still take effect"))
+		}
+		return now < pending.deadline
+	})
+	c.resendAll()
+}
+
+func (c *caller) failAll() {
+	c.pending.retain(func(_ uint64, pending *pendingCall) bool {
+		pending.done(nil, status.Error(codes.Unavailable, "the node is stopping"))
+		return false
+	})
+}
+
+func (c *caller) handleAnswer(answer *directorypb.Answer) {
+	if pending := c.pending.get(answer.Id); pending != nil {
+		c.pending.delete(answer.Id)
+		pending.done(answer, status.Error(codes.Code(answer.Code), answer.Message))
+	}
+}

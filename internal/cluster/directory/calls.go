@@ -1,0 +1,183 @@
+package directory
+
+import (
+	"bytes"
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/placement"
+)
+
+// handleCall drops a call that it cannot answer yet; the caller repeats it.
+func (l *leader) handleCall(from ids.NodeID, call *directorypb.Call) {
+	now := l.service.getElapsed()
+	if !l.isReady() || needsCompleteView(call) && !l.isViewComplete(now) {
+		return
+	}
+	reply := func(answer *directorypb.Answer) {
+		answer.Id = call.Id
+		l.service.sendMessage(from, &directorypb.Message{Answer: answer})
+	}
+	if answer := l.answerQuery(call, now); answer != nil {
+		reply(answer)
+		return
+	}
+	if answer, isRepeated := l.answers.get(call.Id); isRepeated {
+		if answer != nil {
+			reply(answer)
+		}
+		return
+	}
+	l.answers.put(call.Id, nil)
+	l.nextRoundTime = 0
+	answer := l.applyChange(call, now)
+	l.store.sync(func() {
+		l.answers.put(call.Id, answer)
+		reply(answer)
+	})
+}
+
+// needsCompleteView reports whether call depends on which nodes are live.
+func needsCompleteView(call *directorypb.Call) bool {
+	return call.GetScatter() != nil || call.GetSetNodeState() != nil
+}
+
+// answerQuery returns nil if call needs the store.
+func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directorypb.Answer {
+	switch request := call.Request.(type) {
+	case *directorypb.Call_GetCluster:
+		return &directorypb.Answer{Cluster: l.describeCluster(now)}
+	case *directorypb.Call_ListSplits:
+		return &directorypb.Answer{Splits: l.splits.list()}
+	case *directorypb.Call_GetSplitId:
+		if state := l.splits.records.get(ids.SplitID(request.GetSplitId)); state != nil {
+			return &directorypb.Answer{Split: state.split}
+		}
+		return newRefusal(codes.NotFound, "split %d is not among the last %d splits", request.GetSplitId, maxSplitHistory)
+	default:
+		return nil
+	}
+}
+
+func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directorypb.Answer {
+	switch request := call.Request.(type) {
+	case *directorypb.Call_Join:
+		if request.Join.GetNode().GetAddress() == "" {
+			return newRefusal(codes.InvalidArgument, "the joining node has no address")
+		}
+		return &directorypb.Answer{Node: &pb.NodeStatus{Node: l.registry.join(request.Join.Node, request.Join.Token, now).Node}}
+	case *directorypb.Call_AllocateSplit:
+		return l.allocateSplit(ids.ShardID(request.AllocateSplit.GetParentId()), request.AllocateSplit.GetAutomatic(), now)
+	case *directorypb.Call_SetNodeState:
+		return l.setNodeState(ids.NodeID(request.SetNodeState.GetNodeId()), request.SetNodeState.GetState(), now)
+	case *directorypb.Call_SetAutomation:
+		l.isFrozen = request.SetAutomation.GetFrozen()
+		l.store.publish(&directorypb.Entry{Settings: &directorypb.Settings{AutomationFrozen: l.isFrozen}})
+		return &directorypb.Answer{}
+	case *directorypb.Call_PinShardId:
+		l.controller.Pin(now, placement.Pin{Shard: ids.ShardID(request.PinShardId), Duration: placement.PinDuration})
+		l.recordPins()
+		return &directorypb.Answer{}
+	case *directorypb.Call_Scatter:
+		span := keys.Range{Start: request.Scatter.GetStart(), End: request.Scatter.GetEnd()}
+		if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
+			return newRefusal(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
+		}
+		defer l.recordPins()
+		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, l.buildCluster(now), span))}
+	default:
+		return newRefusal(codes.Unimplemented, "the system shard's leader does not know this directory call")
+	}
+}
+
+func (l *leader) allocateSplit(parent ids.ShardID, automatic bool, now time.Duration) *directorypb.Answer {
+	switch limit := l.service.options.Config.MaxAutomaticSplits; {
+	case automatic && l.isFrozen:
+		return newRefusal(codes.FailedPrecondition, "automation is frozen")
+	case automatic && l.splits.countAutomatic(parent, now) >= limit:
+		return newRefusal(codes.ResourceExhausted, "the cluster is at its limit of %d running automatic splits", limit)
+	default:
+		return &directorypb.Answer{Split: l.splits.allocate(parent, automatic, now)}
+	}
+}
+
+func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Duration) *directorypb.Answer {
+	m := l.registry.find(id)
+	if m == nil {
+		return newRefusal(codes.NotFound, "node %d does not exist", id)
+	}
+	activeCount := 0
+	for _, other := range l.registry.members {
+		if other != m && other.State == pb.Node_STATE_ACTIVE {
+			activeCount++
+		}
+	}
+	status := l.describeNodes(now)[id-1]
+	switch replicaCount := status.Load.ReplicaCount; {
+	case state < pb.Node_STATE_ACTIVE || state > pb.Node_STATE_REMOVED:
+		return newRefusal(codes.InvalidArgument, "node state %v is not active, draining or removed", state)
+	case state == m.State:
+	case m.State == pb.Node_STATE_REMOVED:
+		return newRefusal(codes.FailedPrecondition, "node %d was removed; empty its data directory to join under a new ID", id)
+	case state == pb.Node_STATE_REMOVED && status.Live && replicaCount > 0:
+		return newRefusal(codes.FailedPrecondition, "node %d is live and holds %d replicas; drain it first", id, replicaCount)
+	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && activeCount < placement.ReplicationFactor:
+		return newRefusal(codes.FailedPrecondition,
+			"draining node %d would leave %d active nodes, and shards need %d; add a node first",
+			id, activeCount, placement.ReplicationFactor)
+	}
+	l.registry.setNode(m, newNodeRecord(id, m.Node, state))
+	status.Node = m.Node
+	return &directorypb.Answer{Node: status}
+}
+
+func (l *leader) describeCluster(now time.Duration) *pb.GetClusterResponse {
+	response := &pb.GetClusterResponse{
+		ClusterId:          l.service.options.ClusterID,
+		AutomationFrozen:   l.isFrozen,
+		ShardCount:         uint32(len(l.shards.records.keys) - 1),
+		SystemLeaderNodeId: uint64(l.service.selfID),
+	}
+	for _, status := range l.describeNodes(now) {
+		// A removed node stays listed until its replicas have been rebuilt.
+		if status.Node.State != pb.Node_STATE_REMOVED || status.Load.ReplicaCount > 0 {
+			response.Nodes = append(response.Nodes, status)
+		}
+	}
+	return response
+}
+
+// describeNodes is indexed by ID - 1. The counts come from the shards'
+// descriptors, so they are right for a silent node too.
+func (l *leader) describeNodes(now time.Duration) []*pb.NodeStatus {
+	statuses := make([]*pb.NodeStatus, len(l.registry.members))
+	for index, m := range l.registry.members {
+		status := &pb.NodeStatus{Node: m.Node, Live: m.isLive(now), Load: &pb.NodeLoad{}}
+		if status.Live && m.load != nil {
+			status.Load = m.load.CloneVT()
+			status.Load.ReplicaCount, status.Load.LeaderCount = 0, 0
+		}
+		statuses[index] = status
+	}
+	for _, record := range l.shards.records.values {
+		for _, replica := range record.status.Route.Shard.Replicas {
+			if l.registry.find(replica.NodeID()) != nil {
+				statuses[replica.NodeId-1].Load.ReplicaCount++
+			}
+		}
+		if id := l.getLeaderID(record, now); id != 0 {
+			statuses[id-1].Load.LeaderCount++
+		}
+	}
+	return statuses
+}
+
+func newRefusal(code codes.Code, template string, arguments ...any) *directorypb.Answer {
+	return &directorypb.Answer{Code: uint32(code), Message: fmt.Sprintf(template, arguments...)}
+}

@@ -1,0 +1,178 @@
+package directory
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/placement"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+)
+
+// roundInterval is the longest gap between rounds of placement. A round reads
+// every node and shard, so it runs each tick only while something is happening.
+const roundInterval = 2 * time.Second
+
+// leader runs on the system shard's leader for one Raft term. It changes its
+// tables first and stores the change afterwards, so nothing leaves it as a fact
+// (a feed entry, or the answer to a call that changes something) until the
+// store has synced.
+type leader struct {
+	service *Service
+	store   *store
+	// isLoaded is false until the store has opened.
+	isLoaded  bool
+	startTime time.Duration
+
+	registry   registry
+	shards     shardIndex
+	splits     splitHistory
+	isFrozen   bool
+	answers    answerCache
+	controller *placement.Controller
+	// nextRoundTime is when placement runs next. An urgent report resets it to zero.
+	nextRoundTime time.Duration
+}
+
+func startLeader(service *Service, term ids.Term) *leader {
+	store := &store{service: service, term: term}
+	l := &leader{
+		service: service,
+		store:   store,
+		registry: registry{
+			store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout, relays: map[relayGroup]*member{},
+		},
+		splits:     splitHistory{store: store},
+		controller: placement.NewController(),
+	}
+	l.shards = shardIndex{store: store, routes: routing.NewTable(), onSuperseded: func(id ids.ShardID) {
+		l.splits.finishRunning(id, math.MaxUint64, pb.Split_STATE_COMPLETED)
+	}}
+	store.open(l.load)
+	return l
+}
+
+func (l *leader) load(stored *contents) {
+	s := l.service
+	l.startTime = s.getElapsed()
+	for _, split := range stored.splits {
+		l.splits.records.getOrCreate(ids.SplitID(split.Id)).split = split
+	}
+	for _, entry := range stored.entries {
+		switch {
+		case entry.Node != nil:
+			l.registry.load(entry, l.startTime)
+		case entry.Route != nil:
+			l.shards.load(entry.Route)
+		default:
+			l.isFrozen = entry.Settings.GetAutomationFrozen()
+		}
+	}
+	l.loadPins()
+	l.isLoaded = true
+	s.options.Logger.Info("leading the directory", "term", l.store.term, "node_count", len(l.registry.members),
+		"shard_count", len(l.shards.records.keys)-1)
+	s.upstream.sendReport()
+	s.caller.resendAll()
+}
+
+// isReady may be called on a nil leader.
+func (l *leader) isReady() bool { return l != nil && l.isLoaded && !l.store.isClosed }
+
+// handleReports applies reports, and adds the leader's instructions to reply.
+func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, reply *directorypb.Update) {
+	now := l.service.getElapsed()
+	for _, report := range reports {
+		m := l.registry.find(ids.NodeID(report.NodeId))
+		if m == nil || !l.registry.recordReport(m, report, now) {
+			continue
+		}
+		if !m.isSynchronized {
+			reply.ResendNodeIds = append(reply.ResendNodeIds, m.Id)
+		}
+		isUrgent := report.Node != nil || placement.IsUnderPressure(report.Load)
+		for _, status := range report.Shards {
+			l.splits.record(status.Split)
+			isUrgent = l.shards.recordStatus(report, status) || placement.IsOverloaded(status.Load) || isUrgent
+		}
+		if isUrgent {
+			l.nextRoundTime = 0
+		}
+		for _, id := range report.ResignedShardIds {
+			l.shards.recordResignation(ids.NodeID(m.Id), ids.ShardID(id))
+		}
+	}
+	if m := l.registry.find(from); m != nil && from != l.service.selfID {
+		reply.RelayNodeId = uint64(l.registry.assignRelay(m, len(reports) > 1, now))
+	}
+}
+
+// getLeaderID returns the live node that claims to lead the shard, or zero. A
+// claim lapses when its node restarts, or sends a full report that omits it.
+func (l *leader) getLeaderID(record *shardRecord, now time.Duration) ids.NodeID {
+	if m := l.registry.find(record.reporterID); m != nil && m.isLive(now) && m.bootID == record.bootID &&
+		m.fullSequence <= record.sequence {
+		return record.reporterID
+	}
+	return 0
+}
+
+func (l *leader) tick() {
+	now := l.service.getElapsed()
+	l.answers.expire(now)
+	if !l.isReady() || now < l.nextRoundTime && !l.controller.HasPressure() || !l.isViewComplete(now) {
+		return
+	}
+	l.nextRoundTime = now + roundInterval
+	l.dropExpiredPins()
+	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
+		l.execute(action)
+	}
+}
+
+// isViewComplete reports whether every node has reported, or has had the time to.
+func (l *leader) isViewComplete(now time.Duration) bool {
+	return now-l.startTime >= liveTimeout || !slices.ContainsFunc(l.registry.members, func(m *member) bool {
+		return !m.isSynchronized && m.State != pb.Node_STATE_REMOVED
+	})
+}
+
+func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
+	cluster := &placement.Cluster{
+		Frozen: l.isFrozen,
+		Nodes:  make([]placement.Node, len(l.registry.members)),
+		Shards: make([]placement.Shard, len(l.shards.records.values)),
+	}
+	for index, m := range l.registry.members {
+		cluster.Nodes[index] = placement.Node{
+			Node: m.Node, Health: l.registry.getHealth(m, now), LiveDuration: now - m.liveSince, Load: m.load,
+		}
+	}
+	for index, record := range l.shards.records.values {
+		status := record.status
+		cluster.Shards[index] = placement.Shard{
+			Shard:     status.Route.Shard,
+			Leader:    l.getLeaderID(record, now),
+			Load:      status.Load,
+			Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING,
+		}
+	}
+	return cluster
+}
+
+func (l *leader) execute(action placement.Action) {
+	s := l.service
+	logger := s.options.Logger.With("action", action.Kind, "shard", action.Shard,
+		"from_node", action.From, "to_node", action.To, "reason", action.Reason)
+	logger.Info("placement action started")
+	s.options.Host.ExecuteCommand(action.Command(), func(result *peerpb.CommandResult) {
+		if result.Code != 0 {
+			logger.Info("placement action failed", "error", result.Message)
+			s.post(func() { l.controller.Fail(s.getElapsed(), action) })
+		}
+	})
+}

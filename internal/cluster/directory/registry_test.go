@@ -1,0 +1,77 @@
+package directory
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/placement"
+)
+
+// changeSystemLeader gives the system shard to a voter that its leader can reach.
+func (c *testCluster) changeSystemLeader() {
+	system := c.shards.get(ids.SystemShard)
+	voters := slices.DeleteFunc(system.listVoters(), func(n *testNode) bool { return n == system.leader || !system.leader.canReach(n) })
+	system.setLeader(voters[0])
+}
+
+func TestNewSystemLeaderContinuesTheDeadNodeTimeout(t *testing.T) {
+	for name, changeDelay := range map[string]time.Duration{
+		"before the timeout": DefaultDeadNodeTimeout * 2 / 3,
+		"during the repair":  DefaultDeadNodeTimeout + modelCopyDuration/2,
+	} {
+		t.Run(name, func(t *testing.T) {
+			loseZone := func(changesLeader bool) (repairDuration time.Duration) {
+				c := newTestCluster(t, clusterOptions{nodeCount: 60, shardCount: 240, nodesPerMachine: 5, zoneCount: 3})
+				zone := c.getSystemLeader().record.Zone
+				c.kill(slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool { return n.record.Zone != zone })...)
+				c.scheduler.After(DefaultDeadNodeTimeout-time.Second, func() { require.Zero(t, c.moveCount) })
+				if changesLeader {
+					c.scheduler.After(changeDelay, c.changeSystemLeader)
+				}
+				return c.waitUntil("the shards are repaired", 10*time.Minute, c.isRepaired)
+			}
+			expected, actual := loseZone(false), loseZone(true)
+			t.Logf("repaired in %v, and in %v with a change of leader", expected, actual)
+			require.LessOrEqual(t, actual, expected+liveTimeout)
+		})
+	}
+}
+
+func TestPartitionThatHealsUnderANewLeaderStartsNoRepair(t *testing.T) {
+	for seed := range uint64(10) {
+		c := newTestCluster(t, clusterOptions{seed: seed, nodeCount: 12, shardCount: 64})
+		// Two nodes keep the system shard's quorum, and have no third node to move a replica to.
+		inside := c.shards.get(ids.SystemShard).listVoters()[:2]
+		c.partition(inside...)
+		c.scheduler.RunFor(time.Minute)
+		c.changeSystemLeader()
+		c.scheduler.RunFor(2 * liveTimeout)
+		for _, index := range c.scheduler.Rand().Perm(len(c.nodes)) {
+			inside = append(inside, c.nodes[index])
+			c.partition(inside...)
+			c.scheduler.RunFor(500 * time.Millisecond)
+		}
+		c.scheduler.RunFor(time.Minute)
+		require.Zero(t, c.moveCount, "seed %d", seed)
+	}
+}
+
+func TestShortestSilenceDecidesAndNeverExtendsTheTimeout(t *testing.T) {
+	const start = time.Hour
+	r := &registry{deadNodeTimeout: DefaultDeadNodeTimeout}
+	r.load(&directorypb.Entry{Node: &pb.Node{Id: 1, State: pb.Node_STATE_ACTIVE}}, start)
+	getHealthAfter := func(seconds uint32, now time.Duration) placement.Health {
+		r.recordSilences([]*directorypb.PeerSilence{{NodeId: 1, Seconds: seconds}, {NodeId: 2}}, now)
+		return r.getHealth(r.find(1), now)
+	}
+	require.Equal(t, placement.Dead, getHealthAfter(100, start))
+	require.Equal(t, placement.Suspect, getHealthAfter(1, start))
+	require.Equal(t, placement.Suspect, getHealthAfter(100, start))
+	require.Equal(t, placement.Dead, getHealthAfter(0, start+DefaultDeadNodeTimeout))
+}

@@ -1,0 +1,154 @@
+// Package placement decides which nodes hold and lead each shard.
+//
+// A split alone leaves both children on the same three nodes, and a dead node
+// leaves its shards one failure from an outage. Placement fixes both with two
+// actions: a leader transfer, which is nearly free, and a replica move, which
+// copies the shard.
+//
+// The decisions are pure functions of a Cluster value. In order of priority:
+//
+//  1. Repair: replace replicas on dead or draining nodes, reach three voters,
+//     and separate voters that share a machine or zone.
+//  2. Relief: take work off nodes that are short of CPU, disk bandwidth or space.
+//  3. Balance: even out replica counts, then leader counts.
+//
+// The rules cannot oscillate under a steady load, because no rule worsens the
+// measure of a rule above it and each improves its own: the number of defects,
+// then the sums of squares of each node's work, replica count and leader count.
+//
+// Controller adds what needs memory: operations in flight, back-off, how long
+// a node has been under pressure, and shards that an operator has placed.
+package placement
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// ReplicationFactor is the number of voters that a shard has, given enough nodes.
+const ReplicationFactor = 3
+
+// Health is the directory's classification of a node.
+type Health int
+
+const (
+	// Live nodes report on time.
+	Live Health = iota
+	// Suspect nodes are silent, but keep their replicas.
+	Suspect
+	// Dead nodes have their replicas rebuilt elsewhere.
+	Dead
+)
+
+// Cluster is the input to a round of decisions. Nodes holds the IDs from 1 up
+// without a gap, removed nodes included, and Shards ascends by ID.
+type Cluster struct {
+	Nodes  []Node
+	Shards []Shard
+	// Frozen stops everything except drains, scatters and the cancellation of stuck moves.
+	Frozen bool
+}
+
+// Node is one node as last reported.
+type Node struct {
+	*pb.Node
+	Health Health
+	// LiveDuration is how long the node has been live without interruption.
+	LiveDuration time.Duration
+	Load         *pb.NodeLoad
+
+	// The Controller fills in the rest.
+
+	// hadPressure means that the node is under pressure, or was a moment ago.
+	hadPressure bool
+	// isDiskBound means that a recent reading, taken after the node's last relief, showed storage pressure.
+	isDiskBound bool
+	// isSaturated means the same of an overloaded shard that the node led.
+	isSaturated bool
+	// pressureDuration is how long the pressure has lasted. It is zero while the node's last relief takes effect.
+	pressureDuration time.Duration
+}
+
+// Shard is one shard as its leader last reported it.
+type Shard struct {
+	*pb.Shard
+	// Leader is zero unless a live node claims to lead the shard.
+	Leader    ids.NodeID
+	Load      *pb.ShardLoad
+	Splitting bool
+
+	// The Controller fills in the rest.
+
+	inFlight *Action
+	// backingOff means that the last action failed recently.
+	backingOff bool
+	// overdue means that the running move has exceeded its timeout.
+	overdue bool
+	// pinned exempts the shard from everything but a scatter and mandatory repair.
+	pinned bool
+	// vacated lists nodes to which relief and balance must not return the shard yet.
+	vacated []ids.NodeID
+}
+
+// Kind is the type of an Action.
+type Kind string
+
+// The kinds of Action.
+const (
+	// MoveReplica adds a voter on To and removes the one on From. Either may be zero.
+	MoveReplica    Kind = "move"
+	CancelMove     Kind = "cancel"
+	TransferLeader Kind = "transfer"
+)
+
+// Reason names the rule that chose an Action.
+type Reason string
+
+// The reasons for an Action.
+const (
+	ReasonStuckMove       Reason = "stuck move"
+	ReasonDeadNode        Reason = "dead node"
+	ReasonDrain           Reason = "drain"
+	ReasonVoterCount      Reason = "voter count"
+	ReasonDiversity       Reason = "shared machine or zone"
+	ReasonCPUPressure     Reason = "CPU pressure"
+	ReasonStoragePressure Reason = "storage pressure"
+	ReasonSaturation      Reason = "saturated shard"
+	ReasonDiskSpace       Reason = "disk space"
+	ReasonBalance         Reason = "balance"
+	ReasonScatter         Reason = "scatter"
+)
+
+// Action is one decision about one shard.
+type Action struct {
+	Kind     Kind
+	Shard    ids.ShardID
+	From, To ids.NodeID
+	Reason   Reason
+}
+
+// Command returns the request that makes the shard's leader perform the action.
+func (a Action) Command() *peerpb.Command {
+	command := &peerpb.Command{ShardId: uint64(a.Shard)}
+	switch a.Kind {
+	case MoveReplica:
+		command.Action = &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To)}}
+	case CancelMove:
+		command.Action = &peerpb.Command_Move{Move: &peerpb.Move{Cancel: true}}
+	case TransferLeader:
+		command.Action = &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(a.To)}
+	}
+	return command
+}
+
+func (c *Cluster) findShard(id ids.ShardID) *Shard {
+	index, found := slices.BinarySearchFunc(c.Shards, id, func(s Shard, id ids.ShardID) int { return int(s.ShardID()) - int(id) })
+	if !found {
+		return nil
+	}
+	return &c.Shards[index]
+}

@@ -1,0 +1,134 @@
+package placement
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+const (
+	// PinDuration is how long relief and balance leave a shard where an operator put it.
+	PinDuration = 10 * time.Minute
+	// startTimeout is how long an action may take to show in a report.
+	startTimeout = 5 * time.Second
+	// A move is cancelled after minMoveTimeout plus its size at minMoveBytesPerSecond.
+	minMoveTimeout        = 5 * time.Minute
+	minMoveBytesPerSecond = 1 << 20
+	// settleDuration is how long load readings take to reflect a finished action.
+	settleDuration = 1500 * time.Millisecond
+	// maxPressureGap joins readings into one period. Storage pressure falls with
+	// each flush, and at a cutover, when the children start with empty memory tables.
+	maxPressureGap = 6 * time.Second
+	// returnDelay keeps a shard from returning to a node when its load fluctuates.
+	returnDelay = 30 * time.Second
+	minBackOff  = 500 * time.Millisecond
+	maxBackOff  = 30 * time.Second
+)
+
+// Controller turns successive views of a cluster into actions. It does no I/O
+// and is not safe for concurrent use. All times are from one monotonic clock.
+// Its memory is only advisory: a new Controller recovers running moves from
+// the shard descriptors, and the caller restores the pins.
+type Controller struct {
+	shards   map[ids.ShardID]*shardHistory
+	nodes    map[ids.NodeID]*nodeHistory
+	scatters []keys.Range
+}
+
+// NewController returns a Controller with no history.
+func NewController() *Controller {
+	return &Controller{shards: map[ids.ShardID]*shardHistory{}, nodes: map[ids.NodeID]*nodeHistory{}}
+}
+
+// Decide returns the actions to start now. The caller sends each one's Command
+// and calls Fail if it is refused. Decide annotates cluster.
+func (c *Controller) Decide(now time.Duration, cluster *Cluster) []Action {
+	c.observe(now, cluster)
+	actions := c.begin(now, cluster, decide(cluster))
+	c.scatters = slices.DeleteFunc(c.scatters, func(scope keys.Range) bool {
+		p := newPlanner(cluster)
+		p.scatter(scope)
+		actions = append(actions, c.begin(now, cluster, p.actions)...)
+		return c.continueScatter(now, cluster, scope) == 0
+	})
+	return actions
+}
+
+// HasPressure reports whether a node was under pressure recently, so that the next round is urgent.
+func (c *Controller) HasPressure() bool { return len(c.nodes) > 0 }
+
+// Fail records that the command of action was refused or timed out.
+func (c *Controller) Fail(now time.Duration, action Action) {
+	if history := c.shards[action.Shard]; history != nil && history.action != nil && *history.action == action {
+		history.fail(now)
+	}
+}
+
+// Pin exempts a shard from relief, balance and diversity moves for Duration.
+type Pin struct {
+	Shard    ids.ShardID
+	Duration time.Duration
+}
+
+// Pin replaces any earlier pin of the same shard.
+func (c *Controller) Pin(now time.Duration, pin Pin) {
+	c.getHistory(pin.Shard).pinnedUntil = now + pin.Duration
+}
+
+// ListPins returns what remains of each pin, in order of shard ID.
+func (c *Controller) ListPins(now time.Duration) (pins []Pin) {
+	for _, id := range slices.Sorted(maps.Keys(c.shards)) {
+		if duration := c.shards[id].pinnedUntil - now; duration > 0 {
+			pins = append(pins, Pin{id, duration})
+		}
+	}
+	return pins
+}
+
+// Scatter makes later rounds spread the shards that overlap scope, even while
+// automation is frozen. It returns an estimate of the actions left, which is
+// zero only when the scatter has finished.
+func (c *Controller) Scatter(now time.Duration, cluster *Cluster, scope keys.Range) int {
+	c.observe(now, cluster)
+	pendingCount := c.continueScatter(now, cluster, scope)
+	isRunning := slices.ContainsFunc(c.scatters, func(other keys.Range) bool {
+		return bytes.Equal(scope.Start, other.Start) && bytes.Equal(scope.End, other.End)
+	})
+	if pendingCount > 0 && !isRunning {
+		// Scatters over overlapping ranges could undo each other, so the newest replaces them.
+		c.scatters = append(slices.DeleteFunc(c.scatters, scope.Overlaps), scope)
+	}
+	return pendingCount
+}
+
+// continueScatter pins the shards in scope, and counts those that are busy or still need an action.
+func (c *Controller) continueScatter(now time.Duration, cluster *Cluster, scope keys.Range) int {
+	p := newPlanner(cluster)
+	p.unpaced = true
+	p.scatter(scope)
+	pendingCount := 0
+	for _, s := range p.shards {
+		if !s.inScope {
+			continue
+		}
+		c.Pin(now, Pin{s.ShardID(), PinDuration})
+		if s.busy {
+			pendingCount++
+		}
+	}
+	return pendingCount
+}
+
+// begin marks actions as in flight, and returns them.
+func (c *Controller) begin(now time.Duration, cluster *Cluster, actions []Action) []Action {
+	for _, action := range actions {
+		s, history := cluster.findShard(action.Shard), c.getHistory(action.Shard)
+		history.action, history.startTime, history.generation, history.load = &action, now, s.Generation, s.Load
+		s.inFlight = history.action
+	}
+	return actions
+}

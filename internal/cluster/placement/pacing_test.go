@@ -1,0 +1,82 @@
+package placement
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+func TestMovesArePacedForEachMachine(t *testing.T) {
+	const machineCount, nodesPerMachine = 6, 10
+	m := newModel(machineCount * nodesPerMachine)
+	getNodeID := func(machine, index int) ids.NodeID {
+		return ids.NodeID(machine*nodesPerMachine + index%nodesPerMachine + 1)
+	}
+	for index, n := range m.Nodes {
+		if n.Machine = fmt.Sprint(index / nodesPerMachine); index < nodesPerMachine {
+			m.Nodes[index].Health = Dead
+		}
+	}
+	for index := range 300 {
+		m.addShard(0, getNodeID(1+index%5, index/5), getNodeID(1+(index+1)%5, index/5), getNodeID(0, index))
+	}
+	sendCounts, receiveCounts := map[string]int{}, map[string]int{}
+	for _, action := range m.decide() {
+		if action.Kind == MoveReplica {
+			sendCounts[m.Nodes[m.findShard(action.Shard).Leader-1].Machine]++
+			receiveCounts[m.Nodes[action.To-1].Machine]++
+		}
+	}
+	const limit = machineMoveSlots / largeShardSlots
+	for _, counts := range []map[string]int{sendCounts, receiveCounts} {
+		require.Len(t, counts, machineCount-1)
+		for machine, count := range counts {
+			require.LessOrEqual(t, count, limit, "machine %s", machine)
+			require.GreaterOrEqual(t, count, limit/2, "machine %s", machine)
+		}
+	}
+}
+
+func TestChildrenOfASaturatedShardMoveWithoutDelay(t *testing.T) {
+	m := newModel(6)
+	m.addShard(40_000, 1, 2, 3)
+	m.Shards[0].Load.Saturated = true
+	require.Empty(t, m.run(t, roundInterval), "a move does not help a single shard")
+	m.Shards = nil
+	m.addShard(20_000, 1, 2, 3)
+	m.addShard(20_000, 2, 1, 3)
+	moves := m.run(t, roundInterval)
+	require.Len(t, moves, 2)
+	require.ElementsMatch(t, []ids.NodeID{1, 2}, []ids.NodeID{moves[0].From, moves[1].From})
+	require.Empty(t, m.run(t, time.Hour))
+}
+
+func TestQueueingDelayLimitsRepairButNotRelief(t *testing.T) {
+	countMoves := func(queueingDelay time.Duration, prepare func(*model)) int {
+		m := newModel(6)
+		for index := range m.Nodes {
+			m.Nodes[index].Machine, m.Nodes[index].Load.QueueingDelaySeconds = "shared", queueingDelay.Seconds()
+		}
+		m.addShard(20_000, 1, 2, 3)
+		m.addShard(20_000, 2, 1, 3)
+		prepare(m)
+		return len(m.decide())
+	}
+	loseNode := func(m *model) { m.Nodes[2].Health = Dead }
+	require.Equal(t, 2, countMoves(targetQueueingDelay, loseNode))
+	require.Equal(t, 1, countMoves(time.Second, loseNode), "repair must slow down, and must not stop")
+	require.Equal(t, 2, countMoves(time.Second, func(m *model) { m.Shards[0].Load.Saturated, m.Shards[1].Load.Saturated = true, true }))
+}
+
+func TestReliefKeepsTheSystemLeader(t *testing.T) {
+	m := newModel(5)
+	m.addShard(300, 1, 2, 3) // the system shard, while it records a repair
+	m.addShard(2000, 1, 4, 5)
+	m.Shards[0].Id, m.Shards[1].Load.RejectionsPerSecond = uint64(ids.SystemShard), 100
+	m.run(t, time.Minute)
+	require.EqualValues(t, 1, m.Shards[0].Leader)
+}

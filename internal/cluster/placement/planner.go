@@ -1,0 +1,245 @@
+package placement
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// Work is an estimate of what a replica costs its node. The unit is one small
+// write applied by a follower, per second.
+const (
+	leaderWriteWork = 3
+	bytesPerWork    = 1 << 10
+	// minWork is the leader work below which a shard counts as having none.
+	minWork = 300
+)
+
+// planner holds the layout that the cluster will have once every action in
+// flight, and every action decided so far, has finished.
+type planner struct {
+	nodes   []*node
+	shards  []*shard
+	frozen  bool
+	unpaced bool // ignores the pacing limits, to count the actions left
+	targets *targetIndex
+	actions []Action
+}
+
+type node struct {
+	*Node
+	shards []*shard // as reported, before any projection
+
+	replicaCount, leaderCount int
+	// scopedReplicaCount and scopedLeaderCount cover the shards being balanced.
+	scopedReplicaCount, scopedLeaderCount int
+	work, writeBytes                      float64
+	// reportedWork is the work that produced Load.CpuUtilization.
+	reportedWork  float64
+	incomingBytes uint64
+
+	receiveSlots, sendSlots, transferCount, leavingCount int
+	machine                                              *machine
+	// isFull means that the node, or its machine, has no slot to receive a snapshot.
+	isFull bool
+}
+
+type shard struct {
+	*Shard
+	voters                   []*node
+	leader                   *node
+	leaderWork, followerWork float64
+	inScope                  bool
+	// busy means that the shard can take no further action in this round.
+	busy bool
+}
+
+// decide returns the actions to start now, at most one for each shard.
+func decide(cluster *Cluster) []Action {
+	p := newPlanner(cluster)
+	p.repair()
+	if !p.frozen {
+		// Relief is what ends a delay, so it does not yield to one.
+		p.setSlotLimits((*machine).getFullSlotLimit)
+		p.relieve()
+		p.setSlotLimits((*machine).getYieldingSlotLimit)
+		p.balance()
+	}
+	return p.actions
+}
+
+func newPlanner(cluster *Cluster) *planner {
+	p := &planner{frozen: cluster.Frozen, nodes: make([]*node, len(cluster.Nodes)), shards: make([]*shard, len(cluster.Shards))}
+	nodes := make([]node, len(cluster.Nodes))
+	machines := map[string]*machine{}
+	for index := range nodes {
+		n := &nodes[index]
+		p.nodes[index], n.Node = n, &cluster.Nodes[index]
+		if n.machine = machines[n.Machine]; n.machine == nil || n.Machine == "" {
+			n.machine = &machine{}
+			machines[n.Machine] = n.machine
+		}
+		n.machine.nodes = append(n.machine.nodes, n)
+	}
+	p.setSlotLimits((*machine).getYieldingSlotLimit)
+	shards := make([]shard, len(cluster.Shards))
+	voters := make([]*node, ReplicationFactor*len(shards))
+	for index := range shards {
+		s := &shards[index]
+		s.Shard, s.voters = &cluster.Shards[index], voters[index*ReplicationFactor:][:0:ReplicationFactor]
+		p.shards[index] = s
+		p.addShard(s)
+	}
+	for _, n := range p.nodes {
+		n.reportedWork = n.work
+	}
+	for _, s := range p.shards {
+		if action := s.getRunningAction(); action.Kind != "" {
+			p.project(s, action.Kind, p.findNode(action.From), p.findNode(action.To))
+		}
+	}
+	return p
+}
+
+// addShard charges s to its nodes as it was before any running move.
+func (p *planner) addShard(s *shard) {
+	writes, byteWork := s.Load.GetWritesPerSecond(), s.Load.GetWriteBytesPerSecond()/bytesPerWork
+	if work := leaderWriteWork*writes + byteWork + s.Load.GetReadsPerSecond() + s.Load.GetRejectionsPerSecond(); work >= minWork {
+		s.leaderWork, s.followerWork = work, writes+byteWork
+	}
+	incoming := s.getRunningAction()
+	for _, replica := range s.Replicas {
+		n := p.findNode(replica.NodeID())
+		if n == nil {
+			s.busy = true
+			continue
+		}
+		if incoming.Kind == MoveReplica && incoming.To == replica.NodeID() {
+			continue
+		}
+		s.voters = append(s.voters, n)
+		n.addReplica(s, 1)
+		if s.leaderWork > 0 || n.isLowOnDisk() {
+			n.shards = append(n.shards, s)
+		}
+		if replica.NodeID() == s.Leader {
+			s.leader = n
+			n.addLeader(s, 1)
+		}
+	}
+	s.busy = s.busy || s.leader == nil || s.Splitting || s.backingOff || s.IsMoving()
+}
+
+// getRunningAction returns the Controller's action on s, or else what the
+// descriptor reveals of a move that an operator or an earlier Controller began.
+func (s *Shard) getRunningAction() Action {
+	if s.inFlight != nil {
+		return *s.inFlight
+	}
+	var action Action
+	for _, replica := range s.Replicas {
+		switch replica.Role {
+		case pb.Replica_ROLE_LEARNER, pb.Replica_ROLE_INCOMING:
+			action.Kind, action.To = MoveReplica, replica.NodeID()
+			if replaced := s.FindReplica(ids.ReplicaID(replica.ReplacesReplicaId)); replaced != nil {
+				action.From = replaced.NodeID()
+			}
+		case pb.Replica_ROLE_OUTGOING:
+			action.Kind, action.From = MoveReplica, replica.NodeID()
+		default:
+		}
+	}
+	return action
+}
+
+func (p *planner) findNode(id ids.NodeID) *node {
+	// Node IDs are dense, so the position follows from the ID.
+	if index := uint64(id) - 1; index < uint64(len(p.nodes)) {
+		return p.nodes[index]
+	}
+	return nil
+}
+
+// start records an action unless pacing forbids it, and reports whether it did.
+func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool {
+	if !p.unpaced && !s.hasCapacity(kind, to) {
+		return false
+	}
+	p.actions = append(p.actions, Action{Kind: kind, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Reason: reason})
+	p.project(s, kind, from, to)
+	return true
+}
+
+// project updates the layout as if the action had finished.
+func (p *planner) project(s *shard, kind Kind, from, to *node) {
+	s.busy = true
+	if kind == MoveReplica && to != nil {
+		p.takeSlots(s, to)
+	}
+	p.targets.remove(from, to)
+	defer p.targets.insert(from, to)
+	switch {
+	case kind == TransferLeader && s.leader != nil:
+		s.leader.transferCount++
+		s.leader.addLeader(s, -1)
+		to.transferCount++
+		to.addLeader(s, 1)
+		s.leader = to
+	case kind == MoveReplica:
+		if index := slices.Index(s.voters, from); index >= 0 {
+			s.voters = slices.Delete(s.voters, index, index+1)
+			from.addReplica(s, -1)
+			from.leavingCount++
+		}
+		if to != nil {
+			s.voters = append(s.voters, to)
+			to.addReplica(s, 1)
+			to.incomingBytes += s.Load.GetDiskBytes()
+		}
+	}
+}
+
+func (n *node) addReplica(s *shard, sign int) {
+	n.replicaCount += sign
+	n.work += float64(sign) * s.followerWork
+	n.writeBytes += float64(sign) * s.Load.GetWriteBytesPerSecond()
+	if s.inScope {
+		n.scopedReplicaCount += sign
+	}
+}
+
+func (n *node) addLeader(s *shard, sign int) {
+	n.leaderCount += sign
+	n.work += float64(sign) * (s.leaderWork - s.followerWork)
+	if s.inScope {
+		n.scopedLeaderCount += sign
+	}
+}
+
+func (n *node) getID() ids.NodeID {
+	if n == nil {
+		return 0
+	}
+	return ids.NodeID(n.Id)
+}
+
+// isAvailable reports whether n may take replicas and leaders.
+func (n *node) isAvailable() bool { return n.Health == Live && n.State == pb.Node_STATE_ACTIVE }
+
+// isIdle reports whether s is free for an optional action: nothing runs on it
+// and every voter is available.
+func (s *shard) isIdle() bool {
+	return !s.busy && !slices.ContainsFunc(s.voters, func(n *node) bool { return !n.isAvailable() })
+}
+
+// findLeaderTarget returns the available follower that compare ranks first, or nil.
+func (s *shard) findLeaderTarget(compare func(a, b *node) int) *node {
+	var best *node
+	for _, n := range s.voters {
+		if n != s.leader && n.isAvailable() && (best == nil || compare(n, best) < 0) {
+			best = n
+		}
+	}
+	return best
+}

@@ -1,7 +1,0 @@
-package diskio
-
-import "os"
-
-func getWitnessDirectory() string { return "/dev/shm" }
-
-func readBootID() ([]byte, error) { return os.ReadFile("/proc/sys/kernel/random/boot_id") }

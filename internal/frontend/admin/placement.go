@@ -1,0 +1,64 @@
+package admin
+
+import (
+	"context"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// Scatter implements pb.AdminServer.
+func (s *Service) Scatter(ctx context.Context, request *pb.ScatterRequest) (*pb.ScatterResponse, error) {
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.ScatterResponse, error)) { n.Directory().Scatter(request, done) })
+}
+
+// MoveShard implements pb.AdminServer.
+func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (*pb.ShardStatus, error) {
+	if request.FromNodeId == 0 || request.ToNodeId == 0 || request.FromNodeId == request.ToNodeId {
+		return nil, status.Errorf(codes.InvalidArgument, "a move needs two different nodes, but is from %d to %d",
+			request.FromNodeId, request.ToNodeId)
+	}
+	cluster, err := s.GetCluster(ctx, &pb.GetClusterRequest{})
+	if err != nil {
+		return nil, err
+	}
+	target, err := cluster.FindNode(ids.NodeID(request.ToNodeId))
+	switch {
+	case err != nil:
+		return nil, err
+	case target.Node.State != pb.Node_STATE_ACTIVE:
+		return nil, status.Errorf(codes.FailedPrecondition, "node %d is draining or removed and takes no replica",
+			request.ToNodeId)
+	case !target.Live && cluster.SystemLeaderNodeId != 0:
+		return nil, status.Errorf(codes.FailedPrecondition, "node %d is not live", request.ToNodeId)
+	}
+	move := &peerpb.Move{FromNodeId: request.FromNodeId, ToNodeId: request.ToNodeId}
+	return s.relocate(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Move{Move: move}})
+}
+
+// TransferLeader implements pb.AdminServer.
+func (s *Service) TransferLeader(ctx context.Context, request *pb.TransferLeaderRequest) (*pb.ShardStatus, error) {
+	return s.relocate(ctx, &peerpb.Command{
+		ShardId: request.ShardId, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: request.NodeId},
+	})
+}
+
+// relocate runs an operator's placement decision, keeps automatic placement
+// from undoing it, and returns the shard's new status.
+func (s *Service) relocate(ctx context.Context, command *peerpb.Command) (*pb.ShardStatus, error) {
+	started, err := s.GetStartedNode()
+	if err != nil {
+		return nil, err
+	}
+	shardID := ids.ShardID(command.ShardId)
+	started.Directory().PinShard(shardID)
+	if _, err := s.execute(ctx, command); err != nil {
+		return nil, err
+	}
+	return s.getStatus(ctx, shardID)
+}

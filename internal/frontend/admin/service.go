@@ -1,0 +1,194 @@
+// Package admin implements the Admin gRPC service.
+//
+// The service keeps no state that matters. Each shard's leader is the authority
+// on that shard and is asked afresh; the directory is the authority on nodes and
+// remembers splits whose parent is gone. Whatever a leader can answer is
+// therefore answered while the system shard is down.
+package admin
+
+import (
+	"context"
+	"os"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/procfs"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/buildinfo"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/platform/cputime"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// Options configures a Service.
+type Options struct {
+	// Self holds the node's address and labels.
+	Self        *pb.Node
+	HTTPAddress string
+	// Dial returns a gRPC channel to another node.
+	Dial func(address string) (*grpc.ClientConn, error)
+	// InitCluster serves the method of that name.
+	InitCluster func(context.Context, *pb.InitClusterRequest) (*pb.InitClusterResponse, error)
+}
+
+// Service implements pb.AdminServer. Before Start it serves only InitCluster and GetNode.
+type Service struct {
+	pb.UnimplementedAdminServer
+	options Options
+	node    atomic.Pointer[node.Node]
+	splits  splitCache
+}
+
+// New returns a Service for a node that has not started.
+func New(options Options) *Service { return &Service{options: options} }
+
+// Start makes the service operate through a started node.
+func (s *Service) Start(started *node.Node) { s.node.Store(started) }
+
+// GetStartedNode returns the node that was passed to Start, or an Unavailable status error.
+func (s *Service) GetStartedNode() (*node.Node, error) {
+	if started := s.node.Load(); started != nil {
+		return started, nil
+	}
+	return nil, status.Errorf(codes.Unavailable,
+		"node %s is starting or belongs to no cluster; run `splitkv cluster init`, or start it with --join",
+		s.options.Self.Address)
+}
+
+// Await starts an operation that ends in a callback, and waits for that or for ctx.
+func Await[T any](ctx context.Context, start func(done func(T, error))) (T, error) {
+	type outcome struct {
+		value T
+		err   error
+	}
+	outcomes := make(chan outcome, 1)
+	start(func(value T, err error) { outcomes <- outcome{value, err} })
+	select {
+	case outcome := <-outcomes:
+		return outcome.value, outcome.err
+	case <-ctx.Done():
+		var zero T
+		return zero, status.FromContextError(ctx.Err()).Err()
+	}
+}
+
+// awaitNode is Await for an operation of the started node.
+func awaitNode[T any](ctx context.Context, s *Service, start func(*node.Node, func(T, error))) (T, error) {
+	started, err := s.GetStartedNode()
+	if err != nil {
+		var zero T
+		return zero, err
+	}
+	return Await(ctx, func(done func(T, error)) { start(started, done) })
+}
+
+// execute runs command on its shard's leader.
+func (s *Service) execute(ctx context.Context, command *peerpb.Command) (*peerpb.CommandResult, error) {
+	return awaitNode(ctx, s, func(n *node.Node, done func(*peerpb.CommandResult, error)) {
+		n.ExecuteCommand(command, func(result *peerpb.CommandResult) { done(result, getCommandError(result)) })
+	})
+}
+
+func getCommandError(result *peerpb.CommandResult) error {
+	return status.Error(codes.Code(result.Code), result.Message)
+}
+
+// InitCluster implements pb.AdminServer.
+func (s *Service) InitCluster(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
+	return s.options.InitCluster(ctx, request)
+}
+
+// GetCluster implements pb.AdminServer.
+func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+	cluster, err := awaitNode(ctx, s, func(n *node.Node, done func(*pb.GetClusterResponse, error)) {
+		n.Directory().GetCluster(done)
+	})
+	if err != nil || !request.CheckShards {
+		return cluster, err
+	}
+	shards, err := s.listRange(ctx, keys.Range{})
+	if err != nil {
+		return nil, err
+	}
+	cluster = cluster.CloneVT()
+	cluster.ShardCount = uint32(len(shards))
+	for _, shard := range shards {
+		if shard.UnavailableReason != "" {
+			cluster.UnavailableShards = append(cluster.UnavailableShards, shard)
+		} else if isDegraded(shard) {
+			cluster.DegradedShardCount++
+		}
+	}
+	if cluster.SystemLeaderNodeId != 0 {
+		if system, err := s.getStatus(ctx, ids.SystemShard); err != nil || isDegraded(system) {
+			cluster.DegradedShardCount++
+		}
+	}
+	return cluster, nil
+}
+
+func isDegraded(shard *pb.ShardStatus) bool {
+	return slices.ContainsFunc(shard.Replicas, func(replica *pb.ReplicaStatus) bool {
+		return !replica.Current && shard.Route.Shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter()
+	})
+}
+
+// GetNode implements pb.AdminServer.
+func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+	response := &pb.GetNodeResponse{
+		Node:        s.options.Self.CloneVT(),
+		Version:     buildinfo.GetVersion(),
+		ProcessId:   int64(os.Getpid()),
+		HttpAddress: s.options.HTTPAddress,
+		CpuSeconds:  cputime.Read().Seconds(),
+	}
+	// Without /proc, the memory figures stay zero.
+	if process, err := procfs.Self(); err == nil {
+		if memory, err := process.NewStatus(); err == nil {
+			response.RssBytes, response.PeakRssBytes = memory.VmRSS, memory.VmHWM
+		}
+	}
+	started := s.node.Load()
+	if started == nil {
+		return response, nil
+	}
+	clusterID, nodeID := started.Identity()
+	response.ClusterId, response.Node.Id = clusterID, uint64(nodeID)
+	response.Load, response.UnavailableReplicas = started.GetLoad(), started.ListUnavailable()
+	counters := started.Stats().Counters
+	response.PeakBufferMemoryBytes = uint64(counters.PeakBufferMemoryBytes.Load())
+	response.PeakBufferDiskBytes = uint64(counters.PeakBufferDiskBytes.Load())
+	if request.VerificationId != 0 {
+		response.Verification = started.GetVerification(request.VerificationId)
+	}
+	return response, nil
+}
+
+// SetNodeState implements pb.AdminServer.
+func (s *Service) SetNodeState(ctx context.Context, request *pb.SetNodeStateRequest) (*pb.SetNodeStateResponse, error) {
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.SetNodeStateResponse, error)) {
+		n.Directory().SetNodeState(request, done)
+	})
+}
+
+// SetAutomation implements pb.AdminServer.
+func (s *Service) SetAutomation(ctx context.Context, request *pb.SetAutomationRequest) (*pb.SetAutomationResponse, error) {
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.SetAutomationResponse, error)) {
+		n.Directory().SetAutomation(request, done)
+	})
+}
+
+// ConfirmDisk implements pb.AdminServer.
+func (s *Service) ConfirmDisk(context.Context, *pb.ConfirmDiskRequest) (*pb.ConfirmDiskResponse, error) {
+	started, err := s.GetStartedNode()
+	if err != nil {
+		return nil, err
+	}
+	return &pb.ConfirmDiskResponse{ReplicaCount: uint32(started.ConfirmDisk())}, nil
+}

@@ -1,0 +1,110 @@
+// Package monitor serves a node's HTTP endpoints: health checks, Prometheus
+// metrics, profiles and the dashboard.
+//
+// Health checks and metrics hold no key or value, so any caller may read them,
+// as load balancers and scrapers expect. The dashboard shows keys and profiles
+// cost CPU time, so under TLS both need an admin certificate.
+package monitor
+
+import (
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"net/url"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/finchline/splitkv/internal/frontend/dashboard"
+	"github.com/finchline/splitkv/internal/frontend/server"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/protocol/transport"
+)
+
+// Options names the parts of the process to watch.
+type Options struct {
+	Logger *slog.Logger
+	// Credentials is nil for plaintext.
+	Credentials *security.NodeCredentials
+	// GetNode fails until the node has started.
+	GetNode   func() (*node.Node, error)
+	Server    *server.Server
+	Transport *transport.Transport
+	Admin     dashboard.Source
+}
+
+// Start serves HTTP on listener, or HTTPS if there are credentials, until stop is called.
+func Start(listener net.Listener, options Options) (stop func()) {
+	if options.Credentials != nil {
+		listener = tls.NewListener(listener, options.Credentials.ServerTLS(tls.VerifyClientCertIfGiven))
+	}
+	httpServer := &http.Server{
+		Handler:           newHandler(options),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
+	go func() {
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			options.Logger.Error("HTTP endpoints stopped", "error", err)
+		}
+	}()
+	return func() { httpServer.Close() }
+}
+
+func newHandler(options Options) http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		collector{options})
+
+	protected := http.NewServeMux()
+	protected.Handle("/", dashboard.NewHandler(options.Admin))
+	protected.HandleFunc("/debug/pprof/", pprof.Index)
+	protected.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	protected.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
+
+	mux := http.NewServeMux()
+	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	// A node that cannot trust its disk exits, so one that answers is alive. Lost
+	// quorum is no reason to restart it.
+	mux.Handle("GET /livez", healthChecks{})
+	mux.Handle("GET /readyz", newReadinessChecks(options))
+	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
+		if err := authorizeAdmin(request); err != nil {
+			http.Error(writer, err.Error(), http.StatusForbidden)
+			return
+		}
+		protected.ServeHTTP(writer, request)
+	})
+	return mux
+}
+
+func authorizeAdmin(request *http.Request) error {
+	switch {
+	case request.TLS == nil:
+		return checkLoopbackHost(request)
+	case len(request.TLS.VerifiedChains) == 0:
+		return errors.New("this page requires a client certificate with role admin")
+	default:
+		return security.GetIdentity(request.TLS.VerifiedChains[0][0]).Authorize("this page", security.RoleAdmin)
+	}
+}
+
+// checkLoopbackHost keeps a plaintext loopback port private. Otherwise a web
+// site could point its own name at 127.0.0.1 and read keys through a browser.
+func checkLoopbackHost(request *http.Request) error {
+	local := request.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	host := (&url.URL{Host: request.Host}).Hostname()
+	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" && local.IP.IsLoopback() {
+		return errors.New("without TLS, a loopback port serves this page only to localhost or an IP address")
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"time"
+
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/protocol/security"
+)
+
+const (
+	// handshakeTimeout allows for thousands of clients that connect together.
+	handshakeTimeout = 10 * time.Second
+	// acceptRetryDelay follows a failed accept, such as at the descriptor limit.
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// Serve accepts TCP connections until Shutdown, and then returns nil. It closes
+// listener, and must be called at most once.
+func (s *Server) Serve(listener net.Listener) error {
+	defer listener.Close()
+	defer context.AfterFunc(s.draining, func() { listener.Close() })()
+	handoff := newHandoffListener(listener.Addr())
+	go func() {
+		// The only possible error says that Shutdown came first.
+		_ = s.grpc.Serve(handoff)
+	}()
+	for {
+		connection, err := listener.Accept()
+		switch {
+		case err == nil:
+			go s.serveConnection(eventloop.NewSocket(connection.(*net.TCPConn)), handoff)
+		case s.draining.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.refusals.warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) {
+	cancelTimeout := time.AfterFunc(handshakeTimeout, func() { connection.Close() }).Stop
+	cancelDrain := context.AfterFunc(s.draining, func() { connection.Close() })
+	serve, err := s.performHandshake(connection, handoff)
+	cancelTimeout()
+	cancelDrain()
+	if err == nil {
+		serve()
+		return
+	}
+	connection.Close()
+	// A port probe, or a caller that came too early or too late, is routine.
+	if !errors.Is(err, io.EOF) && status.Code(err) != codes.Unavailable && s.draining.Err() == nil {
+		s.counters.refusedConnections.Add(1)
+		s.refusals.warn("refused a connection", "remote", connection.RemoteAddr().String(), "error", err)
+	}
+}
+
+// performHandshake authenticates the caller, and returns the function that serves
+// its protocol and closes the connection.
+func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener) (serve func(), err error) {
+	identity := security.InsecureIdentity
+	if s.tlsConfig != nil {
+		secured := tls.Server(connection, s.tlsConfig)
+		if err := secured.Handshake(); err != nil {
+			return nil, err
+		}
+		connection, identity = secured, security.GetIdentity(secured.ConnectionState().PeerCertificates[0])
+	}
+	protocol, connection, err := rpc.ReadPreface(connection)
+	if err != nil {
+		return nil, err
+	}
+	if protocol == rpc.ProtocolGRPC {
+		return func() { handoff.offer(&authenticatedConn{Conn: connection, identity: identity}) }, nil
+	}
+	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) error {
+		return s.checkHello(protocol, identity, hello)
+	})
+	if protocol == rpc.ProtocolPeer {
+		return func() { s.options.Peers.ServeConn(conn, hello) }, err
+	}
+	return func() { s.serveFrames(conn, identity) }, err
+}
+
+func (s *Server) checkHello(protocol rpc.Protocol, identity security.Identity, hello *peerpb.Hello) error {
+	switch protocol {
+	case rpc.ProtocolPeer:
+		if err := authorize(identity, "a peer connection", security.RoleNode); err != nil {
+			return err
+		}
+		return s.options.Peers.CheckHello(hello)
+	case rpc.ProtocolKV:
+		if err := authorize(identity, "a KV connection", security.RoleReadOnly); err != nil {
+			return err
+		}
+		return s.CheckReady()
+	default:
+		return status.Errorf(codes.Unimplemented, "unknown protocol %q", byte(protocol))
+	}
+}
+
+// refusalLog limits the rate of warnings that a caller can cause at will.
+type refusalLog struct {
+	logger  *slog.Logger
+	limiter *rate.Limiter
+}
+
+func newRefusalLog(logger *slog.Logger) refusalLog {
+	return refusalLog{logger: logger, limiter: rate.NewLimiter(1, 20)}
+}
+
+func (l refusalLog) warn(message string, attributes ...any) {
+	if l.limiter.Allow() {
+		l.logger.Warn(message, attributes...)
+	}
+}

@@ -1,0 +1,134 @@
+package server
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1"
+	"google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/security"
+)
+
+// access is the rule for one gRPC method.
+type access struct {
+	role security.Role
+	// audited calls are logged with their caller.
+	audited bool
+}
+
+var (
+	readAccess    = access{role: security.RoleReadOnly}
+	writeAccess   = access{role: security.RoleReadWrite}
+	inspectAccess = access{role: security.RoleAdmin}
+	operateAccess = access{role: security.RoleAdmin, audited: true}
+)
+
+// accessTable lists every method that can be called.
+var accessTable = map[string]access{
+	grpc_reflection_v1.ServerReflection_ServerReflectionInfo_FullMethodName:      readAccess,
+	grpc_reflection_v1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: readAccess,
+
+	pb.KV_Get_FullMethodName:       readAccess,
+	pb.KV_BatchGet_FullMethodName:  readAccess,
+	pb.KV_Scan_FullMethodName:      readAccess,
+	pb.KV_GetRoutes_FullMethodName: readAccess,
+	// A stream checks each write that it carries.
+	pb.KV_Stream_FullMethodName:    readAccess,
+	pb.KV_Put_FullMethodName:       writeAccess,
+	pb.KV_Delete_FullMethodName:    writeAccess,
+	pb.KV_Increment_FullMethodName: writeAccess,
+	pb.KV_Txn_FullMethodName:       writeAccess,
+
+	pb.Admin_GetCluster_FullMethodName:     inspectAccess,
+	pb.Admin_GetNode_FullMethodName:        inspectAccess,
+	pb.Admin_ListShards_FullMethodName:     inspectAccess,
+	pb.Admin_GetSplit_FullMethodName:       inspectAccess,
+	pb.Admin_ListSplits_FullMethodName:     inspectAccess,
+	pb.Admin_InitCluster_FullMethodName:    operateAccess,
+	pb.Admin_SetNodeState_FullMethodName:   operateAccess,
+	pb.Admin_SetAutomation_FullMethodName:  operateAccess,
+	pb.Admin_SplitShard_FullMethodName:     operateAccess,
+	pb.Admin_AbortSplit_FullMethodName:     operateAccess,
+	pb.Admin_MoveShard_FullMethodName:      operateAccess,
+	pb.Admin_TransferLeader_FullMethodName: operateAccess,
+	pb.Admin_VerifyShard_FullMethodName:    operateAccess,
+	pb.Admin_Scatter_FullMethodName:        operateAccess,
+	pb.Admin_ConfirmDisk_FullMethodName:    operateAccess,
+	pb.Admin_ReadShard_FullMethodName:      operateAccess,
+
+	// Nodes poll Describe and Join while they wait for a cluster.
+	formationpb.Formation_Describe_FullMethodName: {role: security.RoleNode},
+	formationpb.Formation_Join_FullMethodName:     {role: security.RoleNode},
+	formationpb.Formation_Found_FullMethodName:    {role: security.RoleNode, audited: true},
+	formationpb.Formation_Complete_FullMethodName: {role: security.RoleNode, audited: true},
+}
+
+func authorize(identity security.Identity, action string, required security.Role) error {
+	if err := identity.Authorize(action, required); err != nil {
+		return status.Error(codes.PermissionDenied, err.Error())
+	}
+	return nil
+}
+
+// getCaller returns the connection that carries the call of ctx.
+func getCaller(ctx context.Context) *authenticatedConn {
+	caller, _ := peer.FromContext(ctx)
+	return caller.AuthInfo.(*authenticatedConn)
+}
+
+func (s *Server) interceptUnary(
+	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
+) (response any, err error) {
+	err = s.guardCall(getCaller(ctx), info.FullMethod, request, func() error {
+		response, err = handle(ctx, request)
+		return err
+	})
+	return response, err
+}
+
+func (s *Server) interceptStream(
+	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
+) error {
+	return s.guardCall(getCaller(stream.Context()), info.FullMethod, nil, func() error { return handle(service, stream) })
+}
+
+// guardCall runs call if the caller may use method. request is nil for a stream.
+func (s *Server) guardCall(caller *authenticatedConn, method string, request any, call func() error) error {
+	rule, listed := accessTable[method]
+	err := authorize(caller.identity, method, rule.role)
+	if !listed {
+		err = status.Errorf(codes.PermissionDenied, "%s has no access rule", method)
+	}
+	if err != nil {
+		s.counters.deniedCalls.Add(1)
+		s.refusals.warn("denied a call", describeCall(caller, method)...)
+		return err
+	}
+	if !rule.audited {
+		return call()
+	}
+	// The first record precedes the action, so a crash cannot hide it.
+	logger := s.options.Logger.With(describeCall(caller, method)...)
+	if request != nil {
+		logger = logger.With("request", fmt.Sprintf("%.1000s", fmt.Sprint(request)))
+	}
+	logger.Info("admin action")
+	if err = call(); err != nil {
+		logger.Warn("admin action failed", "error", err)
+	}
+	return err
+}
+
+func describeCall(caller *authenticatedConn, method string) []any {
+	return []any{
+		"method", method, "caller", caller.identity.Name, "role", caller.identity.Role.String(), "remote",
+		caller.RemoteAddr().String(),
+	}
+}

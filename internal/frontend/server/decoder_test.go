@@ -1,0 +1,166 @@
+package server
+
+import (
+	"bytes"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+func isHotKey(key []byte) bool { return bytes.HasPrefix(key, []byte("hot")) }
+
+func newSheddingDecoder() *batchDecoder {
+	storms := &stormDetector{start: time.Now()}
+	storms.refusedUntil.Store(int64(24 * time.Hour))
+	return &batchDecoder{storms: storms, shedWrite: func(key []byte, _ uint64, _ bool) bool { return isHotKey(key) }}
+}
+
+func newHotPut(id uint64) *pb.Request {
+	request := newPut(id, make([]byte, 256))
+	request.Generation, request.Txn.Mutations[0].Key = 1, []byte("hot#1")
+	request.Txn.Conditions = []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: []byte("hot#1")}}
+	request.Txn.WriteId = &pb.WriteID{ClientHigh: 1, ClientLow: 1, Sequence: id, Watermark: 1, DeadlineMicros: 1 << 50}
+	return request
+}
+
+func encodeBatch(t testing.TB, requests ...*pb.Request) []byte {
+	data, err := (&pb.RequestBatch{Requests: requests}).MarshalVT()
+	require.NoError(t, err)
+	return data
+}
+
+// Each request is either decoded as usual, or is a write to a hot key and refused.
+func FuzzBatchDecoder(f *testing.F) {
+	mixed := newHotPut(5)
+	mixed.Get = newGet(0, "hot").Get
+	f.Add(encodeBatch(f, newHotPut(1), newGet(2, "hot"), newPut(3, nil), newHotPut(4), mixed, &pb.Request{}))
+	f.Add(encodeBatch(f, newHotPut(1), newHotPut(2))[:400])
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoder, expected := newSheddingDecoder(), &pb.RequestBatch{}
+		err := decoder.UnmarshalVTUnsafe(data)
+		if expected.UnmarshalVT(data) != nil {
+			return // The malformed part may be in a refused request.
+		}
+		require.NoError(t, err)
+		decoded, refusedIDs := decoder.Requests, decoder.refusedIDs
+		for _, request := range expected.Requests {
+			if len(decoded) > 0 && decoded[0].EqualVT(request) {
+				decoded = decoded[1:]
+				continue
+			}
+			require.NotEmpty(t, refusedIDs)
+			require.Equal(t, request.Id, refusedIDs[0])
+			require.True(t, request.Txn != nil && request.Get == nil && isHotKey(request.FirstKey()))
+			refusedIDs = refusedIDs[1:]
+		}
+		require.Empty(t, decoded)
+		require.Empty(t, refusedIDs)
+	})
+}
+
+func TestShedWritesAllocateNothing(t *testing.T) {
+	decoder, data := newSheddingDecoder(), encodeBatch(t, newHotPut(1), newHotPut(2))
+	require.Zero(t, testing.AllocsPerRun(100, func() {
+		decoder.reset()
+		_ = decoder.UnmarshalVTUnsafe(data)
+	}))
+	require.Equal(t, []uint64{1, 2}, decoder.refusedIDs)
+}
+
+// startShedding makes node refuse one write, after which the stream asks shedWrite.
+func startShedding(t *testing.T, node *fakeNode, stream testStream, shedWrite func(key []byte, isLate bool) bool) {
+	node.mutex.Lock()
+	node.shedWrite = shedWrite
+	node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded}
+	node.mutex.Unlock()
+	sendRequests(t, stream, newPut(0, nil))
+	receiveResponses(t, stream, 1)
+}
+
+func TestStreamShedsOnlyWritesOfOverloadedShard(t *testing.T) {
+	runOnEachStream(t, func(t *testing.T, node *fakeNode, _ *testServer, stream testStream) {
+		startShedding(t, node, stream, func(key []byte, _ bool) bool { return isHotKey(key) })
+		sendRequests(t, stream, newHotPut(1), newGet(2, "hot#1"), newPut(3, nil))
+		sendRequests(t, stream, newHotPut(4))
+		responses := receiveResponses(t, stream, 4)
+		for _, id := range []uint64{1, 4} {
+			require.Equal(t, pb.Outcome_OUTCOME_REJECTED, responses[id].Outcome)
+			require.Equal(t, pb.Failure_REASON_OVERLOADED, responses[id].Failure.Reason)
+		}
+		var executedKeys []string
+		for _, request := range node.listExecuted()[1:] {
+			executedKeys = append(executedKeys, string(request.FirstKey()))
+		}
+		require.Equal(t, []string{"hot#1", "key"}, executedKeys)
+	})
+}
+
+func TestWritesAreLateOnlyWhileSocketHasStandingQueue(t *testing.T) {
+	if !eventloop.IsSupported {
+		t.Skip("only event loops measure a socket's backlog")
+	}
+	node := newFakeNode()
+	stream := streamKinds["frames"](t, startServer(t, node, nil).address, nil)
+	var wasLate atomic.Bool
+	startShedding(t, node, stream, func(_ []byte, isLate bool) bool {
+		if wasLate.Store(isLate); !isLate {
+			time.Sleep(time.Millisecond) // The loop is short of CPU.
+		}
+		return true
+	})
+	const requestCount = 256
+	sendWrites := func(count int) bool {
+		for id := range uint64(count) {
+			sendRequests(t, stream, newPut(id, make([]byte, 1<<10)), newPut(requestCount+id, make([]byte, 1<<10)))
+		}
+		receiveResponses(t, stream, 2*count)
+		return wasLate.Load()
+	}
+	hasBeenLate := false
+	for deadline := time.Now().Add(time.Minute); !hasBeenLate && time.Now().Before(deadline); {
+		hasBeenLate = sendWrites(requestCount)
+	}
+	require.True(t, hasBeenLate)
+	sendWrites(1)
+	require.False(t, sendWrites(1))
+}
+
+// BenchmarkRefusal measures a refused write from its bytes to those of its response.
+func BenchmarkRefusal(b *testing.B) {
+	const batchLength = 100
+	var requests []*pb.Request
+	for id := range uint64(batchLength) {
+		requests = append(requests, newHotPut(id+1))
+	}
+	data := encodeBatch(b, requests...)
+	for name, isShed := range map[string]bool{"shed": true, "decoded": false} {
+		b.Run(name, func(b *testing.B) {
+			decoder, w := newSheddingDecoder(), newWindow(&histogram.Durations{}, func() {})
+			if !isShed {
+				decoder.shedWrite = nil
+			}
+			var batch pb.ResponseBatch
+			b.ReportAllocs()
+			for b.Loop() {
+				decoder.reset()
+				_ = decoder.UnmarshalVTUnsafe(bytes.Clone(data))
+				w.refuseWrites(decoder.refusedIDs, writeIdentity{})
+				admitted := w.admit(decoder.Requests)
+				for _, request := range decoder.Requests {
+					_ = request.Validate()
+					admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded})
+				}
+				batch.Responses, _, _ = w.takeResponses(batch.Responses[:0])
+				_, _ = batch.MarshalVT()
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/write")
+		})
+	}
+}

@@ -1,0 +1,132 @@
+package server
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// kvService implements the KV service on top of Node.Execute.
+type kvService struct {
+	pb.UnimplementedKVServer
+	server *Server
+}
+
+func (k *kvService) Stream(grpcStream pb.KV_StreamServer) error {
+	stream, err := k.server.newBlockingStream(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
+	if err != nil {
+		return err
+	}
+	return stream.serve()
+}
+
+func (k *kvService) GetRoutes(_ context.Context, request *pb.GetRoutesRequest) (*pb.GetRoutesResponse, error) {
+	node, err := k.server.getNode()
+	if err != nil {
+		return nil, err
+	}
+	if err := validate(&pb.Request{Scan: &pb.ScanRequest{Start: request.Start, End: request.End}}); err != nil {
+		return nil, err
+	}
+	response := &pb.GetRoutesResponse{ClusterTimeMicros: int64(node.ClusterTime())}
+	for _, route := range node.Routes().List(keys.Range{Start: request.Start, End: request.End}) {
+		response.Routes = append(response.Routes, node.WithAddresses(route))
+		if len(response.Routes) == int(request.Limit) {
+			break
+		}
+	}
+	return response, nil
+}
+
+func (k *kvService) Put(ctx context.Context, request *pb.PutRequest) (*pb.WriteResponse, error) {
+	mutation := &pb.Mutation{Kind: pb.Mutation_KIND_PUT, Key: request.Key, Value: request.Value, TtlMs: request.TtlMs}
+	return k.writeKey(ctx, mutation, request.Condition, request)
+}
+
+func (k *kvService) Delete(ctx context.Context, request *pb.DeleteRequest) (*pb.WriteResponse, error) {
+	return k.writeKey(ctx, &pb.Mutation{Kind: pb.Mutation_KIND_DELETE, Key: request.Key}, request.Condition, request)
+}
+
+func (k *kvService) Increment(ctx context.Context, request *pb.IncrementRequest) (*pb.WriteResponse, error) {
+	mutation := &pb.Mutation{
+		Kind: pb.Mutation_KIND_INCREMENT, Key: request.Key, TtlMs: request.TtlMs,
+		Delta: request.Delta, Min: request.Min, Max: request.Max,
+	}
+	return k.writeKey(ctx, mutation, nil, request)
+}
+
+// retryIdentity is the part that all write requests share.
+type retryIdentity interface {
+	GetIdempotencyKey() []byte
+	GetWriteId() *pb.WriteID
+}
+
+// writeKey runs a transaction of one mutation and an optional condition on its key.
+func (k *kvService) writeKey(
+	ctx context.Context, mutation *pb.Mutation, condition *pb.Condition, identity retryIdentity,
+) (*pb.WriteResponse, error) {
+	txn := &pb.TxnRequest{
+		Mutations: []*pb.Mutation{mutation}, IdempotencyKey: identity.GetIdempotencyKey(),
+		WriteId: identity.GetWriteId(),
+	}
+	if condition != nil {
+		if len(condition.Key) > 0 && !bytes.Equal(condition.Key, mutation.Key) {
+			return nil, status.Errorf(codes.InvalidArgument,
+				"condition has key %.100q, but the write has key %.100q; use Txn to test another key",
+				condition.Key, mutation.Key)
+		}
+		condition.Key = mutation.Key
+		txn.Conditions = []*pb.Condition{condition}
+	}
+	return k.Txn(ctx, txn)
+}
+
+func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteResponse, error) {
+	response, err := k.execute(ctx, &pb.Request{Txn: request})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.WriteResponse{
+		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters,
+		Current: response.Current, Failure: response.Failure,
+	}, nil
+}
+
+// channelResponder needs room for every response, so that Respond never blocks.
+type channelResponder chan *pb.Response
+
+func (c channelResponder) Respond(response *pb.Response) { c <- response }
+
+// execute waits for the response to request. An invalid request is an error.
+func (k *kvService) execute(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	node, err := k.server.getNode()
+	if err != nil {
+		return nil, err
+	}
+	start, responses := time.Now(), make(channelResponder, 1)
+	node.Execute([]*pb.Request{request}, responses)
+	select {
+	case <-ctx.Done():
+		return nil, status.FromContextError(ctx.Err()).Err()
+	case response := <-responses:
+		k.server.counters.requestDurations.Observe(time.Since(start), 1)
+		// An unknown outcome stays a response: INVALID_ARGUMENT would say that nothing was written.
+		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_INVALID {
+			return nil, status.Error(codes.InvalidArgument, response.Failure.Message)
+		}
+		return response, nil
+	}
+}
+
+func validate(request *pb.Request) error {
+	if err := request.Validate(); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
+	}
+	return nil
+}

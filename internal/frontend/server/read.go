@@ -1,0 +1,126 @@
+package server
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+)
+
+// A shard answers only for its own keys. Unary callers keep no routes, so the
+// server continues their reads across shards, within these limits.
+const (
+	maxBatchGetBytes = 16 << 20
+	maxParallelReads = 16
+	// A scan page is complete once it has this many bytes, or has taken this
+	// many reads. The last read still fits the 4 MiB that gRPC clients accept.
+	scanPageBytes    = 512 << 10
+	maxScanPageReads = 64
+)
+
+// read is execute for a request whose failure is a gRPC error.
+func (k *kvService) read(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	response, err := k.execute(ctx, request)
+	switch {
+	case err != nil || response.Outcome == pb.Outcome_OUTCOME_APPLIED:
+		return response, err
+	case response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED:
+		return nil, status.Error(codes.ResourceExhausted, response.Failure.Message)
+	default:
+		return nil, status.Error(codes.Unavailable, response.Failure.GetMessage())
+	}
+}
+
+func (k *kvService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	response, err := k.read(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{request.Key}}})
+	if err != nil {
+		return nil, err
+	}
+	if record := response.Records[0]; record.Version != 0 {
+		return &pb.GetResponse{Record: record}, nil
+	}
+	return &pb.GetResponse{}, nil
+}
+
+func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (*pb.BatchGetResponse, error) {
+	node, err := k.server.getNode()
+	if err != nil {
+		return nil, err
+	}
+	if err := validate(&pb.Request{Get: request}); err != nil {
+		return nil, err
+	}
+	records := make([]*pb.Record, len(request.Keys))
+	var totalBytes atomic.Int64
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxParallelReads)
+	for _, indexes := range groupByShard(node.Routes(), request.Keys) {
+		group.Go(func() error {
+			// A stale route or a full response leaves a remainder.
+			for len(indexes) > 0 && ctx.Err() == nil {
+				get := &pb.BatchGetRequest{Keys: make([][]byte, len(indexes))}
+				for position, index := range indexes {
+					get.Keys[position] = request.Keys[index]
+				}
+				response, err := k.read(ctx, &pb.Request{Get: get})
+				if err != nil {
+					return err
+				}
+				if totalBytes.Add(int64(response.SizeVT())) > maxBatchGetBytes {
+					return status.Errorf(codes.OutOfRange, "the records exceed %d bytes; ask for fewer keys", maxBatchGetBytes)
+				}
+				for position, record := range response.Records {
+					records[indexes[position]] = record
+				}
+				indexes = indexes[len(response.Records):]
+			}
+			if len(indexes) > 0 {
+				return status.FromContextError(ctx.Err()).Err()
+			}
+			return nil
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	return &pb.BatchGetResponse{Records: records}, nil
+}
+
+// groupByShard returns the indexes of the keys of each route, in key order, so
+// that each shard's keys are consecutive even if the route has since split.
+func groupByShard(routes *routing.Table, keys [][]byte) map[*pb.Route][]int {
+	groups := map[*pb.Route][]int{}
+	for index, key := range keys {
+		route := routes.Lookup(key)
+		groups[route] = append(groups[route], index)
+	}
+	for _, indexes := range groups {
+		slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	}
+	return groups
+}
+
+func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	limit := int(cmp.Or(request.Limit, pb.DefaultScanLimit))
+	page, size := &pb.ScanResponse{NextStart: request.Start}, 0
+	for range maxScanPageReads {
+		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: uint32(limit - len(page.Records))}
+		response, err := k.read(ctx, &pb.Request{Scan: scan})
+		if err != nil {
+			return nil, err
+		}
+		page.Records, page.NextStart = append(page.Records, response.Records...), response.NextStart
+		if size += response.SizeVT(); size >= scanPageBytes || len(page.Records) >= limit || len(page.NextStart) == 0 {
+			break
+		}
+	}
+	return page, nil
+}

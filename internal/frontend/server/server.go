@@ -1,0 +1,168 @@
+// Package server is a node's listening port.
+//
+// It authenticates each connection, tells gRPC from frames (see package rpc),
+// and hands peer connections to the transport. Unary KV calls, KV streams and
+// KV frame connections all reach Node.Execute. Every method needs a role, and a
+// method without an entry in the access table is refused.
+//
+// Frame connections run on event loops (see package eventloop), which merge the
+// requests of many connections into one batch. A gRPC stream has two goroutines.
+//
+// A client cannot exhaust the node's memory through one connection: a stream
+// stops reading at its limits of requests and bytes in flight, which TCP turns
+// into back-pressure. Nor can its retries exhaust the CPU: batchDecoder refuses
+// the writes of an overloaded shard without decoding them, and stormDetector
+// delays the refusals of a client that ignores the advised retry delay.
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/reflection"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/protocol/security"
+)
+
+// Responder receives responses, on any goroutine, without blocking.
+type Responder = interface{ Respond(*pb.Response) }
+
+// Node serves requests.
+type Node interface {
+	// Execute validates each request and answers it exactly once, within seconds.
+	Execute(requests []*pb.Request, responder Responder)
+	// ShedWrite reports whether a write to key is refused as overloaded, and then
+	// counts it. generation is the request's. isLate says that it has waited to be read.
+	ShedWrite(key []byte, generation uint64, isLate bool) bool
+	Routes() *routing.Table
+	WithAddresses(*pb.Route) *pb.Route
+	ClusterTime() ids.Timestamp
+}
+
+// Peers serves connections from other nodes.
+type Peers interface {
+	CheckHello(*peerpb.Hello) error
+	ServeConn(*rpc.Conn, *peerpb.Hello)
+}
+
+// Options configures a Server.
+type Options struct {
+	Logger *slog.Logger
+	// Credentials is nil for plaintext, where every caller has every right.
+	Credentials *security.NodeCredentials
+	Peers       Peers
+}
+
+var (
+	errNotStarted = status.Error(codes.Unavailable, "node is starting, or waits for 'splitkv cluster init'")
+	errDraining   = status.Error(codes.Unavailable, "node is stopping")
+)
+
+// Server serves one listener.
+type Server struct {
+	options   Options
+	tlsConfig *tls.Config
+	grpc      *grpc.Server
+	node      atomic.Pointer[Node]
+	counters  counters
+	refusals  refusalLog
+	loops     frameLoops
+	// serveFrames takes ownership of a ProtocolKV connection.
+	serveFrames func(*rpc.Conn, security.Identity)
+
+	// draining ends when Shutdown begins, and stopped when it waits no longer.
+	draining, stopped context.Context
+	beginDrain, stop  context.CancelFunc
+	// taskMutex orders additions to tasks before Shutdown waits for them.
+	taskMutex sync.Mutex
+	// tasks counts client connections that gRPC does not own.
+	tasks sync.WaitGroup
+}
+
+// New returns a server whose KV service is unavailable until Start.
+func New(options Options) *Server {
+	s := &Server{
+		options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert),
+		refusals: newRefusalLog(options.Logger),
+	}
+	s.loops = newFrameLoops(func(requests []*pb.Request, responder Responder) { (*s.node.Load()).Execute(requests, responder) })
+	s.serveFrames = s.serveFramesBlocking
+	if eventloop.IsSupported {
+		s.serveFrames = s.serveFramesOnLoop
+	}
+	s.stopped, s.stop = context.WithCancel(context.Background())
+	s.draining, s.beginDrain = context.WithCancel(s.stopped)
+	s.grpc = grpc.NewServer(append(rpc.ServerOptions(),
+		grpc.Creds(acceptedCredentials{}),
+		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.StreamInterceptor(s.interceptStream),
+	)...)
+	pb.RegisterKVServer(s.grpc, &kvService{server: s})
+	reflection.Register(s.grpc)
+	return s
+}
+
+// RegisterService adds a gRPC service before Serve. Its methods need entries in
+// the access table.
+func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	s.grpc.RegisterService(description, implementation)
+}
+
+// Start makes the KV service available.
+func (s *Server) Start(node Node) { s.node.Store(&node) }
+
+// CheckReady returns why the KV service refuses new work, or nil.
+func (s *Server) CheckReady() error {
+	_, err := s.getNode()
+	return err
+}
+
+func (s *Server) getNode() (Node, error) {
+	node := s.node.Load()
+	switch {
+	case s.draining.Err() != nil:
+		return nil, errDraining
+	case node == nil:
+		return nil, errNotStarted
+	}
+	return *node, nil
+}
+
+// Shutdown closes the listener, rejects new requests, and ends each client
+// connection once its requests are answered, or when ctx ends. Established peer
+// connections stay, since those answers depend on them.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.taskMutex.Lock()
+	s.beginDrain()
+	s.taskMutex.Unlock()
+	defer s.stop()
+	defer context.AfterFunc(ctx, func() {
+		s.stop()
+		s.grpc.Stop()
+	})()
+	s.grpc.GracefulStop()
+	s.tasks.Wait()
+}
+
+// addTask makes Shutdown wait for a call of tasks.Done. It fails after Shutdown.
+func (s *Server) addTask() bool {
+	s.taskMutex.Lock()
+	defer s.taskMutex.Unlock()
+	if s.draining.Err() != nil {
+		return false
+	}
+	s.tasks.Add(1)
+	return true
+}

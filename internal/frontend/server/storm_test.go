@@ -1,0 +1,134 @@
+package server
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+// refusingStream refuses every write, before or after its admission.
+type refusingStream struct {
+	*window
+	isShed bool
+}
+
+func runOnEachRefusalPath(t *testing.T, test func(*testing.T, refusingStream)) {
+	for name, isShed := range map[string]bool{"shed": true, "admitted": false} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				test(t, refusingStream{newWindow(&histogram.Durations{}, func() {}), isShed})
+			})
+		})
+	}
+}
+
+// refuseAttempt returns the refusal's advised delay, or zero if the refusal is not ready to be sent.
+func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Duration {
+	request := newPut(sequence, nil)
+	request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: sequence, InDoubt: inDoubt}
+	s.storms.countAttempt(request.WriteID(), s.storms.readClock())
+	if s.isShed {
+		s.refuseWrites([]uint64{sequence}, getWriteIdentity(request.WriteID()))
+	} else {
+		s.admit([]*pb.Request{request}).Respond(
+			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded})
+	}
+	if responses, _, _ := s.takeResponses(nil); len(responses) > 0 {
+		return responses[0].Failure.RetryDelay()
+	}
+	return 0
+}
+
+func TestClientWithinItsBudgetIsRefusedPromptly(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		delay, start := replica.Overloaded.RetryDelay(), time.Now()
+		lag := uint64(delay / time.Millisecond)
+		var budget retry.Budget
+		for sequence := uint64(1); sequence < 20_000; sequence++ {
+			time.Sleep(time.Millisecond)
+			budget.Deposit(time.Since(start))
+			require.Equal(t, delay, s.refuseAttempt(sequence, false))
+			if sequence > lag && budget.Withdraw(retry.CauseOverload) {
+				require.Equal(t, delay, s.refuseAttempt(sequence-lag, false))
+			}
+		}
+	})
+}
+
+func TestClientThatObeysDelaysWithoutBudgetIsAdvisedLongerOnes(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		var delay time.Duration
+		for range 100 {
+			delay = s.refuseAttempt(1, false)
+			require.NotZero(t, delay)
+			time.Sleep(delay)
+		}
+		require.Equal(t, excessiveRetries.RetryDelay(), delay)
+		time.Sleep(stormTimeout)
+		require.Equal(t, replica.Overloaded.RetryDelay(), s.refuseAttempt(2, false))
+	})
+}
+
+func TestEarlyRetryInDoubtIsNoStorm(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		require.NotZero(t, s.refuseAttempt(1, false))
+		require.NotZero(t, s.refuseAttempt(1, true))
+	})
+}
+
+// A long round trip hides an immediate retry from the shard's short delay.
+func TestStormBehindLongRoundTripIsDetected(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		for attemptCount := 0; s.refuseAttempt(1, false) != 0; attemptCount++ {
+			require.Less(t, attemptCount, 100)
+			time.Sleep(200 * time.Millisecond)
+		}
+	})
+}
+
+func TestRetryStormIsRefusedLate(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		require.NotZero(t, s.refuseAttempt(1, false))
+		require.Zero(t, s.refuseAttempt(1, false))
+		const delayedCount = 2 * maxWindowRequests
+		for sequence := uint64(2); sequence <= delayedCount; sequence++ {
+			require.Zero(t, s.refuseAttempt(sequence, false), "a first attempt")
+		}
+		require.False(t, s.isFull(), "delayed refusals must not stop the stream's other requests")
+
+		s.finish(errDraining)
+		time.Sleep((delayStepCount - 1) * delayStep)
+		synctest.Wait()
+		responses, _, err := s.takeResponses(nil)
+		require.NoError(t, err, "the stream must not end before the delayed refusals")
+		require.Empty(t, responses)
+		time.Sleep(delayStep)
+		synctest.Wait()
+		for err == nil {
+			responses, _, err = s.takeResponses(responses)
+		}
+		require.Len(t, responses, delayedCount)
+		for index, response := range responses {
+			require.EqualValues(t, index+1, response.Id)
+		}
+	})
+}
+
+func TestStormEndsWithTheRefusals(t *testing.T) {
+	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
+		s.refuseAttempt(1, false)
+		require.Zero(t, s.refuseAttempt(1, false))
+		time.Sleep(max(stormTimeout, delayStepCount*delayStep))
+		synctest.Wait()
+		responses, _, _ := s.takeResponses(nil)
+		require.Len(t, responses, 1)
+		require.NotZero(t, s.refuseAttempt(2, false))
+	})
+}

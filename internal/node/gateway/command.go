@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"fmt"
+	"time"
+
+	"google.golang.org/grpc/codes"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+// commandTimeout is how long a command looks for a leader.
+const commandTimeout = 3 * time.Second
+
+// ExecuteCommand runs command on its shard's leader.
+func (g *Gateway) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
+	g.attemptCommand(command, g.Runtime.Elapsed()+commandTimeout, 0, done)
+}
+
+func (g *Gateway) attemptCommand(
+	command *peerpb.Command, deadline time.Duration, rejectionCount int, done func(*peerpb.CommandResult),
+) {
+	shard := ids.ShardID(command.ShardId)
+	handleResult := func(result *peerpb.CommandResult) {
+		// Only a status query is safe to repeat after a lost reply.
+		canRetry := result != nil || command.GetGetStatus() != nil
+		if result == nil {
+			result = newResult(codes.Unavailable, "the leader of shard %d did not answer", shard)
+		}
+		if rejectionCount++; g.learnRoute(result.Status.GetRoute()) {
+			rejectionCount = 0
+		}
+		if codes.Code(result.Code) != codes.Unavailable || !canRetry || g.Runtime.Elapsed() > deadline {
+			done(result)
+			return
+		}
+		g.Runtime.After(pollInterval, func() { g.attemptCommand(command, deadline, rejectionCount, done) })
+	}
+
+	route, view := g.Routes.Get(shard), &replica.View{}
+	if local := g.GetReplica(shard); local != nil {
+		view = local.View()
+	}
+	if view.IsLeader || g.HasSplit(shard) {
+		g.executeLocalCommand(command, handleResult)
+		return
+	}
+	if route == nil {
+		done(newResult(codes.NotFound, "shard %d does not exist, or has split", shard))
+		return
+	}
+	for _, node := range g.listCandidates(route, view, rejectionCount) {
+		if g.forwarder.send(&forward{node: node, onResult: handleResult}, &peerpb.Forward{Command: command}) {
+			return
+		}
+	}
+	handleResult(newResult(codes.Unavailable, "no leader of shard %d is reachable", shard))
+}
+
+func (g *Gateway) executeLocalCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
+	shard := ids.ShardID(command.ShardId)
+	switch local := g.GetReplica(shard); {
+	case g.HasSplit(shard):
+		done(newResult(codes.NotFound, "shard %d has split", shard))
+	case local != nil:
+		local.ExecuteCommand(command, done)
+	default:
+		result := newResult(codes.Unavailable, "no leader of shard %d is reachable", shard)
+		result.Status = &pb.ShardStatus{Route: g.Routes.Get(shard)}
+		done(result)
+	}
+}
+
+func newResult(code codes.Code, format string, arguments ...any) *peerpb.CommandResult {
+	return &peerpb.CommandResult{Code: uint32(code), Message: fmt.Sprintf(format, arguments...)}
+}

@@ -1,0 +1,146 @@
+package gateway
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+const (
+	// holdTimeout is how long a request waits for a leader at its first node.
+	holdTimeout = 2 * time.Second
+	// electionWait is how long a member of a leaderless shard waits for its own
+	// replica to learn of a leader, before it asks other members or sends a
+	// forwarded request back.
+	electionWait = 200 * time.Millisecond
+)
+
+var noLeader = &pb.Failure{
+	Reason: pb.Failure_REASON_UNAVAILABLE, Message: "no leader of the shard is reachable", RetryDelayMs: 50,
+}
+
+// dispatch takes ownership of calls, and sends each towards its shard's leader.
+func (g *Gateway) dispatch(calls []replica.Call) {
+	if len(calls) == 0 {
+		return
+	}
+	// Most batches have one shard, and need no grouping.
+	first := calls[0].(*call).findRoute()
+	count := 1
+	for count < len(calls) && calls[count].(*call).findRoute() == first {
+		count++
+	}
+	if count == len(calls) {
+		g.dispatchShard(first, calls)
+		return
+	}
+	routes, groups := []*pb.Route{first}, map[*pb.Route][]replica.Call{first: calls[:count:count]}
+	for _, c := range calls[count:] {
+		route := c.(*call).findRoute()
+		if groups[route] == nil {
+			routes = append(routes, route)
+		}
+		groups[route] = append(groups[route], c)
+	}
+	for _, route := range routes {
+		g.dispatchShard(route, groups[route])
+	}
+}
+
+// dispatchShard handles calls that share route, which is nil if none is known.
+func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
+	changeCount := g.waiting.changeCount.Load()
+	view := &replica.View{}
+	if local := g.GetReplica(route.GetShard().ShardID()); local != nil {
+		if view = local.View(); view.IsLeader && !view.IsFrozen {
+			g.attachRoutes(route, calls)
+			local.Submit(calls)
+			return
+		}
+		local.ExpectHeartbeat()
+	}
+	// A member that knows no leader expects one soon; a frozen parent expects its children.
+	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self) != nil
+	now := g.Runtime.Elapsed()
+	var waiting, outgoing []replica.Call
+	for _, element := range calls {
+		switch c := element.(*call); {
+		case expectsLeader && now-c.arrival < electionWait:
+			waiting = append(waiting, c)
+		case c.isRemote || now-c.arrival > holdTimeout:
+			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
+		default:
+			outgoing = append(outgoing, c)
+		}
+	}
+	if len(outgoing) > 0 {
+		for _, node := range g.listCandidates(route, view, outgoing[0].(*call).rejectionCount) {
+			if outgoing = g.forwarder.sendCalls(node, route, outgoing); len(outgoing) == 0 {
+				break
+			}
+		}
+	}
+	g.waiting.add(append(waiting, outgoing...), g.waiting.changeCount.Load() != changeCount)
+}
+
+// listCandidates orders the other nodes by how likely each is to lead the shard.
+// Repeated rejections rotate through the members, so a stale hint cannot block a request.
+func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, rejectionCount int) []ids.NodeID {
+	if route == nil {
+		return nil
+	}
+	// A running member hears from the leader itself.
+	if view.Leader != 0 && view.Leader != g.Self && rejectionCount%2 == 0 {
+		return []ids.NodeID{view.Leader}
+	}
+	var nodes, suspects []ids.NodeID
+	members := route.Shard.Replicas
+	start := 0
+	for index, member := range members {
+		if member.NodeId == route.LeaderNodeId {
+			start = index
+		}
+	}
+	for offset := range members {
+		switch node := members[(start+rejectionCount/2+offset)%len(members)].NodeID(); {
+		case node == g.Self:
+		case g.forwarder.isSuspect(node):
+			suspects = append(suspects, node)
+		default:
+			nodes = append(nodes, node)
+		}
+	}
+	return append(nodes, suspects...)
+}
+
+// attachRoutes gives routes to the calls whose senders used a stale one.
+func (g *Gateway) attachRoutes(route *pb.Route, calls []replica.Call) {
+	var routes []*pb.Route
+	for _, element := range calls {
+		c := element.(*call)
+		if c.request.Generation == 0 || c.request.Generation == route.Shard.Generation {
+			continue
+		}
+		if routes == nil {
+			routes = g.listRoutes(route)
+		}
+		c.routes = routes
+		g.RedirectCount.Add(1)
+	}
+}
+
+// listRoutes returns route and, if a split created its shard, the sibling's route.
+func (g *Gateway) listRoutes(route *pb.Route) []*pb.Route {
+	routes := []*pb.Route{g.WithAddresses(route)}
+	if local := g.GetReplica(route.Shard.ShardID()); local != nil {
+		record := local.View().Split
+		for _, id := range []uint64{record.GetLeftId(), record.GetRightId()} {
+			if sibling := g.Routes.Get(ids.ShardID(id)); sibling != nil && id != route.Shard.Id {
+				routes = append(routes, g.WithAddresses(sibling))
+			}
+		}
+	}
+	return routes
+}

@@ -1,0 +1,232 @@
+package gateway
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+const (
+	maxForwardCalls = 512
+	maxForwardBytes = 1 << 20
+	// forwardTimeout is longer than a leader holds a request.
+	forwardTimeout = 4 * time.Second
+	// A node that leaves a forward unanswered for suspectDelay is tried last, for suspectDuration.
+	suspectDelay    = time.Second
+	suspectDuration = 5 * time.Second
+	// deposedDelay is how long a silent node may hold a forward once another node leads.
+	deposedDelay = 300 * time.Millisecond
+)
+
+var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's leader did not answer"}
+
+// forwarder matches other nodes' replies to the requests sent to them. It never
+// sends a write twice: only the client knows whether that is safe.
+type forwarder struct {
+	gateway *Gateway
+
+	mu          sync.Mutex
+	lastID      uint64 // starts at random, so that a reply to an earlier process matches nothing
+	pending     map[uint64]*forward
+	suspects    map[ids.NodeID]time.Duration // until when
+	lastReplies map[ids.NodeID]time.Duration
+}
+
+type forward struct {
+	id    uint64
+	node  ids.NodeID
+	time  time.Duration
+	route *pb.Route // that calls followed
+	// calls holds nil where a call has been answered.
+	calls     []replica.Call
+	remaining int
+	// onResult is set for a command. It gets nil if the reply is lost.
+	onResult func(*peerpb.CommandResult)
+}
+
+// sendCalls forwards calls to node, and returns those that were certainly not sent.
+func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.Call) []replica.Call {
+	// A generation that matches nothing asks for the route in the response.
+	generation := uint64(math.MaxUint64)
+	if uint64(node) == route.LeaderNodeId {
+		generation = route.Shard.Generation
+	}
+	for len(calls) > 0 {
+		message := &peerpb.Forward{System: route.Shard.ShardID() == ids.SystemShard}
+		copies := make([]pb.Request, min(len(calls), maxForwardCalls))
+		for index, size := 0, 0; index < len(copies) && size < maxForwardBytes; index++ {
+			request, copied := calls[index].Request(), &copies[index]
+			copied.Id, copied.Generation = uint64(index), generation
+			copied.Txn, copied.Get, copied.Scan, copied.Load = request.Txn, request.Get, request.Scan, request.Load
+			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
+		}
+		count := len(message.Requests)
+		if !f.send(&forward{node: node, route: route, calls: calls[:count:count], remaining: count}, message) {
+			break
+		}
+		f.gateway.ForwardedCount.Add(int64(count))
+		calls = calls[count:]
+	}
+	return calls
+}
+
+// send returns false if message was certainly not sent, and pending is the caller's again.
+func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
+	f.mu.Lock()
+	f.lastID++
+	pending.id, pending.time, message.Id = f.lastID, f.gateway.Runtime.Elapsed(), f.lastID
+	f.pending[pending.id] = pending
+	f.mu.Unlock()
+	if f.gateway.Send(pending.node, &peerpb.Message{Forward: message}) {
+		return true
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	_, isStillPending := f.pending[pending.id]
+	delete(f.pending, pending.id)
+	return !isStillPending
+}
+
+func (f *forwarder) receive(reply *peerpb.ForwardReply) {
+	calls := make([]replica.Call, len(reply.Responses))
+	f.mu.Lock()
+	pending := f.pending[reply.Id]
+	if pending == nil {
+		f.mu.Unlock()
+		return
+	}
+	for index, response := range reply.Responses {
+		if id := response.Id; id < uint64(len(pending.calls)) && pending.calls[id] != nil {
+			calls[index], pending.calls[id] = pending.calls[id], nil
+			pending.remaining--
+		}
+	}
+	if pending.remaining == 0 {
+		delete(f.pending, reply.Id)
+	}
+	delete(f.suspects, pending.node)
+	f.lastReplies[pending.node] = f.gateway.Runtime.Elapsed()
+	f.mu.Unlock()
+
+	if pending.onResult != nil {
+		pending.onResult(reply.Result)
+	} else {
+		f.gateway.relayResponses(calls, reply.Responses)
+	}
+}
+
+// relayResponses answers each call, unless its response sends it back.
+func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response) {
+	var rejected []replica.Call
+	var route *pb.Route
+	var routes []*pb.Route
+	hasLearned := false
+	for index, response := range responses {
+		if calls[index] == nil {
+			continue
+		}
+		c := calls[index].(*call)
+		for _, learned := range response.Routes {
+			hasLearned = g.learnRoute(learned) || hasLearned
+		}
+		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE {
+			c.rejectionCount++
+			rejected = append(rejected, c)
+			continue
+		}
+		if c.request.Generation != 0 {
+			if current := c.findRoute(); current != route {
+				route, routes = current, g.listRoutes(current)
+			}
+			c.routes = routes
+			g.RedirectCount.Add(1)
+		}
+		c.Respond(response)
+	}
+	if hasLearned {
+		for _, c := range rejected {
+			c.(*call).rejectionCount = 0
+		}
+	}
+	g.waiting.add(rejected, hasLearned)
+}
+
+// learnRoute copies route, because it may alias a large network buffer.
+func (g *Gateway) learnRoute(route *pb.Route) bool {
+	if known := g.Routes.Get(route.GetShard().ShardID()); route.GetShard() == nil ||
+		known != nil && known.Shard.Generation >= route.Shard.Generation && known.Term >= route.Term {
+		return false
+	}
+	return g.Routes.Update(&pb.Route{Shard: route.Shard.CloneVT(), LeaderNodeId: route.LeaderNodeId, Term: route.Term})
+}
+
+func (f *forwarder) isSuspect(node ids.NodeID) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.gateway.Runtime.Elapsed() < f.suspects[node]
+}
+
+func (f *forwarder) expire() {
+	now := f.gateway.Runtime.Elapsed()
+	f.abandon(func(pending *forward) bool {
+		if now-pending.time > suspectDelay {
+			f.suspects[pending.node] = now + suspectDuration
+		}
+		return now-pending.time > forwardTimeout || f.isDeposed(pending, now)
+	})
+}
+
+// isDeposed reports whether pending went to a node that has lost the shard and
+// fallen silent. After a power loss, no broken connection says so. Reads need
+// not wait for the silence, because they can be repeated.
+func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
+	index := slices.IndexFunc(pending.calls, func(c replica.Call) bool { return c != nil })
+	if index < 0 {
+		return false
+	}
+	route := pending.calls[index].(*call).findRoute()
+	// A child's first leader has the term of its parent's last.
+	isNewer := route.Term > pending.route.Term || route.Shard.Id != pending.route.Shard.Id
+	if !isNewer || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(pending.node) {
+		return false
+	}
+	return now-max(pending.time, f.lastReplies[pending.node]) > deposedDelay ||
+		!slices.ContainsFunc(pending.calls, func(c replica.Call) bool { return c != nil && c.Request().IsWrite() })
+}
+
+// abandon ends the forwards for which isLost, called under the lock, is true.
+// Their writes are in doubt; their reads can be tried again.
+func (f *forwarder) abandon(isLost func(*forward) bool) {
+	var lost []*forward
+	f.mu.Lock()
+	for id, pending := range f.pending {
+		if isLost(pending) {
+			lost = append(lost, pending)
+			delete(f.pending, id)
+		}
+	}
+	f.mu.Unlock()
+
+	slices.SortFunc(lost, func(a, b *forward) int { return cmp.Compare(a.id, b.id) })
+	var reads []replica.Call
+	for _, pending := range lost {
+		if pending.onResult != nil {
+			pending.onResult(nil)
+		}
+		for _, c := range pending.calls {
+			if c != nil && c.Request().IsWrite() {
+				c.(*call).fail(pb.Outcome_OUTCOME_UNKNOWN, replyLost)
+			} else if c != nil {
+				reads = append(reads, c)
+			}
+		}
+	}
+	f.gateway.waiting.add(reads, true)
+}

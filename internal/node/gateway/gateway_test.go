@@ -1,0 +1,216 @@
+package gateway
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+// fixture is the gateway of a node that holds no replica. Node 1 leads the only shard.
+type fixture struct {
+	*Gateway
+	*sim.Scheduler
+	t           *testing.T
+	unreachable []ids.NodeID
+	sent        []sentMessage
+	responses   []*pb.Response
+}
+
+type sentMessage struct {
+	to ids.NodeID
+	*peerpb.Message
+}
+
+func newRoute(shardID, generation, leader, term uint64, start, end string) *pb.Route {
+	shard := &pb.Shard{Id: shardID, Generation: generation, Start: []byte(start), End: []byte(end)}
+	for id := uint64(1); id <= 3; id++ {
+		shard.Replicas = append(shard.Replicas, &pb.Replica{ReplicaId: id, NodeId: id, Role: pb.Replica_ROLE_VOTER})
+	}
+	return &pb.Route{Shard: shard, LeaderNodeId: leader, Term: term}
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{Scheduler: sim.NewScheduler(1), t: t}
+	f.Gateway = New(Options{
+		Runtime: f.NewProcess("node"), Self: 9, Routes: routing.NewTable(),
+		GetReplica:    func(ids.ShardID) *replica.Replica { return nil },
+		HasSplit:      func(ids.ShardID) bool { return false },
+		WithAddresses: func(route *pb.Route) *pb.Route { return route },
+		Send: func(to ids.NodeID, message *peerpb.Message) bool {
+			if slices.Contains(f.unreachable, to) {
+				return false
+			}
+			f.sent = append(f.sent, sentMessage{to, message})
+			return true
+		},
+	})
+	f.Routes.Update(newRoute(2, 1, 1, 1, "", ""))
+	return f
+}
+
+func newPut(id uint64, key string) *pb.Request {
+	return &pb.Request{
+		Id: id, Generation: 1,
+		Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key)}}},
+	}
+}
+
+func (f *fixture) submit(requests ...*pb.Request) {
+	f.Execute(requests, ResponderFunc(func(response *pb.Response) { f.responses = append(f.responses, response) }))
+}
+
+// takeMessage waits for the next message, which must be for node.
+func (f *fixture) takeMessage(node ids.NodeID) *peerpb.Message {
+	f.t.Helper()
+	require.True(f.t, f.RunUntil(func() bool { return len(f.sent) > 0 }, time.Second), "no message for node %d", node)
+	message := f.sent[0]
+	f.sent = f.sent[1:]
+	require.Equal(f.t, node, message.to)
+	return message.Message
+}
+
+// answer gives every request of message the same response.
+func (f *fixture) answer(message *peerpb.Message, response *pb.Response) {
+	reply := &peerpb.ForwardReply{Id: message.Forward.Id}
+	for _, request := range message.Forward.Requests {
+		reply.Responses = append(reply.Responses, response.CloneVT())
+		reply.Responses[len(reply.Responses)-1].Id = request.Id
+	}
+	f.ReceiveReply(reply)
+}
+
+// requireOutcomes checks that, in the end, exactly the expected request IDs were answered, once each.
+func (f *fixture) requireOutcomes(expected map[uint64]pb.Outcome) {
+	f.t.Helper()
+	f.RunFor(2 * forwardTimeout)
+	f.Tick()
+	actual := map[uint64]pb.Outcome{}
+	for _, response := range f.responses {
+		actual[response.Id] = response.Outcome
+	}
+	require.Equal(f.t, expected, actual)
+	require.Len(f.t, f.responses, len(expected))
+	require.Empty(f.t, f.sent)
+}
+
+var applied = &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
+
+func TestInvalidRequestAndRepeatedReplyAffectNoOtherRequest(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newPut(10, "a"), newPut(11, ""), newPut(12, "b"))
+	message := f.takeMessage(1)
+	require.Len(t, message.Forward.Requests, 2)
+	f.answer(message, applied)
+	f.answer(message, applied)
+	f.requireOutcomes(map[uint64]pb.Outcome{
+		10: pb.Outcome_OUTCOME_APPLIED, 11: pb.Outcome_OUTCOME_REJECTED, 12: pb.Outcome_OUTCOME_APPLIED,
+	})
+}
+
+func TestRequestsCaughtByCutoverReachTheChildren(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newPut(10, "a"), newPut(11, "z"))
+	children := []*pb.Route{newRoute(3, 2, 2, 2, "", "m"), newRoute(4, 2, 3, 2, "m", "")}
+	f.answer(f.takeMessage(1), &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: noLeader, Routes: children})
+	f.answer(f.takeMessage(2), applied)
+	f.answer(f.takeMessage(3), applied)
+	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_APPLIED, 11: pb.Outcome_OUTCOME_APPLIED})
+	for index, child := range children {
+		require.Equal(t, child.Shard.Id, f.responses[index].Routes[0].Shard.Id)
+	}
+}
+
+func TestLostReplyRepeatsReadsButNeverWrites(t *testing.T) {
+	for name, test := range map[string]struct {
+		loseReply func(*fixture)
+		nextNode  ids.NodeID
+	}{
+		"broken connection": {func(f *fixture) { f.unreachable = []ids.NodeID{1}; f.NotifyPeerDown(1) }, 2},
+		"deposed leader": {func(f *fixture) {
+			f.Routes.Update(newRoute(2, 1, 3, 2, "", ""))
+			f.RunFor(2 * deposedDelay)
+			f.Tick()
+		}, 3},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.submit(newPut(10, "a"), &pb.Request{Id: 11, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
+			first := f.takeMessage(1)
+			test.loseReply(f)
+			second := f.takeMessage(test.nextNode)
+			require.Len(t, second.Forward.Requests, 1)
+			require.False(t, second.Forward.Requests[0].IsWrite())
+			f.answer(first, applied) // too late
+			f.answer(second, applied)
+			f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_UNKNOWN, 11: pb.Outcome_OUTCOME_APPLIED})
+		})
+	}
+}
+
+func TestSilentLeaderLeavesWriteUnknown(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newPut(10, "a"))
+	f.takeMessage(1)
+	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_UNKNOWN})
+}
+
+func TestForwardToDeposedLeaderEndsEarly(t *testing.T) {
+	for name, route := range map[string]*pb.Route{
+		"later term":             newRoute(2, 1, 2, 2, "", ""),
+		"child of the same term": newRoute(3, 2, 2, 1, "", "m"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.submit(newPut(10, "a"))
+			f.submit(&pb.Request{Id: 11, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
+			f.takeMessage(1)
+			f.takeMessage(1)
+			f.Routes.Update(route)
+			f.Tick()
+			require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get, "the read is repeated at once")
+			require.Empty(t, f.responses)
+
+			f.RunFor(deposedDelay)
+			f.Tick()
+			require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, f.responses[0].Outcome)
+		})
+	}
+}
+
+func TestWriteThatWasNeverSentIsRejected(t *testing.T) {
+	f := newFixture(t)
+	f.unreachable = []ids.NodeID{1, 2, 3}
+	f.submit(newPut(10, "a"))
+	f.RunFor(holdTimeout - pollInterval)
+	require.Empty(t, f.responses, "the request must wait for a leader")
+	f.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_REJECTED})
+}
+
+func TestForwardedRequestIsSentBackNotOnward(t *testing.T) {
+	f := newFixture(t)
+	f.ReceiveForward(5, &peerpb.Forward{Id: 77, Requests: []*pb.Request{newPut(0, "a")}})
+	reply := f.takeMessage(5).ForwardReply
+	require.EqualValues(t, 77, reply.Id)
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, reply.Responses[0].Outcome)
+	require.EqualValues(t, 1, reply.Responses[0].Routes[0].LeaderNodeId)
+	f.requireOutcomes(map[uint64]pb.Outcome{})
+}
+
+func TestFullWaitQueueRefusesAtOnce(t *testing.T) {
+	f := newFixture(t)
+	f.Routes = routing.NewTable()
+	f.submit(slices.Repeat([]*pb.Request{newPut(10, "a")}, maxWaitingCalls+1)...)
+	require.Len(t, f.responses, 1)
+	require.Equal(t, pb.Failure_REASON_OVERLOADED, f.responses[0].Failure.Reason)
+	f.Close()
+	require.Equal(t, maxWaitingCalls+1, len(f.responses))
+}

@@ -1,0 +1,120 @@
+package eventloop
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+)
+
+// Every test relies on this to show that a loop ends with its last socket.
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+func connectSockets(t *testing.T) (*Socket, *net.TCPConn) {
+	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+	require.NoError(t, err)
+	defer listener.Close()
+	remote, err := net.DialTCP("tcp", nil, listener.Addr().(*net.TCPAddr))
+	require.NoError(t, err)
+	t.Cleanup(func() { remote.Close() })
+	require.NoError(t, remote.SetDeadline(time.Now().Add(time.Minute)))
+	accepted, err := listener.AcceptTCP()
+	require.NoError(t, err)
+	return NewSocket(accepted), remote
+}
+
+// newEchoTurn reads in pieces of random size, and stops reading at a backlog,
+// which leaves unread bytes between turns.
+func newEchoTurn(socket *Socket, random *rand.Rand) ReadinessHandler {
+	buffer := make([]byte, 2*readBufferBytes)
+	return func(int) bool {
+		for !socket.HasBacklog() {
+			count, err := socket.Read(buffer[:1+random.IntN(1<<random.IntN(18))])
+			if err == nil {
+				_, err = socket.Write(buffer[:count])
+			}
+			if err != nil {
+				return !errors.Is(err, ErrWouldBlock)
+			}
+		}
+		return false
+	}
+}
+
+func TestSocketsThatShareLoopsKeepTheirBytes(t *testing.T) {
+	group := NewGroup(2, func(int) {})
+	var clients sync.WaitGroup
+	for seed := range uint64(16) {
+		socket, remote := connectSockets(t)
+		require.NoError(t, socket.Conn.(*net.TCPConn).SetWriteBuffer(32<<10))
+		require.NoError(t, group.Adopt(socket, newEchoTurn(socket, rand.New(rand.NewPCG(seed, 0)))))
+		sent := make([]byte, 1<<(seed+7))
+		_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(sent)
+		clients.Go(func() {
+			_, err := remote.Write(sent)
+			assert.NoError(t, errors.Join(err, remote.CloseWrite()))
+		})
+		clients.Go(func() {
+			received, err := io.ReadAll(remote)
+			assert.NoError(t, err)
+			assert.True(t, bytes.Equal(sent, received), "seed %d", seed)
+		})
+	}
+	clients.Wait()
+}
+
+func TestEndOfStreamThatArrivedWithTheDataIsSeen(t *testing.T) {
+	socket, remote := connectSockets(t)
+	_, err := remote.Write([]byte("last"))
+	require.NoError(t, errors.Join(err, remote.CloseWrite()))
+	require.NoError(t, NewGroup(1, func(int) {}).Adopt(socket, newEchoTurn(socket, rand.New(rand.NewPCG(1, 0)))))
+	received, err := io.ReadAll(remote)
+	require.NoError(t, err)
+	require.Equal(t, "last", string(received))
+}
+
+func TestNoWakeIsLost(t *testing.T) {
+	socket, _ := connectSockets(t)
+	commands, results := make(chan bool, 1), make(chan struct{}, 1)
+	require.NoError(t, NewGroup(1, func(int) {}).Adopt(socket, func(int) bool {
+		select {
+		case isDone := <-commands:
+			results <- struct{}{}
+			return isDone
+		default:
+			return false
+		}
+	}))
+	for remainingCount := 20_000; remainingCount >= 0; remainingCount-- {
+		commands <- remainingCount == 0
+		socket.Wake()
+		select {
+		case <-results:
+		case <-time.After(time.Minute):
+			require.FailNow(t, "no turn followed Wake")
+		}
+	}
+}
+
+func TestCloseReleasesAWriterWhoseReaderIsStuck(t *testing.T) {
+	socket, _ := connectSockets(t)
+	require.NoError(t, NewGroup(1, func(int) {}).Adopt(socket, func(int) bool {
+		_, err := socket.Read(make([]byte, 1))
+		return !errors.Is(err, ErrWouldBlock)
+	}))
+	_, err := socket.Write(make([]byte, 64<<20))
+	require.NoError(t, err)
+	require.True(t, socket.HasBacklog())
+	time.AfterFunc(time.Millisecond, func() { socket.Close() })
+	socket.WaitForBacklog()
+	_, err = socket.Write([]byte{0})
+	require.Error(t, err)
+}

@@ -1,0 +1,26 @@
+//go:build !linux
+
+package eventloop
+
+import (
+	"errors"
+	"net"
+)
+
+// IsSupported says whether a Group can adopt sockets.
+const IsSupported = false
+
+// Socket is a plain TCP connection on this system.
+type Socket struct{ *net.TCPConn }
+
+// Group has no loops on this system.
+type Group struct{}
+
+func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{connection} }
+func (*Socket) Wake()                                {}
+func (*Socket) HasBacklog() bool                     { return false }
+func (*Socket) HasUnreadBytes() bool                 { return false }
+func (*Socket) IsDrained() bool                      { return true }
+func (*Socket) WaitForBacklog()                      {}
+func NewGroup(int, func(loopIndex int)) *Group       { return &Group{} }
+func (*Group) Adopt(*Socket, ReadinessHandler) error { return errors.ErrUnsupported }

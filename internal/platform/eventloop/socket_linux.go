@@ -1,0 +1,222 @@
+package eventloop
+
+import (
+	"io"
+	"net"
+	"os"
+	"sync"
+	"sync/atomic"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// Socket is a TCP connection that blocks like any other until a Group adopts
+// it, so that a TLS handshake can run on top of it first. From then on Read and
+// Write never block, deadlines fail, and Read is allowed only in the socket's turns.
+type Socket struct {
+	net.Conn
+	handleReadiness ReadinessHandler
+	isWoken         atomic.Bool
+
+	// Events are edge-triggered, so isReadable lasts until a read has emptied the
+	// kernel's buffer. After a hang-up it lasts for ever: no further event comes.
+	isReadable, hasHungUp bool
+	// hasRead limits a turn to one system call, so that no socket starves the others.
+	hasRead bool
+	// unread aliases the loop's buffer during a turn, and is a copy between turns.
+	unread []byte
+
+	// mutex guards the rest. Only the loop closes descriptor, so its own reads need no lock.
+	mutex      sync.Mutex
+	loop       *loop
+	descriptor int
+	// backlog is written, but not yet accepted by the kernel.
+	backlog      []byte
+	backlogEmpty sync.Cond
+	writeError   error
+}
+
+const closedDescriptor = -1
+
+// NewSocket wraps connection.
+func NewSocket(connection *net.TCPConn) *Socket {
+	s := &Socket{Conn: connection}
+	s.backlogEmpty.L = &s.mutex
+	return s
+}
+
+// Wake schedules a turn of an adopted socket, unless it is done.
+func (s *Socket) Wake() {
+	if !s.isWoken.Swap(true) {
+		s.loop.schedule(s)
+	}
+}
+
+// Read returns ErrWouldBlock when the turn has nothing more to read. The socket
+// then gets another turn once it has.
+func (s *Socket) Read(buffer []byte) (int, error) {
+	if s.loop == nil {
+		return s.Conn.Read(buffer)
+	}
+	if len(s.unread) == 0 {
+		if len(buffer) >= len(s.loop.buffer) {
+			return s.readOnce(buffer)
+		}
+		count, err := s.readOnce(s.loop.buffer)
+		if err != nil {
+			return 0, err
+		}
+		s.unread = s.loop.buffer[:count]
+	}
+	count := copy(buffer, s.unread)
+	s.unread = s.unread[count:]
+	return count, nil
+}
+
+func (s *Socket) readOnce(buffer []byte) (int, error) {
+	if !s.isReadable {
+		return 0, ErrWouldBlock
+	}
+	if s.hasRead {
+		s.Wake()
+		return 0, ErrWouldBlock
+	}
+	count, errno := s.transfer(unix.SYS_READ, buffer)
+	s.hasRead, s.isReadable = true, count == len(buffer) || s.hasHungUp
+	switch {
+	case errno == unix.EAGAIN:
+		return 0, ErrWouldBlock
+	case errno != 0:
+		return 0, os.NewSyscallError("read", errno)
+	case count == 0:
+		return 0, io.EOF
+	}
+	return count, nil
+}
+
+// IsDrained reports, in a turn, that the last read emptied the kernel's buffer,
+// and that no event has come since.
+func (s *Socket) IsDrained() bool { return !s.isReadable }
+
+// HasUnreadBytes reports whether the kernel holds received bytes. Any goroutine may call it.
+func (s *Socket) HasUnreadBytes() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A closed socket fails these calls, and has nothing to read.
+	var count uint32
+	query := func(descriptor uintptr) { count, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) }
+	if s.loop != nil {
+		query(uintptr(s.descriptor))
+	} else if raw, err := s.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+		_ = raw.Control(query)
+	}
+	return count > 0
+}
+
+// Write accepts all of data. The caller must bound the backlog, with HasBacklog
+// in a turn or with WaitForBacklog elsewhere.
+func (s *Socket) Write(data []byte) (int, error) {
+	s.mutex.Lock()
+	if s.loop == nil {
+		s.mutex.Unlock()
+		return s.Conn.Write(data)
+	}
+	defer s.mutex.Unlock()
+	rest := data
+	if len(s.backlog) == 0 {
+		rest = s.writeOnce(data)
+	}
+	if s.writeError != nil {
+		return 0, s.writeError
+	}
+	s.backlog = append(s.backlog, rest...)
+	return len(data), nil
+}
+
+// HasBacklog reports that the kernel's buffer is full. The socket gets a turn once it is not.
+func (s *Socket) HasBacklog() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.backlog) > 0
+}
+
+// WaitForBacklog returns once the kernel has every written byte, or the socket has failed.
+func (s *Socket) WaitForBacklog() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for len(s.backlog) > 0 {
+		s.backlogEmpty.Wait()
+	}
+}
+
+// writeOnce returns the part of data that is left to write.
+func (s *Socket) writeOnce(data []byte) []byte {
+	count, errno := s.transfer(unix.SYS_WRITE, data)
+	if errno != 0 && errno != unix.EAGAIN {
+		s.writeError = os.NewSyscallError("write", errno)
+	}
+	if s.writeError != nil || count == len(data) {
+		return nil
+	}
+	return data[count:]
+}
+
+// transfer skips the scheduler's bookkeeping, because the descriptor never blocks.
+func (s *Socket) transfer(call uintptr, buffer []byte) (int, unix.Errno) {
+	count, _, errno := unix.RawSyscall(call, uintptr(s.descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(buffer))), uintptr(len(buffer)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(count), 0
+}
+
+// CloseWrite ends the outgoing direction. The socket must have no backlog.
+func (s *Socket) CloseWrite() error { return s.shutDown(unix.SHUT_WR, (*net.TCPConn).CloseWrite) }
+
+// Close makes an adopted socket's writes fail, and gives it turns in which Read comes to an end.
+func (s *Socket) Close() error { return s.shutDown(unix.SHUT_RDWR, (*net.TCPConn).Close) }
+
+func (s *Socket) shutDown(direction int, beforeAdoption func(*net.TCPConn) error) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.loop == nil {
+		return beforeAdoption(s.Conn.(*net.TCPConn))
+	}
+	return os.NewSyscallError("shutdown", unix.Shutdown(s.descriptor, direction))
+}
+
+func (s *Socket) handleEvents(events uint32) {
+	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
+	s.isReadable = s.isReadable || s.hasHungUp || events&unix.EPOLLIN != 0
+	s.mutex.Lock()
+	if len(s.backlog) > 0 {
+		if s.backlog = s.writeOnce(s.backlog); s.backlog == nil {
+			s.backlogEmpty.Broadcast()
+		}
+	}
+	s.mutex.Unlock()
+	s.runTurn()
+}
+
+func (s *Socket) runTurn() {
+	if s.descriptor == closedDescriptor {
+		return
+	}
+	s.hasRead = false
+	if s.handleReadiness(s.loop.index) {
+		s.release()
+	} else if s.hasRead {
+		s.unread = append([]byte(nil), s.unread...)
+	}
+}
+
+func (s *Socket) release() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.loop.remove(s)
+	_ = unix.Close(s.descriptor)
+	s.descriptor, s.backlog = closedDescriptor, nil
+	s.backlogEmpty.Broadcast()
+}

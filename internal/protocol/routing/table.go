@@ -1,0 +1,248 @@
+// Package routing keeps the newest known route for every key.
+//
+// Routes reach nodes and clients late, repeated and out of order: a redirect
+// from before a split can follow one from after it, and a grandchild can arrive
+// before its parent. A Table makes the order irrelevant by deciding for each key
+// separately: the route with the highest generation wins. A route that is only
+// partly superseded keeps serving the rest of its range, because a stale route
+// still leads to a node that knows a newer one.
+package routing
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/google/btree"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// treeDegree is small because an update copies each tree node on its path.
+const treeDegree = 8
+
+// Table maps keys and shard IDs to routes. It is safe for concurrent use, and
+// reads take no lock. Routes passed in and returned must not be modified.
+type Table struct {
+	current atomic.Pointer[index] // a copy-on-write clone of draft
+
+	mutex sync.Mutex
+	draft index
+}
+
+type index struct {
+	segments *btree.BTreeG[segment] // disjoint, ordered by start
+	shards   *btree.BTreeG[shardEntry]
+}
+
+// segment is a maximal range of keys for which route is the newest.
+type segment struct {
+	keys.Range
+	route *pb.Route
+}
+
+// shardEntry exists while a segment refers to its route, and for the system shard.
+type shardEntry struct {
+	id           ids.ShardID
+	route        *pb.Route
+	segmentCount int
+}
+
+// NewTable returns an empty table.
+func NewTable() *Table {
+	t := &Table{draft: index{
+		segments: btree.NewG(treeDegree, func(a, b segment) bool { return bytes.Compare(a.Start, b.Start) < 0 }),
+		shards:   btree.NewG(treeDegree, func(a, b shardEntry) bool { return a.id < b.id }),
+	}}
+	t.publishDraft()
+	return t
+}
+
+// Lookup returns the newest route for a user key, or nil if none is known.
+func (t *Table) Lookup(key []byte) *pb.Route { return t.current.Load().findSegment(key).route }
+
+// Get returns the shard's route, or nil if it is unknown or wholly superseded.
+func (t *Table) Get(id ids.ShardID) *pb.Route { return t.current.Load().getRoute(id) }
+
+// List returns each route that is the newest for some key of span, once, in
+// the order of the first such key.
+func (t *Table) List(span keys.Range) []*pb.Route {
+	var routes []*pb.Route
+	listed := map[*pb.Route]bool{}
+	t.current.Load().visitSegments(span, func(s segment) bool {
+		if s.route != nil && !listed[s.route] {
+			listed[s.route] = true
+			routes = append(routes, s.route)
+		}
+		return true
+	})
+	return routes
+}
+
+// IsSuperseded reports whether every key of shard is known to belong to other
+// shards of a higher generation.
+func (t *Table) IsSuperseded(shard *pb.Shard) bool {
+	if ids.ShardID(shard.Id) == ids.SystemShard {
+		return false
+	}
+	superseded := true
+	t.current.Load().visitSegments(shard.Range(), func(s segment) bool {
+		owner := s.route.GetShard()
+		superseded = owner.GetId() != shard.Id && owner.GetGeneration() > shard.Generation
+		return superseded
+	})
+	return superseded
+}
+
+// Update adopts route for each key for which it is newer than the known route,
+// and reports whether there was such a key. Newer means a higher generation, or
+// the same descriptor with a higher term or with the term's first known leader.
+func (t *Table) Update(route *pb.Route) bool {
+	if route.GetShard() == nil {
+		return false
+	}
+	id := ids.ShardID(route.Shard.Id)
+	// Most updates repeat what is known, so they are refused without the lock.
+	if known := t.Get(id); known != nil && !isNewer(route, known) {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.draft.getRoute(id); known != nil {
+		if !isNewer(route, known) {
+			return false
+		}
+		route = inheritLeader(route, known)
+	}
+	if id == ids.SystemShard {
+		t.draft.shards.ReplaceOrInsert(shardEntry{id: id, route: route})
+	} else if !t.draft.claimKeys(route) {
+		return false
+	}
+	t.publishDraft()
+	return true
+}
+
+func (t *Table) publishDraft() {
+	t.current.Store(&index{segments: t.draft.segments.Clone(), shards: t.draft.shards.Clone()})
+}
+
+func isNewer(route, known *pb.Route) bool {
+	switch {
+	case route.Shard.Generation != known.Shard.Generation:
+		return route.Shard.Generation > known.Shard.Generation
+	case route.Shard.Id != known.Shard.Id:
+		return false
+	case route.Term != known.Term:
+		return route.Term > known.Term
+	default:
+		return known.LeaderNodeId == 0 && route.LeaderNodeId != 0
+	}
+}
+
+// inheritLeader carries a leader hint across a membership change of one shard.
+// The hint keeps its own term, so that any later leader replaces it.
+func inheritLeader(route, known *pb.Route) *pb.Route {
+	if route.LeaderNodeId != 0 || route.Shard.Generation == known.Shard.Generation ||
+		!slices.ContainsFunc(route.Shard.Replicas, func(r *pb.Replica) bool { return r.NodeId == known.LeaderNodeId }) {
+		return route
+	}
+	return &pb.Route{Shard: route.Shard, Addresses: route.Addresses, LeaderNodeId: known.LeaderNodeId, Term: known.Term}
+}
+
+func (x *index) getRoute(id ids.ShardID) *pb.Route {
+	entry, _ := x.shards.Get(shardEntry{id: id})
+	return entry.route
+}
+
+// findSegment returns the segment that contains key, or the zero segment.
+func (x *index) findSegment(key []byte) (found segment) {
+	x.segments.DescendLessOrEqual(segment{Range: keys.Range{Start: key}}, func(s segment) bool {
+		if len(s.End) == 0 || bytes.Compare(key, s.End) < 0 {
+			found = s
+		}
+		return false
+	})
+	return found
+}
+
+// visitSegments visits, in key order, the segments that overlap span and the
+// gaps between them, which have a nil route, until visit returns false.
+func (x *index) visitSegments(span keys.Range, visit func(segment) bool) {
+	first := x.findSegment(span.Start)
+	if first.route == nil {
+		first.Start = span.Start
+	}
+	next, finished := span.Start, false
+	x.segments.AscendGreaterOrEqual(first, func(s segment) bool {
+		if !s.Overlaps(span) {
+			return false
+		}
+		hasGap := bytes.Compare(next, s.Start) < 0
+		finished = hasGap && !visit(segment{Range: keys.Range{Start: next, End: s.Start}}) || !visit(s) || len(s.End) == 0
+		next = s.End
+		return !finished
+	})
+	if !finished && span.Contains(next) {
+		visit(segment{Range: keys.Range{Start: next, End: span.End}})
+	}
+}
+
+// claimKeys gives route every key of its range that has no newer route.
+func (x *index) claimKeys(route *pb.Route) bool {
+	span := route.Shard.Range()
+	var displaced []segment
+	x.visitSegments(span, func(s segment) bool {
+		// Update has already compared two routes of the same shard.
+		if s.route == nil || s.route.Shard.Id == route.Shard.Id || isNewer(route, s.route) {
+			displaced = append(displaced, s)
+		}
+		return true
+	})
+	var claimed []keys.Range
+	for _, old := range displaced {
+		part := old.Intersect(span)
+		if old.route != nil {
+			x.removeRange(old, part)
+		}
+		if last := len(claimed) - 1; last >= 0 && bytes.Equal(claimed[last].End, part.Start) {
+			claimed[last].End = part.End
+		} else {
+			claimed = append(claimed, part)
+		}
+	}
+	for _, part := range claimed {
+		x.insertSegment(segment{part, route})
+	}
+	return len(claimed) > 0
+}
+
+// removeRange removes part from old and keeps the keys on either side of it.
+func (x *index) removeRange(old segment, part keys.Range) {
+	x.segments.Delete(old)
+	x.addSegmentCount(old.route, -1)
+	if !bytes.Equal(old.Start, part.Start) {
+		x.insertSegment(segment{keys.Range{Start: old.Start, End: part.Start}, old.route})
+	}
+	if !bytes.Equal(old.End, part.End) {
+		x.insertSegment(segment{keys.Range{Start: part.End, End: old.End}, old.route})
+	}
+}
+
+func (x *index) insertSegment(s segment) {
+	x.segments.ReplaceOrInsert(s)
+	x.addSegmentCount(s.route, 1)
+}
+
+func (x *index) addSegmentCount(route *pb.Route, delta int) {
+	entry := shardEntry{id: ids.ShardID(route.Shard.Id), route: route}
+	previous, _ := x.shards.Get(entry)
+	if entry.segmentCount = previous.segmentCount + delta; entry.segmentCount == 0 {
+		x.shards.Delete(entry)
+	} else {
+		x.shards.ReplaceOrInsert(entry)
+	}
+}

@@ -1,0 +1,122 @@
+package rpc
+
+import (
+	"bufio"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"net"
+	"sync"
+
+	"github.com/finchline/splitkv/internal/platform/eventloop"
+)
+
+// frameHeaderBytes covers the payload's length and its CRC-32C, both
+// little-endian. TCP's own checksum is too weak for bytes that become durable.
+const frameHeaderBytes = 8
+
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// writeBuffers is shared, so that an idle connection holds no write buffer.
+var writeBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// Conn carries one protobuf message in each frame. One goroutine may send
+// while another receives; Close and the deadline methods are always safe. After
+// an error that is not temporary, the connection must be closed.
+type Conn struct {
+	net.Conn
+	// Socket is Conn itself, or the connection below its TLS.
+	Socket *eventloop.Socket
+	reader *bufio.Reader
+	// payload is the received part of a frame, and its capacity the frame's size.
+	payload  []byte
+	checksum uint32
+}
+
+func newConn(connection net.Conn, readBufferBytes int) *Conn {
+	transport := connection
+	if secured, ok := connection.(*tls.Conn); ok {
+		transport = secured.NetConn()
+	}
+	socket, _ := transport.(*eventloop.Socket)
+	return &Conn{Conn: connection, Socket: socket, reader: bufio.NewReaderSize(connection, readBufferBytes)}
+}
+
+// Send writes message as one frame. It does not retain message.
+func (c *Conn) Send(message Message) error {
+	size := message.SizeVT()
+	if size > MaxMessageBytes {
+		return newFrameSizeError(size)
+	}
+	buffer := writeBuffers.Get().(*[]byte)
+	defer writeBuffers.Put(buffer)
+	if cap(*buffer) < frameHeaderBytes+size {
+		*buffer = make([]byte, frameHeaderBytes+size+size/4)
+	}
+	frame := (*buffer)[:frameHeaderBytes+size]
+	payload := frame[frameHeaderBytes:]
+	if _, err := message.MarshalToSizedBufferVT(payload); err != nil {
+		return err
+	}
+	binary.LittleEndian.PutUint32(frame, uint32(size))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, castagnoli))
+	_, err := c.Write(frame)
+	return err
+}
+
+// Receive merges the next frame into message, whose byte fields then alias one
+// new buffer. It returns io.EOF if the other end closed between frames. After a
+// temporary error, the next call continues the same frame.
+func (c *Conn) Receive(message Message) error {
+	if c.payload == nil {
+		if err := c.receiveHeader(); err != nil {
+			return err
+		}
+	}
+	count, err := io.ReadFull(c.reader, c.payload[len(c.payload):cap(c.payload)])
+	payload := c.payload[:len(c.payload)+count]
+	if err != nil {
+		c.payload = payload
+		return newTruncationError(err)
+	}
+	c.payload = nil
+	if crc32.Checksum(payload, castagnoli) != c.checksum {
+		return errors.New("frame checksum mismatch")
+	}
+	return message.UnmarshalVTUnsafe(payload)
+}
+
+func (c *Conn) receiveHeader() error {
+	header, err := c.reader.Peek(frameHeaderBytes)
+	if err != nil && len(header) == 0 {
+		return err
+	} else if err != nil {
+		return newTruncationError(err)
+	}
+	size := binary.LittleEndian.Uint32(header)
+	if size > MaxMessageBytes {
+		return newFrameSizeError(int(size))
+	}
+	c.payload, c.checksum = make([]byte, 0, size), binary.LittleEndian.Uint32(header[4:])
+	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.
+	return nil
+}
+
+// newTruncationError keeps an end inside a frame from looking like a clean close.
+func newTruncationError(cause error) error {
+	if errors.Is(cause, io.EOF) {
+		cause = io.ErrUnexpectedEOF
+	}
+	return fmt.Errorf("incomplete frame: %w", cause)
+}
+
+func newFrameSizeError(size int) error {
+	return fmt.Errorf("frame is %d bytes; the limit is %d", size, MaxMessageBytes)
+}
+
+// CloseWrite makes the other end's Receive return io.EOF after the last frame.
+// The connection must be TCP or TLS.
+func (c *Conn) CloseWrite() error { return c.Conn.(interface{ CloseWrite() error }).CloseWrite() }

@@ -1,0 +1,240 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+)
+
+type laneKind int
+
+const (
+	controlLane laneKind = iota
+	requestLane
+	bulkLane
+	pingLane
+	laneCount
+)
+
+var (
+	laneNames = [laneCount]string{"control", "request", "bulk", "ping"}
+	// The control lane holds a third of a second of a busy leader's entries.
+	maxQueueBytes = [laneCount]int{64 << 20, 32 << 20, 32 << 20, 1 << 20}
+)
+
+const (
+	// messageOverheadBytes charges each queued message for its structs.
+	messageOverheadBytes = 256
+	// maxFrameBytes bounds a frame of several messages, so that the receiver
+	// works on one frame while the next arrives.
+	maxFrameBytes = 1 << 20
+)
+
+func getLaneKind(message *peerpb.Message) laneKind {
+	switch {
+	case message.Replica != nil || message.Ping != nil:
+		return controlLane
+	case message.Forward != nil || message.ForwardReply != nil:
+		return requestLane
+	default:
+		return bulkLane
+	}
+}
+
+type laneState int32
+
+const (
+	// stateStopped: the lane has no goroutine and an empty queue.
+	stateStopped laneState = iota
+	// stateConnecting: messages wait for the dial.
+	stateConnecting
+	stateConnected
+	// stateDown: the last connection or dial failed. The queue is empty and
+	// refuses messages while the goroutine dials again.
+	stateDown
+)
+
+type peer struct {
+	id    ids.NodeID
+	lanes [laneCount]lane
+	// pingLaneExpiry is when pings return to the control lane, counted from Transport.startTime.
+	pingLaneExpiry atomic.Int64
+}
+
+func newPeer(transport *Transport, id ids.NodeID) *peer {
+	p := &peer{id: id}
+	for kind := range laneCount {
+		p.lanes[kind] = lane{transport: transport, peer: p, kind: kind, wakeup: make(chan struct{}, 1)}
+	}
+	return p
+}
+
+// chooseLane keeps pings from queueing behind entries, which would widen their
+// clock samples. Nodes that exchange no entries need no connection for that.
+func (p *peer) chooseLane(message *peerpb.Message) *lane {
+	l := &p.lanes[getLaneKind(message)]
+	switch t := l.transport; {
+	case len(message.Replica.GetRaft().GetEntries()) > 0:
+		p.pingLaneExpiry.Store(int64(time.Since(t.startTime) + t.timing.idleTimeout))
+	case message.Ping != nil && int64(time.Since(t.startTime)) < p.pingLaneExpiry.Load() && p.lanes[pingLane].keepConnected():
+		return &p.lanes[pingLane]
+	}
+	return l
+}
+
+// markAlive makes the lanes that are down dial at once and queue meanwhile. A
+// restarted peer's first messages expect answers.
+func (p *peer) markAlive() {
+	for kind := range p.lanes {
+		l := &p.lanes[kind]
+		l.mutex.Lock()
+		if l.getState() == stateDown {
+			l.setState(stateConnecting)
+			l.wake()
+		}
+		l.mutex.Unlock()
+	}
+}
+
+// lane is the queue of one outbound connection.
+type lane struct {
+	transport *Transport
+	peer      *peer
+	kind      laneKind
+	wakeup    chan struct{}
+
+	mutex sync.Mutex
+	// state changes under mutex. Sibling lanes read it without.
+	state      atomic.Int32
+	queue      []queuedMessage
+	queueBytes int
+	// used says that Send was called since the last idle check.
+	used bool
+}
+
+type queuedMessage struct {
+	message *peerpb.Message
+	size    int
+}
+
+func (l *lane) getState() laneState      { return laneState(l.state.Load()) }
+func (l *lane) setState(state laneState) { l.state.Store(int32(state)) }
+
+func (l *lane) wake() {
+	select {
+	case l.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+func (l *lane) enqueue(message *peerpb.Message) bool {
+	t := l.transport
+	size := message.SizeVT()
+	if size+messageOverheadBytes > rpc.MaxMessageBytes {
+		t.options.Logger.Error("peer message exceeds the frame limit", "bytes", size, "lane", laneNames[l.kind])
+		return false
+	}
+	if l.getState() == stateStopped && t.isStarted() && t.addresses.GetAddress(l.peer.id) == "" {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.startLocked() || l.queueBytes+size+messageOverheadBytes > maxQueueBytes[l.kind] {
+		return false
+	}
+	l.queue = append(l.queue, queuedMessage{message, size})
+	l.queueBytes += size + messageOverheadBytes
+	if len(l.queue) == 1 {
+		l.wake()
+	}
+	return true
+}
+
+// startLocked marks the lane as used, starts it if it is stopped, and reports whether it accepts messages.
+func (l *lane) startLocked() bool {
+	l.used = true
+	if l.getState() == stateStopped {
+		// A refusal is certain, whereas a message lost in a failed dial leaves
+		// its sender in doubt. The control lane usually knows of a failure first.
+		if control := &l.peer.lanes[controlLane]; control.getState() == stateDown || !l.transport.addTask() {
+			return false
+		}
+		l.setState(stateConnecting)
+		go l.run()
+	}
+	return l.getState() != stateDown
+}
+
+// keepConnected starts the lane without a message, and reports whether it has connected.
+func (l *lane) keepConnected() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.startLocked() && l.getState() == stateConnected
+}
+
+// takeFrame moves the oldest messages into batch, and returns their size.
+func (l *lane) takeFrame(batch *peerpb.MessageBatch) (size int) {
+	clear(batch.Messages)
+	batch.Messages = batch.Messages[:0]
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for index, queued := range l.queue {
+		if index > 0 && size+queued.size > maxFrameBytes {
+			break
+		}
+		batch.Messages = append(batch.Messages, queued.message)
+		size += queued.size
+	}
+	count := len(batch.Messages)
+	l.queueBytes -= size + count*messageOverheadBytes
+	clear(l.queue[:count])
+	if count == len(l.queue) {
+		l.queue = l.queue[:0]
+	} else {
+		l.queue = l.queue[count:]
+	}
+	return size
+}
+
+// markDown discards the queue, and reports whether the lane accepted messages until now.
+func (l *lane) markDown() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	previous := l.getState()
+	l.setState(stateDown)
+	l.transport.counters[l.kind].droppedMessages.Add(uint64(len(l.queue)))
+	l.queue, l.queueBytes = nil, 0
+	return previous != stateDown
+}
+
+func (l *lane) markConnected() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.setState(stateConnected)
+}
+
+// checkIdle reports whether the lane has been unused since the previous call.
+func (l *lane) checkIdle() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	idle := !l.used
+	l.used = false
+	return idle
+}
+
+// stopIfEmpty reports whether the goroutine must exit. If not, it must dial again.
+func (l *lane) stopIfEmpty() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if len(l.queue) > 0 {
+		l.setState(stateConnecting)
+		return false
+	}
+	l.setState(stateStopped)
+	l.queue = nil
+	return true
+}

@@ -1,0 +1,61 @@
+package transport
+
+import (
+	"log/slog"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/finchline/splitkv/internal/frontend/server"
+)
+
+// recordingListener passes on each accepted connection.
+type recordingListener struct {
+	net.Listener
+	accepted chan *net.TCPConn
+}
+
+func (l recordingListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err == nil {
+		l.accepted <- connection.(*net.TCPConn)
+	}
+	return connection, err
+}
+
+// dropInboundPackets makes the kernel discard, unacknowledged, all that arrives for connection.
+func dropInboundPackets(t *testing.T, connection *net.TCPConn) {
+	socket, err := connection.SyscallConn()
+	require.NoError(t, err)
+	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+}
+
+// Heartbeats cross a one-way partition, so their timeout must not be what ends the connection.
+func TestReplacesConnectionWhoseFramesAreNotAcknowledged(t *testing.T) {
+	first, second := newPair(t, nil)
+	first.timing.heartbeatTimeout = time.Hour
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	accepted := make(chan *net.TCPConn, 100)
+	recording := server.New(server.Options{Logger: slog.New(slog.DiscardHandler), Peers: second.Transport})
+	go func() { _ = recording.Serve(recordingListener{listener, accepted}) }()
+	defer recording.Shutdown(t.Context())
+	defer second.Close()
+	first.LearnAddress(2, listener.Addr().String())
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newPing(1)))
+	second.receiveMessage(t)
+
+	dropInboundPackets(t, <-accepted)
+	require.True(t, first.Send(2, newPing(2)))
+	waitUntil(t, func() bool { return first.downCount.Load() > 0 })
+	waitUntil(t, func() bool { return first.Send(2, newPing(3)) })
+	require.EqualValues(t, 3, second.receiveMessage(t).Ping.SentNanos)
+}

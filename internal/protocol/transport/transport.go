@@ -1,0 +1,187 @@
+// Package transport carries one-way messages between node processes.
+//
+// Raft must not wait behind a snapshot or a burst of forwarded requests, nor a
+// ping behind Raft's entries. So each peer has four lanes, each with its own
+// bounded queue and TCP connection. A lane connects on its first message and
+// disconnects when idle, so only nodes that exchange messages hold connections.
+// Whatever is queued when the lane's writer becomes free goes out as one frame.
+//
+// Delivery is at most once: a forwarded write without a WriteID would apply
+// twice if it were sent again. When a connection breaks, the lane discards its
+// queue and reports the peer down, and the layers above decide what to repeat.
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/security"
+)
+
+// Handler consumes what the transport receives. Its methods must not block.
+type Handler interface {
+	// Receive takes ownership of messages, whose byte fields alias one buffer.
+	Receive(from ids.NodeID, messages []*peerpb.Message)
+	// NotifyPeerDown says that messages to or from the peer may have been lost.
+	NotifyPeerDown(ids.NodeID)
+}
+
+// AddressBook maps nodes to their advertised addresses.
+type AddressBook interface {
+	// GetAddress returns "" for an unknown node. Send calls it.
+	GetAddress(ids.NodeID) string
+	LearnAddress(ids.NodeID, string)
+}
+
+// Options configures a Transport.
+type Options struct {
+	Logger *slog.Logger
+	// Credentials is nil for plaintext.
+	Credentials *security.NodeCredentials
+	// Address is where peers reach this node.
+	Address string
+}
+
+// timing holds the intervals of a Transport, which tests shorten.
+type timing struct {
+	// The receiver of a connection sends a heartbeat at each interval, and the
+	// sender gives up after heartbeatTimeout without one. TCP alone would never
+	// notice a paused process.
+	heartbeatInterval, heartbeatTimeout time.Duration
+	// idleTimeout is the least time without a Send after which a lane stops.
+	idleTimeout time.Duration
+}
+
+// Transport is a node's network. Its methods are safe for concurrent use.
+type Transport struct {
+	options   Options
+	timing    timing
+	startTime time.Time
+
+	// started is closed once the four fields below are set.
+	started   chan struct{}
+	clusterID string
+	nodeID    ids.NodeID
+	handler   Handler
+	addresses AddressBook
+
+	peers                           sync.Map // ids.NodeID to *peer
+	inboundBlocked, outboundBlocked atomic.Bool
+	counters                        [laneCount]laneCounters
+
+	ctx    context.Context
+	cancel context.CancelFunc
+	// taskMutex orders additions to tasks before Close waits for them.
+	taskMutex sync.Mutex
+	tasks     sync.WaitGroup
+}
+
+// New returns a transport that queues messages until Start.
+func New(options Options) *Transport {
+	t := &Transport{
+		options:   options,
+		timing:    timing{heartbeatInterval: time.Second, heartbeatTimeout: 4 * time.Second, idleTimeout: time.Minute},
+		startTime: time.Now(),
+		started:   make(chan struct{}),
+	}
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	return t
+}
+
+// Start gives the transport its identity, and lets it dial and accept.
+func (t *Transport) Start(clusterID string, nodeID ids.NodeID, handler Handler, addresses AddressBook) {
+	t.clusterID, t.nodeID, t.handler, t.addresses = clusterID, nodeID, handler, addresses
+	close(t.started)
+}
+
+func (t *Transport) isStarted() bool {
+	select {
+	case <-t.started:
+		return true
+	default:
+		return false
+	}
+}
+
+// Send queues message, which must not change afterwards, and never blocks.
+// False means that the message certainly was not sent: the peer's address is
+// unknown, the peer is down, or the lane is full.
+func (t *Transport) Send(to ids.NodeID, message *peerpb.Message) bool {
+	if t.outboundBlocked.Load() {
+		return true
+	}
+	l := t.getPeer(to).chooseLane(message)
+	queued := l.enqueue(message)
+	if !queued {
+		t.counters[l.kind].droppedMessages.Add(1)
+	}
+	return queued
+}
+
+func (t *Transport) getPeer(id ids.NodeID) *peer {
+	found, ok := t.peers.Load(id)
+	if !ok {
+		found, _ = t.peers.LoadOrStore(id, newPeer(t, id))
+	}
+	return found.(*peer)
+}
+
+// SetBlocked silently drops messages in either direction, to inject a partition.
+func (t *Transport) SetBlocked(inbound, outbound bool) {
+	t.inboundBlocked.Store(inbound)
+	t.outboundBlocked.Store(outbound)
+}
+
+// addTask makes Close wait for a call of tasks.Done. It fails after Close.
+func (t *Transport) addTask() bool {
+	t.taskMutex.Lock()
+	defer t.taskMutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.tasks.Add(1)
+	return true
+}
+
+// Close ends every connection. The handler is not called after Close returns.
+func (t *Transport) Close() {
+	t.taskMutex.Lock()
+	t.cancel()
+	t.taskMutex.Unlock()
+	t.tasks.Wait()
+}
+
+type laneCounters struct {
+	sentMessages, sentBytes, droppedMessages, failures atomic.Uint64
+	connections                                        atomic.Int64
+}
+
+// LaneStats sums one kind of outbound lane over all peers.
+type LaneStats struct {
+	Lane                              string
+	SentMessageCount, SentBytes       uint64
+	DroppedMessageCount, FailureCount uint64
+	ConnectionCount                   int64
+}
+
+// Stats returns the counters of each kind of lane.
+func (t *Transport) Stats() []LaneStats {
+	stats := make([]LaneStats, laneCount)
+	for kind := range stats {
+		counters := &t.counters[kind]
+		stats[kind] = LaneStats{
+			Lane:                laneNames[kind],
+			SentMessageCount:    counters.sentMessages.Load(),
+			SentBytes:           counters.sentBytes.Load(),
+			DroppedMessageCount: counters.droppedMessages.Load(),
+			FailureCount:        counters.failures.Load(),
+			ConnectionCount:     counters.connections.Load(),
+		}
+	}
+	return stats
+}

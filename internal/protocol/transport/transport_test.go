@@ -1,0 +1,341 @@
+package transport
+
+import (
+	"context"
+	"encoding/binary"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.uber.org/goleak"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/frontend/server"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/protocol/security"
+	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
+)
+
+func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+
+const testCluster = "cluster-a"
+
+// testNode is a transport behind a real server. It is its own Handler and AddressBook.
+type testNode struct {
+	*Transport
+	server    *server.Server
+	address   string
+	book      sync.Map
+	onReceive func(*peerpb.Message)
+	received  chan *peerpb.Message
+	downCount atomic.Int64
+}
+
+func newTestNode(t testing.TB, address string, credentials *security.NodeCredentials) *testNode {
+	listener, err := net.Listen("tcp", address)
+	require.NoError(t, err)
+	logger := slog.New(slog.DiscardHandler)
+	n := &testNode{address: listener.Addr().String(), received: make(chan *peerpb.Message, 1<<16)}
+	n.onReceive = func(message *peerpb.Message) { n.received <- message }
+	n.Transport = New(Options{Logger: logger, Credentials: credentials, Address: n.address})
+	n.server = server.New(server.Options{Logger: logger, Credentials: credentials, Peers: n.Transport})
+	served := make(chan error)
+	go func() { served <- n.server.Serve(listener) }()
+	t.Cleanup(func() {
+		n.stop()
+		require.NoError(t, <-served)
+	})
+	return n
+}
+
+func (n *testNode) start(id ids.NodeID) { n.Start(testCluster, id, n, n) }
+
+func (n *testNode) stop() {
+	n.server.Shutdown(context.Background())
+	n.Close()
+}
+
+func (n *testNode) Receive(_ ids.NodeID, messages []*peerpb.Message) {
+	for _, message := range messages {
+		n.onReceive(message)
+	}
+}
+
+func (n *testNode) NotifyPeerDown(ids.NodeID)                  { n.downCount.Add(1) }
+func (n *testNode) LearnAddress(id ids.NodeID, address string) { n.book.Store(id, address) }
+
+func (n *testNode) GetAddress(id ids.NodeID) string {
+	address, _ := n.book.Load(id)
+	text, _ := address.(string)
+	return text
+}
+
+func (n *testNode) receiveMessage(t testing.TB) *peerpb.Message {
+	select {
+	case message := <-n.received:
+		return message
+	case <-time.After(time.Minute):
+		require.FailNow(t, "no message arrived")
+		return nil
+	}
+}
+
+// newPair returns nodes 1 and 2, not yet started. Only node 1 knows the other's address.
+func newPair(t testing.TB, credentials *security.NodeCredentials) (first, second *testNode) {
+	first, second = newTestNode(t, "127.0.0.1:0", credentials), newTestNode(t, "127.0.0.1:0", credentials)
+	first.LearnAddress(2, second.address)
+	return first, second
+}
+
+func startPair(t testing.TB, credentials *security.NodeCredentials) (first, second *testNode) {
+	first, second = newPair(t, credentials)
+	first.start(1)
+	second.start(2)
+	return first, second
+}
+
+func newPing(sequence int64) *peerpb.Message {
+	return &peerpb.Message{Ping: &peerpb.Ping{SentNanos: sequence}}
+}
+
+func newAppend(data []byte) *peerpb.Message {
+	return &peerpb.Message{
+		Replica: &peerpb.ReplicaMessage{ShardId: 2, Raft: &peerpb.Raft{Entries: []*peerpb.Entry{{Index: 1, Data: data}}}},
+	}
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	require.Eventually(t, condition, time.Minute, time.Millisecond)
+}
+
+func TestDeliversEachLaneInOrder(t *testing.T) {
+	for name, credentials := range map[string]*security.NodeCredentials{"plaintext": nil,
+		"TLS": securitytest.NewAuthority(t).Node} {
+		t.Run(name, func(t *testing.T) {
+			first, second := startPair(t, credentials)
+			random := rand.New(rand.NewPCG(1, 2))
+			var expected [laneCount][]*peerpb.Message
+			const messageCount = 600
+			for sequence := range uint64(messageCount) {
+				data := binary.BigEndian.AppendUint64(make([]byte, random.IntN(1<<random.IntN(18))), sequence)
+				if sequence == 300 {
+					data = make([]byte, 9<<20)
+				}
+				message := []*peerpb.Message{newAppend(data), {Forward: &peerpb.Forward{Id: sequence}},
+					{Directory: data}}[sequence%3]
+				expected[sequence%3] = append(expected[sequence%3], message)
+				require.True(t, first.Send(2, message))
+			}
+			for range messageCount {
+				message := second.receiveMessage(t)
+				kind := getLaneKind(message)
+				require.True(t, message.EqualVT(expected[kind][0]))
+				expected[kind] = expected[kind][1:]
+			}
+			require.True(t, second.Send(1, newPing(1)), "the handshake teaches the sender's address")
+			require.NotNil(t, first.receiveMessage(t).Ping)
+			require.Zero(t, first.downCount.Load()+second.downCount.Load())
+		})
+	}
+}
+
+func TestQueuesUntilStart(t *testing.T) {
+	first, second := newPair(t, nil)
+	require.True(t, first.Send(2, newPing(7)))
+	second.start(2)
+	first.start(1)
+	require.EqualValues(t, 7, second.receiveMessage(t).Ping.SentNanos)
+}
+
+func TestRefusesUnknownPeerAndOversizedMessage(t *testing.T) {
+	first, _ := startPair(t, nil)
+	require.False(t, first.Send(3, newPing(1)))
+	require.False(t, first.Send(2, newAppend(make([]byte, rpc.MaxMessageBytes))))
+	require.Zero(t, first.downCount.Load())
+}
+
+func TestReportsStoppedPeerAndReconnects(t *testing.T) {
+	first, second := startPair(t, nil)
+	require.True(t, first.Send(2, newPing(1)))
+	second.receiveMessage(t)
+
+	second.stop()
+	waitUntil(t, func() bool { return first.downCount.Load() > 0 })
+	require.False(t, first.Send(2, newPing(2)))
+	require.False(t, first.Send(2, &peerpb.Message{Forward: &peerpb.Forward{}}), "a lane that never connected knows too")
+
+	restarted := newTestNode(t, second.address, nil)
+	restarted.start(2)
+	waitUntil(t, func() bool { return first.Send(2, newPing(3)) })
+	require.EqualValues(t, 3, restarted.receiveMessage(t).Ping.SentNanos)
+}
+
+func TestReportsBrokenInboundConnection(t *testing.T) {
+	first, second := startPair(t, nil)
+	require.True(t, first.Send(2, newPing(1)))
+	second.receiveMessage(t)
+	first.stop()
+	waitUntil(t, func() bool { return second.downCount.Load() == 1 })
+}
+
+func TestReportsSilentPeer(t *testing.T) {
+	first, second := newPair(t, nil)
+	first.timing.heartbeatTimeout, second.timing.heartbeatInterval = 20*time.Millisecond, time.Hour
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newPing(1)))
+	waitUntil(t, func() bool { return first.downCount.Load() > 0 })
+}
+
+func TestRefusesWrongIdentity(t *testing.T) {
+	_, second := startPair(t, nil)
+	for expected, hello := range map[string]*peerpb.Hello{
+		`caller belongs to cluster "cluster-b"`: {ClusterId: "cluster-b", FromNodeId: 1, FromAddress: "a:1", ToNodeId: 2},
+		"caller expects node 5":                 {ClusterId: testCluster, FromNodeId: 1, FromAddress: "a:1", ToNodeId: 5},
+		"lacks from_node_id":                    {ClusterId: testCluster, ToNodeId: 2},
+	} {
+		_, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer, hello)
+		require.ErrorContains(t, err, expected)
+	}
+	require.Empty(t, second.GetAddress(1))
+}
+
+func TestFullLaneDoesNotBlockOthers(t *testing.T) {
+	first, second := newPair(t, nil)
+	release := make(chan struct{})
+	defer close(release)
+	second.onReceive = func(message *peerpb.Message) {
+		if message.Directory != nil {
+			<-release
+			return
+		}
+		second.received <- message
+	}
+	first.start(1)
+	second.start(2)
+	chunk := &peerpb.Message{Directory: make([]byte, 1<<20)}
+	for queuedCount := 0; first.Send(2, chunk); queuedCount++ {
+		require.Less(t, queuedCount, 1000, "the queue is unbounded")
+	}
+	require.True(t, first.Send(2, newPing(1)))
+	require.NotNil(t, second.receiveMessage(t).Ping)
+	require.EqualValues(t, 1, first.Stats()[bulkLane].DroppedMessageCount)
+}
+
+func TestIdleCloseLosesNothing(t *testing.T) {
+	first, second := newPair(t, nil)
+	first.timing.idleTimeout = time.Millisecond
+	first.start(1)
+	second.start(2)
+	random := rand.New(rand.NewPCG(3, 4))
+	for sequence := range int64(200) {
+		require.True(t, first.Send(2, newPing(sequence)))
+		time.Sleep(time.Duration(random.IntN(3000)) * time.Microsecond)
+	}
+	for sequence := range int64(200) {
+		require.Equal(t, sequence, second.receiveMessage(t).Ping.SentNanos)
+	}
+	waitUntil(t, func() bool { return first.Stats()[controlLane].ConnectionCount == 0 })
+	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}
+
+// cuttingPeers closes each connection after a random time.
+type cuttingPeers struct{ *Transport }
+
+func (p cuttingPeers) ServeConn(conn *rpc.Conn, hello *peerpb.Hello) {
+	defer time.AfterFunc(rand.N(5*time.Millisecond), func() { conn.Close() }).Stop()
+	p.Transport.ServeConn(conn, hello)
+}
+
+func TestBrokenConnectionsNeverDuplicate(t *testing.T) {
+	first, second := newPair(t, nil)
+	var seen, refused sync.Map
+	var deliveredCount, duplicateCount atomic.Int64
+	second.onReceive = func(message *peerpb.Message) {
+		deliveredCount.Add(1)
+		if _, duplicate := seen.LoadOrStore(message.Ping.SentNanos, true); duplicate {
+			duplicateCount.Add(1)
+		}
+	}
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	cutting := server.New(server.Options{Logger: slog.New(slog.DiscardHandler), Peers: cuttingPeers{second.Transport}})
+	go func() { _ = cutting.Serve(listener) }()
+	defer cutting.Shutdown(t.Context())
+	first.LearnAddress(2, listener.Addr().String())
+	first.start(1)
+	second.start(2)
+
+	for sequence := int64(0); first.downCount.Load() < 20 || deliveredCount.Load() < 100; sequence++ {
+		if !first.Send(2, newPing(sequence)) {
+			refused.Store(sequence, true)
+			time.Sleep(time.Millisecond)
+		}
+	}
+	second.Close()
+	require.Zero(t, duplicateCount.Load())
+	for sequence := range refused.Range {
+		_, delivered := seen.Load(sequence)
+		require.False(t, delivered, "refused message %d arrived", sequence)
+	}
+}
+
+func TestSetBlockedDropsSilently(t *testing.T) {
+	first, second := startPair(t, nil)
+	first.SetBlocked(false, true)
+	require.True(t, first.Send(2, newPing(1)))
+	first.SetBlocked(false, false)
+	require.True(t, first.Send(2, newPing(2)))
+	require.EqualValues(t, 2, second.receiveMessage(t).Ping.SentNanos)
+
+	// The idle close is the only sign that the blocked receiver has read the message.
+	third := newTestNode(t, "127.0.0.1:0", nil)
+	third.timing.idleTimeout = time.Millisecond
+	third.LearnAddress(2, second.address)
+	third.start(3)
+	second.SetBlocked(true, false)
+	require.True(t, third.Send(2, newPing(3)))
+	waitUntil(t, func() bool { return third.getPeer(2).lanes[controlLane].getState() == stateStopped })
+	require.Empty(t, second.received)
+	require.Zero(t, third.downCount.Load())
+}
+
+func TestPingDoesNotWaitBehindEntries(t *testing.T) {
+	first, second := newPair(t, nil)
+	release := make(chan struct{})
+	defer close(release)
+	second.onReceive = func(message *peerpb.Message) {
+		if message.Replica != nil {
+			<-release
+			return
+		}
+		second.received <- message
+	}
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newAppend([]byte("entry"))))
+	waitUntil(t, func() bool { return first.Send(2, newPing(1)) && len(second.received) > 0 })
+}
+
+func TestPingLaneIsConnectedOnlyWhileEntriesAreSent(t *testing.T) {
+	first, second := newPair(t, nil)
+	first.timing.idleTimeout = 100 * time.Millisecond
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newPing(1)))
+	second.receiveMessage(t)
+	require.Equal(t, stateStopped, first.getPeer(2).lanes[pingLane].getState())
+
+	waitUntil(t, func() bool {
+		return first.Send(2, newAppend(nil)) && first.Send(2, newPing(2)) && first.Stats()[pingLane].SentMessageCount > 0
+	})
+	waitUntil(t, func() bool { return first.Send(2, newPing(3)) && first.Stats()[pingLane].ConnectionCount == 0 })
+	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}

@@ -1,0 +1,257 @@
+package kv
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"fmt"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// expiryGrace is added to each TTL. It covers the ordinary offset between
+// correct clocks, so that no record expires early by any of them.
+const expiryGrace = 100 * time.Millisecond
+
+// deadlineSlack lets a client's estimate of cluster time run ahead.
+const deadlineSlack = 10 * time.Second
+
+// TimeBounds brackets the present, unless a majority of clocks is wrong.
+// Log time advances to Earliest, and a TTL counts from Latest.
+type TimeBounds struct {
+	Earliest, Latest ids.Timestamp
+}
+
+// Base is the applied state on which a leader starts to evaluate.
+type Base struct {
+	Range       keys.Range
+	LogTime     ids.Timestamp
+	LastVersion ids.Version
+	// Retries becomes the Evaluator's own.
+	Retries *RetryTable
+}
+
+// Evaluator builds one leader's log entries, in order. Its state assumes that
+// every entry it has built will commit, so it must be discarded when the term
+// ends or a proposal is dropped. It is not safe for concurrent use.
+type Evaluator struct {
+	keyRange keys.Range
+	retries  *RetryTable
+	// records is keyed by user key, and idempotency by store key.
+	records, idempotency overlay
+
+	// The entry being built. buffer holds room for its header, then its effects.
+	entry   Entry
+	index   ids.Index
+	ttlBase ids.Timestamp
+	buffer  []byte
+
+	// Scratch space.
+	storeKey []byte
+	staged   []stagedRecord
+}
+
+// NewEvaluator returns an Evaluator for the leader of term.
+func NewEvaluator(term ids.Term, base Base) *Evaluator {
+	return &Evaluator{
+		keyRange:    base.Range,
+		retries:     base.Retries,
+		records:     newOverlay(),
+		idempotency: newOverlay(),
+		buffer:      make([]byte, entryHeaderBytes),
+		entry:       Entry{Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
+	}
+}
+
+// BeginEntry starts the entry that will have the given index.
+func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
+	e.index = index
+	e.entry.LogTime = max(e.entry.LogTime, now.Earliest)
+	e.entry.Results = e.entry.Results[:0]
+	e.ttlBase = max(e.entry.LogTime, now.Latest).Add(expiryGrace)
+	e.buffer = e.buffer[:entryHeaderBytes]
+	e.retries.prune(e.entry.LogTime)
+}
+
+// EntryBytes returns the size of the entry so far.
+func (e *Evaluator) EntryBytes() int { return len(e.buffer) + len(e.entry.Results) }
+
+// FinishEntry returns the entry's encoding, which is valid until BeginEntry.
+// The responses of its writes may be sent once it has committed, which also
+// confirms everything that they read.
+// control must be nil unless the entry has no write.
+func (e *Evaluator) FinishEntry(control []byte) []byte {
+	entry := e.entry
+	entry.Effects, entry.Control = e.buffer[entryHeaderBytes:], control
+	e.buffer = entry.encodeInPlace(e.buffer)
+	return e.buffer
+}
+
+// Trim frees the buffers that a burst of writes has grown.
+func (e *Evaluator) Trim() {
+	e.buffer, e.entry.Results, e.staged = make([]byte, entryHeaderBytes), nil, nil
+	if e.records.isEmpty() {
+		e.records = newOverlay()
+	}
+}
+
+// Release forgets the effects of entries through index. Every write that is
+// evaluated afterwards must have been fetched at that index or a later one.
+func (e *Evaluator) Release(index ids.Index) {
+	e.records.release(index)
+	e.idempotency.release(index)
+}
+
+// Evaluate adds write to the entry and fills in the empty response. An error
+// means that a stored result is corrupt.
+func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
+	id := write.Request.WriteID()
+	if id != nil {
+		stored, acknowledged := e.retries.find(id)
+		if stored != nil {
+			return stored.fillResponse(response)
+		}
+		if e.refuseWriteID(id, acknowledged, response) {
+			return nil
+		}
+	}
+	switch txn := write.Request.Txn; {
+	case txn == nil:
+		e.evaluateLoad(write.Request.Load, response)
+	case len(txn.IdempotencyKey) == 0:
+		e.evaluateTxn(write, response)
+	default:
+		if err := e.evaluateIdempotentTxn(write, response); err != nil {
+			return err
+		}
+	}
+	// A write that changed nothing needs no result, unless another attempt may
+	// be in flight: that one must not apply after the caller has heard this one.
+	if id != nil && (response.Outcome == pb.Outcome_OUTCOME_APPLIED || id.InDoubt) {
+		client := clientID{id.ClientHigh, id.ClientLow}
+		stored := storedResult{id.Sequence, ids.Timestamp(id.DeadlineMicros), newResult(response)}
+		e.retries.add(client, id.Watermark, stored)
+		e.entry.Results = appendResult(e.entry.Results, client, id.Watermark, stored)
+	}
+	return nil
+}
+
+func (e *Evaluator) refuseWriteID(id *pb.WriteID, acknowledged bool, response *pb.Response) bool {
+	switch deadline := ids.Timestamp(id.DeadlineMicros); {
+	case acknowledged:
+		response.Failure = &pb.Failure{
+			Reason:  pb.Failure_REASON_INVALID,
+			Message: fmt.Sprintf("write sequence %d is below the client's watermark", id.Sequence),
+		}
+	case deadline < e.entry.LogTime:
+		response.Failure = &pb.Failure{
+			Reason:  pb.Failure_REASON_DEADLINE_PASSED,
+			Message: fmt.Sprintf("write deadline passed %v ago", e.entry.LogTime.Sub(deadline)),
+		}
+	case deadline > e.ttlBase.Add(pb.MaxWriteDeadline+deadlineSlack):
+		response.Failure = &pb.Failure{
+			Reason:  pb.Failure_REASON_INVALID,
+			Message: fmt.Sprintf("write deadline is more than %v ahead of cluster time", pb.MaxWriteDeadline),
+		}
+	default:
+		return false
+	}
+	response.Outcome = pb.Outcome_OUTCOME_REJECTED
+	if id.InDoubt || acknowledged {
+		response.Outcome = pb.Outcome_OUTCOME_UNKNOWN
+	}
+	return true
+}
+
+// evaluateIdempotentTxn keeps the result in a row of the transaction's
+// partition, after a fingerprint of the request.
+func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) error {
+	txn := write.Request.Txn
+	content, _ := (&pb.TxnRequest{Conditions: txn.Conditions, Mutations: txn.Mutations}).MarshalVT() // cannot fail
+	digest := sha256.Sum256(content)
+	fingerprint := digest[:16:16]
+	storeKey := appendIdempotencyKey(nil, txn)
+	_, _, fetched := write.splitRows()
+
+	if stored := e.idempotency.get(storeKey, *fetched).asOf(e.entry.LogTime); stored.isPresent() {
+		encodedResult, matches := bytes.CutPrefix(stored.value, fingerprint)
+		if !matches {
+			response.Outcome = pb.Outcome_OUTCOME_REJECTED
+			response.Failure = &pb.Failure{
+				Reason:  pb.Failure_REASON_INVALID,
+				Message: fmt.Sprintf("idempotency key %q was used for a different request", txn.IdempotencyKey),
+			}
+			return nil
+		}
+		d := decoder{data: encodedResult}
+		first := d.readResult()
+		if d.err != nil {
+			return d.err
+		}
+		return first.fillResponse(response)
+	}
+	e.evaluateTxn(write, response)
+	e.putIdempotencyRow(storeKey, record{
+		version: e.assignVersion(),
+		expiry:  e.ttlBase.Add(pb.IdempotencyWindow),
+		value:   newResult(response).appendTo(fingerprint),
+	})
+	return nil
+}
+
+func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
+	records := load.Records
+	for index, loaded := range records {
+		if !e.keyRange.Contains(loaded.Key) {
+			records = records[:index]
+			break
+		}
+		e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(loaded.Version))
+	}
+	version := e.assignVersion()
+	for _, loaded := range records {
+		e.putRecord(loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
+	}
+	response.Outcome = pb.Outcome_OUTCOME_APPLIED
+	response.Version, response.LoadedCount = uint64(version), uint32(len(records))
+}
+
+// Purge deletes those of the expired rows that have not been written since
+// FindExpired saw them. Readers cannot tell.
+func (e *Evaluator) Purge(storeKeys [][]byte) {
+	for _, storeKey := range storeKeys {
+		// Other writes see the row as absent either way, so the overlay needs no deletion.
+		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) {
+			e.appendEffect(storeKey, record{})
+		}
+	}
+}
+
+func (e *Evaluator) assignVersion() ids.Version {
+	e.entry.LastVersion++
+	return e.entry.LastVersion
+}
+
+func (e *Evaluator) putRecord(userKey []byte, r record) {
+	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
+	e.appendEffect(e.storeKey, r)
+	e.records.put(e.index, userKey, r)
+}
+
+func (e *Evaluator) putIdempotencyRow(storeKey []byte, r record) {
+	e.appendEffect(storeKey, r)
+	e.idempotency.put(e.index, storeKey, r)
+}
+
+// appendEffect logs a deletion if r is absent.
+func (e *Evaluator) appendEffect(storeKey []byte, r record) {
+	var header []byte
+	if r.isPresent() {
+		header = AppendRecordHeader(make([]byte, 0, 20), r.version, r.expiry)
+	}
+	e.buffer = storage.AppendEffect(e.buffer, storeKey, header, r.value)
+	e.entry.LatestExpiry = max(e.entry.LatestExpiry, r.expiry)
+}

@@ -1,0 +1,111 @@
+package kv
+
+import (
+	"bytes"
+	"hash/maphash"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const minOverlayCapacity = 16
+
+// overlay holds the leader's own effects that a fetched row may not reflect,
+// so that writes to a hot key pipeline without waiting to be applied.
+//
+// Effects leave in the order in which they came, so they are numbered and kept
+// in a ring. Each hash chain runs from newer to older numbers, and ends at the
+// first released one. A release therefore needs no lookup and no deletion,
+// as it would in a map.
+type overlay struct {
+	seed maphash.Seed
+	// ring holds the effects numbered from first up to end, at their number
+	// modulo its length. Both lengths are powers of two.
+	ring       []overlayEffect
+	chains     []effectNumber
+	first, end effectNumber
+}
+
+// effectNumber counts an overlay's effects from 1, so zero is always released.
+type effectNumber uint64
+
+type overlayEffect struct {
+	hash  uint64
+	older effectNumber // the next in its chain
+	index ids.Index
+	key   []byte
+	record
+}
+
+func newOverlay() overlay {
+	o := overlay{seed: maphash.MakeSeed(), first: 1, end: 1}
+	o.resize(minOverlayCapacity)
+	return o
+}
+
+func (o *overlay) isEmpty() bool { return o.first == o.end }
+
+func (o *overlay) getEffect(number effectNumber) *overlayEffect {
+	return &o.ring[int(number)&(len(o.ring)-1)]
+}
+
+func (o *overlay) getChain(hash uint64) *effectNumber {
+	return &o.chains[hash&uint64(len(o.chains)-1)]
+}
+
+// findLink returns the link to key's newest effect, or nil if it has none.
+func (o *overlay) findLink(hash uint64, key []byte) *effectNumber {
+	for link := o.getChain(hash); *link >= o.first; {
+		effect := o.getEffect(*link)
+		if effect.hash == hash && bytes.Equal(effect.key, key) {
+			return link
+		}
+		link = &effect.older
+	}
+	return nil
+}
+
+// put records the effect of the entry at index. key and the record's value
+// must never change, because the overlay keeps them without a copy.
+func (o *overlay) put(index ids.Index, key []byte, r record) {
+	if int(o.end-o.first) == len(o.ring) {
+		o.resize(2 * len(o.ring))
+	}
+	*o.getEffect(o.end) = overlayEffect{hash: maphash.Bytes(o.seed, key), index: index, key: key, record: r}
+	o.linkEffect(o.end)
+	o.end++
+}
+
+// linkEffect unlinks the key's previous effect, so that a hot key lengthens no chain.
+func (o *overlay) linkEffect(number effectNumber) {
+	effect := o.getEffect(number)
+	if link := o.findLink(effect.hash, effect.key); link != nil {
+		*link = o.getEffect(*link).older
+	}
+	chain := o.getChain(effect.hash)
+	effect.older, *chain = *chain, number
+}
+
+func (o *overlay) resize(capacity int) {
+	previous := *o
+	o.ring, o.chains = make([]overlayEffect, capacity), make([]effectNumber, 2*capacity)
+	for number := o.first; number < o.end; number++ {
+		*o.getEffect(number) = *previous.getEffect(number)
+		o.linkEffect(number)
+	}
+}
+
+// get returns the newest record of key, given the one that was fetched.
+func (o *overlay) get(key []byte, fetched record) record {
+	if link := o.findLink(maphash.Bytes(o.seed, key), key); link != nil {
+		return o.getEffect(*link).record
+	}
+	return fetched
+}
+
+func (o *overlay) has(key []byte) bool { return o.findLink(maphash.Bytes(o.seed, key), key) != nil }
+
+func (o *overlay) release(through ids.Index) {
+	for ; !o.isEmpty() && o.getEffect(o.first).index <= through; o.first++ {
+		*o.getEffect(o.first) = overlayEffect{} // frees the request's memory
+	}
+}

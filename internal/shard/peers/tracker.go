@@ -1,0 +1,227 @@
+// Package peers tracks the liveness and the clocks of the nodes that share a
+// shard with this one.
+//
+// Liveness is per node pair, so an idle shard needs no heartbeats of its own.
+// It affects only how soon things happen, never what is safe.
+package peers
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+const (
+	pingInterval = time.Second
+	// retryInterval applies to a peer that is suspected, or whose clock is unknown.
+	retryInterval = 100 * time.Millisecond
+	// silenceTimeout is counted in calls to Tick, so that a pause of this node
+	// does not make it suspect every other.
+	silenceTimeout = 2500 * time.Millisecond
+)
+
+// Options configures a Tracker.
+type Options struct {
+	Runtime env.Runtime
+	Self    ids.NodeID
+	Send    func(ids.NodeID, *peerpb.Ping)
+	// OnChange reports that a peer fell silent, returned or restarted.
+	OnChange func(ids.NodeID)
+}
+
+// Tracker is safe for concurrent use.
+type Tracker struct {
+	Options
+	bootID     uint64
+	isDraining atomic.Bool
+
+	mu    sync.RWMutex
+	peers map[ids.NodeID]*peer
+	// clusterOffset is cluster time minus the monotonic clock, if known.
+	clusterOffset ids.Timestamp
+	lastPingTime  time.Duration
+	// localClock is sampled like a peer's, to find its jumps.
+	localClock peerClock
+	// lastJumpTime is when a clock was last found ahead of its sample.
+	lastJumpTime time.Duration
+	// The reply to a ping sent before oldestUsablePing could undo a confirmation.
+	oldestUsablePing time.Duration
+	confirmations    []confirmation
+}
+
+type peer struct {
+	referenceCount int
+	bootID         uint64
+	silence        time.Duration
+	sincePing      time.Duration
+	clock          peerClock
+	roundTrips     roundTrips
+	isDraining     bool
+	// startTime is Runtime.Elapsed when the tracking began.
+	startTime time.Duration
+	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
+	lastMessageTime atomic.Int64
+}
+
+func (p *peer) isLive() bool { return p.silence < silenceTimeout }
+
+// hasClockVote is false for a nil peer, and for a dead one: its machine may be back as another node.
+func (p *peer) hasClockVote(elapsed time.Duration) bool {
+	return p != nil && p.isLive() && p.clock.sample.isValid(elapsed)
+}
+
+// NewTracker returns a Tracker with no peers.
+func NewTracker(options Options) *Tracker {
+	t := &Tracker{Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer)}
+	t.localClock.baseline = t.Runtime.Now().Add(-t.Runtime.Elapsed())
+	return t
+}
+
+// Replace tracks the nodes of next in place of those of previous. Either may be nil.
+func (t *Tracker) Replace(previous, next *pb.Shard) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, replica := range next.GetReplicas() {
+		if replica.NodeID() == t.Self {
+			continue
+		}
+		if t.peers[replica.NodeID()] == nil {
+			t.peers[replica.NodeID()] = &peer{sincePing: pingInterval, startTime: t.Runtime.Elapsed()}
+		}
+		t.peers[replica.NodeID()].referenceCount++
+	}
+	for _, replica := range previous.GetReplicas() {
+		if p := t.peers[replica.NodeID()]; p != nil {
+			if p.referenceCount--; p.referenceCount == 0 {
+				delete(t.peers, replica.NodeID())
+			}
+		}
+	}
+}
+
+// IsLive reports whether node is this one or has answered recently.
+func (t *Tracker) IsLive(node ids.NodeID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return node == t.Self || p != nil && p.isLive()
+}
+
+// BeginDrain tells the peers, at the next Tick, that this node is about to stop.
+func (t *Tracker) BeginDrain() {
+	t.isDraining.Store(true)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, p := range t.peers {
+		p.sincePing = pingInterval
+	}
+}
+
+// IsDraining reports whether node, which may be this one, is about to stop.
+func (t *Tracker) IsDraining(node ids.NodeID) bool {
+	if node == t.Self {
+		return t.isDraining.Load()
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return p != nil && p.isDraining
+}
+
+// Tick sends the pings that are due. The caller runs it once each interval.
+func (t *Tracker) Tick(interval time.Duration) {
+	var due, suspected []ids.NodeID
+	elapsed := t.Runtime.Elapsed()
+	t.mu.Lock()
+	t.observeLocalClockLocked()
+	for id, p := range t.peers {
+		wasLive := p.isLive()
+		p.silence += interval
+		p.sincePing += interval
+		if wasLive && !p.isLive() {
+			suspected = append(suspected, id)
+		}
+		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && !p.hasClockVote(elapsed) {
+			p.sincePing = 0
+			due = append(due, id)
+		}
+	}
+	if len(due) > 0 {
+		t.updateClusterOffset(slices.Collect(maps.Values(t.peers)), elapsed)
+	}
+	sent := t.stampPingLocked()
+	t.mu.Unlock()
+
+	slices.Sort(due)
+	slices.Sort(suspected)
+	for _, id := range due {
+		t.sendPing(id, sent)
+	}
+	for _, id := range suspected {
+		t.OnChange(id)
+	}
+	t.finishConfirmations()
+}
+
+func (t *Tracker) sendPing(to ids.NodeID, sent time.Duration) {
+	t.Send(to, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load()})
+}
+
+// MarkDown suspects node at once, because a connection to it broke.
+func (t *Tracker) MarkDown(node ids.NodeID) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if p := t.peers[node]; p != nil {
+		p.silence, p.sincePing = silenceTimeout, pingInterval
+	}
+}
+
+// RecordMessage notes that node has sent a message, which tells a slow peer from a silent one.
+func (t *Tracker) RecordMessage(node ids.NodeID) {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	if p := t.peers[node]; p != nil {
+		p.lastMessageTime.Store(int64(t.Runtime.Elapsed()))
+	}
+}
+
+// Receive handles a ping or its reply.
+func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
+	if !ping.IsReply {
+		t.Send(from, &peerpb.Ping{
+			BootId: t.bootID, SentNanos: ping.SentNanos, RequesterBootId: ping.BootId,
+			IsReply: true, WallMicros: int64(t.Runtime.Now()), IsDraining: t.isDraining.Load(),
+		})
+	}
+	changed := false
+	t.mu.Lock()
+	switch p := t.peers[from]; {
+	case p == nil:
+	case !ping.IsReply:
+		p.isDraining = ping.IsDraining
+		// Only a reply shows that both directions work, so ask for one now.
+		if !p.isLive() || p.bootID != ping.BootId {
+			p.sincePing = pingInterval
+		}
+	case ping.RequesterBootId == t.bootID:
+		p.roundTrips.observe(time.Duration(ping.SentNanos), t.Runtime.Elapsed())
+		changed = !p.isLive() || p.bootID != ping.BootId
+		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
+		t.observeLocalClockLocked()
+		t.observeClockLocked(&p.clock, ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos))
+	}
+	t.mu.Unlock()
+	if changed {
+		t.OnChange(from)
+	}
+	if ping.IsReply {
+		t.finishConfirmations()
+	}
+}

@@ -1,0 +1,289 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// appliedReport is the apply queue's state, as the Raft queue last heard it.
+type appliedReport struct {
+	Applied
+	store *storage.Store
+	// staging is nil unless the replica is preparing the children of a split.
+	staging *split.Staging
+}
+
+// applier is the shard's state machine. Its queue owns all but frozenIndex.
+type applier struct {
+	replica *Replica
+	shared  *Shared
+	queue   *env.Queue
+
+	appliedReport
+	retries *kv.RetryTable
+	// sealedIndex is the index of the last seal. A snapshot only moves the store past it.
+	sealedIndex ids.Index
+	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
+	frozenIndex atomic.Uint64
+
+	// pending holds MsgStorageApply messages; next is a position in the first.
+	pending []*raftpb.Message
+	next    int
+	changes []*raftpb.ConfChangeV2
+	// releaseCount counts stores and staging directories that are being
+	// released. Nothing is applied meanwhile, so that their paths are not reused.
+	releaseCount int
+	onReleased   []func()
+	closed       bool
+}
+
+// errWait means that an entry cannot be applied until the store's next flush.
+var errWait = errors.New("waiting for a flush")
+
+func newApplier(r *Replica) *applier {
+	a := &applier{replica: r, shared: r.shared}
+	a.queue = env.NewBatchQueue(r.shared.Runtime, a.applyPending)
+	return a
+}
+
+func (a *applier) enqueue(message *raftpb.Message) {
+	a.queue.Post(func() {
+		a.shared.Runtime.HitFailpoint("apply.before")
+		a.pending = append(a.pending, message)
+	})
+}
+
+// install makes store the state machine, and runs released once any earlier
+// store has closed.
+func (a *applier) install(store *storage.Store, state *State, released func()) {
+	a.queue.Post(func() {
+		a.releaseStore(true)
+		a.appliedReport, a.retries = appliedReport{Applied: state.Applied, store: store}, state.Retries
+		a.changes = nil
+		store.SetHooks(storage.Hooks{
+			OnDurable:    func(storage.Mark) { a.queue.Post(a.markActive) },
+			OnCorruption: func(err error) { a.shared.LifeCycle.MarkCorrupt(a.replica, err) },
+		})
+		a.runAfterRelease(func() {
+			released()
+			if !a.closed && a.store == store {
+				a.startStaging()
+				a.report(nil)
+			}
+		})
+	})
+}
+
+// markActive follows a flush. A child's first one frees it from its parent.
+func (a *applier) markActive() {
+	if a.closed || !a.isPending() {
+		return
+	}
+	a.shared.Runtime.HitFailpoint("child.mark_active.before")
+	a.shared.Catalog.Update(func() { a.shared.Runtime.HitFailpoint("child.mark_active.after") }, func(batch *catalog.Batch) {
+		if batch.Get(a.replica.shardID).State == statepb.Catalog_STATE_PENDING {
+			batch.Edit(a.replica.shardID, func(record *statepb.Catalog) { record.State = statepb.Catalog_STATE_ACTIVE })
+		}
+	})
+}
+
+func (a *applier) isPending() bool {
+	return a.shared.Catalog.Get(a.replica.shardID).State == statepb.Catalog_STATE_PENDING
+}
+
+// applyPending applies entries until none is left or the store must flush first.
+func (a *applier) applyPending() {
+	for !a.closed && a.releaseCount == 0 && len(a.pending) > 0 {
+		message := a.pending[0]
+		if a.next == len(message.Entries) {
+			a.pending[0], a.pending, a.next = nil, a.pending[1:], 0
+			a.report(message.Responses)
+			continue
+		}
+		entry := message.Entries[a.next]
+		switch err := a.applyEntry(entry); {
+		case errors.Is(err, errWait):
+			return
+		case err != nil:
+			a.closed = true
+			a.shared.Host.Fail(fmt.Errorf("apply entry %d of shard %d: %w", entry.GetIndex(), a.replica.shardID, err))
+		}
+		a.next++
+	}
+}
+
+func (a *applier) report(responses []*raftpb.Message) {
+	report, changes := a.appliedReport, a.changes
+	a.changes = nil
+	a.replica.post(func() { a.replica.receiveApplied(report, changes, responses) })
+}
+
+func (a *applier) applyEntry(logged *raftpb.Entry) error {
+	id := ids.EntryID{Term: ids.Term(logged.GetTerm()), Index: ids.Index(logged.GetIndex())}
+	switch {
+	case id.Index <= a.Entry.Index: // a snapshot overtook it
+		return nil
+	case a.isFrozen(): // the fence: no entry after a cutover has any effect
+		a.Entry = id
+		return nil
+	case a.store.IsBacklogged():
+		return errWait
+	}
+	entry, control, change, err := decodeLoggedEntry(logged)
+	if err != nil {
+		return err
+	}
+	logTime := max(a.LogTime, entry.LogTime)
+	nextSplit := a.Split
+	if control != nil {
+		nextSplit = split.Transition(a.Shard, a.Split, control, id.Index, logTime)
+	}
+	if split.IsFrozen(a.Shard, nextSplit) {
+		// A restart rebuilds the children from the parent, so it must be durable itself.
+		if a.isPending() {
+			return errWait
+		}
+		a.frozenIndex.Store(uint64(id.Index))
+	}
+
+	if err := a.store.Apply(entry.Effects, storage.Mark{Index: id.Index, LogTime: logTime}); err != nil {
+		return err
+	}
+	if err := a.retries.Apply(entry.Results, logTime); err != nil {
+		return err
+	}
+	a.Entry, a.LogTime = id, logTime
+	a.LastVersion, a.LatestExpiry = max(a.LastVersion, entry.LastVersion), max(a.LatestExpiry, entry.LatestExpiry)
+
+	switch next := control.GetMembership(); {
+	case nextSplit != a.Split:
+		a.Split = nextSplit
+		a.enterSplitState(control)
+	case next != nil && change != nil && next.Generation == a.Shard.Generation+1 && !split.IsRunning(a.Split):
+		a.Shard = next
+		a.changes = append(a.changes, change)
+	case control.GetChecksumId() != 0:
+		a.startChecksum(control.GetChecksumId())
+	case a.needsSeal():
+		a.seal()
+	}
+	return nil
+}
+
+// decodeLoggedEntry returns zero values for an entry that has no effect.
+func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.Control, change *raftpb.ConfChangeV2, err error) {
+	data := logged.Data
+	if logged.GetType() == raftpb.EntryConfChangeV2 {
+		change = &raftpb.ConfChangeV2{}
+		if err := proto.Unmarshal(data, change); err != nil {
+			return kv.Entry{}, nil, nil, err
+		}
+		data = change.Context
+	}
+	if len(data) == 0 {
+		return kv.Entry{}, nil, nil, nil
+	}
+	if entry, err = kv.DecodeEntry(data); err != nil || entry.Term != ids.Term(logged.GetTerm()) {
+		return kv.Entry{}, nil, nil, err
+	}
+	if len(entry.Control) > 0 {
+		control = &statepb.Control{}
+		err = control.UnmarshalVT(entry.Control)
+	}
+	return entry, control, change, err
+}
+
+// firstFlushBytes makes a replica's first flush early. A node learns its disk's
+// bandwidth only from a flush, and a surge fills a whole table only after several seconds.
+const firstFlushBytes = 24 << 20
+
+func (a *applier) needsSeal() bool {
+	isFirstDue := a.sealedIndex == 0 && a.replica.cutoverEntry.Index == 0 && a.store.MemoryBytes() >= firstFlushBytes
+	return (isFirstDue || a.store.NeedsSeal()) && !a.isFlushDeferred()
+}
+
+// seal starts to make the applied state durable. A frozen parent stays durable
+// at an index before its cutover, so that a restart replays the cutover.
+func (a *applier) seal() {
+	if !a.closed && !a.isFrozen() {
+		a.sealedIndex = a.Entry.Index
+		a.store.Seal(a.encode(a.retries.Encode()))
+	}
+}
+
+// flush seals the store if it has applied entries that are not durable.
+func (a *applier) flush() {
+	if a.store.DurableIndex() < a.Entry.Index {
+		a.seal()
+	}
+}
+
+// flushThrough is flush, unless an earlier seal covers index. One seal for each
+// request would fill the store with small tables while its flushes are behind.
+func (a *applier) flushThrough(index ids.Index) {
+	if a.sealedIndex < index {
+		a.flush()
+	}
+}
+
+// release runs an asynchronous clean-up, and applies nothing until it ends.
+func (a *applier) release(start func(done func())) {
+	a.releaseCount++
+	start(func() {
+		a.queue.Post(func() {
+			if a.releaseCount--; a.releaseCount == 0 {
+				tasks := a.onReleased
+				a.onReleased = nil
+				for _, task := range tasks {
+					task()
+				}
+			}
+		})
+	})
+}
+
+func (a *applier) runAfterRelease(task func()) {
+	if a.releaseCount == 0 {
+		task()
+	} else {
+		a.onReleased = append(a.onReleased, task)
+	}
+}
+
+// releaseStore closes the store, after it has closed or discarded the staging.
+func (a *applier) releaseStore(discardStaging bool) {
+	store, staging := a.store, a.staging
+	switch {
+	case store == nil:
+	case staging == nil:
+		a.release(store.Close)
+	case discardStaging:
+		a.release(func(done func()) { staging.Discard(func() { store.Close(done) }) })
+	default:
+		a.release(func(done func()) { staging.Close(func() { store.Close(done) }) })
+	}
+}
+
+func (a *applier) close(discard bool, done func()) {
+	a.queue.Post(func() {
+		a.closed = true
+		a.releaseStore(discard)
+		a.runAfterRelease(done)
+	})
+}
+
+func isCorruption(err error) bool {
+	return storage.IsCorruption(err) || errors.Is(err, kv.ErrMalformed)
+}

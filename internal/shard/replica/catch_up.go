@@ -1,0 +1,114 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const (
+	maxCatchUpChunks = 4
+	// Reads of the log can starve the row fetches of a slow disk. For yieldDuration
+	// after a delayed write, they take only catchUpMultiple times the rate at which
+	// the log grows, so that a follower still catches up.
+	yieldDuration            = 10 * time.Second
+	catchUpMultiple          = 3
+	minCatchUpBytesPerSecond = 8 << 20
+)
+
+// catchUpReader reads a lagging follower's entries from disk in a task of its
+// own. On the Raft queue, each such read would delay every client's write.
+type catchUpReader struct {
+	leader       *leader
+	chunks       []*catchUpChunk // oldest first
+	nextReadTime time.Duration
+}
+
+// catchUpChunk is one message's worth of applied, and so immutable, entries.
+type catchUpChunk struct {
+	first   ids.Index
+	entries []*raftpb.Entry // nil while they are being read
+}
+
+// Entries returns no entry, rather than wait for the disk, when a leader requests
+// applied entries. Raft requests those only for a follower, and then tries again.
+func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	r := s.group.replica
+	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != maxMessageBytes || !s.IsEvicted(ids.Index(low)) {
+		return s.Group.Entries(low, high, maxBytes)
+	}
+	entries := r.leader.catchUp.take(ids.Index(low))
+	return entries[:min(uint64(len(entries)), high-low)], nil
+}
+
+func (c *catchUpReader) take(first ids.Index) []*raftpb.Entry {
+	chunk := c.startRead(first)
+	if chunk.entries != nil {
+		c.remove(chunk)
+		if next := first + ids.Index(len(chunk.entries)); next <= c.leader.replica.applied.Entry.Index &&
+			c.leader.group.log.IsEvicted(next) {
+			c.startRead(next)
+		}
+	}
+	return chunk.entries
+}
+
+func (c *catchUpReader) remove(chunk *catchUpChunk) {
+	c.chunks = slices.DeleteFunc(c.chunks, func(other *catchUpChunk) bool { return other == chunk })
+}
+
+// startRead returns the chunk that starts at first, and reads it if it is new.
+func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
+	if position := slices.IndexFunc(c.chunks, func(chunk *catchUpChunk) bool { return chunk.first == first }); position >= 0 {
+		return c.chunks[position]
+	}
+	l, chunk := c.leader, &catchUpChunk{first: first}
+	c.chunks = append(c.chunks[max(len(c.chunks)+1-maxCatchUpChunks, 0):], chunk)
+	end := l.replica.applied.Entry.Index + 1
+	// If no write can commit until a follower has caught up, pacing only lengthens the outage.
+	var delay time.Duration
+	if l.followers.canCommitWithoutCatchUp() {
+		delay = c.reserveRead()
+	}
+	l.shared.Runtime.After(delay, func() {
+		// After a truncation Raft sends a snapshot, and after any other error the log stops the node.
+		entries, err := l.group.log.Entries(uint64(first), uint64(end), maxMessageBytes)
+		l.replica.post(func() {
+			if chunk.entries = entries; err != nil {
+				c.remove(chunk)
+			} else if !l.closed {
+				c.resumeFollowers(first)
+			}
+		})
+	})
+	return chunk
+}
+
+// reserveRead returns the delay before the next read. A move is not slowed, as it may be what ends the delays.
+func (c *catchUpReader) reserveRead() time.Duration {
+	l := c.leader
+	if delayTime := l.load.lastDelayTime; delayTime == 0 || l.now-delayTime > yieldDuration || l.replica.applied.Shard.IsMoving() {
+		return 0
+	}
+	rate := max(catchUpMultiple*l.load.load.GetWriteBytesPerSecond(), minCatchUpBytesPerSecond)
+	start := max(c.nextReadTime, l.now)
+	c.nextReadTime = start + time.Duration(maxMessageBytes/rate*float64(time.Second))
+	return start - l.now
+}
+
+// resumeFollowers repeats the last heartbeat response of each follower that
+// waits for the entry at index, to which Raft answers with an append.
+func (c *catchUpReader) resumeFollowers(index ids.Index) {
+	l := c.leader
+	for _, member := range l.replica.applied.Shard.Replicas {
+		id := member.ReplicaID()
+		if l.followers.hasHeardRecently(id) && ids.Index(l.followers.getProgress(id).Next) == index {
+			l.group.step(&raftpb.Message{
+				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(member.ReplicaId), Term: new(uint64(l.term)),
+			})
+		}
+	}
+}

@@ -1,0 +1,119 @@
+package replica
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/peers"
+)
+
+// maxWriterClockLag is how far behind the leader's time a writer's clock, as
+// of its request, may be and still confirm that time.
+const maxWriterClockLag = time.Second
+
+// boundsLifetime is how long the gate reuses the bounds of the time.
+const boundsLifetime = time.Millisecond
+
+// clockGate protects TTLs from a leader that was frozen together with its
+// clocks: it would start them in the past, and serve records that have expired.
+// Only a clock that was read after a request was made can rule that out.
+//
+// For a write, the writer's own clock is free; without its agreement, the write
+// waits for pings of the other voters. For a read, the heartbeat responses that
+// confirm it carry clocks; if one disagrees, reads wait for such pings too.
+type clockGate struct {
+	leader *leader
+	// checking arrived before the running confirmation started, and waiting after.
+	checking []Call
+	waiting  admissionQueue
+	// A follower's clock has disagreed before the running confirmation started, or after.
+	isCheckingDisagreement, hasNewDisagreement bool
+	isConfirming                               bool
+	// hasSeenTTL covers the records with a TTL that have not been applied yet.
+	hasSeenTTL bool
+
+	// earliest and latest bound the time at boundsTime. Both are zero if it is unknown.
+	earliest, latest ids.Timestamp
+	boundsTime       time.Duration
+}
+
+// holdWrite reports whether the gate has taken call, which is a write.
+func (g *clockGate) holdWrite(call Call) bool {
+	l, request := g.leader, call.Request()
+	if !g.dependsOnTime(request.Txn) || g.agreesWith(ids.Timestamp(request.WriteID().GetSentMicros())) {
+		return false
+	}
+	g.waiting.ignoreDelay(l.now) // a round trip is not overload
+	if !g.waiting.push(call, estimateEntryBytes(request), l.now) {
+		l.rejectExcess(call)
+	}
+	return true
+}
+
+// dependsOnTime reports whether txn sets a TTL, or may read a record that has one.
+func (g *clockGate) dependsOnTime(txn *pb.TxnRequest) bool {
+	setsTTL, readsRecord := len(txn.GetIdempotencyKey()) > 0, len(txn.GetConditions()) > 0
+	for _, mutation := range txn.GetMutations() {
+		setsTTL = setsTTL || mutation.TtlMs != 0
+		readsRecord = readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
+	}
+	g.hasSeenTTL = g.hasSeenTTL || setsTTL
+	l := g.leader
+	return setsTTL || readsRecord && (g.hasSeenTTL || l.evaluator == nil || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
+}
+
+// observeClock takes the wall clock in a member's message, or zero if it has none.
+func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
+	if l := g.leader; wall != 0 && !g.hasDisagreement() {
+		g.hasNewDisagreement = l.shared.Peers.NeedsConfirmation(l.replica.applied.Shard, l.group.findNode(sender), wall)
+	}
+}
+
+// hasDisagreement reports whether reads must wait for a confirmation.
+func (g *clockGate) hasDisagreement() bool { return g.isCheckingDisagreement || g.hasNewDisagreement }
+
+func (g *clockGate) isEmpty() bool { return len(g.checking)+len(g.waiting.calls) == 0 }
+
+func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
+	if l := g.leader; l.now-g.boundsTime > boundsLifetime || g.latest == 0 {
+		g.earliest, g.latest, _ = l.shared.Peers.BoundTime(l.replica.applied.Shard)
+		g.boundsTime = l.now
+	}
+	return g.latest != 0 && writerTime >= g.earliest.Add(-maxWriterClockLag) && writerTime <= g.latest.Add(peers.ClockTolerance)
+}
+
+func (g *clockGate) advance() {
+	if g.isConfirming || len(g.waiting.calls) == 0 && !g.hasNewDisagreement {
+		return
+	}
+	l := g.leader
+	g.checking, g.isConfirming = g.waiting.popAll(), true
+	g.isCheckingDisagreement, g.hasNewDisagreement = g.hasNewDisagreement, false
+	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(isConfirmed bool) {
+		l.replica.post(func() {
+			calls := g.checking
+			g.checking, l.now = nil, l.shared.Runtime.Elapsed()
+			if !isConfirmed && g.isCheckingDisagreement {
+				// Only a confirmation ends the disagreement, so the waiting reads cannot be served.
+				g.hasNewDisagreement = true
+				l.reads.rejectReady()
+			}
+			g.isConfirming, g.isCheckingDisagreement = false, false
+			if !isConfirmed {
+				l.reject(stalled, calls...)
+				return
+			}
+			for _, call := range calls {
+				l.writes.admit(call)
+			}
+		})
+	})
+}
+
+// rerouteAll ends the gate's use: the leader has closed, or its shard has frozen.
+func (g *clockGate) rerouteAll() {
+	reroute(g.checking)
+	reroute(g.waiting.popAll())
+	g.checking = nil
+}

@@ -1,0 +1,129 @@
+package replica
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// enterSplitState does the local work of the split transition that control caused.
+func (a *applier) enterSplitState(control *statepb.Control) {
+	logger := a.replica.logger.With("split", a.Split.Id, "index", a.Entry.Index)
+	switch a.Split.State {
+	case pb.Split_STATE_RUNNING:
+		logger.Info("split began", "key", string(a.Split.Key), "cut", a.Split.Cut)
+		a.shared.Runtime.HitFailpoint("begin.apply.before")
+		a.seal()
+		a.startStaging()
+		a.shared.Runtime.HitFailpoint("begin.apply.after")
+	case pb.Split_STATE_ABORTED:
+		logger.Warn("split aborted", "reason", a.Split.AbortReason)
+		a.shared.Counters.AbortedSplits.Add(1)
+		a.shared.Runtime.HitFailpoint("abort.apply.before")
+		if a.staging != nil {
+			a.release(a.staging.Discard)
+			a.staging = nil
+		}
+		a.seal()
+		a.shared.Runtime.HitFailpoint("abort.apply.after")
+	case pb.Split_STATE_COMPLETED:
+		a.shared.Counters.CompletedSplits.Add(1)
+		a.cutOver(control.GetSplitCommit())
+		logger.Info("split cut over", "left", a.Split.LeftId, "right", a.Split.RightId)
+	}
+}
+
+// startStaging starts or resumes the children of a running split. If a child
+// has a record already, the replica is replaying a split that has committed,
+// and the child's directory may be in use.
+func (a *applier) startStaging() {
+	if !split.IsRunning(a.Split) {
+		return
+	}
+	children := split.DescribeChildren(a.Shard, a.Split)
+	if !slices.ContainsFunc(children, func(child *pb.Shard) bool { return a.shared.Catalog.Get(child.ShardID()) != nil }) {
+		a.staging = a.newStaging(children, false)
+	}
+}
+
+func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging {
+	options := split.StagingOptions{
+		Engine: a.shared.Engine, FS: a.shared.FS, Runtime: a.shared.Runtime, Logger: a.replica.logger,
+		Parent:             a.store,
+		Directory:          a.shared.Layout.Split(ids.SplitID(a.Split.Id)),
+		Copy:               a.Split.Cut == pb.Cut_CUT_COPY,
+		CopyBytesPerSecond: int64(a.Split.CopyBytesPerSecond),
+		BeginIndex:         ids.Index(a.Split.BeginIndex),
+		Deferred:           deferred,
+	}
+	for _, child := range children {
+		options.Children = append(options.Children, split.Child{
+			Directory: a.shared.Layout.Store(catalog.NameStore(child.ShardID(), 0)),
+			Range:     child.Range(),
+		})
+	}
+	return split.StartStaging(options)
+}
+
+// cutOver turns the staging stores into the children's replicas. It waits for
+// no disk write: the record that creates the children precedes their first
+// votes and entries in the node's log, and their rows can be rebuilt from the
+// parent.
+func (a *applier) cutOver(commit *statepb.SplitCommit) {
+	r := a.replica
+	children := split.DescribeChildren(a.Shard, a.Split)
+	firstLeaders := map[uint64]ids.ReplicaID{
+		a.Split.LeftId:  ids.ReplicaID(commit.LeftLeaderReplicaId),
+		a.Split.RightId: ids.ReplicaID(commit.RightLeaderReplicaId),
+	}
+	a.shared.Runtime.HitFailpoint("cutover.record.before")
+	needed := a.shared.LifeCycle.CreateChildren(r.shardID, children, a.Entry, func() {
+		a.shared.Runtime.HitFailpoint("cutover.record.after")
+		r.post(func() { r.reporter.hasChildren = true })
+	})
+
+	// One element for each child of the staging; nil if the child is not needed.
+	var states []*State
+	var encoders []split.StateEncoder
+	var deferred []*pb.Shard
+	for index, child := range children {
+		if needed[index] {
+			state := &State{Applied: a.Applied, Retries: a.retries.Clone()}
+			state.Shard = child
+			states, encoders = append(states, state), append(encoders, state.newEncoder())
+			deferred = append(deferred, child)
+		} else if a.staging != nil {
+			states, encoders = append(states, nil), append(encoders, nil)
+		}
+	}
+	if len(states) == 0 {
+		return
+	}
+	if a.staging == nil {
+		a.staging = a.newStaging(deferred, true)
+	}
+
+	parent, record := a.store, a.Split
+	a.staging.Activate(encoders, func(stores []*storage.Store, err error) {
+		if err != nil {
+			r.handleStoreError(err)
+			return
+		}
+		if record.Verify {
+			r.startSplitVerification(record, parent, stores, states)
+		}
+		for index, store := range stores {
+			if store != nil {
+				a.shared.LifeCycle.StartChild(Options{
+					Store: store, State: states[index], FirstLeader: firstLeaders[states[index].Shard.Id],
+					IsAppointed: r.group.canAcceptAppointment(ids.Index(record.EndIndex)),
+				})
+			}
+		}
+	})
+}

@@ -1,0 +1,290 @@
+package replica
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
+)
+
+const (
+	// responsiveTimeout is how long after its last message a follower counts as responsive.
+	responsiveTimeout = 500 * time.Millisecond
+	// retentionTimeout is how long the leader keeps log for a silent follower.
+	retentionTimeout = time.Minute
+	// A current follower's applied index lags by at most currentLagTicks of time,
+	// and by at most currentLagBytes of log or the latency of replication.
+	currentLagBytes = 2 << 20
+	currentLagTicks = 10
+	lagAverageTicks = 8
+	// A leader steps down once a majority has been silent for isolationTimeout,
+	// and then for maxIsolatedTicks more, which a pause of its own does not count.
+	isolationTimeout = 200 * time.Millisecond
+	maxIsolatedTicks = 12
+	// probeInterval separates the probes that heartbeat responses cause.
+	probeInterval = 200 * time.Millisecond
+)
+
+// followers is what a leader knows of the other members, beyond Raft's progress.
+type followers struct {
+	leader *leader
+	byID   map[ids.ReplicaID]*follower
+	// recentTicks holds the log's indexes at each recent tick, newest first.
+	recentTicks   [currentLagTicks]logIndexes
+	isolatedTicks int
+}
+
+type logIndexes struct{ commit, last ids.Index }
+
+type follower struct {
+	// lastHeard is the leader's start until hasResponded is set.
+	lastHeard    time.Duration
+	hasResponded bool
+	applied      ids.Index
+	// meanLag is the recent average of the committed entries that it had not applied.
+	meanLag      float64
+	isRecovering bool
+	missingSince time.Duration
+	usage        followerUsage
+	// nextProbeTime is when a heartbeat response may next cause a probe.
+	nextProbeTime time.Duration
+
+	transfer         *snapshot.Transfer
+	snapshotIndex    ids.Index // bounds the last transfer's index from below; zero once caught up
+	nextSnapshotTime time.Duration
+}
+
+func (f *followers) get(id ids.ReplicaID) *follower {
+	if f.byID[id] == nil {
+		f.byID[id] = &follower{lastHeard: f.leader.now}
+	}
+	return f.byID[id]
+}
+
+func (f *followers) getProgress(id ids.ReplicaID) (progress tracker.Progress) {
+	f.leader.group.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
+		if ids.ReplicaID(other) == id {
+			progress = p
+		}
+	})
+	return progress
+}
+
+func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
+	l := f.leader
+	messageType := raftpb.MessageType(envelope.Type)
+	if ids.Term(envelope.Term) != l.term || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgHeartbeatResp {
+		return
+	}
+	state := f.get(sender)
+	state.lastHeard, state.hasResponded, state.missingSince = l.shared.Runtime.Elapsed(), true, 0
+	state.applied, state.isRecovering = ids.Index(envelope.Applied), envelope.Recovering
+	if messageType == raftpb.MsgHeartbeatResp {
+		state.usage.storagePressure, state.usage.cpuUtilization = envelope.StoragePressure, envelope.CpuUtilization
+	}
+
+	// Raft never lowers a match index within a term, so a follower that has
+	// lost acknowledged entries can catch up only in a new one.
+	if envelope.Reject && envelope.Recovering && envelope.Index <= f.getProgress(sender).Match {
+		l.replica.logger.Info("starting a new term for a follower that lost entries", "replica", sender)
+		l.group.raiseTerm(l.term + 1)
+		l.group.campaignAtOnce()
+	}
+}
+
+// permit reports whether Raft may see a member's message. While Raft looks for
+// the end of a follower's log, it answers every heartbeat response with up to
+// maxMessageBytes of entries. Reads send hundreds of heartbeats a second, so
+// those copies would fill the connection and keep the follower from catching up.
+func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
+	if message.GetType() != raftpb.MsgHeartbeatResp || ids.Term(message.GetTerm()) != f.leader.term ||
+		f.getProgress(sender).State != tracker.StateProbe {
+		return true
+	}
+	state, now := f.get(sender), f.leader.shared.Runtime.Elapsed()
+	if now < state.nextProbeTime {
+		return false
+	}
+	state.nextProbeTime = now + probeInterval
+	return true
+}
+
+func (f *followers) tick() {
+	group := f.leader.group
+	copy(f.recentTicks[1:], f.recentTicks[:])
+	f.recentTicks[0] = logIndexes{commit: group.commit, last: group.lastIndex}
+	for _, state := range f.byID {
+		if state.hasResponded {
+			state.meanLag += (max(float64(group.commit)-float64(state.applied), 0) - state.meanLag) / lagAverageTicks
+			state.usage.tick()
+		}
+	}
+	f.checkQuorum()
+}
+
+// excludeSlowFollowers returns those of the followers that keep up about as well as the best.
+func (f *followers) excludeSlowFollowers(followerIDs []ids.ReplicaID) []ids.ReplicaID {
+	leastLag := math.Inf(1)
+	for _, id := range followerIDs {
+		leastLag = min(leastLag, f.get(id).meanLag)
+	}
+	return slices.DeleteFunc(followerIDs, func(id ids.ReplicaID) bool { return f.get(id).meanLag > 2*leastLag+1 })
+}
+
+// checkQuorum deposes a leader that is cut off. Raft's own check takes one to
+// two periods, and until then clients wait, as do followers that still hear the
+// leader. It remains the only check during a move, when a quorum is no simple majority.
+func (f *followers) checkQuorum() {
+	l := f.leader
+	if f.isolatedTicks++; f.hasHeardMajority(isolationTimeout) || l.replica.applied.Shard.IsMoving() {
+		f.isolatedTicks = 0
+	} else if f.isolatedTicks >= maxIsolatedTicks {
+		l.group.stepLocal(raftpb.MsgCheckQuorum, 0) // forgets who answered before
+		l.group.stepLocal(raftpb.MsgCheckQuorum, 0)
+	}
+}
+
+func (f *followers) isResponsive(id ids.ReplicaID) bool {
+	return id == f.leader.replica.id || f.hasHeardRecently(id) && !f.get(id).isRecovering
+}
+
+func (f *followers) hasHeardRecently(id ids.ReplicaID) bool {
+	state := f.get(id)
+	return state.hasResponded && f.leader.now-state.lastHeard < responsiveTimeout
+}
+
+// hasHeardMajority reports whether most voters have answered within timeout.
+func (f *followers) hasHeardMajority(timeout time.Duration) bool {
+	return f.hasMajority(func(id ids.ReplicaID) bool { return f.leader.now-f.get(id).lastHeard < timeout })
+}
+
+// canCommitWithoutCatchUp reports whether most voters answer, and hold every committed entry.
+func (f *followers) canCommitWithoutCatchUp() bool {
+	l := f.leader
+	return f.hasMajority(func(id ids.ReplicaID) bool {
+		return l.now-f.get(id).lastHeard < isolationTimeout && ids.Index(f.getProgress(id).Match) >= l.group.commit
+	})
+}
+
+// hasMajority reports whether the leader and the followers that meet condition are most of the voters.
+func (f *followers) hasMajority(condition func(ids.ReplicaID) bool) bool {
+	margin := 0
+	for _, member := range f.leader.replica.applied.Shard.Replicas {
+		switch id := member.ReplicaID(); {
+		case !member.IsVoter():
+		case id == f.leader.replica.id || condition(id):
+			margin++
+		default:
+			margin--
+		}
+	}
+	return margin > 0
+}
+
+// isCurrent reports whether the member could take over in about the time of one commit.
+func (f *followers) isCurrent(id ids.ReplicaID) bool {
+	applied := f.getApplied(id)
+	if first, _ := f.leader.group.log.FirstIndex(); !f.isResponsive(id) || uint64(applied)+1 < first {
+		return false
+	}
+	replicatedCommit := f.getReplicatedCommit()
+	return replicatedCommit != 0 && applied >= replicatedCommit ||
+		applied >= f.recentTicks[currentLagTicks-1].commit && f.leader.group.log.BytesAfter(applied) <= currentLagBytes
+}
+
+// getReplicatedCommit returns the commit index of the newest earlier tick whose
+// entries have all committed since, or zero if replication is slower than that.
+// A follower's report is as old as the latency of replication, so on a busy
+// shard even one that applies at once cannot report a later index.
+func (f *followers) getReplicatedCommit() ids.Index {
+	for _, tick := range f.recentTicks[1:] {
+		if tick.last <= f.leader.group.commit {
+			return tick.commit
+		}
+	}
+	return 0
+}
+
+func (f *followers) getApplied(id ids.ReplicaID) ids.Index {
+	if r := f.leader.replica; id == r.id {
+		return r.applied.Entry.Index
+	}
+	return f.get(id).applied
+}
+
+// areSettled reports whether every member on a live node has applied the whole log
+// and has no storage backlog, whose end a quiescent leader would not learn.
+func (f *followers) areSettled() bool {
+	l := f.leader
+	for _, member := range l.replica.applied.Shard.Replicas {
+		id := member.ReplicaID()
+		if l.shared.Peers.IsLive(member.NodeID()) &&
+			(!f.isResponsive(id) || f.getApplied(id) != l.group.lastIndex || f.hasStorageBacklog(id)) {
+			return false
+		}
+	}
+	return true
+}
+
+// getRetainedIndex returns the index through which no follower needs the log.
+func (f *followers) getRetainedIndex(retention Retention) ids.Index {
+	l := f.leader
+	retained := ids.Index(math.MaxUint64)
+	first, _ := l.group.log.FirstIndex()
+	for _, member := range l.replica.applied.Shard.Replicas {
+		state := f.get(member.ReplicaID())
+		needed := max(ids.Index(f.getProgress(member.ReplicaID()).Match), state.snapshotIndex)
+		if state.transfer == nil && f.isCurrent(member.ReplicaID()) {
+			state.snapshotIndex = 0
+		}
+		// A log larger than the store costs more to send than another snapshot.
+		isRetained := retention == RetainForAll ||
+			state.snapshotIndex != 0 &&
+				l.group.log.BytesAfter(needed) <= max(l.replica.applied.store.DiskBytes(), currentLagBytes)
+		if isRetained && uint64(needed)+1 >= first && (state.transfer != nil || l.now-state.lastHeard < retentionTimeout) {
+			retained = min(retained, needed)
+		}
+	}
+	return retained
+}
+
+func (f *followers) describe() []*pb.ReplicaStatus {
+	var statuses []*pb.ReplicaStatus
+	r := f.leader.replica
+	for _, member := range r.applied.Shard.Replicas {
+		id := member.ReplicaID()
+		// A node whose connection has just closed still counts as responsive, but not as live.
+		isLive := r.shared.Peers.IsLive(member.NodeID())
+		status := &pb.ReplicaStatus{
+			NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: isLive && f.isCurrent(id) && !f.hasStorageBacklog(id),
+		}
+		if id == r.id {
+			status.Current = true
+		} else if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {
+			// A quiescent group sends no heartbeats, so the node's liveness stands in.
+			status.Current = isLive && f.getApplied(id) == f.leader.group.lastIndex
+		}
+		if transfer := f.get(id).transfer; transfer != nil {
+			status.SnapshotBytes, status.SnapshotTotalBytes = transfer.GetProgress()
+		}
+		statuses = append(statuses, status)
+	}
+	return statuses
+}
+
+func (f *followers) close() {
+	for _, member := range f.leader.replica.applied.Shard.Replicas {
+		if transfer := f.get(member.ReplicaID()).transfer; transfer != nil {
+			f.leader.replica.logger.Info("cancelling a snapshot, as the term has ended", "node", member.NodeId)
+			transfer.Cancel()
+		}
+	}
+}

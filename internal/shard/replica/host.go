@@ -1,0 +1,91 @@
+package replica
+
+import (
+	"log/slog"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/peers"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+// Shared is what all replicas of one node have in common.
+type Shared struct {
+	Config    Config
+	NodeID    ids.NodeID
+	Runtime   env.Runtime
+	Logger    *slog.Logger
+	FS        vfs.FS
+	Layout    catalog.Layout
+	Log       *raftlog.Log
+	Catalog   *catalog.Catalog
+	Engine    *storage.Engine
+	Peers     *peers.Tracker
+	Snapshots *snapshot.Manager
+	Host      Host
+	LifeCycle LifeCycle
+	Counters  Counters
+}
+
+// Host is a replica's view of its node. No method blocks.
+type Host interface {
+	// Send may lose message.
+	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
+	GetDiskFreeBytes() int64
+	GetCPUUtilization() float64
+	GetRunQueueDelay() time.Duration
+	GetDiskUtilization() float64
+	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
+	CheckOpenFileLimit(addedCount int) error
+	AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error))
+	RecordVerification(id uint64, verification *pb.Verification)
+	// NotifyChange reports that a replica's View has changed.
+	NotifyChange(previous, next *View)
+	// Fail stops the node.
+	Fail(err error)
+}
+
+// LifeCycle creates and destroys the node's replicas. No method blocks.
+type LifeCycle interface {
+	// CreateChildren freezes parent and creates its children in one log record,
+	// then runs durable. It returns, for each child, whether the caller must
+	// build its store: a child that has local state is never created again.
+	CreateChildren(parent ids.ShardID, children []*pb.Shard, cutover ids.EntryID, durable func()) (needed []bool)
+	// StartChild starts a child that CreateChildren created.
+	StartChild(options Options)
+	// Retire destroys a parent whose children exist on a majority, unless a
+	// local child still needs it.
+	Retire(parent *Replica)
+	// MarkCorrupt stops a replica whose store is corrupt, so that peers rebuild it.
+	MarkCorrupt(replica *Replica, err error)
+	// RemoveDirectory deletes, in the background, a store that no record claims.
+	RemoveDirectory(path string)
+}
+
+// isDiskFull reports whether the node must refuse client writes.
+func (s *Shared) isDiskFull() bool { return s.Host.GetDiskFreeBytes() < s.Config.DiskReserveBytes }
+
+// isDiskContended reports whether the node's flushes compete for bandwidth.
+func (s *Shared) isDiskContended() bool {
+	const contendedUtilization = 0.7
+	return s.Host.GetDiskUtilization() >= contendedUtilization
+}
+
+// Call is one client request. A replica ends it with exactly one call of
+// Respond or Reroute, from any task.
+type Call interface {
+	// Request is valid, and its first key is in the shard's range.
+	Request() *pb.Request
+	Respond(*pb.Response)
+	// Reroute returns a request that had no effect, for the shard's current
+	// leader or its children to serve.
+	Reroute()
+}

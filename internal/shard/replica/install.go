@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+var errSnapshotIgnored = errors.New("the replica does not need the snapshot, or cannot take it now")
+
+// Installation is a received snapshot, durable and open.
+type Installation struct {
+	From  ids.NodeID
+	Offer *peerpb.SnapshotOffer
+	// Name is the name of the store's directory.
+	Name  string
+	Store *storage.Store
+	State *State
+}
+
+// Install offers a snapshot to Raft. Unless done gets an error, the replica
+// has taken ownership of the store.
+func (r *Replica) Install(installation *Installation, done func(error)) {
+	r.queue.Post(func() {
+		sender := ids.ReplicaID(installation.Offer.FromReplicaId)
+		message := decodeRaftMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
+		message.Snapshot = installation.State.describeSnapshot()
+		if r.closed || installation.Offer.LeaderTerm == 0 || !r.recovery.permit(message) {
+			done(errSnapshotIgnored)
+			return
+		}
+		r.wake()
+		r.group.nodes[sender], r.group.incoming = installation.From, installation
+		r.group.step(message)
+		r.group.processReady()
+		if r.group.incoming != nil {
+			r.group.incoming = nil
+			done(errSnapshotIgnored)
+			return
+		}
+		done(nil)
+	})
+}
+
+// installSnapshot switches the store and resets the log in one record, with
+// the rest of write. The old store stays on disk until that is durable.
+func (r *Replica) installSnapshot(installation *Installation, write raftlog.Write, synced func()) {
+	state := installation.State
+	r.logger.Info("installing snapshot", "index", state.Entry.Index)
+	oldDirectory := r.shared.Layout.Store(r.shared.Catalog.Get(r.shardID).Directory)
+	var stepCount atomic.Int32
+	removeOldStore := func() {
+		if stepCount.Add(1) == 2 {
+			r.shared.LifeCycle.RemoveDirectory(oldDirectory)
+		}
+	}
+
+	write.Reset = &state.Entry
+	r.shared.Catalog.Update(func() { synced(); removeOldStore() }, func(batch *catalog.Batch) {
+		batch.Edit(r.shardID, func(record *statepb.Catalog) {
+			record.Directory = installation.Name
+			if record.State == statepb.Catalog_STATE_PENDING {
+				record.State = statepb.Catalog_STATE_ACTIVE
+			}
+		})
+		batch.Write(write)
+	})
+	r.applied = appliedReport{Applied: state.Applied, store: installation.Store}
+	r.store.Store(installation.Store)
+	r.applier.install(installation.Store, state, removeOldStore)
+}

@@ -1,0 +1,61 @@
+package replica
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/quorum"
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// jointVotes makes an incoming or outgoing voter collect its votes twice.
+//
+// A recovering replica asks the voters of the newest descriptor that it hears
+// of, which may not list this candidate as one. It could then forget its vote
+// unnoticed. Once the first round has reached a quorum, that cannot happen: one
+// of the voters that it asks is in the candidate's term.
+type jointVotes struct {
+	replica *Replica
+	term    ids.Term
+	// firstRound holds the members that granted a vote in term before the second round began.
+	firstRound    map[uint64]bool
+	isSecondRound bool
+}
+
+// permit reports whether Raft may see message.
+func (v *jointVotes) permit(message *raftpb.Message) bool {
+	r := v.replica
+	if message.GetType() != raftpb.MsgVoteResp || message.GetReject() ||
+		r.applied.Shard.FindReplica(r.id).GetRole() == pb.Replica_ROLE_VOTER {
+		return true
+	}
+	status := r.group.raft.Status()
+	if status.RaftState != raft.StateCandidate || status.GetTerm() != message.GetTerm() {
+		return true
+	}
+	if term := ids.Term(message.GetTerm()); v.term != term {
+		v.term, v.firstRound, v.isSecondRound = term, map[uint64]bool{uint64(r.id): true}, false
+	}
+	if v.isSecondRound {
+		return v.firstRound[message.GetFrom()]
+	}
+	v.firstRound[message.GetFrom()] = true
+	if v.isSecondRound = status.Config.Voters.VoteResult(v.firstRound) == quorum.VoteWon; v.isSecondRound {
+		v.repeatRequests()
+	}
+	return false
+}
+
+func (v *jointVotes) repeatRequests() {
+	r := v.replica
+	last := r.group.log.LastEntry()
+	for _, member := range r.applied.Shard.Replicas {
+		if member.ReplicaID() != r.id && v.firstRound[member.ReplicaId] {
+			r.group.sendRaft(&raftpb.Message{
+				Type: new(raftpb.MsgVote), To: new(member.ReplicaId), Term: new(uint64(v.term)),
+				LogTerm: new(uint64(last.Term)), Index: new(uint64(last.Index)),
+			})
+		}
+	}
+}

@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/split"
+)
+
+// quiesceTicks is how long a leader is idle before its group stops its timers.
+const quiesceTicks = 20
+
+// leader is all that a replica knows only while it leads one term. It is
+// discarded whole when the term ends, together with every pending evaluation.
+type leader struct {
+	replica *Replica
+	shared  *Shared
+	group   *group
+	term    ids.Term
+	start   time.Duration
+	// now is the monotonic time of the current batch of tasks.
+	now time.Duration
+
+	// evaluator is nil until every entry of earlier terms has been applied.
+	evaluator *kv.Evaluator
+	// isInvalid is set once Raft has dropped a proposal that later ones build on.
+	isInvalid bool
+	closed    bool
+	idleTicks int
+
+	// controls wait for the one control entry that may be unapplied.
+	controls    []control
+	controlBusy bool
+
+	clockGate   clockGate
+	writes      writePipeline
+	reads       readPipeline
+	followers   followers
+	catchUp     catchUpReader
+	coordinator splitCoordinator
+	mover       mover
+	transfer    leaderTransfer
+	load        loadMonitor
+	sweeper     sweeper
+}
+
+// control is an entry that carries a command in place of effects.
+type control struct {
+	command *statepb.Control
+	change  *raftpb.ConfChangeV2
+	// done learns whether the entry was applied in this term. The state then
+	// shows whether it had any effect.
+	done func(applied bool)
+}
+
+func newLeader(r *Replica) *leader {
+	l := &leader{replica: r, shared: r.shared, group: r.group, term: r.group.term, start: r.shared.Runtime.Elapsed()}
+	l.now = l.start
+	l.clockGate.leader, l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l, l
+	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
+	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
+	l.load = loadMonitor{leader: l, sampler: split.NewSampler(r.shared.Runtime), windowStart: l.start}
+	r.shared.Counters.TermsLed.Add(1)
+	r.logger.Debug("leading", "term", l.term)
+	r.quiescent.Store(false)
+	r.election.failedCount = 0
+
+	a := r.applier
+	endsCutover := r.cutoverEntry.Index != 0 && r.applied.Entry == r.cutoverEntry
+	baseIndex := r.group.lastIndex
+	if endsCutover && baseIndex == r.cutoverEntry.Index+1 && l.term == r.cutoverEntry.Term {
+		baseIndex-- // only the appointed leader's own empty entry follows the cutover
+	}
+	r.runAfterApplied(baseIndex, func() {
+		if endsCutover && !l.closed {
+			r.shared.Counters.CutoverPauses.Observe(r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros)), 1)
+		}
+		a.queue.Post(func() {
+			base := kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
+			r.post(func() { l.evaluator = kv.NewEvaluator(l.term, base) })
+		})
+	})
+	return l
+}
+
+func (l *leader) admit(calls []Call) {
+	l.now = l.shared.Runtime.Elapsed()
+	isDiskFull := l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard
+	for _, call := range calls {
+		request := call.Request()
+		l.load.sampler.Observe(request.FirstKey(), l.now)
+		switch {
+		case !request.IsWrite():
+			l.reads.admit(call)
+		case isDiskFull:
+			l.reject(diskFull, call)
+		case !l.clockGate.holdWrite(call):
+			l.writes.admit(call)
+		}
+	}
+}
+
+func (l *leader) advance() {
+	l.now = l.shared.Runtime.Elapsed()
+	l.writes.respondCommitted()
+	if l.replica.applied.isFrozen() {
+		l.clockGate.rerouteAll()
+		l.writes.rerouteUnevaluated()
+	} else {
+		l.clockGate.advance()
+		l.proposeControl()
+		l.writes.advance()
+	}
+	l.updateShedder()
+	l.reads.advance()
+	l.transfer.advance()
+}
+
+// canPropose reports whether an entry proposed now would follow from all earlier ones.
+func (l *leader) canPropose() bool {
+	return l.evaluator != nil && !l.isInvalid && !l.coordinator.isFenced && !l.transfer.isHolding
+}
+
+// beginEntry starts the next entry. ok is false while the time is unknown.
+func (l *leader) beginEntry() (ok bool) {
+	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
+	l.evaluator.BeginEntry(l.group.lastIndex+1, kv.TimeBounds{Earliest: earliest, Latest: latest})
+	return ok
+}
+
+// propose logs the entry that beginEntry started, and returns zero if Raft dropped it.
+func (l *leader) propose(command []byte, change *raftpb.ConfChangeV2) ids.Index {
+	l.idleTicks = 0
+	index, err := l.group.propose(l.evaluator.FinishEntry(command), change)
+	if err != nil {
+		l.replica.logger.Warn("discarding pending evaluations", "error", err)
+		l.isInvalid = true
+		l.replica.post(func() {})
+	}
+	return index
+}
+
+// submitControl proposes command once earlier control entries have been applied.
+func (l *leader) submitControl(command *statepb.Control, change *raftpb.ConfChangeV2, done func(applied bool)) {
+	l.controls = append(l.controls, control{command, change, done})
+}
+
+func (l *leader) proposeControl() {
+	if len(l.controls) == 0 || l.controlBusy || !l.canPropose() {
+		return
+	}
+	next := l.controls[0]
+	command, _ := next.command.MarshalVT() // cannot fail
+	// A control entry needs no time, but due reads take the next entry to have raised log time.
+	if !l.beginEntry() && len(l.reads.due) > 0 {
+		return
+	}
+	index := l.propose(command, next.change)
+	if index == 0 {
+		return
+	}
+	l.controlBusy = true
+	// The fence: nothing is evaluated for the parent after its commit entry.
+	l.coordinator.isFenced = next.command.GetSplitCommit() != nil
+	l.replica.runAfterApplied(index, func() {
+		if l.closed {
+			return
+		}
+		l.controls, l.controlBusy = l.controls[1:], false
+		l.coordinator.isFenced = l.replica.applied.isFrozen()
+		next.done(true)
+		for l.coordinator.isFenced && len(l.controls) > 0 {
+			l.controls[0].done(false)
+			l.controls = l.controls[1:]
+		}
+	})
+}
+
+func (l *leader) tick() {
+	l.now = l.shared.Runtime.Elapsed()
+	l.group.raft.Tick()
+	l.followers.tick()
+	l.writes.expire()
+	l.reads.expire()
+	l.transfer.tick()
+	l.coordinator.tick()
+	l.mover.tick()
+	l.load.tick()
+	if l.idleTicks++; l.idleTicks >= quiesceTicks && l.isIdle() {
+		l.load.reset()
+		if l.evaluator != nil {
+			l.evaluator.Trim()
+		}
+		l.replica.quiescent.Store(true)
+		l.group.stepLocal(raftpb.MsgBeat, 0)
+	}
+}
+
+func (l *leader) isIdle() bool {
+	applied := &l.replica.applied
+	return applied.Entry.Index == l.group.lastIndex && len(l.controls) == 0 &&
+		!split.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
+		l.clockGate.isEmpty() && l.writes.isEmpty() && l.reads.isEmpty() &&
+		l.transfer.target == 0 && l.followers.areSettled()
+}
+
+func (l *leader) close() {
+	l.closed = true
+	l.replica.shedder.publish(false, false)
+	l.replica.quiescent.Store(l.replica.closed)
+	l.replica.election.reset()
+	l.clockGate.rerouteAll()
+	l.writes.close()
+	l.reads.close()
+	l.followers.close()
+	l.transfer.finish(errNotLeader)
+	for _, pending := range l.controls {
+		pending.done(false)
+	}
+}

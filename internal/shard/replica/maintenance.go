@@ -1,0 +1,70 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+// MaintenanceInterval is the period of Replica.Maintain.
+const MaintenanceInterval = 10 * time.Second
+
+// idleFlushBytes is the most unflushed log that an idle replica keeps in memory.
+const idleFlushBytes = 1 << 20
+
+// Maintain does the work that even a quiescent replica has.
+func (r *Replica) Maintain() {
+	r.post(func() {
+		if r.quiescent.Load() && r.group.log.BytesAfter(r.getDurableIndex()) > idleFlushBytes {
+			r.applier.queue.Post(r.applier.flush)
+		}
+		if r.leader != nil {
+			r.leader.sweeper.maintain()
+			r.leader.load.considerSize()
+		}
+	})
+}
+
+// getDurableIndex returns the index through which a restart needs no log.
+func (r *Replica) getDurableIndex() ids.Index {
+	return min(r.applied.store.DurableIndex(), r.applied.Entry.Index)
+}
+
+// Retention says for which followers a leader keeps log.
+type Retention int
+
+// The node chooses by the size of its log and the space on its disk.
+const (
+	RetainForAll Retention = iota
+	// RetainForSnapshots keeps what follows a snapshot until its receiver has
+	// caught up. Otherwise a large, busy shard would send snapshots forever.
+	RetainForSnapshots
+	RetainForNone
+)
+
+// ReleaseLog truncates the log through index, or as far as is safe, and flushes
+// the store so that a later call can go further.
+func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
+	r.post(func() {
+		// A restart rebuilds a pending child at its cutover, whatever its store holds.
+		if r.applier.isPending() {
+			return
+		}
+		// If this follower comes to lead, the learner catches up from its log.
+		if r.leader == nil && r.applied.Shard.IsMoving() && retention == RetainForAll {
+			return
+		}
+		durable, requested := r.getDurableIndex(), index
+		if durable < index {
+			r.applier.queue.Post(func() { r.applier.flushThrough(requested) })
+		}
+		index = min(index, durable)
+		if r.leader != nil && retention != RetainForNone {
+			index = min(index, r.leader.followers.getRetainedIndex(retention))
+		}
+		if first, _ := r.group.log.FirstIndex(); uint64(index) >= first {
+			r.shared.Log.Append(nil, raftlog.Write{Shard: r.shardID, TruncateThrough: index})
+		}
+	})
+}

@@ -1,0 +1,332 @@
+// Package replica runs one node's member of one shard's Raft group.
+//
+// A replica has two task queues. The Raft queue owns consensus, timers and,
+// during a term of its own, the leader's pipelines; it never waits for a
+// write to disk. The apply queue owns the state machine. They share nothing
+// mutable: committed entries go one way, and an Applied value comes back.
+//
+//	Submit -> admission -> fetch (parallel) -> evaluate -> propose -> commit -> respond
+//	                                                                     \-> apply
+package replica
+
+import (
+	"log/slog"
+	"slices"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// Replica is safe for concurrent use. Its exported methods only post tasks or
+// read atomic values.
+type Replica struct {
+	shared  *Shared
+	logger  *slog.Logger
+	shardID ids.ShardID
+	id      ids.ReplicaID
+	// cutoverEntry is set if a cutover, not a restart or a snapshot, started the replica.
+	cutoverEntry ids.EntryID
+	queue        *env.Queue
+	applier      *applier
+
+	view      atomic.Pointer[View]
+	status    atomic.Pointer[pb.ShardStatus] // nil unless leading
+	store     atomic.Pointer[storage.Store]
+	quiescent atomic.Bool
+	shedder   writeShedder
+
+	// The Raft queue owns the rest.
+	applied    appliedReport
+	waiters    []appliedWaiter
+	group      *group
+	election   election
+	recovery   recovery
+	jointVotes jointVotes
+	reporter   splitReporter
+	seeder     seeder
+	leader     *leader // nil unless leading
+	closed     bool
+	deferral   compactionDeferral
+}
+
+// appliedWaiter runs once the replica has applied index.
+type appliedWaiter struct {
+	index ids.Index
+	run   func()
+}
+
+// Options describes the replica to start.
+type Options struct {
+	Store *storage.Store
+	// State is the state of Store.
+	State *State
+	// FirstLeader, for a new group, is the member that leads or campaigns at once.
+	FirstLeader ids.ReplicaID
+	// IsAppointed lets FirstLeader lead without an election; see appointment.go.
+	IsAppointed bool
+}
+
+// Start runs a replica whose catalog record and log exist.
+func Start(shared *Shared, options Options) *Replica {
+	shardID := options.State.Shard.ShardID()
+	record := shared.Catalog.Get(shardID)
+	r := &Replica{
+		shared:  shared,
+		logger:  shared.Logger.With("shard", shardID),
+		shardID: shardID,
+		id:      ids.ReplicaID(record.ReplicaId),
+		applied: appliedReport{Applied: options.State.Applied, store: options.Store},
+	}
+	if options.FirstLeader != 0 && r.applied.Split != nil {
+		r.cutoverEntry = r.applied.Entry
+	}
+	r.queue = env.NewBatchQueue(shared.Runtime, r.advance)
+	r.view.Store(&View{Shard: r.applied.Shard, Split: r.applied.Split})
+	r.store.Store(options.Store)
+	shared.Peers.Replace(nil, r.applied.Shard)
+	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
+	r.jointVotes.replica = r
+	isAppointed := options.IsAppointed && options.FirstLeader == r.id && !record.Recovering
+	r.group = newGroup(r, isAppointed)
+	r.applier = newApplier(r)
+	r.queue.Post(func() {
+		r.applier.install(options.Store, options.State, func() {})
+		r.recovery.start(record)
+		r.election.start(options.FirstLeader, isAppointed)
+	})
+	return r
+}
+
+// ShardID returns the ID of the replica's shard.
+func (r *Replica) ShardID() ids.ShardID { return r.shardID }
+
+// ID returns the replica's ID within its shard.
+func (r *Replica) ID() ids.ReplicaID { return r.id }
+
+// View returns the replica's current View.
+func (r *Replica) View() *View { return r.view.Load() }
+
+// LeaderStatus returns the shard's recent status, or nil unless the replica leads.
+func (r *Replica) LeaderStatus() *pb.ShardStatus { return r.status.Load() }
+
+// GetStoragePressure returns the Pressure of the replica's store.
+func (r *Replica) GetStoragePressure() float64 { return r.store.Load().Pressure() }
+
+// post runs task on the Raft queue, unless the replica has closed.
+func (r *Replica) post(task func()) {
+	r.queue.Post(func() {
+		if !r.closed {
+			task()
+		}
+	})
+}
+
+// postToLeader runs lead if the replica leads the shard and has not frozen, else decline.
+func (r *Replica) postToLeader(lead func(*leader), decline func()) {
+	r.queue.Post(func() {
+		if r.closed || r.leader == nil || r.applied.isFrozen() {
+			decline()
+			return
+		}
+		r.wake()
+		lead(r.leader)
+	})
+}
+
+// Submit takes ownership of calls.
+func (r *Replica) Submit(calls []Call) {
+	if kept := r.shedder.shedWrites(calls); len(kept) > 0 {
+		r.postToLeader(func(l *leader) { l.admit(kept) }, func() { reroute(kept) })
+	}
+}
+
+// Receive handles a message from another replica of the shard.
+func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
+	r.post(func() {
+		sender := ids.ReplicaID(message.FromReplicaId)
+		r.group.nodes[sender] = from
+		switch {
+		case message.Raft != nil:
+			r.receiveRaft(sender, message.Raft)
+		case message.SplitReport != nil:
+			r.reporter.receive(sender, message.SplitReport)
+		case message.RecoveryQuery != nil:
+			r.recovery.answer(sender, message.RecoveryQuery)
+		case message.RecoveryReply != nil:
+			r.recovery.receive(sender, message.RecoveryReply)
+		case message.Absence.GetReason() == peerpb.Absence_REASON_RETIRED:
+			r.reporter.isRetired = true
+			r.wake()
+		case message.Absence != nil && r.leader != nil:
+			r.wake()
+			r.leader.followers.observeMissing(sender)
+		case message.Absence != nil && sender == r.group.leaderID:
+			r.election.suspectLeader(false)
+		case message.Absence != nil:
+			r.seeder.observeMissing(sender)
+		}
+	})
+}
+
+func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
+	message := decodeRaftMessage(sender, r.id, envelope)
+	if !r.recovery.permit(message) || !r.jointVotes.permit(message) || !r.group.hasRoomFor(message) {
+		return
+	}
+	if r.leader != nil {
+		r.leader.clockGate.observeClock(sender, ids.Timestamp(envelope.WallMicros))
+		r.leader.followers.observe(sender, envelope)
+		if !r.leader.followers.permit(sender, message) {
+			return
+		}
+	}
+	r.group.step(message)
+	r.election.observe(message, envelope.Quiesce)
+}
+
+// Tick advances the replica's timers by TickInterval, unless it is quiescent.
+func (r *Replica) Tick() {
+	if !r.quiescent.Load() {
+		r.post(r.tick)
+	}
+}
+
+func (r *Replica) tick() {
+	r.recovery.tick()
+	r.reporter.tick()
+	r.seeder.tick()
+	r.deferral.update(&r.applied)
+	if r.leader != nil {
+		r.leader.tick()
+	} else {
+		r.election.tick()
+	}
+}
+
+// wake restarts the timers of a quiescent replica.
+func (r *Replica) wake() {
+	r.quiescent.Store(false)
+	if r.leader != nil {
+		r.leader.idleTicks = 0
+	}
+}
+
+// NotifyPeerChange reports that a node of the shard fell silent, returned or restarted.
+func (r *Replica) NotifyPeerChange(node ids.NodeID) {
+	r.post(func() {
+		if r.leader != nil {
+			r.wake()
+		} else if node == r.View().Leader {
+			r.election.suspectLeader(r.shared.Peers.IsLive(node))
+		} else if r.shared.Peers.IsLive(node) {
+			r.election.retryPreVote()
+		}
+	})
+}
+
+// advance runs after each batch of tasks, so that they share one Ready and one proposal.
+func (r *Replica) advance() {
+	for !r.closed {
+		r.group.processReady()
+		r.recovery.advance()
+		r.updateLeader()
+		if r.leader != nil {
+			r.leader.advance()
+		}
+		if !r.group.raft.HasReady() {
+			return
+		}
+	}
+}
+
+// updateLeader makes r.leader and the View agree with Raft.
+func (r *Replica) updateLeader() {
+	previous := r.leader
+	if previous != nil && (!r.group.isLeader() || previous.term != r.group.term || previous.isInvalid) {
+		r.leader = nil
+	}
+	if r.leader == nil && r.group.isLeader() {
+		r.leader = newLeader(r)
+	}
+	// Rerouted calls must find the new View.
+	r.publishView()
+	if previous != nil && previous != r.leader {
+		previous.close()
+	}
+}
+
+// recordDescriptor keeps the members in the catalog, which outlives a corrupt store.
+func (r *Replica) recordDescriptor() {
+	r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		if batch.Get(r.shardID).Shard.Generation < r.applied.Shard.Generation {
+			batch.Edit(r.shardID, func(record *statepb.Catalog) { record.Shard = r.applied.Shard })
+		}
+	})
+}
+
+// receiveApplied takes the apply queue's report on a batch of entries.
+func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfChangeV2, responses []*raftpb.Message) {
+	// A snapshot may have overtaken the batch, and brought a later configuration.
+	if report.store == r.applied.store {
+		for _, change := range changes {
+			r.group.raft.ApplyConfChange(change)
+		}
+		if report.Split != r.applied.Split {
+			r.wake()
+		}
+		r.applied = report
+	}
+	r.group.deliver(responses)
+	for len(r.waiters) > 0 && r.waiters[0].index <= r.applied.Entry.Index {
+		waiter := r.waiters[0]
+		r.waiters = r.waiters[1:]
+		waiter.run()
+	}
+}
+
+// runAfterApplied runs task once index has been applied. It may never run.
+func (r *Replica) runAfterApplied(index ids.Index, task func()) {
+	if index <= r.applied.Entry.Index {
+		task()
+		return
+	}
+	position := len(r.waiters)
+	for position > 0 && r.waiters[position-1].index > index {
+		position--
+	}
+	r.waiters = slices.Insert(r.waiters, position, appliedWaiter{index, task})
+}
+
+// handleStoreError acts on a failed read of the replica's store.
+func (r *Replica) handleStoreError(err error) {
+	if isCorruption(err) {
+		r.shared.LifeCycle.MarkCorrupt(r, err)
+	}
+}
+
+// Close stops the replica and closes its store. If discard is set, the files
+// of a running split are deleted too. The store's directory stays.
+func (r *Replica) Close(discard bool, done func()) {
+	r.queue.Post(func() {
+		r.closed = true
+		r.quiescent.Store(true)
+		r.status.Store(nil)
+		shard := r.View().Shard
+		r.view.Store(&View{Shard: shard})
+		r.shared.Peers.Replace(shard, nil)
+		if r.leader != nil {
+			r.leader.close()
+			r.leader = nil
+		}
+		r.seeder.close()
+		r.applier.close(discard, done)
+	})
+}

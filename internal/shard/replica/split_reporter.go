@@ -1,0 +1,107 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/split"
+)
+
+// splitReporter is every replica's part in a split, on the Raft queue. It
+// enforces the buffer's disk cap, reports progress to the leader, and retires
+// the frozen parent.
+type splitReporter struct {
+	replica *Replica
+	staging *split.Staging // the one that meter measures
+	meter   split.Meter
+
+	// hasChildren is set once the record that created the children is durable.
+	hasChildren bool
+	// cutOver holds the other members that have reported the same.
+	cutOver     map[ids.ReplicaID]bool
+	frozenTicks int
+	// isRetired is set once another member has retired the shard.
+	isRetired bool
+}
+
+func (s *splitReporter) tick() {
+	r := s.replica
+	switch {
+	case s.isRetired:
+		r.shared.LifeCycle.Retire(r)
+	case s.hasChildren && r.applied.isFrozen(): // the record can be durable before the applier reports its batch
+		s.tickFrozen()
+	case split.IsRunning(r.applied.Split):
+		progress := s.measure()
+		if r.leader != nil {
+			r.leader.coordinator.receive(r.id, progress)
+		} else if r.group.leaderID != 0 {
+			s.send(r.group.leaderID, progress)
+		}
+	}
+}
+
+func (s *splitReporter) send(to ids.ReplicaID, progress *pb.SplitProgress) {
+	report := &peerpb.SplitReport{SplitId: s.replica.applied.Split.Id, Progress: progress}
+	s.replica.group.send(to, &peerpb.ReplicaMessage{SplitReport: report})
+}
+
+func (s *splitReporter) measure() *pb.SplitProgress {
+	r := s.replica
+	// Without a staging, the replica is about to start one, or to replay the cutover.
+	report := &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_CUT}
+	if staging := r.applied.staging; staging != nil {
+		if staging != s.staging {
+			s.staging, s.meter = staging, split.Meter{}
+		}
+		progress, diskCap := staging.Progress(), r.shared.Config.SplitBufferDiskBytes
+		// The log that could refill the memory table counts as buffer too.
+		progress.DiskBytes += r.group.log.BytesAfter(r.getDurableIndex())
+		raiseTo(&r.shared.Counters.PeakBufferMemoryBytes, progress.MemoryBytes)
+		raiseTo(&r.shared.Counters.PeakBufferDiskBytes, progress.DiskBytes)
+		switch {
+		case progress.Stage == split.StageFailed:
+		case progress.DiskBytes > diskCap:
+			staging.Drop(fmt.Errorf("the change buffer reached its disk cap of %d bytes", diskCap))
+		case r.shared.isDiskFull():
+			staging.Drop(errors.New("the disk is full"))
+		}
+		report = s.meter.Report(progress, r.shared.Runtime.Elapsed(), diskCap)
+	}
+	report.NodeId, report.AppliedIndex = uint64(r.shared.NodeID), uint64(r.applied.Entry.Index)
+	return report
+}
+
+// tickFrozen keeps the parent serving its log to members that have not reached
+// the cutover. After a timeout they must take snapshots of the children, which
+// is safe only once a majority has created those.
+func (s *splitReporter) tickFrozen() {
+	r := s.replica
+	members := r.applied.Shard.Replicas
+	for _, member := range members {
+		if member.ReplicaID() != r.id && s.frozenTicks%heartbeatTicks == 0 {
+			s.send(member.ReplicaID(), &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_CUT_OVER})
+		}
+	}
+	s.frozenTicks++
+	isOverdue := s.frozenTicks >= int(r.shared.Config.RetireTimeout/TickInterval)
+	if count := 1 + len(s.cutOver); count == len(members) || isOverdue && count > len(members)/2 {
+		r.shared.LifeCycle.Retire(r)
+	}
+}
+
+func (s *splitReporter) receive(sender ids.ReplicaID, report *peerpb.SplitReport) {
+	r := s.replica
+	if report.Progress.GetPhase() == pb.SplitPhase_SPLIT_PHASE_CUT_OVER {
+		if s.cutOver == nil {
+			s.cutOver = make(map[ids.ReplicaID]bool)
+		}
+		s.cutOver[sender] = true
+		r.wake()
+	} else if r.leader != nil && report.SplitId == r.applied.Split.GetId() {
+		r.leader.coordinator.receive(sender, report.Progress)
+	}
+}

@@ -1,0 +1,98 @@
+package replica
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+const stateFormatVersion = 1
+
+// Applied is a shard's replicated state at one log entry, apart from its rows
+// and its retry table. The messages that it points to are immutable.
+type Applied struct {
+	Entry        ids.EntryID
+	LogTime      ids.Timestamp
+	LastVersion  ids.Version
+	LatestExpiry ids.Timestamp
+	Shard        *pb.Shard
+	// Split is the running split, else the last one of the shard or its parent.
+	Split *pb.Split
+}
+
+func (a *Applied) isFrozen() bool { return split.IsFrozen(a.Shard, a.Split) }
+
+// State is what a store keeps beside its rows.
+type State struct {
+	Applied
+	Retries *kv.RetryTable
+}
+
+// EncodeInitialState returns the state of a new cluster's shard, whose
+// preloaded rows, if any, have versions up to lastVersion.
+func EncodeInitialState(shard *pb.Shard, entry ids.EntryID, lastVersion ids.Version) []byte {
+	return (&Applied{Entry: entry, Shard: shard, LastVersion: lastVersion}).encode(nil)
+}
+
+func (a *Applied) encode(retryTable []byte) []byte {
+	data, _ := (&statepb.Applied{
+		FormatVersion:      stateFormatVersion,
+		Shard:              a.Shard,
+		Term:               uint64(a.Entry.Term),
+		LastVersion:        uint64(a.LastVersion),
+		LatestExpiryMicros: int64(a.LatestExpiry),
+		Split:              a.Split,
+		RetryTable:         retryTable,
+	}).MarshalVT() // cannot fail
+	return data
+}
+
+// newEncoder returns a function that encodes the state as it is now, from any task.
+func (s *State) newEncoder() split.StateEncoder {
+	applied, retries := s.Applied, s.Retries.Clone()
+	return func() []byte { return applied.encode(retries.Encode()) }
+}
+
+// LoadState returns the durable state of store.
+func LoadState(store *storage.Store) (*State, error) {
+	mark, data := store.DurableState()
+	var stored statepb.Applied
+	if err := stored.UnmarshalVT(data); err != nil {
+		return nil, fmt.Errorf("decode applied state: %w", err)
+	}
+	if stored.FormatVersion != stateFormatVersion {
+		return nil, fmt.Errorf("applied state has format version %d; this release reads version %d",
+			stored.FormatVersion, stateFormatVersion)
+	}
+	retries, err := kv.DecodeRetryTable(stored.RetryTable)
+	if err != nil {
+		return nil, fmt.Errorf("decode retry table: %w", err)
+	}
+	return &State{
+		Applied: Applied{
+			Entry:        ids.EntryID{Term: ids.Term(stored.Term), Index: mark.Index},
+			LogTime:      mark.LogTime,
+			LastVersion:  ids.Version(stored.LastVersion),
+			LatestExpiry: ids.Timestamp(stored.LatestExpiryMicros),
+			Shard:        stored.Shard,
+			Split:        stored.Split,
+		},
+		Retries: retries,
+	}, nil
+}
+
+// describeSnapshot returns the Raft metadata of a snapshot at this state.
+func (a *Applied) describeSnapshot() *raftpb.Snapshot {
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		Index:     new(uint64(a.Entry.Index)),
+		Term:      new(uint64(a.Entry.Term)),
+		ConfState: describeConfiguration(a.Shard),
+	}}
+}

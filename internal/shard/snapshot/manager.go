@@ -1,0 +1,188 @@
+// Package snapshot copies a store's files from a shard's leader to a member
+// that the log can no longer catch up.
+//
+//	sender                       receiver
+//	offer            ------->    checks that it needs one, and has a free slot
+//	checkpoint       <-------    accept
+//	offer with files ------->
+//	chunk            <------>    pull, a window at a time, paced
+//	offer with more  ------->    (the next round, pulled in the same way)
+//	                 <-------    end, once the store is installed or refused
+//
+// What a busy shard writes during the copy could follow as log entries, but the
+// receiver would write those twice, to its log and in a flush. So the transfer starts
+// with drafts of the files on disk, each of which adds only the new ones. The last
+// round may add the memory tables as files, so that none waits for an overloaded disk.
+//
+// Any message may be lost, repeated or reordered: the sender repeats its offer,
+// the receiver repeats its pulls, and either gives up after a silence. A failed
+// transfer leaves no file, and the leader starts another.
+package snapshot
+
+import (
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+const (
+	chunkBytes   = 256 << 10
+	windowChunks = 16
+	// repeatInterval is the period of repeated offers and pulls.
+	repeatInterval = 250 * time.Millisecond
+	// maxSilentIntervals without a message from the other end fail a transfer.
+	maxSilentIntervals = 20
+	maxIncoming        = 4
+)
+
+var (
+	errClosed  = errors.New("snapshot transfer canceled")
+	errTimeout = errors.New("snapshot transfer timed out")
+	errBusy    = errors.New("too many incoming snapshots")
+
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+)
+
+// Options configures a Manager.
+type Options struct {
+	Runtime env.Runtime
+	Logger  *slog.Logger
+	FS      vfs.FS
+	Layout  catalog.Layout
+	// BytesPerSecond paces each incoming transfer.
+	BytesPerSecond int64
+	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
+	// VerifyFile keeps corruption from spreading. The sender runs it to learn
+	// that its store is damaged, and the receiver to install no damaged copy.
+	VerifyFile func(path string, spans []keys.Span) error
+	// CheckOffer returns why the node refuses a snapshot. It sees the offer
+	// without files, then with them.
+	CheckOffer func(*peerpb.SnapshotOffer) error
+	// Install takes the durable store with the given name. If done gets an
+	// error, the store must be closed, and the Manager deletes it.
+	Install func(from ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error))
+}
+
+// Manager runs a node's transfers, each on its own queue. It is safe for concurrent use.
+type Manager struct {
+	options Options
+
+	mu        sync.Mutex
+	transfers map[uint64]*Transfer
+	// finished holds recent incoming IDs, so that a late offer starts nothing.
+	finished      []uint64
+	incomingCount int
+	onIdle        func() // set by Close
+}
+
+// NewManager returns a Manager with no transfers.
+func NewManager(options Options) *Manager {
+	return &Manager{options: options, transfers: make(map[uint64]*Transfer)}
+}
+
+// Source is the store that one transfer sends. Each method links its files into a new directory.
+type Source interface {
+	// WriteDraft's files need not make a store that the receiver could install.
+	// done gets the index that the checkpoint is expected to reach.
+	WriteDraft(directory string, done func(ids.Index, error))
+	// WriteCheckpoint may write more files to the root of memory, unless that is
+	// nil. done gets the log index of all the files together.
+	WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error))
+}
+
+// Send offers a snapshot to a node. done runs once, from a task.
+func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source, done func(error)) *Transfer {
+	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
+	t.end = &sender{Transfer: t, source: source, done: done}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.onIdle != nil {
+		m.options.Runtime.Go(func() { done(errClosed) })
+		t.isFinished = true
+		return t
+	}
+	m.transfers[t.id] = t
+	t.post(t.tick)
+	return t
+}
+
+// Receive handles a message from another node.
+func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
+	m.mu.Lock()
+	t := m.transfers[message.TransferId]
+	isNew := t == nil && message.Offer != nil && len(message.Offer.Files) == 0 && m.onIdle == nil &&
+		!slices.Contains(m.finished, message.TransferId)
+	if isNew && m.incomingCount < maxIncoming {
+		t = m.newTransfer(message.TransferId, from, message.Offer)
+		t.end = &receiver{Transfer: t}
+		m.transfers[t.id] = t
+		m.incomingCount++
+		t.post(t.tick)
+	}
+	m.mu.Unlock()
+
+	switch {
+	case t != nil:
+		t.post(func() { t.receive(message) })
+	case message.End == nil:
+		reason := errClosed
+		if isNew {
+			reason = errBusy
+		}
+		m.options.Send(from, &peerpb.SnapshotMessage{
+			TransferId: message.TransferId, End: &peerpb.SnapshotEnd{Error: reason.Error()},
+		})
+	}
+}
+
+// GetIncomingCount returns the number of snapshots that are offered or arriving.
+func (m *Manager) GetIncomingCount() int {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.incomingCount
+}
+
+func (m *Manager) newTransfer(id uint64, peer ids.NodeID, offer *peerpb.SnapshotOffer) *Transfer {
+	return &Transfer{Options: &m.options, manager: m, queue: env.NewQueue(m.options.Runtime), id: id, peer: peer, offer: offer}
+}
+
+func (m *Manager) remove(t *Transfer) {
+	const maxFinished = 256
+	m.mu.Lock()
+	delete(m.transfers, t.id)
+	if _, isIncoming := t.end.(*receiver); isIncoming {
+		m.incomingCount--
+		m.finished = append(m.finished[max(len(m.finished)-maxFinished, 0):], t.id)
+	}
+	onIdle := m.onIdle
+	isIdle := len(m.transfers) == 0
+	m.mu.Unlock()
+	if onIdle != nil && isIdle {
+		onIdle()
+	}
+}
+
+// Close cancels every transfer, and runs done when all have ended.
+func (m *Manager) Close(done func()) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.onIdle = done
+	if len(m.transfers) == 0 {
+		m.options.Runtime.Go(done)
+	}
+	for _, id := range slices.Sorted(maps.Keys(m.transfers)) {
+		m.transfers[id].Cancel()
+	}
+}

@@ -1,0 +1,207 @@
+package snapshot
+
+import (
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// syncBytes spreads a file's write-back, which would otherwise delay the log's syncs.
+const syncBytes = 512 << 10
+
+type receiver struct {
+	*Transfer
+	isAccepted, isInstalled bool
+
+	// Chunks below nextWrite are written, and those below nextPull requested.
+	nextWrite, nextPull uint64
+	// writeAtLastRepeat is nextWrite one repeatInterval ago.
+	writeAtLastRepeat uint64
+	early             map[uint64][]byte
+	file              vfs.File
+	nextPullTime      time.Duration
+	isTimerSet        bool
+	// verifiedCount is the number of files that were written and then verified.
+	verifiedCount int
+}
+
+func (r *receiver) getName() string      { return catalog.NameStore(r.offer.Shard.ShardID(), r.id) }
+func (r *receiver) getDirectory() string { return r.Layout.Store(r.getName()) }
+
+func (r *receiver) repeat() {
+	if r.isAccepted {
+		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true})
+	}
+	if r.nextWrite == r.writeAtLastRepeat {
+		for index := r.nextWrite; index < r.nextPull; index++ {
+			if _, arrived := r.early[index]; !arrived {
+				r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: index}})
+			}
+		}
+	}
+	r.writeAtLastRepeat = r.nextWrite
+}
+
+func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
+	switch chunk := message.Chunk; {
+	case message.Offer != nil && !r.isAccepted:
+		if err := r.CheckOffer(message.Offer); err != nil {
+			return err
+		}
+		r.isAccepted = true
+		r.repeat()
+	case len(message.Offer.GetFiles()) > 0 && (r.early == nil || r.offer.IsProvisional && message.Offer.Round > r.offer.Round):
+		return r.startRound(message.Offer)
+	case chunk != nil && chunk.Index >= r.nextWrite && chunk.Index < r.nextPull:
+		if _, _, size := r.locateChunk(chunk.Index); uint64(len(chunk.Data)) != size ||
+			crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
+			return fmt.Errorf("snapshot chunk %d has the wrong size or checksum", chunk.Index)
+		}
+		r.early[chunk.Index] = chunk.Data
+		return r.writeChunks()
+	}
+	return nil
+}
+
+func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
+	for _, file := range offer.Files {
+		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) || file.Name == "." {
+			return fmt.Errorf("snapshot file name %q is not a base name", file.Name)
+		}
+	}
+	knownCount := len(r.offer.Files)
+	if len(offer.Files) < knownCount || !slices.EqualFunc(r.offer.Files, offer.Files[:knownCount], (*peerpb.SnapshotFile).EqualVT) {
+		return fmt.Errorf("snapshot round %d does not extend the files of round %d", offer.Round, r.offer.Round)
+	}
+	if added := offer.CloneVT(); len(offer.Files) > knownCount {
+		added.Files = added.Files[knownCount:]
+		if err := r.CheckOffer(added); err != nil {
+			return err
+		}
+	}
+	r.setFiles(offer)
+	if r.early == nil {
+		r.early = make(map[uint64][]byte)
+		if err := r.FS.MkdirAll(r.getDirectory(), 0o700); err != nil {
+			return err
+		}
+	}
+	return r.writeChunks()
+}
+
+func (r *receiver) pull() {
+	now := r.Runtime.Elapsed()
+	for r.nextPull < min(r.nextWrite+windowChunks, r.getChunkCount()) && !r.isTimerSet {
+		if now < r.nextPullTime {
+			r.isTimerSet = true
+			r.Runtime.After(r.nextPullTime-now, func() { r.post(func() { r.isTimerSet = false; r.pull() }) })
+			return
+		}
+		_, _, size := r.locateChunk(r.nextPull)
+		const burst = 5 * time.Millisecond // absorbs timer latency
+		r.nextPullTime = max(r.nextPullTime, now-burst) + time.Duration(size)*time.Second/time.Duration(r.BytesPerSecond)
+		r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: r.nextPull}})
+		r.nextPull++
+	}
+}
+
+func (r *receiver) writeChunks() error {
+	for data, arrived := r.early[r.nextWrite]; arrived; data, arrived = r.early[r.nextWrite] {
+		delete(r.early, r.nextWrite)
+		if err := r.writeChunk(data); err != nil {
+			return err
+		}
+		r.nextWrite++
+	}
+	r.pull()
+	return r.advance()
+}
+
+// advance verifies the next complete file, and installs the store after the last.
+func (r *receiver) advance() error {
+	switch {
+	case r.isBusy:
+	case r.verifiedCount < len(r.offer.Files):
+		if r.firstChunks[r.verifiedCount+1] <= r.nextWrite {
+			r.verifyNextFile()
+		}
+	case !r.offer.IsProvisional:
+		return r.install()
+	}
+	return nil
+}
+
+// verifyNextFile finds damage that occurred after the sender's verification. A
+// chunk's checksum cannot, because the sender computes it from a later read.
+func (r *receiver) verifyNextFile() {
+	path, spans := r.FS.PathJoin(r.getDirectory(), r.offer.Files[r.verifiedCount].Name), r.offer.Shard.Range().Spans()
+	r.runStep(func(done func(error)) {
+		r.Runtime.Go(func() { done(r.VerifyFile(path, spans)) })
+	}, func() error {
+		r.verifiedCount++
+		return r.advance()
+	})
+}
+
+func (r *receiver) install() error {
+	names, err := r.FS.List(r.getDirectory())
+	if err != nil {
+		return err
+	}
+	for _, name := range r.offer.ObsoleteNames {
+		if !slices.Contains(names, name) {
+			return fmt.Errorf("obsolete snapshot file %q was never sent", name)
+		}
+		if err := r.FS.Remove(r.FS.PathJoin(r.getDirectory(), name)); err != nil {
+			return err
+		}
+	}
+	for _, path := range []string{r.getDirectory(), r.Layout.Stores()} {
+		if err := diskio.SyncDirectory(r.FS, path); err != nil {
+			return err
+		}
+	}
+	// Install opens a store. It runs off the queue, which keeps telling the sender that this end is alive.
+	install := func(done func(error)) { r.Runtime.Go(func() { r.Install(r.peer, r.offer, r.getName(), done) }) }
+	r.runBusy(install, func(err error) {
+		r.isInstalled = err == nil
+		r.finish(err)
+	})
+	return nil
+}
+
+func (r *receiver) writeChunk(data []byte) error {
+	position, offset, size := r.locateChunk(r.nextWrite)
+	described := r.offer.Files[position]
+	if offset == 0 {
+		file, err := r.FS.Create(r.FS.PathJoin(r.getDirectory(), described.Name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		r.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
+	}
+	if _, err := r.file.Write(data); err != nil || offset+size < described.Size {
+		return err
+	}
+	file := r.file
+	r.file = nil
+	return errors.Join(file.Sync(), file.Close())
+}
+
+func (r *receiver) cleanUp(error) {
+	if r.file != nil {
+		_ = r.file.Close() // it is about to be deleted
+	}
+	if !r.isInstalled && r.early != nil {
+		r.removeDirectory(r.getDirectory())
+	}
+}

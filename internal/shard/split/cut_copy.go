@@ -1,0 +1,143 @@
+package split
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+const (
+	defaultCopyBytesPerSecond = 128 << 20
+	// A file is one step of the copy: it bounds how long a flush waits for the
+	// I/O queue, and how much work a crash loses.
+	copyFilesPerSecond = 4
+	maxCopyFileBytes   = 16 << 20
+	// maxCopyLag bounds the delay, mostly behind flushes, that later steps make up.
+	maxCopyLag = time.Second
+)
+
+func (s *Staging) makeSourcePath() string { return s.makePath(copyName, "source") }
+
+func (s *Staging) makeCopyPath(childIndex, fileIndex int) string {
+	return s.makePath(copyName, formatTableName(childIndex, fileIndex))
+}
+
+// findCopySpan returns the rest of the span that is being copied, if any.
+func (s *Staging) findCopySpan() (childIndex int, span keys.Span, found bool) {
+	spanIndex := s.manifest.SpanIndex
+	for childIndex, child := range s.options.Children {
+		spans := child.Range.Spans()
+		if spanIndex < len(spans) {
+			if span = spans[spanIndex]; s.manifest.NextKey != nil {
+				span.Start = s.manifest.NextKey
+			}
+			return childIndex, span, true
+		}
+		spanIndex -= len(spans)
+	}
+	return 0, span, false
+}
+
+// copyNextFile writes one file, records it, and schedules the next.
+func (s *Staging) copyNextFile() error {
+	s.updateProgress(func(p *Progress) {
+		p.CutBytes, p.CutTotalBytes = s.manifest.CopiedBytes, max(s.manifest.CopiedBytes, s.source.FileBytes())
+	})
+	childIndex, span, found := s.findCopySpan()
+	if !found {
+		return s.completeCopy()
+	}
+	earliest := s.options.Runtime.Elapsed() - maxCopyLag
+	start := max(s.nextCopyTime, earliest)
+	// A copy that keeps its rate leaves room for the compactions that the parent's scans need.
+	s.deferCompactions(start == earliest)
+	s.options.Runtime.HitFailpoint("copy.file.before")
+	path := s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex])
+	byteCount, nextKey, err := s.writeCopyFile(path, span)
+	if err != nil {
+		return fmt.Errorf("copy from key %q: %w", span.Start, err)
+	}
+	s.options.Runtime.HitFailpoint("copy.file.after")
+
+	if s.manifest.NextKey = nextKey; nextKey == nil {
+		s.manifest.SpanIndex++
+	}
+	if byteCount > 0 {
+		info, err := s.options.FS.Stat(path)
+		if err != nil {
+			return err
+		}
+		s.manifest.FileCounts[childIndex]++
+		s.manifest.CopiedBytes += info.Size() // in the unit of the source's FileBytes
+		if err := s.writeManifest(); err != nil {
+			return err
+		}
+	}
+	s.nextCopyTime = start + time.Duration(byteCount)*time.Second/time.Duration(s.options.CopyBytesPerSecond)
+	s.postStepAfter(max(0, s.nextCopyTime-s.options.Runtime.Elapsed()), s.copyNextFile)
+	return nil
+}
+
+// writeCopyFile copies the first rows of span to a durable file at path.
+// nextKey is the first row that it did not copy, or nil if there is none.
+func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, nextKey []byte, err error) {
+	snapshot, err := s.source.Snapshot()
+	if err != nil {
+		return 0, nil, err
+	}
+	defer snapshot.Close()
+	maxBytes := min(max(s.options.CopyBytesPerSecond/copyFilesPerSecond, 1), maxCopyFileBytes)
+	byteCount, nextKey, err = copyRows(s.options.Engine, snapshot, span, path, maxBytes)
+	return byteCount, nextKey, errors.Join(err, diskio.SyncDirectory(s.options.FS, s.makePath(copyName)))
+}
+
+func copyRows(engine *storage.Engine, snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64) (byteCount int64, nextKey []byte, err error) {
+	writer, err := engine.NewTableWriter(path)
+	if err != nil {
+		return 0, nil, err
+	}
+	var writeErr error
+	err = snapshot.Scan(span, func(key, value []byte) bool {
+		if byteCount >= maxBytes {
+			nextKey = bytes.Clone(key)
+			return false
+		}
+		byteCount += int64(len(key) + len(value))
+		writeErr = writer.Add(key, value)
+		return writeErr == nil
+	})
+	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close())
+}
+
+// completeCopy creates the children from the copied files.
+func (s *Staging) completeCopy() error {
+	mark, state := s.source.DurableState()
+	s.closeStores()
+	if err := s.removeChildren(); err != nil {
+		return err
+	}
+	var paths []string
+	for childIndex, child := range s.options.Children {
+		paths = paths[:0]
+		for fileIndex := range s.manifest.FileCounts[childIndex] {
+			paths = append(paths, s.makeCopyPath(childIndex, fileIndex))
+		}
+		s.options.Runtime.HitFailpoint("copy.create.before")
+		store, err := s.options.Engine.Create(child.Directory, mark, state, paths)
+		if err != nil {
+			return err
+		}
+		s.children = append(s.children, store)
+		s.options.Runtime.HitFailpoint("copy.create.after")
+	}
+	s.manifest.IsCut = true
+	if err := s.writeManifest(); err != nil {
+		return err
+	}
+	return s.startReplay()
+}

@@ -1,0 +1,273 @@
+package split
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// Child is the location and key range of one child's store.
+type Child struct {
+	Directory string
+	Range     keys.Range
+}
+
+// StagingOptions configures StartStaging.
+type StagingOptions struct {
+	Engine  *storage.Engine
+	FS      vfs.FS
+	Runtime env.Runtime
+	Logger  *slog.Logger
+	Parent  *storage.Store
+	// Directory is this split's scratch directory.
+	Directory string
+	// Children has two elements in key order, or one or two if Deferred.
+	Children []Child
+	// Copy selects the cut that rewrites the rows, instead of linking files.
+	Copy bool
+	// CopyBytesPerSecond paces the copy. Zero selects a default.
+	CopyBytesPerSecond int64
+	// BeginIndex is the index of the split's first entry. The parent must have
+	// been sealed at or after it.
+	BeginIndex ids.Index
+	// Deferred builds nothing until Activate.
+	Deferred bool
+}
+
+// Stage is how far one replica has built the children's stores.
+type Stage int
+
+// A Staging passes through the stages in order, and may fail in any of them.
+const (
+	StageCutting Stage = iota
+	StageReplaying
+	StageReady
+	StageFailed
+)
+
+// Progress describes a Staging.
+type Progress struct {
+	Stage Stage
+	// Err is the cause of StageFailed. Activate still works.
+	Err                     error
+	CutBytes, CutTotalBytes int64
+	// RecordedBytes and ReplayedBytes are cumulative sizes of applied rows, and
+	// their difference is the backlog. Runs that still slow the children's reads
+	// count as not replayed. Once the cut is complete, rows in the parent's
+	// memory count as replayed, because the children inherit them.
+	RecordedBytes, ReplayedBytes int64
+	// DiskBytes is the size of the runs and of the files that only the cut retains.
+	DiskBytes int64
+	// MemoryBytes is the size of the parent's unflushed tables.
+	MemoryBytes int64
+}
+
+// Staging builds the children's stores on one replica while the parent serves.
+// It cuts the parent's files, records each later flush as a run, and replays
+// the runs. Once it is ready, each flush reaches the parent and the children
+// together, so the children lack only what the parent has in memory.
+//
+// All of its I/O runs on the parent's I/O queue, so no flush overlaps a step.
+type Staging struct {
+	options StagingOptions
+
+	// Only the I/O queue's tasks change these fields. Activate reads children
+	// in StageReady, when it is constant.
+	stopped       bool
+	manifest      manifest
+	source        *storage.Store   // the checkpoint that a copy cut reads
+	children      []*storage.Store // set once the cut is complete
+	nextCopyTime  time.Duration
+	backlog       []run
+	pendingRun    *run // linked, but not ingested by the parent yet
+	ingestedBytes int64
+	ingestedCount int64
+	released      []bool // per child: its directory belongs to the caller of Activate
+	// resumeCompactions is set while the parent's compactions are deferred.
+	resumeCompactions func()
+
+	warmingCount atomic.Int32 // children whose table index is loading
+
+	mu             sync.Mutex
+	progress       Progress
+	isRecording    bool
+	isWarm         bool  // Progress has reported StageReady
+	recordedOffset int64 // RecordedBytes minus the parent's AppliedBytes
+	activating     bool  // Activate has been called, and keeps or deletes the children
+	ended          bool  // Discard or Close has been called
+}
+
+// pollInterval is the delay between checks for the parent's flush and the
+// children's compactions.
+const pollInterval = 20 * time.Millisecond
+
+// StartStaging resumes the staging that is in options.Directory, or starts
+// over if there is none that is usable. It returns at once.
+func StartStaging(options StagingOptions) *Staging {
+	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("directory", options.Directory)
+	options.CopyBytesPerSecond = cmp.Or(options.CopyBytesPerSecond, defaultCopyBytesPerSecond)
+	s := &Staging{options: options}
+	if !options.Deferred {
+		s.postStep(s.begin)
+	}
+	return s
+}
+
+// Progress returns the current progress.
+func (s *Staging) Progress() Progress {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	progress := s.progress
+	appliedBytes, memoryBytes := s.options.Parent.AppliedBytes()
+	progress.MemoryBytes = memoryBytes
+	if s.isRecording && progress.Stage != StageFailed {
+		progress.RecordedBytes = appliedBytes + s.recordedOffset
+	}
+	// Replay does not wait for the table indexes: its next step would follow the
+	// parent's next flush, whose run brings new files to load.
+	if progress.Stage == StageReady && !s.isWarm {
+		if s.isWarm = s.warmingCount.Load() == 0; !s.isWarm {
+			progress.Stage = StageReplaying
+		}
+	}
+	switch progress.Stage {
+	case StageReplaying:
+		progress.ReplayedBytes = min(progress.ReplayedBytes+memoryBytes, progress.RecordedBytes)
+	case StageReady:
+		progress.ReplayedBytes = progress.RecordedBytes
+	}
+	return progress
+}
+
+func (s *Staging) updateProgress(update func(*Progress)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.progress.Stage != StageFailed {
+		update(&s.progress)
+	}
+}
+
+// postStep runs step on the I/O queue, unless the staging has stopped by then.
+// An error fails the staging.
+func (s *Staging) postStep(step func() error) {
+	s.options.Parent.PostIO(func() { s.runStep(step) })
+}
+
+func (s *Staging) postStepAfter(delay time.Duration, step func() error) {
+	s.options.Runtime.After(delay, func() { s.postStep(step) })
+}
+
+func (s *Staging) runStep(step func() error) {
+	s.mu.Lock()
+	skip := s.stopped || s.ended || s.progress.Stage == StageFailed
+	s.mu.Unlock()
+	if !skip {
+		if err := step(); err != nil {
+			s.Drop(err)
+		}
+	}
+}
+
+// Drop deletes everything that was staged, and sets StageFailed with reason.
+// It has no effect after Activate.
+func (s *Staging) Drop(reason error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.activating || s.ended || s.progress.Stage == StageFailed {
+		return
+	}
+	s.options.Logger.Warn("dropping a split's staging stores", "error", reason)
+	s.progress = Progress{Stage: StageFailed, Err: reason}
+	s.options.Parent.PostIO(s.stopAndRemove)
+}
+
+// Discard deletes everything that was staged, except for activated children,
+// and then calls done.
+func (s *Staging) Discard(done func()) { s.end(s.stopAndRemove, done) }
+
+// Close keeps the files for a later StartStaging, and calls done once they are
+// closed. It must precede the parent's Close.
+func (s *Staging) Close(done func()) { s.end(s.stop, done) }
+
+func (s *Staging) end(task, done func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.ended = true
+	s.options.Parent.PostIO(func() {
+		task()
+		done()
+	})
+}
+
+// stop ends recording and closes the stores that the staging owns.
+func (s *Staging) stop() {
+	if !s.stopped {
+		s.stopped = true
+		s.options.Parent.SetFlushObserver(nil, nil)
+	}
+	s.deferCompactions(false)
+	s.closeStores()
+}
+
+// deferCompactions leaves the disk to the split. The cutover discards what the
+// parent compacts after the cut.
+func (s *Staging) deferCompactions(isDeferred bool) {
+	if isDeferred && s.resumeCompactions == nil {
+		s.resumeCompactions = s.options.Parent.DeferCompactions()
+	} else if !isDeferred && s.resumeCompactions != nil {
+		s.resumeCompactions()
+		s.resumeCompactions = nil
+	}
+}
+
+func (s *Staging) closeStores() {
+	for _, store := range append(s.children, s.source) {
+		if store != nil {
+			store.CloseUnused()
+		}
+	}
+	s.children, s.source = nil, nil
+}
+
+func (s *Staging) stopAndRemove() {
+	s.stop()
+	if err := s.removeFiles(); err != nil {
+		s.options.Logger.Warn("deleting a split's staging files failed", "error", err)
+	}
+}
+
+// begin resumes or cuts, once the parent's files include the split's first entry.
+func (s *Staging) begin() error {
+	s.deferCompactions(true)
+	if s.options.Parent.DurableIndex() < s.options.BeginIndex {
+		s.postStepAfter(pollInterval, s.begin)
+		return nil
+	}
+	if err := s.resume(); err != nil {
+		if !errors.Is(err, errNoManifest) {
+			s.options.Logger.Warn("a split's staging files are unusable; cutting again", "error", err)
+		}
+		s.closeStores()
+		if err := s.cut(); err != nil {
+			return fmt.Errorf("cut: %w", err)
+		}
+	}
+
+	s.startRecording()
+	if s.source != nil {
+		s.nextCopyTime = s.options.Runtime.Elapsed()
+		return s.copyNextFile()
+	}
+	return s.startReplay()
+}

@@ -1,0 +1,88 @@
+package split
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// verifyPageBytes bounds the parent's rows that Verify holds in memory.
+const verifyPageBytes = 1 << 20
+
+// Verify checks that children[i] holds exactly the parent's rows in ranges[i].
+// It returns the number of rows compared, and blocks until it is done.
+func Verify(parent *storage.Snapshot, children []*storage.Snapshot, ranges []keys.Range) (rowCount int64, err error) {
+	for index, child := range children {
+		childRowCount, err := verifyChild(parent, child, ranges[index].Spans())
+		if err != nil {
+			return 0, fmt.Errorf("child with range %s: %w", ranges[index], err)
+		}
+		rowCount += childRowCount
+	}
+	return rowCount, nil
+}
+
+func verifyChild(parent, child *storage.Snapshot, spans []keys.Span) (rowCount int64, err error) {
+	if key, err := child.FindKeyOutside(spans); key != nil || err != nil {
+		return 0, cmp.Or(err, fmt.Errorf("key %q is outside the range", key))
+	}
+	for _, span := range spans {
+		for rest := span; rest.Start != nil; {
+			rows, nextKey, err := readPage(parent, rest)
+			if err != nil {
+				return 0, err
+			}
+			page := rest
+			if nextKey != nil {
+				page.End = nextKey
+			}
+			if err := comparePage(child, page, rows); err != nil {
+				return 0, err
+			}
+			rowCount, rest.Start = rowCount+int64(len(rows)), nextKey
+		}
+	}
+	return rowCount, nil
+}
+
+type verifiedRow struct{ key, value []byte }
+
+// readPage returns the first rows of span, and the key after them, if any.
+func readPage(snapshot *storage.Snapshot, span keys.Span) (rows []verifiedRow, nextKey []byte, err error) {
+	byteCount := 0
+	err = snapshot.Scan(span, func(key, value []byte) bool {
+		if byteCount >= verifyPageBytes {
+			nextKey = bytes.Clone(key)
+			return false
+		}
+		byteCount += len(key) + len(value)
+		rows = append(rows, verifiedRow{bytes.Clone(key), bytes.Clone(value)})
+		return true
+	})
+	return rows, nextKey, err
+}
+
+func comparePage(child *storage.Snapshot, span keys.Span, expected []verifiedRow) error {
+	var mismatch error
+	err := child.Scan(span, func(key, value []byte) bool {
+		switch {
+		case len(expected) == 0 || bytes.Compare(key, expected[0].key) < 0:
+			mismatch = fmt.Errorf("key %q is not in the parent", key)
+		case !bytes.Equal(key, expected[0].key):
+		case !bytes.Equal(value, expected[0].value):
+			mismatch = fmt.Errorf("key %q has a different value than in the parent", key)
+		default:
+			expected = expected[1:]
+			return true
+		}
+		return false
+	})
+	if err = errors.Join(err, mismatch); err == nil && len(expected) > 0 {
+		return fmt.Errorf("key %q of the parent is missing", expected[0].key)
+	}
+	return err
+}

@@ -1,0 +1,145 @@
+// Package catalog keeps a node's durable record of itself and of each replica.
+//
+// The records live in the node's Raft log, so one write can change a record
+// together with its group's log, and no vote or entry of a group can become
+// durable before the record that created the group. A directory that no record
+// claims is garbage.
+package catalog
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+const (
+	formatVersion = 1
+	// identityGroup is the log group whose metadata is the node's identity.
+	identityGroup ids.ShardID = 0
+)
+
+// Catalog is safe for concurrent use. The records that it returns are immutable.
+type Catalog struct {
+	log *raftlog.Log
+
+	mu       sync.RWMutex
+	identity *statepb.Identity
+	records  map[ids.ShardID]*statepb.Catalog
+}
+
+// Load reads the catalog from log.
+func Load(log *raftlog.Log) (*Catalog, error) {
+	c := &Catalog{log: log, identity: &statepb.Identity{}, records: make(map[ids.ShardID]*statepb.Catalog)}
+	for _, shard := range log.Shards() {
+		var record interface {
+			UnmarshalVT([]byte) error
+			GetFormatVersion() uint32
+		} = c.identity
+		if shard != identityGroup {
+			c.records[shard] = &statepb.Catalog{}
+			record = c.records[shard]
+		}
+		if err := record.UnmarshalVT(log.Group(shard).Metadata()); err != nil {
+			return nil, fmt.Errorf("decode catalog record of shard %d: %w", shard, err)
+		}
+		if record.GetFormatVersion() > formatVersion {
+			return nil, fmt.Errorf("catalog has format version %d; this release reads up to version %d",
+				record.GetFormatVersion(), formatVersion)
+		}
+	}
+	return c, nil
+}
+
+// Identity returns the node's identity, which is empty before initialization.
+func (c *Catalog) Identity() *statepb.Identity {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.identity
+}
+
+// Get returns shard's record, or nil if the node has never held the shard.
+func (c *Catalog) Get(shard ids.ShardID) *statepb.Catalog {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return c.records[shard]
+}
+
+// Shards lists, in order, the shards that have a record.
+func (c *Catalog) Shards() []ids.ShardID {
+	c.mu.RLock()
+	defer c.mu.RUnlock()
+	return slices.Sorted(maps.Keys(c.records))
+}
+
+// Update runs edit, which must not call the Catalog, and appends its changes to
+// the log as one atomic record. They are visible at once; done, if not nil,
+// runs when they are durable.
+func (c *Catalog) Update(done func(), edit func(*Batch)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	batch := Batch{catalog: c}
+	edit(&batch)
+	if len(batch.writes) > 0 || done != nil {
+		c.log.Append(done, batch.writes...)
+	}
+}
+
+// Batch collects the changes of one Update.
+type Batch struct {
+	catalog *Catalog
+	writes  []raftlog.Write
+}
+
+// Get is Catalog.Get, and sees the batch's own changes.
+func (b *Batch) Get(shard ids.ShardID) *statepb.Catalog { return b.catalog.records[shard] }
+
+// Edit changes shard's record, which starts empty if there is none.
+func (b *Batch) Edit(shard ids.ShardID, edit func(*statepb.Catalog)) {
+	record := b.Get(shard).CloneVT()
+	if record == nil {
+		record = &statepb.Catalog{}
+	}
+	edit(record)
+	record.FormatVersion = formatVersion
+	b.catalog.records[shard] = record
+	metadata, _ := record.MarshalVT() // cannot fail
+	b.Write(raftlog.Write{Shard: shard, Metadata: metadata})
+}
+
+// Create replaces the record of a shard, and starts the shard's log after the
+// committed entry start. A term and vote that the log already holds are kept,
+// and so are the entries that follow start, which may be acknowledged writes.
+func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
+	shard := record.Shard.ShardID()
+	group := b.catalog.log.Group(shard)
+	hardState := group.HardState()
+	if hardState.Term < start.Term {
+		hardState = raftlog.HardState{Term: start.Term}
+	}
+	hardState.Commit = start.Index
+	b.catalog.records[shard] = record
+	b.Edit(shard, func(*statepb.Catalog) {})
+	write := raftlog.Write{Shard: shard, HardState: &hardState}
+	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term {
+		write.Reset = &start
+	}
+	b.Write(write)
+}
+
+// EditIdentity changes the node's identity.
+func (b *Batch) EditIdentity(edit func(*statepb.Identity)) {
+	identity := b.catalog.identity.CloneVT()
+	edit(identity)
+	identity.FormatVersion = formatVersion
+	b.catalog.identity = identity
+	metadata, _ := identity.MarshalVT() // cannot fail
+	b.Write(raftlog.Write{Shard: identityGroup, Metadata: metadata})
+}
+
+// Write adds a change of a group's log to the batch.
+func (b *Batch) Write(write raftlog.Write) { b.writes = append(b.writes, write) }

@@ -1,0 +1,112 @@
+package memtable
+
+import (
+	"bytes"
+
+	"github.com/finchline/splitkv/internal/platform/prefetch"
+)
+
+// maxPrefetchedBytes is the length after which the processor prefetches a value by itself.
+const maxPrefetchedBytes = 512
+
+// Cursor iterates in key order over the union of several views.
+type Cursor struct {
+	views []View
+	end   []byte
+	heap  []*runCursor // a min-heap by key, then by viewIndex
+
+	lastKey    []byte
+	batch      []cursorRow // the rows of batchArray that Next has not returned
+	batchArray [batchRowCount]cursorRow
+}
+
+type runCursor struct {
+	key       []byte // the key at positions[0]
+	positions []position
+	viewIndex int
+}
+
+type cursorRow struct {
+	key     []byte
+	version version
+}
+
+// NewCursor returns a cursor over the keys in [start, end). Where views share
+// a key, the view with the lowest index supplies the value.
+func NewCursor(views []View, start, end []byte) *Cursor {
+	c := &Cursor{views: views, end: end}
+	for viewIndex, view := range views {
+		view.visitRuns(start, end, func(run []position) {
+			if len(run) == 0 {
+				return
+			}
+			if key := view.table.loadKey(run[0]); bytes.Compare(key, end) < 0 {
+				c.heap = append(c.heap, &runCursor{key, run, viewIndex})
+			}
+		})
+	}
+	for index := len(c.heap)/2 - 1; index >= 0; index-- {
+		c.siftDown(index)
+	}
+	return c
+}
+
+// Next returns the next row, or a nil key after the last row.
+func (c *Cursor) Next() (key, value []byte) {
+	if len(c.batch) == 0 {
+		if c.fillBatch(); len(c.batch) == 0 {
+			return nil, nil
+		}
+	}
+	row := c.batch[0]
+	c.batch = c.batch[1:]
+	return row.key, getPayload(row.version)
+}
+
+func (c *Cursor) fillBatch() {
+	batch := c.batchArray[:0]
+	for len(batch) < batchRowCount && len(c.heap) > 0 && bytes.Compare(c.heap[0].key, c.end) < 0 {
+		minimum := c.heap[0]
+		view := &c.views[minimum.viewIndex]
+		// A run may hold keys that are newer than its view.
+		if p := minimum.positions[0]; p <= view.lastKey && !bytes.Equal(minimum.key, c.lastKey) {
+			c.lastKey = minimum.key
+			batch = append(batch, cursorRow{minimum.key, view.findVersion(view.table.keys.load(p))})
+		}
+		if len(minimum.positions) > prefetchDistance {
+			view.table.prefetchKey(minimum.positions[prefetchDistance])
+		}
+		if minimum.positions = minimum.positions[1:]; len(minimum.positions) > 0 {
+			minimum.key = view.table.loadKey(minimum.positions[0])
+		} else {
+			c.heap[0], c.heap = c.heap[len(c.heap)-1], c.heap[:len(c.heap)-1]
+		}
+		c.siftDown(0)
+	}
+	// Values in key order are scattered in memory. Here their misses overlap.
+	for _, row := range batch {
+		prefetch.Value(&row.version[0])
+	}
+	for _, row := range batch {
+		value := getPayload(row.version)
+		prefetch.Bytes(value[:min(len(value), maxPrefetchedBytes)])
+	}
+	c.batch = batch
+}
+
+func (c *Cursor) siftDown(index int) {
+	for child := 2*index + 1; child < len(c.heap); index, child = child, 2*child+1 {
+		if child+1 < len(c.heap) && c.heap[child+1].precedes(c.heap[child]) {
+			child++
+		}
+		if c.heap[index].precedes(c.heap[child]) {
+			return
+		}
+		c.heap[index], c.heap[child] = c.heap[child], c.heap[index]
+	}
+}
+
+func (r *runCursor) precedes(other *runCursor) bool {
+	order := bytes.Compare(r.key, other.key)
+	return order < 0 || order == 0 && r.viewIndex < other.viewIndex
+}

@@ -1,0 +1,312 @@
+package raftlog
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const (
+	defaultSegmentBytes = 16 << 20
+	defaultCacheBytes   = 64 << 20
+	// lazySyncDelay bounds how long a record without a callback waits for a sync.
+	lazySyncDelay = 100 * time.Millisecond
+)
+
+var (
+	// ErrCorrupt is matched by every error that reports a damaged log.
+	ErrCorrupt = errors.New("raft log is corrupt")
+	// ErrClosed is returned by a read from disk after Close.
+	ErrClosed = errors.New("raft log is closed")
+)
+
+// Options configures a Log. FS, Directory and Runtime are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Runtime   env.Runtime
+	Logger    *slog.Logger
+	// SegmentBytes is the size at which a segment ends. 0 means 16 MiB.
+	SegmentBytes int64
+	// CacheBytes bounds the synced entries kept in memory. 0 means 64 MiB.
+	CacheBytes int64
+	// OnSynced is called after each sync, before any done callback.
+	OnSynced func(Position)
+	// OnFailure is called once, from any task, after a failed write or sync or
+	// an unreadable entry. No later sync is acknowledged.
+	OnFailure func(error)
+}
+
+func (o *Options) setDefaults() {
+	o.SegmentBytes = cmp.Or(o.SegmentBytes, defaultSegmentBytes)
+	o.CacheBytes = cmp.Or(o.CacheBytes, defaultCacheBytes)
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	if o.OnSynced == nil {
+		o.OnSynced = func(Position) {}
+	}
+	if o.OnFailure == nil {
+		o.OnFailure = func(error) {}
+	}
+}
+
+// Position counts calls to Append, across restarts.
+type Position uint64
+
+// HardState is the part of a Raft group's state that is stored beside its entries.
+type HardState struct {
+	Term   ids.Term
+	Vote   ids.ReplicaID
+	Commit ids.Index
+}
+
+// Write changes one group. Its fields apply in order.
+type Write struct {
+	// Shard names the group. Shard 0 holds node-level metadata.
+	Shard ids.ShardID
+	// Clear forgets the entries and the hard state. Metadata stays, as a tombstone.
+	Clear bool
+	// Metadata, unless nil, replaces the group's opaque catalog record.
+	Metadata []byte
+	// Reset drops all entries. The log continues after this ID.
+	Reset *ids.EntryID
+	// Entries replace any suffix from Entries[0].Index, which must be in
+	// [FirstIndex, LastIndex+1]. The log retains them, so they must not change.
+	Entries []*raftpb.Entry
+	// HardState, unless nil, replaces the hard state.
+	HardState *HardState
+	// TruncateThrough, at most LastIndex, drops the entries up to and including
+	// this index. Its term stays known.
+	TruncateThrough ids.Index
+}
+
+// record is one Append, or a checkpoint, that waits for its sync.
+type record struct {
+	position     Position
+	mutations    []mutation
+	byteCount    int64
+	done         func()
+	firstSegment segmentNumber // in a checkpoint, the oldest segment that stays
+}
+
+// Log is a node's Raft log. Its methods are safe for concurrent use.
+type Log struct {
+	options  Options
+	segments *segmentSet
+	writer   *writer
+	stats    syncStats
+
+	syncedPosition atomic.Uint64
+	pendingBytes   atomic.Int64
+	failure        atomic.Pointer[error]
+
+	mu             sync.Mutex
+	groups         []*Group // sorted by shard
+	position       Position
+	pending        []record
+	isFlushPosted  bool
+	cancelLazySync func() // nil unless the timer is set
+	mayFreeSegment bool   // a truncation or a new segment may allow a checkpoint
+	isClosed       bool
+}
+
+// Append adds writes to the log as one atomic record, without waiting for I/O.
+// Groups show the writes at once, and records become durable in call order.
+//
+// done runs after the sync, in order, on the log's task, and must be cheap. If
+// it is nil, the record joins the next sync, within about 100 ms.
+func (l *Log) Append(done func(), writes ...Write) {
+	r := record{done: done, mutations: make([]mutation, len(writes))}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.isClosed {
+		return
+	}
+	l.position++
+	r.position = l.position
+	for i := range writes {
+		m := l.getGroup(writes[i].Shard).applyWrite(&writes[i])
+		r.mutations[i] = m
+		r.byteCount += entryOverheadBytes + int64(len(m.metadata))
+		for _, entry := range m.entries {
+			r.byteCount += getEntryBytes(entry)
+		}
+		l.mayFreeSegment = l.mayFreeSegment || m.clear || m.reset != nil || m.truncate != nil
+	}
+	l.pending = append(l.pending, r)
+	l.pendingBytes.Add(r.byteCount)
+	if done != nil {
+		l.postFlush()
+	} else {
+		l.scheduleLazySync()
+	}
+}
+
+// postFlush requires l.mu.
+func (l *Log) postFlush() {
+	if !l.isFlushPosted {
+		l.isFlushPosted = true
+		l.writer.queue.Post(l.writer.flushTask)
+	}
+}
+
+// scheduleLazySync requires l.mu.
+func (l *Log) scheduleLazySync() {
+	if l.cancelLazySync != nil || l.isClosed {
+		return
+	}
+	l.cancelLazySync = l.options.Runtime.After(lazySyncDelay, func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		l.cancelLazySync = nil
+		l.postFlush()
+	})
+}
+
+// takeRecords moves the next batch's records into records. The writer, which
+// is in activeSegment, calls it.
+func (l *Log) takeRecords(records []record, activeSegment, firstSegment segmentNumber) []record {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isFlushPosted = false
+	if l.mayFreeSegment {
+		l.mayFreeSegment = false
+		l.appendCheckpoint(activeSegment, firstSegment)
+	}
+	var byteCount int64
+	for _, r := range l.pending {
+		if byteCount += r.byteCount; byteCount > min(maxBatchBytes, l.options.SegmentBytes) && len(records) > 0 {
+			l.postFlush()
+			break
+		}
+		records = append(records, r)
+	}
+	l.pending = slices.Delete(l.pending, 0, len(records))
+	return records
+}
+
+// appendCheckpoint requires l.mu. If the oldest segments hold no live entry, it
+// appends the record that frees them. That record follows every write that the
+// groups show, so it is durable no earlier than the truncations it relies on.
+func (l *Log) appendCheckpoint(activeSegment, firstSegment segmentNumber) {
+	checkpoint := record{position: l.position, firstSegment: activeSegment}
+	for _, group := range l.groups {
+		checkpoint.firstSegment = group.getFirstSegment(checkpoint.firstSegment)
+	}
+	if checkpoint.firstSegment <= firstSegment {
+		return
+	}
+	for _, group := range l.groups {
+		checkpoint.mutations = group.appendCheckpoint(checkpoint.mutations)
+	}
+	l.pending = append(l.pending, checkpoint)
+}
+
+// scheduleCheckpoint makes the log look for segments to free, even if it is idle.
+func (l *Log) scheduleCheckpoint() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.mayFreeSegment = true
+	l.scheduleLazySync()
+}
+
+// Group returns the shard's group, which is empty if nothing was written to it.
+// The pointer stays valid.
+func (l *Log) Group(shard ids.ShardID) *Group {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.getGroup(shard)
+}
+
+func (l *Log) getGroup(shard ids.ShardID) *Group {
+	i, found := slices.BinarySearchFunc(l.groups, shard, func(group *Group, shard ids.ShardID) int {
+		return cmp.Compare(group.shard, shard)
+	})
+	if !found {
+		l.groups = slices.Insert(l.groups, i, &Group{log: l, shard: shard})
+	}
+	return l.groups[i]
+}
+
+func (l *Log) listGroups() []*Group {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.groups)
+}
+
+// Shards returns, in order, the shards that have metadata.
+func (l *Log) Shards() []ids.ShardID {
+	var shards []ids.ShardID
+	for _, group := range l.listGroups() {
+		if group.Metadata() != nil {
+			shards = append(shards, group.shard)
+		}
+	}
+	return shards
+}
+
+// Blocker is a group that must truncate through an index to free old segments.
+type Blocker struct {
+	Shard   ids.ShardID
+	Through ids.Index
+}
+
+// ListBlockers returns, ordered by shard, the groups whose entries pin segments
+// older than the newest keepBytes of the log.
+func (l *Log) ListBlockers(keepBytes int64) []Blocker {
+	firstKept := l.segments.findFirstKept(keepBytes)
+	var blockers []Blocker
+	for _, group := range l.listGroups() {
+		if index, ok := group.findLastIndexBefore(firstKept); ok {
+			blockers = append(blockers, Blocker{group.shard, index})
+		}
+	}
+	return blockers
+}
+
+// SyncedPosition returns the position of the last durable record.
+func (l *Log) SyncedPosition() Position { return Position(l.syncedPosition.Load()) }
+
+// PendingBytes returns the size of the records that are appended but not synced.
+func (l *Log) PendingBytes() int64 { return l.pendingBytes.Load() }
+
+// DiskBytes returns the size of all segment files, including those kept for reuse.
+func (l *Log) DiskBytes() int64 { return l.segments.getDiskBytes() }
+
+// Close syncs the pending records, closes the files and calls done with the
+// log's first failure, if any. It must be called once. Later Appends are ignored.
+func (l *Log) Close(done func(error)) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.isClosed = true
+	if l.cancelLazySync != nil {
+		l.cancelLazySync()
+	}
+	l.writer.queue.Post(func() {
+		err := l.writer.close()
+		l.segments.close(func(segmentsErr error) { done(errors.Join(l.getFailure(), err, segmentsErr)) })
+	})
+}
+
+func (l *Log) fail(err error) {
+	if l.failure.CompareAndSwap(nil, &err) {
+		l.options.Logger.Error("raft log failed", "directory", l.options.Directory, "error", err)
+		l.options.OnFailure(err)
+	}
+}
+
+func (l *Log) getFailure() error {
+	if failure := l.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}

@@ -1,0 +1,202 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+)
+
+// Open opens the log in options.Directory, or creates it. It drops a torn tail.
+// For any other damage it returns an error that matches ErrCorrupt. Everything
+// that the returned log shows is durable.
+func Open(options Options) (*Log, error) {
+	options.setDefaults()
+	l := &Log{options: options}
+	l.segments = &segmentSet{log: l, fs: options.FS, queue: env.NewQueue(options.Runtime)}
+	l.segments.retry = noSpaceRetry{log: l, queue: l.segments.queue}
+	l.writer = &writer{log: l, queue: env.NewQueue(options.Runtime), cache: entryCache{limitBytes: options.CacheBytes}}
+	l.writer.retry = noSpaceRetry{log: l, queue: l.writer.queue}
+	l.writer.flushTask = l.writer.flush
+
+	r := recovery{log: l}
+	if err := r.recoverLog(); err != nil {
+		return nil, fmt.Errorf("open raft log in %s: %w", options.Directory, errors.Join(err, l.segments.closeFiles()))
+	}
+	return l, nil
+}
+
+// recovery replays the segments into a new Log.
+type recovery struct {
+	log     *Log
+	content []byte // of the segment being read
+
+	end        batchAddress // where the next batch is expected
+	last       batchHeader  // of the last valid batch
+	isTailTorn bool         // a valid header with an invalid payload is at end
+}
+
+func (r *recovery) recoverLog() error {
+	l, s := r.log, r.log.segments
+	logID, err := s.readOrCreateFormat()
+	if err != nil {
+		return err
+	}
+	// A process that was killed may have left file names that are not durable.
+	if err := diskio.SyncDirectory(s.fs, l.options.Directory); err != nil {
+		return err
+	}
+	if err := r.openSegments(); err != nil {
+		return err
+	}
+	oldest := s.live[0].number
+	r.end, r.last.FirstSegment = batchAddress{LogID: logID, Segment: oldest}, 1
+	for _, segment := range s.live {
+		if err := r.replaySegment(segment); err != nil {
+			return fmt.Errorf("segment %s: %w", segment.number, err)
+		}
+	}
+	liveCount := int(r.end.Segment-oldest) + 1
+	if r.last.FirstSegment < oldest {
+		return fmt.Errorf("%w: segment %s is missing", ErrCorrupt, oldest-1)
+	}
+	if liveCount > len(s.live) {
+		return fmt.Errorf("%w: segment %s is missing", ErrCorrupt, r.end.Segment)
+	}
+	s.live, s.spares = slices.Clone(s.live[:liveCount]), s.live[liveCount:]
+	if err := r.repairTail(); err != nil {
+		return err
+	}
+
+	w := l.writer
+	if w.file, err = s.openForWriting(r.end.Segment); err != nil {
+		return err
+	}
+	bypassPageCache(w.file)
+	w.segment, w.header = s.live[liveCount-1], r.last
+	w.header.Address = r.end
+	l.position, l.mayFreeSegment = r.last.Position, true
+	l.syncedPosition.Store(uint64(l.position))
+	s.recordBatch(r.end.Offset, r.last.FirstSegment)
+	s.queue.Post(s.maintainFiles)
+	return nil
+}
+
+// openSegments takes the newest segments without a gap as live. Any others must
+// be obsolete ones whose deletion did not survive a crash.
+func (r *recovery) openSegments() error {
+	s := r.log.segments
+	numbers, err := s.listSegments()
+	if err != nil {
+		return err
+	}
+	if len(numbers) == 0 {
+		return fmt.Errorf("%w: all segments are missing", ErrCorrupt)
+	}
+	for i, number := range numbers {
+		segment, err := s.openSegment(number)
+		if err != nil {
+			return err
+		}
+		if i > 0 && number != numbers[i-1]+1 {
+			s.obsolete, s.live = append(s.obsolete, s.live...), nil
+		}
+		s.live = append(s.live, segment)
+	}
+	return nil
+}
+
+// replaySegment applies the segment's batches and, unless the last one seals
+// it, checks that no batch lies beyond the end of the log.
+func (r *recovery) replaySegment(segment *segment) error {
+	r.content = slices.Grow(r.content[:0], int(segment.fileBytes))[:segment.fileBytes]
+	if err := segment.readAt(r.content, 0); err != nil {
+		return err
+	}
+	for r.end.Segment == segment.number {
+		header, ok := decodeBatchHeader(r.content, r.end)
+		if !ok {
+			break
+		}
+		start := r.end.Offset + batchHeaderBytes
+		if payload := r.content[start:]; header.PayloadBytes > uint64(len(payload)) ||
+			computeChecksum(payload[:header.PayloadBytes]) != header.PayloadChecksum {
+			r.isTailTorn = true
+			break
+		}
+		end := start + int64(header.PayloadBytes)
+		if err := r.replayBatch(segment, header, decoder{data: r.content[:end], offset: int(start)}); err != nil {
+			return err
+		}
+		r.last, r.end.Offset, segment.usedBytes = header, roundUpToBlock(end), roundUpToBlock(end)
+		if header.IsSealed {
+			r.end.Segment, r.end.Offset = segment.number+1, 0
+			return nil
+		}
+	}
+	address := batchAddress{LogID: r.end.LogID, Segment: segment.number}
+	if r.end.Segment == segment.number {
+		address.Offset = r.end.Offset + blockBytes
+	}
+	for ; address.Offset < segment.fileBytes; address.Offset += blockBytes {
+		if _, ok := decodeBatchHeader(r.content, address); ok {
+			return fmt.Errorf("%w: the batch at offset %d follows an invalid batch at offset %d of segment %s",
+				ErrCorrupt, address.Offset, r.end.Offset, r.end.Segment)
+		}
+	}
+	return nil
+}
+
+func (r *recovery) replayBatch(segment *segment, header batchHeader, payload decoder) error {
+	if header.Position < r.last.Position || header.FirstSegment > segment.number {
+		return fmt.Errorf("%w: the batch at offset %d is out of order", ErrCorrupt, header.Address.Offset)
+	}
+	for payload.offset < len(payload.data) {
+		m, extents, err := payload.readMutation()
+		if err != nil {
+			return err
+		}
+		m.metadata = bytes.Clone(m.metadata)
+		group := r.log.getGroup(m.shard)
+		group.applyMutation(&m)
+		if len(m.entries) > 0 {
+			run := newEntryRun(group, &m)
+			run.setLocation(segment, 0, extents)
+			run.evictFromCache() // the entries alias r.content
+		}
+	}
+	return nil
+}
+
+// repairTail makes what was replayed durable, and what was dropped stay dropped.
+func (r *recovery) repairTail() error {
+	// The last batch may be in the page cache only, and after a failed sync the
+	// kernel counts those pages as clean. Only a new write reaches the disk.
+	if last := r.last.Address; last.Segment != 0 {
+		live := r.log.segments.live
+		batch := r.content[:batchHeaderBytes+r.last.PayloadBytes]
+		if err := live[last.Segment-live[0].number].readAt(batch, last.Offset); err != nil {
+			return err
+		}
+		if err := r.overwriteDurably(last, batch); err != nil {
+			return err
+		}
+	}
+	if !r.isTailTorn {
+		return nil
+	}
+	r.log.options.Logger.Info("dropping torn tail of raft log", "segment", r.end.Segment.String(), "offset", r.end.Offset)
+	return r.overwriteDurably(r.end, make([]byte, batchHeaderBytes))
+}
+
+func (r *recovery) overwriteDurably(address batchAddress, data []byte) error {
+	file, err := r.log.segments.openForWriting(address.Segment)
+	if err != nil {
+		return err
+	}
+	_, err = file.WriteAt(data, address.Offset)
+	return errors.Join(err, file.SyncData(), file.Close())
+}

@@ -1,0 +1,291 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+)
+
+const (
+	// maxSpareCount covers the segments that a retiring parent frees. Deleting
+	// them in the busy second after a cutover would delay the log's syncs.
+	maxSpareCount = 40
+	// spareTimeout is how long spares are kept while the log needs no new segment.
+	spareTimeout = 30 * time.Second
+
+	segmentNameFormat = "%016x.log"
+)
+
+var errSegmentFreed = errors.New("segment was freed")
+
+// segmentNumber orders segments, from 1. It is never reused for other batches.
+type segmentNumber uint64
+
+// String returns the segment's file name.
+func (n segmentNumber) String() string { return fmt.Sprintf(segmentNameFormat, uint64(n)) }
+
+type segment struct {
+	number segmentNumber
+	// Guarded by segmentSet.mu. A recycled file is larger than its used part.
+	usedBytes, fileBytes int64
+
+	mu          sync.RWMutex // keeps the file from being closed or reused during a read
+	file        vfs.File
+	closeReason error
+}
+
+func (s *segment) readAt(buffer []byte, offset int64) error {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closeReason != nil {
+		return s.closeReason
+	}
+	if count, err := s.file.ReadAt(buffer, offset); count < len(buffer) {
+		return fmt.Errorf("read %d bytes at offset %d of raft log segment %s: %w", len(buffer), offset, s.number, err)
+	}
+	return nil
+}
+
+// close makes later reads return reason. Only the first call has an effect.
+func (s *segment) close(reason error) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closeReason != nil {
+		return nil
+	}
+	s.closeReason = reason
+	return s.file.Close()
+}
+
+// segmentSet owns the segment files. It creates, recycles and deletes them on
+// its own queue, so that no record waits for a directory sync.
+type segmentSet struct {
+	log   *Log
+	fs    vfs.FS
+	queue *env.Queue
+
+	// Only tasks of queue use these.
+	retry           noSpaceRetry
+	cancelSpareTrim func() // nil unless the timer is set
+	isClosed        bool
+
+	mu sync.Mutex
+	// The three lists are in order, and live and spares have no gap.
+	obsolete []*segment
+	live     []*segment // the last is being written
+	spares   []*segment // durable in the directory; hold no valid batch
+	// isSpareRequested is set once the active segment is half full.
+	isSpareRequested bool
+}
+
+func (s *segmentSet) getPath(number segmentNumber) string {
+	return s.fs.PathJoin(s.log.options.Directory, number.String())
+}
+
+func (s *segmentSet) openForWriting(number segmentNumber) (vfs.File, error) {
+	return s.fs.OpenReadWrite(s.getPath(number), diskio.LogCategory)
+}
+
+func (s *segmentSet) openSegment(number segmentNumber) (*segment, error) {
+	info, err := s.fs.Stat(s.getPath(number))
+	if err != nil {
+		return nil, err
+	}
+	file, err := s.fs.Open(s.getPath(number))
+	return &segment{number: number, fileBytes: info.Size(), file: file}, err
+}
+
+func (s *segmentSet) createFile(number segmentNumber) error {
+	file, err := s.fs.Create(s.getPath(number), diskio.LogCategory)
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+// shouldSeal reports whether a batch that ends at endOffset is the last of the
+// active segment. While no spare is ready, the segment grows instead.
+func (s *segmentSet) shouldSeal(endOffset int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return endOffset >= s.log.options.SegmentBytes && len(s.spares) > 0
+}
+
+// activateNext makes the first spare the active segment.
+func (s *segmentSet) activateNext() *segment {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.spares[0]
+	s.live, s.spares, s.isSpareRequested = append(s.live, next), s.spares[1:], false
+	return next
+}
+
+// recordBatch notes a durable batch that ends at endOffset of the active
+// segment and needs no segment below firstSegment.
+func (s *segmentSet) recordBatch(endOffset int64, firstSegment segmentNumber) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	active := s.live[len(s.live)-1]
+	active.usedBytes, active.fileBytes = endOffset, max(active.fileBytes, endOffset)
+	freedCount := firstSegment - s.live[0].number
+	s.obsolete, s.live = append(s.obsolete, s.live[:freedCount]...), s.live[freedCount:]
+	needsSpare := !s.isSpareRequested && endOffset >= s.log.options.SegmentBytes/2
+	s.isSpareRequested = s.isSpareRequested || needsSpare
+	if freedCount > 0 || needsSpare {
+		s.queue.Post(s.maintainFiles)
+	}
+}
+
+// maintainFiles disposes of the obsolete segments and provides a requested spare.
+func (s *segmentSet) maintainFiles() {
+	for !s.isClosed && !s.retry.isWaiting() && s.log.getFailure() == nil {
+		s.mu.Lock()
+		obsolete, spareCount, isSpareRequested := s.obsolete, len(s.spares), s.isSpareRequested
+		next := s.live[0].number + segmentNumber(len(s.live)+spareCount)
+		s.mu.Unlock()
+
+		var err error
+		switch {
+		case len(obsolete) > 0:
+			err = s.freeSegment(obsolete[0], next, spareCount < maxSpareCount)
+		case isSpareRequested && spareCount == 0:
+			if err = s.createFile(next); err == nil {
+				s.addSpare(next)
+			}
+		default:
+			s.retry.reset()
+			s.scheduleSpareTrim(spareCount)
+			return
+		}
+		if err != nil {
+			s.retry.handleError(fmt.Errorf("prepare raft log segment %s: %w", next, err), s.maintainFiles)
+		}
+	}
+}
+
+// freeSegment renames the first obsolete segment to next, or deletes it.
+func (s *segmentSet) freeSegment(old *segment, next segmentNumber, shouldRecycle bool) error {
+	s.log.options.Runtime.HitFailpoint("raftlog.before-free-segment")
+	err := old.close(errSegmentFreed)
+	switch {
+	case err != nil:
+	case shouldRecycle:
+		err = s.fs.Rename(s.getPath(old.number), s.getPath(next))
+	default:
+		err = s.fs.Remove(s.getPath(old.number))
+	}
+	if err != nil {
+		return err
+	}
+	s.mu.Lock()
+	s.obsolete = s.obsolete[1:]
+	s.mu.Unlock()
+	if shouldRecycle {
+		s.addSpare(next)
+	}
+	return nil
+}
+
+// addSpare makes a new file name durable and offers the file to the writer.
+func (s *segmentSet) addSpare(number segmentNumber) {
+	s.log.options.Runtime.HitFailpoint("raftlog.before-sync-directory")
+	if !s.syncNames() {
+		return
+	}
+	spare, err := s.openSegment(number)
+	if err != nil {
+		s.log.fail(err)
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.spares = append(s.spares, spare)
+}
+
+// syncNames syncs the log's directory. If it cannot, it fails the log.
+func (s *segmentSet) syncNames() (ok bool) {
+	err := diskio.SyncDirectory(s.fs, s.log.options.Directory)
+	if err != nil {
+		s.log.fail(err)
+	}
+	return err == nil
+}
+
+func (s *segmentSet) scheduleSpareTrim(spareCount int) {
+	if s.cancelSpareTrim != nil {
+		s.cancelSpareTrim()
+		s.cancelSpareTrim = nil
+	}
+	if spareCount > 1 {
+		s.cancelSpareTrim = s.log.options.Runtime.After(spareTimeout, func() { s.queue.Post(s.trimSpares) })
+	}
+}
+
+// trimSpares deletes all spares but the first, to which a batch in flight may
+// refer. It goes from the newest and syncs each deletion, to leave no gap.
+func (s *segmentSet) trimSpares() {
+	for !s.isClosed && s.log.getFailure() == nil {
+		s.mu.Lock()
+		last := len(s.spares) - 1
+		if last < 1 {
+			s.mu.Unlock()
+			return
+		}
+		spare := s.spares[last]
+		s.spares = s.spares[:last]
+		s.mu.Unlock()
+		if err := errors.Join(spare.close(errSegmentFreed), s.fs.Remove(s.getPath(spare.number))); err != nil {
+			s.log.fail(err)
+		}
+		s.syncNames()
+	}
+}
+
+// findFirstKept returns the oldest segment that overlaps the newest keepBytes.
+func (s *segmentSet) findFirstKept(keepBytes int64) segmentNumber {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range slices.Backward(s.live) {
+		if keepBytes -= segment.usedBytes; keepBytes <= 0 {
+			return segment.number
+		}
+	}
+	return s.live[0].number
+}
+
+func (s *segmentSet) getDiskBytes() (byteCount int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segments := range [...][]*segment{s.obsolete, s.live, s.spares} {
+		for _, segment := range segments {
+			byteCount += segment.fileBytes
+		}
+	}
+	return byteCount
+}
+
+func (s *segmentSet) close(done func(error)) {
+	s.queue.Post(func() {
+		s.isClosed = true
+		s.retry.cancel()
+		s.scheduleSpareTrim(0)
+		done(s.closeFiles())
+	})
+}
+
+func (s *segmentSet) closeFiles() (err error) {
+	s.mu.Lock()
+	segments := slices.Concat(s.obsolete, s.live, s.spares)
+	s.mu.Unlock()
+	for _, segment := range segments {
+		err = errors.Join(err, segment.close(ErrClosed))
+	}
+	return err
+}

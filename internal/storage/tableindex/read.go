@@ -1,0 +1,132 @@
+package tableindex
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/finchline/splitkv/internal/platform/prefetch"
+)
+
+// Get calls visit if a table has key, with a nil value for a deletion. The value
+// is valid only during the call. If ok is false, the caller must ask Pebble.
+func (x *Index) Get(key []byte, visit func(value []byte)) (ok bool) {
+	p, tables := newProbe(xxhash.Sum64(key)), x.intervals[x.findInterval(key)].tables
+	for _, t := range tables {
+		if loaded := t.loaded.Load(); loaded != nil {
+			prefetch.Value(p.selectLine(loaded.filter))
+		}
+	}
+	for _, t := range tables {
+		loaded := t.loadForRead(x.directory)
+		if loaded == nil {
+			return false
+		}
+		if p.findMissingBits(p.selectLine(loaded.filter)) == 0 {
+			if found, err := loaded.get(key, visit); found || err != nil {
+				return err == nil
+			}
+		}
+	}
+	return true
+}
+
+func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err error) {
+	cursor := cursorPool.Get().(*tableCursor)
+	defer cursor.release()
+	if err := cursor.seek(t, key); err != nil || !bytes.Equal(cursor.key, key) {
+		return false, err
+	}
+	value, err := cursor.getValue()
+	if err == nil {
+		visit(value)
+	}
+	return true, err
+}
+
+// Scan calls visit for each row in [start, end) in order, until visit returns
+// false. The slices are valid only during the call. If ok is false, the caller
+// must ask Pebble for the rows from resumeKey on.
+func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool)) (resumeKey []byte, ok bool) {
+	m := merger{index: x, cursors: make([]*tableCursor, 0, 32)}
+	for index, from := x.findInterval(start), start; bytes.Compare(from, end) < 0; index++ {
+		to := end
+		if index+1 < len(x.intervals) && bytes.Compare(x.intervals[index+1].start, end) < 0 {
+			to = x.intervals[index+1].start
+		}
+		more, ok := m.scanInterval(x.intervals[index].tables, from, to, visit)
+		switch {
+		case !ok && m.lastKey == nil:
+			return start, false
+		case !ok:
+			return append(m.lastKey, 0), false
+		case !more:
+			return nil, true
+		}
+		from = to
+	}
+	return nil, true
+}
+
+// merger merges the tables of one interval at a time.
+type merger struct {
+	index   *Index
+	cursors []*tableCursor // in order of key, then of rank
+	lastKey []byte         // the last key that was visited or found deleted
+}
+
+func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key, value []byte) bool) (more, ok bool) {
+	defer func() {
+		for _, cursor := range m.cursors {
+			cursor.release()
+		}
+		m.cursors = m.cursors[:0]
+	}()
+	for rank, t := range tables {
+		loaded := t.loadForRead(m.index.directory)
+		if loaded == nil {
+			return false, false
+		}
+		cursor := cursorPool.Get().(*tableCursor)
+		cursor.rank, m.cursors = rank, slices.Insert(m.cursors, 0, cursor)
+		if cursor.seek(loaded, start) != nil {
+			return false, false
+		}
+		m.reorderFirst(end)
+	}
+	for len(m.cursors) > 0 {
+		cursor := m.cursors[0]
+		if !bytes.Equal(cursor.key, m.lastKey) {
+			value, err := cursor.getValue()
+			if err != nil {
+				return false, false
+			}
+			if value != nil && !visit(cursor.key, value) {
+				return false, true
+			}
+			m.lastKey = append(m.lastKey[:0], cursor.key...)
+		}
+		if cursor.advance() != nil {
+			return false, false
+		}
+		m.reorderFirst(end)
+	}
+	return true, true
+}
+
+// reorderFirst restores the order after the first cursor has moved, and drops it at end.
+func (m *merger) reorderFirst(end []byte) {
+	first, rest := m.cursors[0], m.cursors[1:]
+	if first.key == nil || bytes.Compare(first.key, end) >= 0 {
+		m.cursors = slices.Delete(m.cursors, 0, 1)
+		first.release()
+	} else if len(rest) > 0 && compareCursors(first, rest[0]) > 0 {
+		index, _ := slices.BinarySearchFunc(rest, first, compareCursors)
+		copy(m.cursors, rest[:index])
+		m.cursors[index] = first
+	}
+}
+
+func compareCursors(a, b *tableCursor) int { return cmp.Or(bytes.Compare(a.key, b.key), a.rank-b.rank) }

@@ -1,0 +1,101 @@
+// Package backup moves data into and out of a running cluster.
+//
+// A backup is a directory of pieces, each one snapshot of one shard, and a
+// manifest. Shards split and leaders move while it runs, so a backup does not
+// follow a list of shards. It follows keys: it asks for the shard that owns a
+// key, and continues where that shard says it ends. The pieces therefore tile
+// the key space, and no partition spans two of them.
+//
+// Import and export exchange JSON Lines with other programs. Both stream in
+// bounded memory and can resume.
+package backup
+
+import (
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+// Store is the part of client.Client that this package uses.
+type Store interface {
+	Load(ctx context.Context, records []client.Record) error
+	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
+}
+
+// Progress counts an operation's finished work. It may be read meanwhile.
+type Progress struct {
+	RecordCount atomic.Int64
+	// ByteCount counts bytes of the files read or written.
+	ByteCount atomic.Int64
+	// TotalBytes is the expected ByteCount, or zero if that is unknown.
+	TotalBytes atomic.Int64
+}
+
+func (p *Progress) add(recordCount, byteCount int) {
+	p.RecordCount.Add(int64(recordCount))
+	p.ByteCount.Add(int64(byteCount))
+}
+
+// repeatWhileOverloaded makes bulk work yield to a busy cluster rather than fail.
+func repeatWhileOverloaded(ctx context.Context, request func() error) error {
+	return adminclient.Poll(ctx, func() (bool, error) {
+		err := request()
+		if rejected, ok := errors.AsType[*client.RejectedError](err); ok && rejected.Reason == client.ReasonOverloaded {
+			return false, nil
+		}
+		return true, err
+	})
+}
+
+func loadRecords(ctx context.Context, store Store, records []client.Record) error {
+	return repeatWhileOverloaded(ctx, func() error { return store.Load(ctx, records) })
+}
+
+func scanPage(ctx context.Context, store Store, start, end string, limit int) (page client.Page, err error) {
+	err = repeatWhileOverloaded(ctx, func() error {
+		page, err = store.ScanPage(ctx, start, end, limit)
+		return err
+	})
+	return page, err
+}
+
+func sendValue[T any](ctx context.Context, queue chan<- T, value T) error {
+	select {
+	case queue <- value:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// fileMode keeps a copy of the data as private as the data.
+const fileMode = 0o600
+
+// replaceFile makes path hold what write writes, atomically and durably.
+func replaceFile(path string, write func(io.Writer) error) error {
+	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	defer file.Close()
+	if err := write(file); err != nil {
+		return err
+	}
+	if err := file.Sync(); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return diskio.SyncDirectory(vfs.Default, filepath.Dir(path))
+}

@@ -1,0 +1,155 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// fakeCluster is a sharded Store and Source in memory.
+type fakeCluster struct {
+	mutex        sync.Mutex
+	records      map[string]client.Record
+	lastVersions map[string]uint64 // by the shard's start
+	// beforeLoad and beforeRead run under mutex, and may fail the call.
+	beforeLoad func() error
+	beforeRead func() error
+	// listedStarts is what ListRoutes reports, however the shards split later.
+	listedStarts []string
+	id           string
+}
+
+func newFakeCluster(splitKeys ...string) *fakeCluster {
+	succeed := func() error { return nil }
+	c := &fakeCluster{
+		records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed,
+		beforeRead: succeed,
+	}
+	for _, key := range splitKeys {
+		c.split(key)
+	}
+	c.listedStarts = slices.Sorted(maps.Keys(c.lastVersions))
+	return c
+}
+
+func (c *fakeCluster) split(key string) {
+	start, _ := c.findShard(key)
+	c.lastVersions[key] = c.lastVersions[start]
+}
+
+func (c *fakeCluster) findShard(key string) (start, end string) {
+	for boundary := range c.lastVersions {
+		if boundary <= key {
+			start = max(start, boundary)
+		} else if end == "" || boundary < end {
+			end = boundary
+		}
+	}
+	return start, end
+}
+
+func (c *fakeCluster) listRecords(start, end string) []client.Record {
+	var records []client.Record
+	for _, key := range slices.Sorted(maps.Keys(c.records)) {
+		if key >= start && (end == "" || key < end) {
+			records = append(records, c.records[key])
+		}
+	}
+	return records
+}
+
+func (c *fakeCluster) Load(_ context.Context, records []client.Record) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if err := c.beforeLoad(); err != nil {
+		return err
+	}
+	for _, record := range records {
+		start, _ := c.findShard(record.Key)
+		record.Version = max(c.lastVersions[start], record.Version) + 1
+		c.lastVersions[start], c.records[record.Key] = record.Version, record
+		if record.ExpiresAt.Unix() == 0 {
+			delete(c.records, record.Key)
+		}
+	}
+	return nil
+}
+
+func (c *fakeCluster) ScanPage(_ context.Context, start, end string, limit int) (client.Page, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	var page client.Page
+	if _, shardEnd := c.findShard(start); shardEnd != "" && (end == "" || shardEnd < end) {
+		end, page.NextStart = shardEnd, shardEnd
+	}
+	if page.Records = c.listRecords(start, end); len(page.Records) > limit {
+		page.Records, page.NextStart = page.Records[:limit], page.Records[limit].Key
+	}
+	return page, nil
+}
+
+func (c *fakeCluster) GetClusterID(context.Context) (string, error) { return c.id, nil }
+
+func (c *fakeCluster) ListRoutes(_ context.Context, span keys.Range) ([]*pb.Route, error) {
+	var routes []*pb.Route
+	for _, start := range c.listedStarts {
+		if len(routes) == 0 || span.Contains([]byte(start)) {
+			shard := &pb.Shard{Start: []byte(start), Replicas: []*pb.Replica{{NodeId: 1}, {NodeId: 2}}}
+			routes = append(routes, &pb.Route{Shard: shard, LeaderNodeId: 1, Addresses: []string{"former leader", "leader"}})
+		}
+	}
+	return routes, nil
+}
+
+func (c *fakeCluster) ReadShard(_ context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error {
+	if address != "leader" {
+		return status.Error(codes.Unavailable, "not the leader")
+	}
+	c.mutex.Lock()
+	streamErr := c.beforeRead()
+	shardStart, end := c.findShard(string(start))
+	message := &pb.ReadShardResponse{
+		Shard: &pb.Shard{Id: 2, Start: []byte(shardStart), End: []byte(end)}, LastVersion: c.lastVersions[shardStart],
+	}
+	records := c.listRecords(string(start), end)
+	c.mutex.Unlock()
+
+	for _, record := range records {
+		converted := &pb.Record{Key: []byte(record.Key), Value: record.Value, Version: record.Version}
+		if !record.ExpiresAt.IsZero() {
+			converted.ExpiresAtMicros = record.ExpiresAt.UnixMicro()
+		}
+		if message.Records = append(message.Records, converted); len(message.Records) == 3 {
+			if err := visit(message); err != nil {
+				return err
+			}
+			if streamErr != nil {
+				return streamErr
+			}
+			message = &pb.ReadShardResponse{}
+		}
+	}
+	return visit(message)
+}
+
+// listContents returns the records without their versions, which a load changes.
+func (c *fakeCluster) listContents() []client.Record {
+	records := c.listRecords("", "")
+	for index := range records {
+		records[index].Version = 0
+	}
+	return records
+}
+
+func newRandomKey(random *rand.Rand) string {
+	return string([]byte{byte(random.IntN(256)), byte(random.IntN(256))})
+}

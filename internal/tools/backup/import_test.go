@@ -1,0 +1,112 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// newLargeInput spans several chunks, and writes each of its keys many times.
+func newLargeInput() (input string, expectedValues map[string]string) {
+	var lines strings.Builder
+	expectedValues = map[string]string{}
+	for index := 0; lines.Len() < 5*chunkBytes; index++ {
+		key, value := fmt.Sprint("key", index%101), fmt.Sprintf("%010000d", index)
+		fmt.Fprintf(&lines, "{\"key\": %q, \"value\": %q}\n", key, value)
+		expectedValues[key] = value
+	}
+	return lines.String(), expectedValues
+}
+
+func (c *fakeCluster) getValues() map[string]string {
+	values := map[string]string{}
+	for key, record := range c.records {
+		values[key] = string(record.Value)
+	}
+	return values
+}
+
+func TestImportResumesAndLastLineWins(t *testing.T) {
+	input, expectedValues := newLargeInput()
+	checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
+	cluster := newFakeCluster("key5")
+	errLost := errors.New("cluster lost")
+	cluster.beforeLoad = func() error {
+		// Failing only once the checkpoint has moved makes the second run skip a prefix.
+		if saved, _ := readCheckpoint(checkpointPath); saved.LineCount > 0 {
+			return errLost
+		}
+		return nil
+	}
+	badEnd := input + "not JSON\n"
+	require.Error(t, Import(t.Context(), cluster, strings.NewReader(badEnd), checkpointPath, new(Progress)))
+
+	err := Import(t.Context(), cluster, strings.NewReader(" "+input), checkpointPath, new(Progress))
+	require.ErrorContains(t, err, "differ from those that the checkpoint records")
+
+	loadCount := 0
+	cluster.beforeLoad = func() error {
+		if loadCount++; loadCount%3 == 0 {
+			return &client.RejectedError{Reason: client.ReasonOverloaded}
+		}
+		return nil
+	}
+	var lineErr *LineError
+	var progress Progress
+	require.ErrorAs(t, Import(t.Context(), cluster, strings.NewReader(badEnd), checkpointPath, &progress), &lineErr)
+	require.Equal(t, strings.Count(input, "\n")+1, lineErr.Number)
+	require.Less(t, int(progress.ByteCount.Load()), len(input))
+
+	expectedValues["fixed"] = ""
+	require.NoError(t, Import(t.Context(), cluster, strings.NewReader(input+`{"key":"fixed","value":""}`),
+		checkpointPath, new(Progress)))
+	require.Equal(t, expectedValues, cluster.getValues())
+	require.NoFileExists(t, checkpointPath)
+}
+
+func TestImportStopsAtBadLine(t *testing.T) {
+	for _, badLine := range []string{`{"key": "b"}`, strings.Repeat(" ", 3*maxLineBytes)} {
+		cluster := newFakeCluster()
+		input := "\ufeff{\"key\":\"a\",\"value\":\"1\"}\r\n\r\n" + badLine + "\n{\"key\":\"c\",\"value\":\"3\"}\n"
+		require.ErrorContains(t, Import(t.Context(), cluster, strings.NewReader(input), "", new(Progress)), "line 3: ")
+		require.Equal(t, map[string]string{"a": "1"}, cluster.getValues())
+	}
+}
+
+func TestExportResumesFromAnyByteAndImportsBack(t *testing.T) {
+	source := newFilledCluster(t, rand.New(rand.NewPCG(2, 0)), 6)
+	var expected bytes.Buffer
+	require.NoError(t, Export(t.Context(), source, keys.Range{}, &expected, new(Progress)))
+
+	path := filepath.Join(t.TempDir(), "export.jsonl")
+	for length := range expected.Len() + 1 {
+		require.NoError(t, os.WriteFile(path, expected.Bytes()[:length], fileMode))
+		require.NoError(t, ExportFile(t.Context(), source, keys.Range{}, path, true, new(Progress)))
+		actual, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected.String(), string(actual))
+	}
+	require.ErrorIs(t, ExportFile(t.Context(), source, keys.Range{}, path, false, new(Progress)), os.ErrExist)
+	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{End: []byte{0}}, path, true, new(Progress)),
+		"outside the range")
+
+	require.NoError(t, os.WriteFile(path, []byte(`{"another": "file"}`), fileMode))
+	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{}, path, true, new(Progress)), "not part of an export")
+
+	target := newFakeCluster()
+	require.NoError(t, Import(t.Context(), target, &expected, "", new(Progress)))
+	require.Equal(t, source.getValues(), target.getValues())
+	for key, record := range source.records {
+		require.True(t, record.ExpiresAt.Equal(target.records[key].ExpiresAt))
+	}
+}

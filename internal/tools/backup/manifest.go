@@ -1,0 +1,118 @@
+package backup
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+const (
+	// formatVersion covers the manifest and the pieces.
+	formatVersion = 1
+	manifestName  = "manifest.json"
+)
+
+// ErrCorrupt marks a backup that fails verification.
+var ErrCorrupt = errors.New("backup is corrupt")
+
+// Manifest describes a backup. It is written last, so a directory without one
+// holds an unfinished backup.
+type Manifest struct {
+	FormatVersion int       `json:"format_version"`
+	StartedAt     time.Time `json:"started_at"`
+	// Pieces tile the key space, in order.
+	Pieces []Piece `json:"pieces"`
+	// SHA256 is the digest of the manifest's compact JSON with this field empty.
+	SHA256 string `json:"sha256"`
+}
+
+// Piece is the file that holds the keys of [Start, End) as of one log index.
+type Piece struct {
+	File    string      `json:"file"`
+	Start   []byte      `json:"start"`
+	End     []byte      `json:"end"`
+	ShardID ids.ShardID `json:"shard_id"`
+	Index   ids.Index   `json:"index"`
+	// LastVersion is at least every version that a key has had, even a deleted key.
+	LastVersion ids.Version `json:"last_version"`
+	RecordCount int         `json:"record_count"`
+	ByteCount   int         `json:"byte_count"`
+	SHA256      string      `json:"sha256"`
+}
+
+func (p *Piece) getRange() keys.Range { return keys.Range{Start: p.Start, End: p.End} }
+
+func (m Manifest) computeDigest() string {
+	m.SHA256 = ""
+	encoded, _ := json.Marshal(m) // Fails only on a year past 9999, and then the digest differs.
+	digest := sha256.Sum256(encoded)
+	return hex.EncodeToString(digest[:])
+}
+
+// checkTiling checks that each key belongs to exactly one piece.
+func (m Manifest) checkTiling() error {
+	if len(m.Pieces) == 0 {
+		return errors.New("the manifest lists no piece")
+	}
+	var next []byte
+	for index, piece := range m.Pieces {
+		isLast := index == len(m.Pieces)-1
+		if !bytes.Equal(piece.Start, next) || !piece.getRange().Contains(piece.Start) || isLast != (len(piece.End) == 0) {
+			return fmt.Errorf("the pieces do not tile the key space at %q, which covers %v", piece.File, piece.getRange())
+		}
+		next = piece.End
+	}
+	return nil
+}
+
+func writeManifest(directory string, manifest *Manifest) error {
+	if err := manifest.checkTiling(); err != nil {
+		return err
+	}
+	manifest.SHA256 = manifest.computeDigest()
+	return replaceFile(filepath.Join(directory, manifestName), func(output io.Writer) error {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		return encoder.Encode(manifest)
+	})
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	data, err := os.ReadFile(filepath.Join(directory, manifestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no finished backup: %w", directory, err)
+	} else if err != nil {
+		return nil, err
+	}
+	return decodeManifest(data)
+}
+
+func decodeManifest(data []byte) (*Manifest, error) {
+	manifest := &Manifest{}
+	// A field of another type, as a newer format may have, does not stop the decoder.
+	err := json.Unmarshal(data, manifest)
+	switch {
+	case manifest.FormatVersion > formatVersion:
+		return nil, fmt.Errorf("backup has format version %d, but this program reads up to version %d",
+			manifest.FormatVersion, formatVersion)
+	case err == nil && manifest.SHA256 != manifest.computeDigest():
+		err = errors.New("checksum mismatch")
+	case err == nil:
+		err = manifest.checkTiling()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %s: %w", ErrCorrupt, manifestName, err)
+	}
+	return manifest, nil
+}

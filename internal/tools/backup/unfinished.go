@@ -1,0 +1,135 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// progressFileName is a file of JSON lines: a progressHeader, then each finished Piece.
+const progressFileName = "progress.jsonl"
+
+type progressHeader struct {
+	FormatVersion int       `json:"format_version"`
+	ClusterID     string    `json:"cluster_id"`
+	StartedAt     time.Time `json:"started_at"`
+}
+
+// unfinishedBackup is a backup directory that has no manifest yet.
+type unfinishedBackup struct {
+	directory string
+	header    progressHeader
+
+	mutex  sync.Mutex
+	file   *os.File
+	pieces []Piece
+}
+
+func openUnfinishedBackup(directory, clusterID string, resume bool) (*unfinishedBackup, error) {
+	b := &unfinishedBackup{directory: directory, header: progressHeader{formatVersion, clusterID, time.Now().UTC()}}
+	path := filepath.Join(directory, progressFileName)
+	data, err := os.ReadFile(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		err = createEmptyDirectory(directory)
+	case err == nil && !resume:
+		err = fmt.Errorf("%s holds an unfinished backup, which --resume continues: %w", directory, os.ErrExist)
+	case err == nil:
+		err = b.decodeProgress(data, clusterID)
+	}
+	if err != nil {
+		return nil, err
+	}
+	// Writing the file again drops a torn last line.
+	if err := replaceFile(path, b.encodeProgress); err != nil {
+		return nil, err
+	}
+	b.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, fileMode)
+	return b, err
+}
+
+func createEmptyDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	if len(entries) > 0 {
+		return fmt.Errorf("backup directory %s is not empty: %w", directory, os.ErrExist)
+	}
+	return err
+}
+
+func (b *unfinishedBackup) decodeProgress(data []byte, clusterID string) error {
+	decoder := json.NewDecoder(bytes.NewReader(data))
+	b.header = progressHeader{}
+	if err := decoder.Decode(&b.header); err != nil || b.header.FormatVersion != formatVersion {
+		return fmt.Errorf("%s in %s is not of format version %d", progressFileName, b.directory, formatVersion)
+	}
+	if b.header.ClusterID != clusterID {
+		return fmt.Errorf("%s holds an unfinished backup of cluster %s, not of cluster %s: %w",
+			b.directory, b.header.ClusterID, clusterID, os.ErrExist)
+	}
+	// A piece whose line or file is incomplete is written again.
+	for piece := (Piece{}); decoder.Decode(&piece) == nil; piece = (Piece{}) {
+		if info, err := os.Stat(filepath.Join(b.directory, namePiece(piece.Start))); err == nil && info.Size() == int64(piece.ByteCount) {
+			b.pieces = append(b.pieces, piece)
+		}
+	}
+	return nil
+}
+
+func (b *unfinishedBackup) encodeProgress(output io.Writer) error {
+	encoder := json.NewEncoder(output)
+	err := encoder.Encode(b.header)
+	for _, piece := range b.pieces {
+		err = errors.Join(err, encoder.Encode(piece))
+	}
+	return err
+}
+
+// addPiece records a piece whose file is durable. The record needs no sync,
+// because its loss only repeats the piece.
+func (b *unfinishedBackup) addPiece(piece Piece) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.pieces = append(b.pieces, piece)
+	return json.NewEncoder(b.file).Encode(piece)
+}
+
+func (b *unfinishedBackup) sortPieces() {
+	slices.SortFunc(b.pieces, func(first, second Piece) int { return bytes.Compare(first.Start, second.Start) })
+}
+
+// listGaps returns the ranges that no piece covers. Their bounds are shard boundaries.
+func (b *unfinishedBackup) listGaps() (gaps []keys.Range) {
+	b.sortPieces()
+	var start []byte
+	for _, piece := range b.pieces {
+		if !bytes.Equal(start, piece.Start) {
+			gaps = append(gaps, keys.Range{Start: start, End: piece.Start})
+		}
+		if start = piece.End; len(start) == 0 {
+			return gaps
+		}
+	}
+	return append(gaps, keys.Range{Start: start})
+}
+
+func (b *unfinishedBackup) finish() (*Manifest, error) {
+	b.sortPieces()
+	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: b.header.StartedAt, Pieces: b.pieces}
+	if err := writeManifest(b.directory, manifest); err != nil {
+		return nil, err
+	}
+	return manifest, os.Remove(b.file.Name())
+}

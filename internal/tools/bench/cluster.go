@@ -1,0 +1,105 @@
+package bench
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+)
+
+// pollTimeout bounds a status call, which a paused node never answers.
+const pollTimeout = 500 * time.Millisecond
+
+// Target is a store under test.
+type Target struct {
+	// ConnectLoad opens a connection for the measured requests, and ConnectBulk
+	// one for the preload and the final scan.
+	ConnectLoad, ConnectBulk Connect
+	// SampleNodes returns the resource use of each server process, always in
+	// the same order, with nil for one that did not answer.
+	SampleNodes func(context.Context) []*pb.GetNodeResponse
+}
+
+// cluster is a splitkv cluster under test.
+type cluster struct {
+	options   *Options
+	endpoints []string
+	tls       *tls.Config
+	admin     *adminclient.Client
+	// nodes has a client of each endpoint alone.
+	nodes []*adminclient.Client
+	// local is nil for a remote cluster.
+	local *localcluster.Cluster
+	// cleanUps run in reverse order.
+	cleanUps []func() error
+}
+
+func (c *cluster) dialAdmins() (err error) {
+	dial := func(endpoints ...string) (*adminclient.Client, error) {
+		admin, err := adminclient.New(adminclient.Options{Endpoints: endpoints, TLS: c.tls})
+		if err == nil {
+			c.cleanUps = append(c.cleanUps, admin.Close)
+		}
+		return admin, err
+	}
+	c.nodes = make([]*adminclient.Client, len(c.endpoints))
+	for index, endpoint := range c.endpoints {
+		if c.nodes[index], err = dial(endpoint); err != nil {
+			return err
+		}
+	}
+	c.admin, err = dial(c.endpoints...)
+	return err
+}
+
+func (c *cluster) releaseResources() (err error) {
+	for index := len(c.cleanUps) - 1; index >= 0; index-- {
+		err = errors.Join(err, c.cleanUps[index]())
+	}
+	return err
+}
+
+// From minSharedLoopClients on, a goroutine for each client would make the
+// driver's runtime the bottleneck, which independent clients do not share.
+const minSharedLoopClients = 500
+
+func (c *cluster) getTarget() Target {
+	connectStream := func(isNaive bool) Connect {
+		return func(ctx context.Context, _ int) (Connection, error) {
+			return client.New(ctx, client.Config{
+				Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive,
+				ShareEventLoops: c.options.ConnectionCount >= minSharedLoopClients,
+			})
+		}
+	}
+	target := Target{
+		ConnectLoad: connectStream(c.options.NaiveClients), ConnectBulk: connectStream(false),
+		SampleNodes: c.sampleNodes,
+	}
+	if c.options.Unary {
+		target.ConnectLoad = func(_ context.Context, index int) (Connection, error) {
+			channel, err := rpc.Dial(c.endpoints[index%len(c.endpoints)], c.tls)
+			return newStubConnection(channel), err
+		}
+	}
+	return target
+}
+
+func (c *cluster) sampleNodes(ctx context.Context) []*pb.GetNodeResponse {
+	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
+	defer cancel()
+	responses := make([]*pb.GetNodeResponse, len(c.nodes))
+	var group sync.WaitGroup
+	for index, node := range c.nodes {
+		group.Go(func() { responses[index], _ = node.GetNode(ctx, &pb.GetNodeRequest{}) }) // nil on failure
+	}
+	group.Wait()
+	return responses
+}

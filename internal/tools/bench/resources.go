@@ -1,0 +1,66 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/platform/cputime"
+)
+
+// resourceSample is taken at each whole second of the load. Totals count from
+// the start of each process, and carry over its restarts.
+type resourceSample struct {
+	clients                            client.Stats
+	driverCPUSeconds, serverCPUSeconds float64
+	// These are of the node with the most.
+	rssBytes, peakRSSBytes                     uint64
+	peakBufferMemoryBytes, peakBufferDiskBytes uint64
+	backlogBytes                               uint64
+}
+
+func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error {
+	lastNodes := map[int]*pb.GetNodeResponse{}
+	var sample resourceSample
+	for second := 0; ; second++ {
+		if err := sleepFor(ctx, time.Duration(second)*time.Second-r.getTime()); err != nil {
+			return err
+		}
+		sample.clients, sample.driverCPUSeconds = r.traffic[0].connections.sumStats(), cputime.Read().Seconds()
+		sample.rssBytes, sample.backlogBytes = 0, 0
+		for index, node := range r.target.SampleNodes(ctx) {
+			if node != nil {
+				sample.addNode(node, lastNodes[index])
+				lastNodes[index] = node
+			}
+		}
+		split := r.runningSplit.Load()
+		for _, progress := range split.GetProgress() {
+			sample.backlogBytes = max(sample.backlogBytes, progress.BacklogBytes)
+		}
+		r.samples = append(r.samples, sample)
+		select {
+		case <-stop:
+			if time.Duration(second)*time.Second > r.stopTime {
+				r.samples = r.samples[:second]
+				return nil
+			}
+		default:
+		}
+		if second > 0 {
+			r.options.Observer.ObserveSecond(r.describeSecond(second-1), split)
+		}
+	}
+}
+
+func (s *resourceSample) addNode(node, previous *pb.GetNodeResponse) {
+	if previous.GetProcessId() != node.ProcessId {
+		previous = nil
+	}
+	s.serverCPUSeconds += node.CpuSeconds - previous.GetCpuSeconds()
+	s.rssBytes = max(s.rssBytes, node.RssBytes)
+	s.peakRSSBytes = max(s.peakRSSBytes, node.PeakRssBytes)
+	s.peakBufferMemoryBytes = max(s.peakBufferMemoryBytes, node.PeakBufferMemoryBytes)
+	s.peakBufferDiskBytes = max(s.peakBufferDiskBytes, node.PeakBufferDiskBytes)
+}

@@ -1,0 +1,308 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/heap"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/tools/bench/checker"
+	"github.com/finchline/splitkv/internal/tools/bench/driver"
+	"github.com/finchline/splitkv/internal/tools/bench/workload"
+)
+
+const (
+	neighborMix          = "single-key"
+	neighborPreloadBytes = 16 << 20
+	// The driver allocates about garbageBytesPerWrite, and collects after maxHeadroomBytes at the latest.
+	garbageBytesPerWrite = 2 << 10
+	maxHeadroomBytes     = 2 << 30
+)
+
+// traffic is a set of sales that share connections and statistics.
+type traffic struct {
+	mix             workload.Mix
+	sales           []*workload.Sale
+	baseRate, rate  float64
+	connectionCount int
+	connections     *pool
+	recorder        *driver.Recorder
+}
+
+// run is the state of one benchmark.
+type run struct {
+	options Options
+	target  Target
+	// cluster is nil unless the target is splitkv.
+	cluster *cluster
+	report  checker.Report
+	// traffic holds the on-sales, then the quiet neighbor if there is one.
+	traffic []*traffic
+	// start and stopTime bound the load.
+	start    time.Time
+	stopTime time.Duration
+	samples  []resourceSample
+
+	runningSplit atomic.Pointer[pb.GetSplitResponse]
+
+	mutex      sync.Mutex
+	splits     []*SplitResult
+	injections []*injection
+}
+
+// Run runs the benchmark on splitkv. Violations are part of the result; an
+// error means that the run could not be completed.
+func Run(ctx context.Context, options Options) (result *Result, err error) {
+	r, err := newRun(options)
+	if err != nil {
+		return nil, err
+	}
+	ctx, abort := context.WithCancelCause(ctx)
+	defer abort(nil)
+	r.cluster = &cluster{options: &r.options, endpoints: options.Endpoints, tls: options.TLS}
+	defer func() {
+		if err != nil {
+			err = cmp.Or(context.Cause(ctx), err)
+		}
+		err = errors.Join(err, r.cluster.releaseResources())
+	}()
+	isLocal, sales := options.Local.NodeCount > 0, r.listSales()
+	if isLocal {
+		if err := r.cluster.startLocal(ctx, sales, abort); err != nil {
+			return nil, err
+		}
+	}
+	if err := r.cluster.dialAdmins(); err != nil {
+		return nil, err
+	}
+	if _, err := r.cluster.admin.GetNode(ctx, &pb.GetNodeRequest{}); err != nil {
+		return nil, err
+	}
+	if !isLocal && len(sales) > 1 {
+		if err := r.cluster.separateSales(ctx, sales); err != nil {
+			return nil, err
+		}
+	}
+	r.target = r.cluster.getTarget()
+	if result, err = r.measureTarget(ctx); err != nil {
+		return nil, err
+	}
+	result.AutomaticSplitCount, err = r.cluster.countAutomaticSplits(ctx, keys.Range{
+		Start: sales[0].GetRange().Start, End: sales[len(sales)-1].GetRange().End,
+	})
+	return result, err
+}
+
+// RunOnTarget runs the same load and checks on another store, without a split.
+func RunOnTarget(ctx context.Context, options Options, target Target) (*Result, error) {
+	options.NoSplit = true
+	r, err := newRun(options)
+	if err != nil {
+		return nil, err
+	}
+	r.target = target
+	return r.measureTarget(ctx)
+}
+
+func newRun(options Options) (*run, error) {
+	if err := options.Validate(); err != nil {
+		return nil, err
+	}
+	options.fillDerived()
+	r := &run{options: options}
+	addTraffic := func(t *traffic, mixName string, saleCount int, preloadBytes int64) {
+		t.mix, _ = workload.FindMix(mixName) // validated
+		t.recorder = driver.NewRecorder(options.LatencyLimit)
+		r.traffic = append(r.traffic, t)
+		for range saleCount {
+			number := len(r.listSales())
+			sale := workload.NewSale(workload.Options{
+				Prefix: fmt.Sprintf("%s/%03d/", options.KeyPrefix, number), Mix: t.mix, Seed: options.Seed + uint64(number)<<32,
+				PreloadBytes: preloadBytes, Report: &r.report,
+			})
+			sale.SetMassExpiryTime(options.SplitAt)
+			t.sales = append(t.sales, sale)
+		}
+	}
+	addTraffic(&traffic{baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount},
+		options.Mix, options.SaleCount, options.ShardBytes)
+	if rate := options.NeighborRate; rate > 0 {
+		addTraffic(&traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount},
+			neighborMix, 1, neighborPreloadBytes)
+	}
+	return r, nil
+}
+
+// listSales returns all sales in key order.
+func (r *run) listSales() (sales []*workload.Sale) {
+	for _, t := range r.traffic {
+		sales = slices.Concat(sales, t.sales)
+	}
+	return sales
+}
+
+func (r *run) getTime() time.Duration { return time.Since(r.start) }
+
+func sleepFor(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func (r *run) measureTarget(ctx context.Context) (*Result, error) {
+	result := &Result{}
+	bulk, err := openPool(ctx, r.target.ConnectBulk, bulkConnectionCount)
+	if err != nil {
+		return nil, err
+	}
+	defer bulk.closeAll()
+	if !r.options.Local.SharePreload {
+		if err := r.preloadSales(ctx, bulk, result); err != nil {
+			return nil, fmt.Errorf("preload: %w", err)
+		}
+	}
+	if r.cluster != nil && r.cluster.local != nil && !r.options.Local.FreezeAutomation {
+		if err := r.cluster.setAutomationFrozen(ctx, false); err != nil {
+			return nil, err
+		}
+	}
+	for _, t := range r.traffic {
+		if t.connections, err = openPool(ctx, r.target.ConnectLoad, t.connectionCount); err != nil {
+			return nil, err
+		}
+		defer t.connections.closeAll()
+		for _, sale := range t.sales {
+			if err := t.connections.learnRoutes(ctx, sale.GetRange().Start); err != nil {
+				return nil, fmt.Errorf("first read: %w", err)
+			}
+		}
+	}
+	if err := r.offerLoad(ctx, result); err != nil {
+		return nil, err
+	}
+	r.options.reportEvent("Checking every row")
+	for _, sale := range r.listSales() {
+		rowCount, err := sale.CheckFinalState(ctx, bulk.executeRequest, r.getTime)
+		if err != nil {
+			return nil, fmt.Errorf("final scan: %w", err)
+		}
+		result.CheckedRowCount += rowCount
+	}
+	for _, split := range r.splits {
+		if r.options.Verify && split.State == SplitCompleted {
+			if err := r.checkVerifications(ctx, split); err != nil {
+				return nil, err
+			}
+		}
+	}
+	r.fillResult(result)
+	return result, nil
+}
+
+// preloadSales also waits for the compactions that would still slow writes,
+// which a shard that grew over months does not have.
+func (r *run) preloadSales(ctx context.Context, bulk *pool, result *Result) error {
+	r.options.reportEvent("Preloading %s with seed %d",
+		humanize.IBytes(uint64(r.options.ShardBytes)*uint64(r.options.SaleCount)), r.options.Seed)
+	start := time.Now()
+	for _, sale := range r.listSales() {
+		if err := sale.Preload(ctx, bulk.executeRequest); err != nil {
+			return err
+		}
+	}
+	result.PreloadSeconds = toSeconds(time.Since(start))
+	deadline := time.Now().Add(bulkTimeout)
+	hasPressure := func(node *pb.GetNodeResponse) bool { return node.GetLoad().GetStoragePressure() > 0 }
+	return adminclient.Poll(ctx, func() (bool, error) {
+		return !slices.ContainsFunc(r.target.SampleNodes(ctx), hasPressure) || time.Now().After(deadline), nil
+	})
+}
+
+// offerLoad runs the load for Duration, and beyond it until splits and faults have ended.
+func (r *run) offerLoad(ctx context.Context, result *Result) error {
+	defer heap.Reserve(r.getHeadroomBytes())()
+	if !r.options.StartTime.IsZero() {
+		wait := time.Until(r.options.StartTime)
+		if wait < 0 {
+			return fmt.Errorf("the driver was ready %v after --start-at", -wait.Round(time.Millisecond))
+		}
+		if err := sleepFor(ctx, wait); err != nil {
+			return err
+		}
+	}
+	r.options.reportEvent("Offering %s writes/s, then %s from %v, over %d connections",
+		humanize.Commaf(r.options.BaseRate), humanize.Commaf(r.options.Rate), r.options.SurgeAt, r.options.ConnectionCount)
+	r.start = time.Now()
+	stop := make(chan struct{})
+	group, ctx := errgroup.WithContext(ctx)
+	for index, t := range r.traffic {
+		group.Go(func() error {
+			return driver.Run(ctx, driver.Options{
+				Sales: t.sales, Clients: t.connections.listClients(), Recorder: t.recorder,
+				BaseRate: t.mix.GetRequestRate(t.baseRate), SurgeRate: t.mix.GetRequestRate(t.rate), SurgeTime: r.options.SurgeAt,
+				Timeout: r.options.RequestTimeout, MaxInFlight: r.options.MaxInFlight,
+				Seed: r.options.Seed + uint64(index), GetTime: r.getTime,
+			}, stop)
+		})
+	}
+	group.Go(func() error { return r.sampleEachSecond(ctx, stop) })
+	if r.options.ProfileDirectory != "" {
+		group.Go(func() error { return r.profileSurge(ctx) })
+	}
+	group.Go(func() error {
+		defer close(stop)
+		if err := r.runEvents(ctx, result); err != nil {
+			return err
+		}
+		r.stopTime = max(r.options.Duration, r.getTime().Truncate(time.Second)+time.Second)
+		return sleepFor(ctx, r.stopTime-r.getTime())
+	})
+	return group.Wait()
+}
+
+// runEvents runs the splits, faults and reconnection, each at its time.
+func (r *run) runEvents(ctx context.Context, result *Result) error {
+	group, ctx := errgroup.WithContext(ctx)
+	if !r.options.NoSplit {
+		faults := r.options.Faults
+		for _, sale := range r.traffic[0].sales {
+			saleFaults := faults
+			group.Go(func() error { return r.runSplits(ctx, sale, saleFaults) })
+			faults = nil
+		}
+	}
+	if r.options.ReconnectAt > 0 {
+		group.Go(func() error {
+			if err := sleepFor(ctx, r.options.ReconnectAt-r.getTime()); err != nil {
+				return err
+			}
+			r.options.reportEvent("Reconnecting %d clients at once", r.options.ConnectionCount)
+			err := r.traffic[0].connections.reconnectAll(ctx, r.options.ConnectionCount)
+			result.ReconnectSeconds = toSeconds(r.getTime() - r.options.ReconnectAt)
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// getHeadroomBytes returns how much garbage may accumulate in the driver. Each
+// collection and each page fault there adds to the measured latency.
+func (r *run) getHeadroomBytes() uint64 {
+	expectedBytes := r.options.Rate * float64(r.options.SaleCount) * r.options.Duration.Seconds() * garbageBytesPerWrite
+	return uint64(min(expectedBytes, maxHeadroomBytes, float64(runtime.GOMAXPROCS(0))*maxHeadroomBytes/8))
+}

@@ -1,0 +1,85 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+)
+
+func newClusterCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "cluster", Short: "Create and inspect a cluster"}
+	command.AddCommand(
+		newClusterStartCommand(options),
+		newClusterInitCommand(options),
+		newClusterStatusCommand(options),
+		newAutomationCommand(options, "freeze", "Stop automatic splits and moves", true),
+		newAutomationCommand(options, "unfreeze", "Resume automatic splits and moves", false),
+	)
+	return command
+}
+
+func newClusterInitCommand(options *globalOptions) *cobra.Command {
+	var layout shardLayout
+	command := &cobra.Command{
+		Use:   "init",
+		Short: "Found a cluster on started, empty nodes",
+		Long: `Found a cluster on started, empty nodes, and wait until every shard serves.
+
+The founders are the nodes of --endpoints and those in the --join list of the
+node that answers. Repeating an interrupted init completes it, with the shards
+of the first attempt.`,
+		Args: cobra.NoArgs,
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
+			splitKeys, err := layout.getSplitKeys()
+			if err != nil {
+				return err
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), localcluster.InitTimeout)
+			defer cancel()
+			response, err := admin.InitCluster(ctx, &pb.InitClusterRequest{Addresses: options.endpoints, SplitKeys: splitKeys})
+			if adminclient.IsTransient(err) {
+				return fmt.Errorf("%w; it is safe to run this command again", err)
+			} else if err != nil {
+				return err
+			}
+			progress := newProgressPrinter(command)
+			err = admin.WaitUntilServing(ctx, progress.print)
+			progress.clear()
+			if err != nil {
+				return err
+			}
+			return options.printResult(command, response, func(output io.Writer) {
+				fmt.Fprintf(output, "Initialized cluster %s. Nodes: %d. Shards: %d.\n",
+					response.ClusterId, len(response.Nodes), response.ShardCount)
+			})
+		}),
+	}
+	layout.addFlags(command)
+	return command
+}
+
+func newAutomationCommand(options *globalOptions, name, summary string, frozen bool) *cobra.Command {
+	return &cobra.Command{
+		Use:   name,
+		Short: summary,
+		Args:  cobra.NoArgs,
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
+			if _, err := admin.SetAutomation(command.Context(), &pb.SetAutomationRequest{Frozen: frozen}); err != nil {
+				return err
+			}
+			return options.printResult(command, map[string]bool{"automation_frozen": frozen}, func(output io.Writer) {
+				if frozen {
+					fmt.Fprintln(output, "Automation is frozen. Commands still split and move shards.")
+				} else {
+					fmt.Fprintln(output, "Automation is on.")
+				}
+			})
+		}),
+	}
+}

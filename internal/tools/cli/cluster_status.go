@@ -1,0 +1,115 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+// maxListedShards bounds the unavailable shards that a text status names.
+const maxListedShards = 20
+
+func newClusterStatusCommand(options *globalOptions) *cobra.Command {
+	var check, wait bool
+	command := &cobra.Command{
+		Use:   "status",
+		Short: "Show the nodes, and the shards that do not serve",
+		Args:  cobra.NoArgs,
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
+			cluster, err := getClusterStatus(command, admin, wait)
+			if err != nil {
+				return err
+			}
+			if err := options.printResult(command, cluster, func(output io.Writer) {
+				printCluster(output, cluster)
+			}); err != nil {
+				return err
+			}
+			if reason := adminclient.DescribeUnavailability(cluster); check && reason != "" {
+				return withExitCode(exitUnavailable, errors.New(reason))
+			}
+			return nil
+		}),
+	}
+	command.Flags().BoolVar(&check, "check", false, "exit with code 4 unless every shard serves")
+	command.Flags().BoolVar(&wait, "wait", false,
+		"first wait until every shard serves and every voter is current, so that a node can be stopped")
+	return command
+}
+
+func getClusterStatus(
+	command *cobra.Command, admin *adminclient.Client, waitsForHealth bool,
+) (cluster *pb.GetClusterResponse, err error) {
+	request := &pb.GetClusterRequest{CheckShards: true}
+	if !waitsForHealth {
+		return admin.GetCluster(command.Context(), request)
+	}
+	progress := newProgressPrinter(command)
+	defer progress.clear()
+	err = adminclient.Poll(command.Context(), func() (bool, error) {
+		if cluster, err = admin.GetCluster(command.Context(), request); err != nil {
+			return false, err
+		}
+		reason := adminclient.DescribeUnavailability(cluster)
+		if reason == "" && cluster.DegradedShardCount > 0 {
+			reason = fmt.Sprintf("shards with a voter that is down or catching up: %d", cluster.DegradedShardCount)
+		}
+		if reason != "" {
+			progress.print(reason)
+		}
+		return reason == "", nil
+	})
+	return cluster, err
+}
+
+func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
+	systemState, automation := fmt.Sprintf("led by node %d", cluster.SystemLeaderNodeId), "on"
+	if cluster.SystemLeaderNodeId == 0 {
+		systemState = "unavailable; the nodes below are from a cache"
+	}
+	if cluster.AutomationFrozen {
+		automation = "frozen"
+	}
+	printRow(output, "Cluster:", cluster.ClusterId)
+	printRow(output, "Shards:", fmt.Sprintf("%d, of which %d do not serve", cluster.ShardCount, len(cluster.UnavailableShards)))
+	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is down or catching up", cluster.DegradedShardCount))
+	printRow(output, "System shard:", systemState)
+	printRow(output, "Automation:", automation)
+	fmt.Fprintln(output)
+	printRow(output, "NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "CPU", "DISK FREE")
+	for _, status := range cluster.Nodes {
+		node, load := status.Node, status.Load
+		cells := []any{node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), formatEnum(node.State)}
+		switch {
+		case cluster.SystemLeaderNodeId == 0:
+			cells = append(cells, "unknown", "-", "-", "-", "-")
+		case !status.Live:
+			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-")
+		default:
+			cells = append(cells, "yes", load.GetReplicaCount(), load.GetLeaderCount(),
+				formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()))
+		}
+		printRow(output, cells...)
+	}
+	printUnavailable(output, cluster.UnavailableShards)
+}
+
+func printUnavailable(output io.Writer, shards []*pb.ShardStatus) {
+	if len(shards) == 0 {
+		return
+	}
+	printRow(output, "\nSHARD", "WHY IT DOES NOT SERVE")
+	for _, shard := range shards[:min(len(shards), maxListedShards)] {
+		printRow(output, shard.GetRoute().GetShard().GetId(), shard.UnavailableReason)
+	}
+	if len(shards) > maxListedShards {
+		fmt.Fprintf(output, "and %d more; --output json lists all\n", len(shards)-maxListedShards)
+	}
+}

@@ -1,0 +1,105 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/recordjson"
+)
+
+func newGetCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "get KEY...",
+		Short: "Print a key's value",
+		Long: `Print a key's value. With several keys, print one quoted key and value a line.
+--output json adds the version and the expiry time.`,
+		Args: cobra.MinimumNArgs(1),
+	}
+	encoding := addEncodingFlag(command)
+	raw := command.Flags().Bool("raw", false, "print exactly the value's bytes, without a newline")
+	command.RunE = func(command *cobra.Command, keys []string) error {
+		if *raw && (len(keys) > 1 || options.output != outputText) {
+			return newUsageError("--raw needs one key and --output text")
+		}
+		for index := range keys {
+			if err := encoding.decodeInPlace(&keys[index]); err != nil {
+				return err
+			}
+		}
+		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
+			records, err := store.BatchGet(command.Context(), keys...)
+			if err != nil {
+				return err
+			}
+			output := bufio.NewWriter(command.OutOrStdout())
+			for _, record := range records {
+				switch {
+				case record.Version == 0:
+					err = cmp.Or(err, withExitCode(exitNotFound, fmt.Errorf("key %.100q not found", record.Key)))
+				case *raw:
+					_, _ = output.Write(record.Value) // Flush reports the error.
+				case len(keys) == 1 && options.output == outputText:
+					fmt.Fprintf(output, "%s\n", record.Value)
+				default:
+					err = errors.Join(err, options.printRecord(output, record))
+				}
+			}
+			return cmp.Or(output.Flush(), err)
+		})
+	}
+	return command
+}
+
+func newScanCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scan [PREFIX]",
+		Short: "List records in key order",
+		Long: `List records in key order, one a line: a quoted key and value, or a JSON object.
+Each page is read linearizably, but the scan is not one snapshot.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	selection := addRangeFlags(command)
+	limit := command.Flags().Uint32("limit", 0, "the most records to print; 0 means all")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if len(arguments) > 0 {
+			if selection.prefix != "" {
+				return newUsageError("give PREFIX or --prefix, not both")
+			}
+			selection.prefix = arguments[0]
+		}
+		span, err := selection.parseRange()
+		if err != nil {
+			return err
+		}
+		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
+			output := bufio.NewWriter(command.OutOrStdout())
+			for start, remaining := string(span.Start), int(*limit); ; {
+				page, err := store.ScanPage(command.Context(), start, string(span.End), min(max(remaining, 0), pb.MaxScanLimit))
+				for _, record := range page.Records {
+					err = cmp.Or(err, options.printRecord(output, record))
+				}
+				start, remaining = page.NextStart, remaining-len(page.Records)
+				if err = cmp.Or(err, output.Flush()); err != nil || start == "" || *limit > 0 && remaining == 0 {
+					return err
+				}
+			}
+		})
+	}
+	return command
+}
+
+func (o *globalOptions) printRecord(output io.Writer, record client.Record) error {
+	if o.output == outputJSON {
+		_, err := recordjson.WriteLine(output, record)
+		return err
+	}
+	_, err := fmt.Fprintf(output, "%q\t%q\n", record.Key, record.Value)
+	return err
+}

@@ -1,0 +1,225 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/tools/backup"
+)
+
+const transferProgressInterval = 200 * time.Millisecond
+
+// bulkClientConfig suits large requests, which can queue behind a disk.
+var bulkClientConfig = client.Config{Timeout: time.Minute, AttemptTimeout: 5 * time.Second}
+
+// transferSummary is the JSON result of import, export, backup and restore.
+type transferSummary struct {
+	RecordCount int64   `json:"record_count"`
+	ByteCount   int64   `json:"byte_count"`
+	Seconds     float64 `json:"seconds"`
+	verb        string
+}
+
+func (s transferSummary) String() string {
+	return fmt.Sprintf("%s %s records, %s, in %.1f s (%s)", s.verb, humanize.Comma(s.RecordCount),
+		humanize.IBytes(uint64(s.ByteCount)), s.Seconds, formatByteRate(uint64(float64(s.ByteCount)/s.Seconds)))
+}
+
+// runTransfer shows the progress of transfer until it returns.
+func runTransfer(command *cobra.Command, verb string, transfer func(*backup.Progress) error) (transferSummary, error) {
+	var progress backup.Progress
+	startedAt := time.Now()
+	summarize := func() transferSummary {
+		return transferSummary{progress.RecordCount.Load(), progress.ByteCount.Load(), time.Since(startedAt).Seconds(), verb}
+	}
+	result := make(chan error, 1)
+	go func() { result <- transfer(&progress) }()
+	printer := newProgressPrinter(command)
+	defer printer.clear()
+	for ticks := time.Tick(transferProgressInterval); ; {
+		select {
+		case <-ticks:
+			summary := summarize()
+			line := summary.String()
+			if total := progress.TotalBytes.Load(); total > 0 {
+				line = formatPercent(float64(summary.ByteCount)/float64(total)) + ": " + line
+			}
+			printer.print(line)
+		case err := <-result:
+			return summarize(), classifyTransferError(err)
+		}
+	}
+}
+
+func classifyTransferError(err error) error {
+	switch {
+	case errors.Is(err, backup.ErrCorrupt):
+		return withExitCode(exitViolation, err)
+	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist):
+		return withExitCode(exitConflict, err)
+	case errors.Is(err, fs.ErrNotExist):
+		return withExitCode(exitUsage, err)
+	}
+	return err
+}
+
+func (o *globalOptions) printSummary(command *cobra.Command, summary transferSummary) error {
+	return o.printResult(command, summary, func(output io.Writer) { fmt.Fprintln(output, summary) })
+}
+
+func newImportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Write records from JSON Lines",
+		Long: `Write the records of FILE or standard input, one JSON object a line:
+
+  {"key": "cart/9", "value": "2 seats", "expires_at": "2030-01-02T15:04:05Z"}
+
+Use "key_base64" and "value_base64" for binary data. Records replace existing
+ones, and the last line for a key wins. A bad line stops the import after all
+lines before it have been written.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	checkpoint := command.Flags().String("checkpoint", "", "record the position in this file, and resume from it if it exists")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		input, err := openInput(command, getPathArgument(arguments))
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
+			summary, err := runTransfer(command, "imported", func(progress *backup.Progress) error {
+				if file, ok := input.(*os.File); ok {
+					if info, err := file.Stat(); err == nil {
+						progress.TotalBytes.Store(info.Size())
+					}
+				}
+				return backup.Import(command.Context(), store, input, *checkpoint, progress)
+			})
+			if _, ok := errors.AsType[*backup.LineError](err); ok && summary.RecordCount == 0 {
+				return withExitCode(exitUsage, err)
+			} else if ok {
+				return fmt.Errorf("%w (the lines before it were imported)", err)
+			} else if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		})
+	}
+	return command
+}
+
+func newExportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write records as JSON Lines",
+		Long: `Write records in key order to a new FILE or to standard output, in the format
+that import reads. An export is not a snapshot; a backup is one for each shard.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	selection := addRangeFlags(command)
+	resume := command.Flags().Bool("resume", false, "if FILE exists, continue after its last whole line")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := getPathArgument(arguments)
+		if *resume && path == "-" {
+			return newUsageError("--resume needs a FILE")
+		}
+		span, err := selection.parseRange()
+		if err != nil {
+			return err
+		}
+		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
+			summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
+				if path == "-" {
+					return backup.Export(command.Context(), store, span, command.OutOrStdout(), progress)
+				}
+				return backup.ExportFile(command.Context(), store, span, path, *resume, progress)
+			})
+			if err != nil || path == "-" {
+				return err
+			}
+			return options.printSummary(command, summary)
+		})
+	}
+	return command
+}
+
+func newBackupCommand(options *globalOptions) *cobra.Command {
+	var resume bool
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Back up a running cluster",
+		Long: `Write one snapshot of each shard into a new or empty DIRECTORY. The cluster
+keeps serving, and shards may split or move meanwhile. It needs the admin role.`,
+		Args: cobra.ExactArgs(1),
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
+			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
+				_, err := backup.Create(command.Context(), backup.ClusterSource{Admin: admin, Dial: options.dialAdmin},
+					arguments[0], resume, progress)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		}),
+	}
+	command.Flags().BoolVar(&resume, "resume", false, "if DIRECTORY holds an unfinished backup, keep its finished shards")
+	return command
+}
+
+func newRestoreCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Restore a backup into an empty cluster",
+		Long: `Verify the backup in DIRECTORY, then write it into an empty cluster with any
+number of nodes and shards. Keep other writers away until it has finished.`,
+		Args: cobra.ExactArgs(1),
+	}
+	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
+	resume := command.Flags().Bool("resume", false, "accept a cluster that holds part of this backup, and write the rest")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx := command.Context()
+		var verified *backup.Verified
+		verify := func(progress *backup.Progress) (err error) {
+			verified, err = backup.Verify(ctx, arguments[0], progress)
+			return err
+		}
+		if *verifyOnly {
+			summary, err := runTransfer(command, "verified", verify)
+			if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		}
+		return options.withClient(ctx, bulkClientConfig, func(store *client.Client) error {
+			// Restore checks this too, but verification can take hours.
+			if err := backup.CheckEmpty(ctx, store); err != nil && !*resume {
+				return classifyTransferError(err)
+			}
+			if _, err := runTransfer(command, "verified", verify); err != nil {
+				return err
+			}
+			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error {
+				if *resume {
+					return verified.Resume(ctx, store, progress)
+				}
+				return verified.Restore(ctx, store, progress)
+			})
+			if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		})
+	}
+	return command
+}

@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/daemon"
+	"github.com/finchline/splitkv/internal/platform/heap"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+func newNodeStartCommand() *cobra.Command {
+	var (
+		config              daemon.Config
+		logLevel, logFormat string
+		injectsFaults       bool
+	)
+	command := &cobra.Command{
+		Use:   "start --data-dir DIRECTORY",
+		Short: "Run a node in the foreground",
+		Long: `Run a node in the foreground.
+
+With an empty data directory, the node waits for "cluster init", or joins the
+cluster that runs at a --join address. On SIGTERM or SIGINT it hands over its
+leaderships, finishes its requests and exits.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			if config.Logger, err = newLogger(command, logLevel, logFormat); err != nil {
+				return err
+			}
+			if injectsFaults {
+				config.FaultInput = command.InOrStdin()
+			}
+			if err := errors.Join(validateAddresses("--join", config.JoinAddresses...), config.Complete()); err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			heap.FollowAllocation(command.Context())
+			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
+				return withExitCode(exitConflict, err)
+			}
+			return err
+		},
+	}
+	defaults := replica.Config{}.WithDefaults()
+	config.SplitBufferDiskBytes, config.AutoSplitBytes = defaults.SplitBufferDiskBytes, defaults.AutoSplitBytes
+	config.SnapshotBytesPerSecond = defaults.SnapshotBytesPerSecond
+	config.CacheBytes = storage.DefaultBlockCacheBytes + storage.DefaultRowCacheBytes
+	config.TableIndexBytes = storage.DefaultTableIndexBytes
+	flags := command.Flags()
+	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the node's data")
+	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "host:port for clients and other nodes")
+	flags.StringVar(&config.AdvertiseAddress, "advertise", "",
+		"host:port at which others reach the node (default: --listen, with the host name for a wildcard)")
+	flags.StringVar(&config.HTTPListenAddress, "http-listen", "",
+		"host:port for the dashboard, metrics and health checks (default: off)")
+	flags.StringSliceVar(&config.JoinAddresses, "join", nil, "host:port of other nodes; may include this one")
+	flags.StringVar(&config.ClusterID, "cluster-id", "", "refuse to be part of any other cluster")
+	flags.StringVar(&config.CertsDirectory, "certs-dir", "", "directory with ca.crt, node.crt and node.key; turns on mutual TLS")
+	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
+	flags.StringVar(&config.Machine, "machine", "", "label of nodes that fail together (default: the host name)")
+	flags.StringVar(&config.Zone, "zone", "", "label of machines that fail together")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached rows and blocks")
+	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size",
+		"memory for the filters and indexes of table files, about 1% of the data")
+	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
+		"cap on the bytes written per second, to model a slow disk")
+	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")
+	flags.Var((*byteSize)(&config.AutoSplitBytes), "auto-split-size", "size at which a shard splits by itself")
+	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "cap on the bytes per second of moved replicas")
+	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", directory.DefaultDeadNodeTimeout,
+		"silence after which a node's replicas are rebuilt elsewhere")
+	flags.StringVar(&logLevel, "log-level", "info", "debug, info, warn or error")
+	flags.StringVar(&logFormat, "log-format", outputText, "text or json")
+	flags.StringVar(&config.SeedDirectory, "seed-dir", "", "table files with which a founder's user shard starts")
+	flags.BoolVar(&injectsFaults, "fault-injection", false, "read network faults from standard input")
+	flags.Lookup("seed-dir").Hidden, flags.Lookup("fault-injection").Hidden = true, true
+	requireFlags(command, "data-dir")
+	completeFlag(command, "log-level", "debug", "info", "warn", "error")
+	completeFlag(command, "log-format", outputText, outputJSON)
+	return command
+}
+
+func newLogger(command *cobra.Command, levelName, format string) (*slog.Logger, error) {
+	var level slog.Level
+	if err := level.UnmarshalText([]byte(levelName)); err != nil {
+		return nil, newUsageError("--log-level is %q; expected debug, info, warn or error", levelName)
+	}
+	options := &slog.HandlerOptions{Level: level}
+	switch format {
+	case outputText:
+		return slog.New(slog.NewTextHandler(command.ErrOrStderr(), options)), nil
+	case outputJSON:
+		return slog.New(slog.NewJSONHandler(command.ErrOrStderr(), options)), nil
+	}
+	return nil, newUsageError("--log-format is %q; expected text or json", format)
+}

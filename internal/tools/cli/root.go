@@ -1,0 +1,127 @@
+// Package cli implements the splitkv command line.
+//
+// Results go to standard output, as text or as JSON; progress and errors go to
+// standard error. Each class of failure has its own exit code (see exit.go).
+// Every flag can also be set by a SPLITKV_* variable, and the flag wins.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"github.com/finchline/splitkv/internal/base/buildinfo"
+)
+
+const environmentPrefix = "SPLITKV_"
+
+// Run executes one command line and returns the process's exit code. SIGINT or
+// SIGTERM cancels the command's context; a second signal ends the process.
+func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	context.AfterFunc(ctx, stop)
+
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	started := false
+	walkCommands(root, func(command *cobra.Command) {
+		run := command.RunE
+		if run == nil {
+			// Without these, cobra answers an unknown subcommand with help and exit code 0.
+			command.Args = cobra.NoArgs
+			run = func(command *cobra.Command, _ []string) error { return command.Help() }
+		}
+		command.RunE = func(command *cobra.Command, arguments []string) error {
+			started = true
+			return run(command, arguments)
+		}
+	})
+
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return exitSuccess
+	}
+	fmt.Fprintln(stderr, "Error:", describeError(err))
+	switch {
+	case !started:
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		return exitUsage
+	case ctx.Err() != nil:
+		return getExitCode(err, exitInterrupted)
+	default:
+		return getExitCode(err, exitFailure)
+	}
+}
+
+func newRootCommand() *cobra.Command {
+	options := &globalOptions{}
+	root := &cobra.Command{
+		Use:           "splitkv",
+		Short:         "A replicated key-value store whose hot shards split while taking writes",
+		Version:       buildinfo.GetVersion(),
+		SilenceErrors: true,
+		SilenceUsage:  true,
+		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			if err := applyEnvironment(command); err != nil {
+				return err
+			}
+			return options.validate()
+		},
+	}
+	options.addFlags(root)
+	root.AddCommand(newDataCommands(options)...)
+	root.AddCommand(newClusterCommand(options), newNodeCommand(options), newShardCommand(options), newSplitCommand(options))
+	root.AddCommand(newCertCommand(options))
+	root.AddCommand(newBenchCommand(options), newDemoCommand(options))
+	return root
+}
+
+func walkCommands(command *cobra.Command, visit func(*cobra.Command)) {
+	visit(command)
+	for _, child := range command.Commands() {
+		walkCommands(child, visit)
+	}
+}
+
+// applyEnvironment fills the command's unset flags from SPLITKV_* variables,
+// and warns about a variable that matches no flag of any command.
+func applyEnvironment(command *cobra.Command) error {
+	for _, variable := range os.Environ() {
+		name, value, _ := strings.Cut(variable, "=")
+		suffix, ok := strings.CutPrefix(name, environmentPrefix)
+		if !ok {
+			continue
+		}
+		flagName := strings.ToLower(strings.ReplaceAll(suffix, "_", "-"))
+		flag := command.Flags().Lookup(flagName)
+		switch {
+		case flag == nil && !hasFlag(command.Root(), flagName):
+			fmt.Fprintf(command.ErrOrStderr(), "Warning: %s matches no flag and is ignored\n", name)
+		case flag != nil && !flag.Changed && !isBuiltIn(flag):
+			if err := command.Flags().Set(flagName, value); err != nil {
+				return fmt.Errorf("%s: %w", name, err)
+			}
+		}
+	}
+	return nil
+}
+
+// isBuiltIn reports whether flag is cobra's --help or --version.
+func isBuiltIn(flag *pflag.Flag) bool { return flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil }
+
+func hasFlag(root *cobra.Command, name string) bool {
+	found := false
+	walkCommands(root, func(command *cobra.Command) { found = found || command.Flag(name) != nil })
+	return found
+}

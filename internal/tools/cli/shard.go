@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+func newShardCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "shard", Short: "List, split, move and verify shards"}
+	command.AddCommand(
+		newShardListCommand(options),
+		newShardSplitCommand(options),
+		newShardPrepareCommand(options),
+		newShardMoveCommand(options),
+		newTransferLeaderCommand(options),
+		newShardVerifyCommand(options),
+	)
+	return command
+}
+
+// withShard adapts a command whose one argument is a shard ID to cobra's RunE.
+func (o *globalOptions) withShard(
+	run func(*cobra.Command, *adminclient.Client, uint64) error,
+) func(*cobra.Command, []string) error {
+	return o.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
+		shardID, err := parseID("SHARD_ID", arguments[0])
+		if err != nil {
+			return err
+		}
+		return run(command, admin, shardID)
+	})
+}
+
+func newShardListCommand(options *globalOptions) *cobra.Command {
+	var (
+		selector     *rangeFlags
+		owned, order string
+		limit        uint
+	)
+	command := &cobra.Command{
+		Use:     "list [SHARD_ID]",
+		Short:   "List shards with their load",
+		Example: "  splitkv shard list --sort writes --limit 5\n  splitkv shard list --owner-of 'seat/e42/sec101#r7s12'",
+		Args:    cobra.MaximumNArgs(1),
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
+			span, err := selector.parseRange()
+			if err != nil {
+				return err
+			}
+			if err := selector.encoding.decodeInPlace(&owned); err != nil {
+				return err
+			}
+			if owned != "" {
+				span = keys.Range{Start: []byte(owned), End: keys.Successor([]byte(owned))}
+			}
+			getRank, ok := shardOrders[order]
+			if !ok {
+				return newUsageError("--sort is %q; expected key, writes, reads or size", order)
+			}
+			request := &pb.ListShardsRequest{Start: span.Start, End: span.End}
+			if len(arguments) > 0 {
+				if request.ShardId, err = parseID("SHARD_ID", arguments[0]); err != nil {
+					return err
+				}
+			}
+			listing, err := admin.ListShards(command.Context(), request)
+			if err != nil {
+				return err
+			}
+			slices.SortStableFunc(listing.Shards, func(a, b *pb.ShardStatus) int {
+				return cmp.Compare(getRank(b.Load), getRank(a.Load))
+			})
+			if limit > 0 {
+				listing.Shards = listing.Shards[:min(limit, uint(len(listing.Shards)))]
+			}
+			return printShards(command, options, listing)
+		}),
+	}
+	selector = addRangeFlags(command)
+	command.Flags().StringVar(&owned, "owner-of", "", "select the shard that owns this key")
+	command.Flags().StringVar(&order, "sort", "key", "order: key, or descending writes, reads or size")
+	command.Flags().UintVar(&limit, "limit", 0, "most shards to show (default: all)")
+	completeFlag(command, "sort", "key", "writes", "reads", "size")
+	return command
+}
+
+// shardOrders maps each value of --sort to a rank. Equal ranks stay in key order.
+var shardOrders = map[string]func(*pb.ShardLoad) float64{
+	"key":    func(*pb.ShardLoad) float64 { return 0 },
+	"writes": (*pb.ShardLoad).GetWritesPerSecond,
+	"reads":  (*pb.ShardLoad).GetReadsPerSecond,
+	"size":   func(load *pb.ShardLoad) float64 { return float64(load.GetDiskBytes()) },
+}
+
+func printShards(command *cobra.Command, options *globalOptions, listing *pb.ListShardsResponse) error {
+	return options.printResult(command, listing, func(output io.Writer) { printShardTable(output, listing.Shards...) })
+}
+
+func printShardTable(output io.Writer, shards ...*pb.ShardStatus) {
+	printRow(output, "SHARD", "RANGE", "LEADER", "NODES", "WRITES/S", "READS/S", "SIZE", "HOTTEST PARTITION", "STATE")
+	for _, status := range shards {
+		shard, load := status.GetRoute().GetShard(), status.Load
+		keyRange, hottest := shard.Range().String(), "-"
+		if shard.ShardID() == ids.SystemShard {
+			keyRange = "system"
+		}
+		if hot := load.GetHotPartitions(); len(hot) > 0 {
+			hottest = quoteKey(hot[0].Partition) + " " + formatPercent(hot[0].Share)
+		}
+		printRow(output, shard.GetId(), keyRange, status.GetRoute().GetLeaderNodeId(), formatReplicas(shard),
+			int64(load.GetWritesPerSecond()), int64(load.GetReadsPerSecond()),
+			humanize.IBytes(load.GetDiskBytes()), hottest, describeShardState(status))
+	}
+}
+
+func formatReplicas(shard *pb.Shard) string {
+	var texts []string
+	for _, replica := range shard.GetReplicas() {
+		text := fmt.Sprint(replica.NodeId)
+		if replica.Role != pb.Replica_ROLE_VOTER {
+			text += "(" + formatEnum(replica.Role) + ")"
+		}
+		texts = append(texts, text)
+	}
+	return strings.Join(texts, ",")
+}
+
+func describeShardState(status *pb.ShardStatus) string {
+	switch {
+	case status.UnavailableReason != "":
+		return "unavailable: " + status.UnavailableReason
+	case status.Split.GetState() == pb.Split_STATE_RUNNING:
+		return fmt.Sprintf("splitting (split %d)", status.Split.Id)
+	case status.Moving:
+		return "moving"
+	case status.SplitDeclinedReason != "":
+		return "serving; not split: " + status.SplitDeclinedReason
+	}
+	return "serving"
+}
+
+// getShard returns the status of the first shard that request selects.
+func getShard(ctx context.Context, admin *adminclient.Client, request *pb.ListShardsRequest) (*pb.ShardStatus, error) {
+	listing, err := admin.ListShards(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return listing.Shards[0], nil
+}
+
+func newShardVerifyCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify SHARD_ID",
+		Short: "Compare checksums of a shard's replicas at one log index",
+		Args:  cobra.ExactArgs(1),
+		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) error {
+			// The call lasts as long as each replica needs to read the whole shard.
+			ctx, cancel := context.WithTimeout(command.Context(), verifyTimeout)
+			defer cancel()
+			response, err := admin.VerifyShard(ctx, &pb.VerifyShardRequest{ShardId: shardID})
+			if err != nil {
+				return err
+			}
+			verdict := checkVerifications(response.Verifications)
+			err = options.printResult(command, response, func(output io.Writer) {
+				if printVerifications(output, response.Verifications); verdict == nil {
+					fmt.Fprintf(output, "The replicas of shard %d are equal.\n", shardID)
+				}
+			})
+			return cmp.Or(verdict, err)
+		}),
+	}
+}
+
+const verifyTimeout = 6 * time.Hour

@@ -1,0 +1,208 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+const (
+	maxPreparedParts = 1000
+	// maxSampledRows bounds the memory of the scan that chooses keys.
+	maxSampledRows = 64 * maxPreparedParts
+	// busyTimeout is how long to retry a split of a shard that is splitting or moving.
+	busyTimeout = 2 * time.Minute
+)
+
+func newShardPrepareCommand(options *globalOptions) *cobra.Command {
+	var (
+		selector  *rangeFlags
+		texts     []string
+		partCount int
+	)
+	command := &cobra.Command{
+		Use:   "prepare (--prefix PREFIX | --start KEY --end KEY) [--parts N | --at KEYS]",
+		Short: "Pre-split a range and scatter it over the nodes, before an on-sale",
+		Long: `Give a range shards of its own, and spread their replicas and leaders over the nodes.
+
+--parts scans the range and divides its rows evenly. If a prefix has no rows
+yet, it divides the keys that continue with digits and lower-case letters.
+Existing boundaries are skipped, so an interrupted command can be repeated.`,
+		Example: "  splitkv shard prepare --prefix seat/e42/ --parts 8",
+		Args:    cobra.NoArgs,
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
+			span, err := selector.parseRange()
+			if err != nil {
+				return err
+			}
+			if partCount < 1 || partCount > maxPreparedParts {
+				return newUsageError("--parts is %d; expected 1 to %d", partCount, maxPreparedParts)
+			}
+			for index := range texts {
+				if err := selector.encoding.decodeInPlace(&texts[index]); err != nil {
+					return err
+				}
+			}
+			splitKeys, err := parseBoundaries(span, texts)
+			if err != nil {
+				return err
+			}
+			preparation := &rangePreparation{admin: admin, span: span, progress: newProgressPrinter(command)}
+			if err := preparation.run(command.Context(), splitKeys, partCount); err != nil {
+				return err
+			}
+			listing, err := admin.ListShards(command.Context(), &pb.ListShardsRequest{Start: span.Start, End: span.End})
+			if err != nil {
+				return err
+			}
+			return printShards(command, options, listing)
+		}),
+	}
+	selector = addRangeFlags(command)
+	command.Flags().StringSliceVar(&texts, "at", nil, "keys at which to split the range")
+	command.Flags().IntVar(&partCount, "parts", 1, "number of shards into which to split the range")
+	command.MarkFlagsMutuallyExclusive("at", "parts")
+	command.MarkFlagsOneRequired("prefix", "start", "end")
+	return command
+}
+
+// parseBoundaries returns the bounds of span and the keys of texts, which must be inside it.
+func parseBoundaries(span keys.Range, texts []string) ([][]byte, error) {
+	for _, text := range texts {
+		if !span.Contains([]byte(text)) {
+			return nil, newUsageError("--at key %q is outside the range %v", text, span)
+		}
+	}
+	for _, bound := range [][]byte{span.Start, span.End} {
+		if len(bound) > 0 {
+			texts = append(texts, string(bound))
+		}
+	}
+	return parseSplitKeys(texts)
+}
+
+// rangePreparation is one run of `shard prepare`.
+type rangePreparation struct {
+	admin    *adminclient.Client
+	span     keys.Range
+	progress *progressPrinter
+}
+
+func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCount int) error {
+	defer p.progress.clear()
+	if partCount > 1 {
+		chosen, err := p.chooseKeys(ctx, partCount)
+		if err != nil {
+			return err
+		}
+		splitKeys = append(splitKeys, chosen...)
+	}
+	for index, key := range splitKeys {
+		p.progress.print(fmt.Sprintf("splitting at %s (%d of %d)", quoteKey(key), index+1, len(splitKeys)))
+		if err := p.splitAt(ctx, key); err != nil {
+			return fmt.Errorf("split at %s: %w", quoteKey(key), err)
+		}
+	}
+	return adminclient.Poll(ctx, func() (bool, error) {
+		response, err := p.admin.Scatter(ctx, &pb.ScatterRequest{Start: p.span.Start, End: p.span.End})
+		if err != nil {
+			return false, err
+		}
+		p.progress.print(fmt.Sprintf("scattering: %d moves and leader transfers pending", response.PendingCount))
+		return response.PendingCount == 0, nil
+	})
+}
+
+// chooseKeys returns at most partCount-1 partition boundaries that divide the range's rows evenly.
+func (p *rangePreparation) chooseKeys(ctx context.Context, partCount int) ([][]byte, error) {
+	var sample partitionSample
+	for request := (&pb.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: pb.MaxScanLimit}); ; {
+		page, err := pb.NewKVClient(p.admin).Scan(ctx, request)
+		if err != nil {
+			return nil, fmt.Errorf("scan the range: %w", err)
+		}
+		for _, record := range page.Records {
+			sample.addRow(record.Key)
+		}
+		p.progress.print(fmt.Sprintf("choosing keys: %d rows scanned", sample.rowCount))
+		if request.Start = page.NextStart; len(request.Start) == 0 {
+			break
+		}
+	}
+	if sample.rowCount > 0 {
+		chosen := sample.findQuantiles(partCount)
+		if len(chosen) == 0 {
+			return nil, withExitCode(exitConflict,
+				fmt.Errorf("partition %s holds nearly all rows of the range and cannot be divided; give keys with --at",
+					quoteKey(sample.partitions[0])))
+		}
+		return chosen, nil
+	}
+	generated := generateEvenKeys(p.span.Start, partCount)
+	if last := generated[len(generated)-1]; !p.span.Contains(last) || !keys.IsPartitionBoundary(last) {
+		return nil, newUsageError("the range %v has no rows from which to choose keys; give them with --at", p.span)
+	}
+	return generated, nil
+}
+
+// splitAt makes key the start of a shard.
+func (p *rangePreparation) splitAt(ctx context.Context, key []byte) error {
+	deadline := time.Now().Add(busyTimeout)
+	return adminclient.Poll(ctx, func() (bool, error) {
+		owner, err := getShard(ctx, p.admin, &pb.ListShardsRequest{Start: key, End: keys.Successor(key)})
+		if err != nil || bytes.Equal(owner.Route.Shard.Start, key) {
+			return true, err
+		}
+		begun, err := p.admin.SplitShard(ctx, &pb.SplitShardRequest{ShardId: owner.Route.Shard.Id, Key: key})
+		if code := status.Code(err); (code == codes.FailedPrecondition || code == codes.NotFound) && time.Now().Before(deadline) {
+			p.progress.print(fmt.Sprintf("waiting to split at %s: %s", quoteKey(key), describeError(err)))
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		outcome, err := p.admin.WaitForSplit(ctx, begun.Split.Id, func(*pb.GetSplitResponse) {})
+		if err != nil {
+			return false, err
+		}
+		return true, checkSplitOutcome(outcome)
+	})
+}
+
+// partitionSample keeps the partition of every 2^strideLog-th row of an ordered scan.
+type partitionSample struct {
+	partitions [][]byte
+	strideLog  int
+	rowCount   int
+}
+
+func (s *partitionSample) addRow(key []byte) {
+	if len(s.partitions) == maxSampledRows {
+		for index := range maxSampledRows / 2 {
+			s.partitions[index] = s.partitions[2*index]
+		}
+		s.partitions, s.strideLog = s.partitions[:maxSampledRows/2], s.strideLog+1
+	}
+	if s.rowCount%(1<<s.strideLog) == 0 {
+		s.partitions = append(s.partitions, bytes.Clone(keys.Partition(key)))
+	}
+	s.rowCount++
+}
+
+// findQuantiles returns the distinct partitions, but the first, at which each of partCount equal parts starts.
+func (s *partitionSample) findQuantiles(partCount int) [][]byte {
+	quantiles := make([][]byte, partCount)
+	for part := range quantiles {
+		quantiles[part] = s.partitions[part*len(s.partitions)/partCount]
+	}
+	return slices.CompactFunc(quantiles, bytes.Equal)[1:]
+}
