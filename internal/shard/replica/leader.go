@@ -27,8 +27,7 @@ type leader struct {
 
 	// evaluator is nil until every entry of earlier terms has been applied.
 	evaluator *kv.Evaluator
-	// isInvalid is set once Raft has dropped a proposal that later ones build on.
-	isInvalid bool
+	holds     holdSet
 	closed    bool
 	idleTicks int
 
@@ -60,6 +59,7 @@ type control struct {
 func newLeader(r *Replica) *leader {
 	l := &leader{replica: r, shared: r.shared, group: r.group, term: r.group.term, start: r.shared.Runtime.Elapsed()}
 	l.now = l.start
+	l.holds.set(holdEarlierTerms, true)
 	l.clockGate.leader, l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l, l
 	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
@@ -81,7 +81,10 @@ func newLeader(r *Replica) *leader {
 		}
 		a.queue.Post(func() {
 			base := kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
-			r.post(func() { l.evaluator = kv.NewEvaluator(l.term, base) })
+			r.post(func() {
+				l.evaluator = kv.NewEvaluator(l.term, base)
+				l.holds.set(holdEarlierTerms, false)
+			})
 		})
 	})
 	return l
@@ -122,7 +125,7 @@ func (l *leader) advance() {
 
 // canPropose reports whether an entry proposed now would follow from all earlier ones.
 func (l *leader) canPropose() bool {
-	return l.evaluator != nil && !l.isInvalid && !l.coordinator.isFenced && !l.transfer.isHolding
+	return l.holds.isEmpty()
 }
 
 // beginEntry starts the next entry. ok is false while the time is unknown.
@@ -138,7 +141,7 @@ func (l *leader) propose(command []byte, change *raftpb.ConfChangeV2) ids.Index 
 	index, err := l.group.propose(l.evaluator.FinishEntry(command), change)
 	if err != nil {
 		l.replica.logger.Warn("discarding pending evaluations", "error", err)
-		l.isInvalid = true
+		l.holds.set(holdInvalid, true)
 		l.replica.post(func() {})
 	}
 	return index
@@ -165,15 +168,15 @@ func (l *leader) proposeControl() {
 	}
 	l.controlBusy = true
 	// The fence: nothing is evaluated for the parent after its commit entry.
-	l.coordinator.isFenced = next.command.GetSplitCommit() != nil
+	l.holds.set(holdCutover, next.command.GetSplitCommit() != nil)
 	l.replica.runAfterApplied(index, func() {
 		if l.closed {
 			return
 		}
 		l.controls, l.controlBusy = l.controls[1:], false
-		l.coordinator.isFenced = l.replica.applied.isFrozen()
+		l.holds.set(holdCutover, l.replica.applied.isFrozen())
 		next.done(true)
-		for l.coordinator.isFenced && len(l.controls) > 0 {
+		for l.holds.contains(holdCutover) && len(l.controls) > 0 {
 			l.controls[0].done(false)
 			l.controls = l.controls[1:]
 		}

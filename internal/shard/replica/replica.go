@@ -250,7 +250,7 @@ func (r *Replica) advance() {
 // updateLeader makes r.leader and the View agree with Raft.
 func (r *Replica) updateLeader() {
 	previous := r.leader
-	if previous != nil && (!r.group.isLeader() || previous.term != r.group.term || previous.isInvalid) {
+	if previous != nil && (!r.group.isLeader() || previous.term != r.group.term || previous.holds.contains(holdInvalid)) {
 		r.leader = nil
 	}
 	if r.leader == nil && r.group.isLeader() {

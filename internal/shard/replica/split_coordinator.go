@@ -25,9 +25,7 @@ type splitCoordinator struct {
 	leader *leader
 	// isStarting is set from a request until its begin entry has been applied.
 	isStarting bool
-	// isFenced is set from the proposal of a commit entry on.
-	isFenced bool
-	pressure float64
+	pressure   float64
 
 	splitID       uint64
 	reports       map[ids.ReplicaID]splitReport

@@ -26,8 +26,8 @@ type leaderTransfer struct {
 	target   ids.ReplicaID
 	deadline time.Duration
 	done     []func(error)
-	// isHolding stops proposals; isRequested means that Raft has been asked.
-	isHolding, isRequested bool
+	// isRequested means that Raft has been asked.
+	isRequested bool
 
 	// shardIndex is at or after the entry that made shard the descriptor.
 	shard      *pb.Shard
@@ -91,8 +91,8 @@ func (t *leaderTransfer) advance() {
 	if t.target == 0 || t.isRequested {
 		return
 	}
-	t.isHolding = t.isHolding || t.isEligible(t.target)
-	if t.isHolding && len(l.writes.proposals) == 0 {
+	l.holds.set(holdTransfer, l.holds.contains(holdTransfer) || t.isEligible(t.target))
+	if l.holds.contains(holdTransfer) && len(l.writes.proposals) == 0 {
 		t.isRequested = true
 		l.group.raft.TransferLeader(uint64(t.target))
 	}
@@ -123,7 +123,8 @@ func (t *leaderTransfer) finish(err error) {
 	for _, done := range t.done {
 		done(err)
 	}
-	t.target, t.done, t.isHolding, t.isRequested = 0, nil, false, false
+	t.target, t.done, t.isRequested = 0, nil, false
+	t.leader.holds.set(holdTransfer, false)
 }
 
 // Wake restarts a quiescent leader's timers, so that it sees that its node is draining.

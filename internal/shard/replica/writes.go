@@ -219,7 +219,7 @@ func (w *writePipeline) proposeEntry() bool {
 		for index := range f.writes {
 			if err := l.evaluator.Evaluate(&f.writes[index], &next.responses[len(next.calls)+index]); err != nil {
 				l.replica.handleStoreError(err)
-				l.isInvalid = true
+				l.holds.set(holdInvalid, true)
 			}
 		}
 		l.evaluator.Purge(f.expired)
@@ -227,7 +227,7 @@ func (w *writePipeline) proposeEntry() bool {
 		next.calls = append(next.calls, w.remove(f)...)
 	}
 	entryBytes := l.evaluator.EntryBytes()
-	if !l.isInvalid {
+	if !l.holds.contains(holdInvalid) {
 		next.index = l.propose(nil, nil)
 	}
 	if next.index == 0 {
