@@ -23,6 +23,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/cluster/bootstrap"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/frontend/admin"
 	"github.com/finchline/splitkv/internal/frontend/monitor"
 	"github.com/finchline/splitkv/internal/frontend/server"
@@ -120,11 +121,13 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, detector diskio.RollbackDet
 		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
 		Network: d.transport, RollbackDetector: detector,
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
-		GetCPUUtilization:  usage.getCPUUtilization,
-		GetRunQueueDelay:   usage.getRunQueueDelay,
-		GetDiskUtilization: fs.GetUtilization,
-		MaxOpenFiles:       d.maxOpenFiles,
-		OnFailure:          d.exit,
+		GetResourceSignals: func() signals.Resources {
+			return signals.Resources{
+				CPUUtilization: usage.getCPUUtilization(), RunQueueDelay: usage.getRunQueueDelay(), DiskUtilization: fs.GetUtilization(),
+			}
+		},
+		MaxOpenFiles: d.maxOpenFiles,
+		OnFailure:    d.exit,
 		Storage: storage.Options{
 			BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4,
 			TableIndexBytes: config.TableIndexBytes,

@@ -67,7 +67,7 @@ func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.R
 func (s *replicaSet) rewriteCorruptReplicaLog(shard ids.ShardID) {
 	record, log := s.shared.Catalog.Get(shard), s.shared.Log.Group(shard)
 	if byteCount := log.BytesAfter(0); minRewriteGain*byteCount > s.shared.Log.DiskBytes() ||
-		2*byteCount > s.shared.Host.GetDiskFreeBytes() {
+		2*byteCount > s.shared.Host.GetResourceSignals().DiskFreeBytes {
 		return
 	}
 	first, _ := log.FirstIndex()

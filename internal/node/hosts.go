@@ -2,10 +2,10 @@ package node
 
 import (
 	"fmt"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -23,11 +23,13 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
 	h.options.Network.Send(to, &peerpb.Message{Replica: message})
 }
 
-func (h replicaHost) GetDiskFreeBytes() int64         { return h.housekeeper.diskFreeBytes.Load() }
-func (h replicaHost) GetCPUUtilization() float64      { return h.options.GetCPUUtilization() }
-func (h replicaHost) GetRunQueueDelay() time.Duration { return h.options.GetRunQueueDelay() }
-func (h replicaHost) GetDiskUtilization() float64     { return h.options.GetDiskUtilization() }
-func (h replicaHost) Fail(err error)                  { h.options.OnFailure(err) }
+func (h replicaHost) GetResourceSignals() signals.Resources {
+	resources := h.options.GetResourceSignals()
+	resources.DiskFreeBytes = h.housekeeper.diskFreeBytes.Load()
+	return resources
+}
+
+func (h replicaHost) Fail(err error) { h.options.OnFailure(err) }
 
 func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
 	storeCount := addedCount + h.shared.Snapshots.GetIncomingCount()

@@ -21,6 +21,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -52,12 +53,8 @@ type Options struct {
 	RollbackDetector diskio.RollbackDetector
 
 	Address, Machine, Zone string
-	// GetCPUUtilization returns the fraction of the process's cores in recent use.
-	GetCPUUtilization func() float64
-	// GetRunQueueDelay returns the p99 of the recent waits of tasks for a core.
-	GetRunQueueDelay func() time.Duration
-	// GetDiskUtilization returns the fraction of the disk's bandwidth that recent writes need.
-	GetDiskUtilization func() float64
+	// GetResourceSignals supplies every signal but DiskFreeBytes, which the node measures.
+	GetResourceSignals func() signals.Resources
 	// MaxOpenFiles is the process's limit, or zero if it has none.
 	MaxOpenFiles uint64
 	// OnFailure reports an error after which the process must exit.

@@ -45,7 +45,7 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	for _, file := range offer.Files {
 		needed += int64(file.Size)
 	}
-	if free := s.shared.Host.GetDiskFreeBytes(); free < needed {
+	if free := s.shared.Host.GetResourceSignals().DiskFreeBytes; free < needed {
 		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", needed, s.shared.NodeID, free)
 	}
 	// Repairing a replica that the node already holds adds no lasting store.

@@ -62,10 +62,11 @@ func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
 
 // GetLoad returns the node's current load.
 func (n *Node) GetLoad() *pb.NodeLoad {
+	resources := n.shared.Host.GetResourceSignals()
 	load := &pb.NodeLoad{
-		CpuUtilization:       n.options.GetCPUUtilization(),
-		DiskUtilization:      n.options.GetDiskUtilization(),
-		DiskFreeBytes:        uint64(n.housekeeper.diskFreeBytes.Load()),
+		CpuUtilization:       resources.CPUUtilization,
+		DiskUtilization:      resources.DiskUtilization,
+		DiskFreeBytes:        uint64(resources.DiskFreeBytes),
 		DiskTotalBytes:       uint64(n.housekeeper.diskTotalBytes.Load()),
 		QueueingDelaySeconds: n.shared.Peers.GetQueueingDelay().Seconds(),
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
@@ -104,9 +105,7 @@ func startNodeAt(t *testing.T, directory string, now time.Time) *node.Node {
 	opened, err := node.Open(node.Options{
 		FS: vfs.Default, Directory: directory, Runtime: stoppedClock{system, ids.Timestamp(now.UnixMicro())},
 		Logger: slog.New(slog.DiscardHandler), Network: noNetwork{}, RollbackDetector: &diskio.MemoryRollbackDetector{},
-		GetCPUUtilization:  func() float64 { return 0 },
-		GetRunQueueDelay:   func() time.Duration { return 0 },
-		GetDiskUtilization: func() float64 { return 0 },
+		GetResourceSignals: func() signals.Resources { return signals.Resources{} },
 		OnFailure:          func(err error) { t.Errorf("node failed: %v", err) },
 	})
 	require.NoError(t, err)

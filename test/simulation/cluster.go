@@ -14,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 )
@@ -115,9 +116,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options := node.Options{
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name,
 		Logger:             c.newLogger().With("machine", m.Name),
-		GetCPUUtilization:  func() float64 { return m.CPUUtilization },
-		GetRunQueueDelay:   func() time.Duration { return 0 },
-		GetDiskUtilization: func() float64 { return 0 },
+		GetResourceSignals: func() signals.Resources { return signals.Resources{CPUUtilization: m.CPUUtilization} },
 	}
 	options.Storage.Deterministic = true
 	options.Storage.TableBytes = 8 << 10

@@ -63,7 +63,7 @@ func drawOptions(seed uint64) Options {
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Storage.TableIndexBytes = tableIndexBytes
-			options.GetDiskUtilization = func() float64 { return float64(seed / 2 % 2) } // selects how snapshots end
+			setDiskUtilization(options, float64(seed/2%2)) // selects how snapshots end
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
 			options.Log.SegmentBytes, options.Config.SnapshotBytesPerSecond = segmentBytes, snapshotRate
 			options.Config.RetireTimeout, options.Config.SweepInterval = retireTimeout, time.Second

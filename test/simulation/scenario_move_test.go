@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
@@ -14,7 +15,7 @@ func runWithBothDisks(t *testing.T, script func(s *scenario, isContended bool), 
 	for name, utilization := range map[string]float64{"contended": 1, "idle": 0} {
 		t.Run(name, func(t *testing.T) {
 			runScenario(t, func(s *scenario) { script(s, utilization > 0) }, withNodeCount(4), withNodeOptions(func(o *node.Options) {
-				o.GetDiskUtilization = func() float64 { return utilization }
+				setDiskUtilization(o, utilization)
 				configure(o)
 			}))
 		})
@@ -97,6 +98,16 @@ func TestChildOnContendedDiskSendsItsMemoryTablesAfterItsFirstFlush(t *testing.T
 		s.moveReplica(shardID, s.other, s.spare)
 		s.Contains(last.Files[len(last.Files)-1].Name, "unflushed-")
 	}, withNodeCount(4), withNodeOptions(func(o *node.Options) {
-		o.GetDiskUtilization, o.Storage.TableBytes = func() float64 { return 1 }, 16<<20
+		setDiskUtilization(o, 1)
+		o.Storage.TableBytes = 16 << 20
 	}))
+}
+
+func setDiskUtilization(options *node.Options, utilization float64) {
+	getSignals := options.GetResourceSignals
+	options.GetResourceSignals = func() signals.Resources {
+		resources := getSignals()
+		resources.DiskUtilization = utilization
+		return resources
+	}
 }

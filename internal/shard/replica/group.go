@@ -125,7 +125,7 @@ func (g *group) campaignAtOnce() { g.stepLocal(raftpb.MsgTimeoutNow, 0) }
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
-		shared.Log.PendingBytes() < maxUnsyncedBytes && shared.Host.GetDiskFreeBytes() >= shared.Config.DiskReserveBytes/4
+		shared.Log.PendingBytes() < maxUnsyncedBytes && shared.Host.GetResourceSignals().DiskFreeBytes >= shared.Config.DiskReserveBytes/4
 }
 
 func (g *group) processReady() {
@@ -235,7 +235,7 @@ func (g *group) sendRaft(message *raftpb.Message) {
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		envelope.WallMicros = int64(r.shared.Runtime.Now())
 		envelope.StoragePressure = r.GetStoragePressure()
-		envelope.CpuUtilization = r.shared.Host.GetCPUUtilization()
+		envelope.CpuUtilization = r.shared.Host.GetResourceSignals().CPUUtilization
 	}
 	envelope.Recovering = r.recovery.isActive()
 	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.quiescent.Load()

@@ -2,13 +2,13 @@ package replica
 
 import (
 	"log/slog"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
@@ -39,10 +39,7 @@ type Shared struct {
 type Host interface {
 	// Send may lose message.
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
-	GetDiskFreeBytes() int64
-	GetCPUUtilization() float64
-	GetRunQueueDelay() time.Duration
-	GetDiskUtilization() float64
+	GetResourceSignals() signals.Resources
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
 	CheckOpenFileLimit(addedCount int) error
 	AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error))
@@ -71,12 +68,14 @@ type LifeCycle interface {
 }
 
 // isDiskFull reports whether the node must refuse client writes.
-func (s *Shared) isDiskFull() bool { return s.Host.GetDiskFreeBytes() < s.Config.DiskReserveBytes }
+func (s *Shared) isDiskFull() bool {
+	return s.Host.GetResourceSignals().DiskFreeBytes < s.Config.DiskReserveBytes
+}
 
 // isDiskContended reports whether the node's flushes compete for bandwidth.
 func (s *Shared) isDiskContended() bool {
 	const contendedUtilization = 0.7
-	return s.Host.GetDiskUtilization() >= contendedUtilization
+	return s.Host.GetResourceSignals().DiskUtilization >= contendedUtilization
 }
 
 // Call is one client request. A replica ends it with exactly one call of

@@ -61,9 +61,10 @@ func (m *loadMonitor) tick() {
 	}
 	m.window, m.windowStart = loadCounts{}, l.now
 	m.sampler.Adjust(m.load.OfferedPerSecond(), l.now)
+	resources := l.shared.Host.GetResourceSignals()
 	m.saturation.endWindow(m.load, nodeUsage{
-		cpuUtilization: l.shared.Host.GetCPUUtilization(), diskUtilization: l.shared.Host.GetDiskUtilization(),
-		storagePressure: l.replica.GetStoragePressure(), runQueueDelay: l.shared.Host.GetRunQueueDelay(),
+		cpuUtilization: resources.CPUUtilization, diskUtilization: resources.DiskUtilization,
+		storagePressure: l.replica.GetStoragePressure(), runQueueDelay: resources.RunQueueDelay,
 	})
 	m.load.Saturated = m.saturation.isSaturated()
 	l.replica.publishStatus()

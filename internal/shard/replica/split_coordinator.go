@@ -108,7 +108,7 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	if request.Cut == pb.Cut_CUT_COPY {
 		needed += applied.store.DiskBytes()
 	}
-	if free := l.shared.Host.GetDiskFreeBytes(); free < needed {
+	if free := l.shared.Host.GetResourceSignals().DiskFreeBytes; free < needed {
 		return status.Errorf(codes.FailedPrecondition, "the split needs %d bytes of disk, and node %d has %d",
 			needed, l.shared.NodeID, free)
 	}
