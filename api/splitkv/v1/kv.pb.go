@@ -312,7 +312,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23, 0}
 }
 
 type Record struct {
@@ -1466,7 +1466,9 @@ type Request struct {
 	Scan *ScanRequest     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
 	Load *LoadRequest     `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
 	// The generation of the route that the caller used; zero if it keeps none.
-	Generation    uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
+	// How much longer the caller waits for this attempt; zero if it does not say.
+	RemainingMs   uint32 `protobuf:"varint,7,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1543,6 +1545,13 @@ func (x *Request) GetGeneration() uint64 {
 	return 0
 }
 
+func (x *Request) GetRemainingMs() uint32 {
+	if x != nil {
+		return x.RemainingMs
+	}
+	return 0
+}
+
 type Response struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1558,7 +1567,8 @@ type Response struct {
 	// Load: the length of the handled prefix.
 	LoadedCount uint32 `protobuf:"varint,9,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
-	Routes        []*Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes        []*Route     `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	RelayAdvice   *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1663,6 +1673,119 @@ func (x *Response) GetRoutes() []*Route {
 	return nil
 }
 
+func (x *Response) GetRelayAdvice() *RelayAdvice {
+	if x != nil {
+		return x.RelayAdvice
+	}
+	return nil
+}
+
+// RelayAdvice names the nodes through which clients should reach a busy leader.
+type RelayAdvice struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Relays        []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayAdvice) Reset() {
+	*x = RelayAdvice{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayAdvice) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayAdvice) ProtoMessage() {}
+
+func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
+func (*RelayAdvice) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RelayAdvice) GetRelays() []*Relay {
+	if x != nil {
+		return x.Relays
+	}
+	return nil
+}
+
+type Relay struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	NodeId  uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The node's share of the clients, relative to the other relays.
+	Weight        uint32 `protobuf:"varint,3,opt,name=weight,proto3" json:"weight,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Relay) Reset() {
+	*x = Relay{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Relay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Relay) ProtoMessage() {}
+
+func (x *Relay) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Relay.ProtoReflect.Descriptor instead.
+func (*Relay) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Relay) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Relay) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Relay) GetWeight() uint32 {
+	if x != nil {
+		return x.Weight
+	}
+	return 0
+}
+
 type RequestBatch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
@@ -1672,7 +1795,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1807,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1820,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1718,7 +1841,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1730,7 +1853,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1743,7 +1866,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1773,7 +1896,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1908,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1921,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -1846,7 +1969,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1858,7 +1981,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1871,7 +1994,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -1930,7 +2053,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2065,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2078,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -1998,7 +2121,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2010,7 +2133,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2023,7 +2146,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -2057,7 +2180,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2069,7 +2192,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2082,7 +2205,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2216,7 +2339,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\"k\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
-	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xec\x01\n" +
+	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\x8f\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
@@ -2225,7 +2348,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
-	"generation\"\xf7\x02\n" +
+	"generation\x12!\n" +
+	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\"\xb3\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2238,7 +2362,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"next_start\x18\b \x01(\fR\tnextStart\x12!\n" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12)\n" +
 	"\x06routes\x18\n" +
-	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\"?\n" +
+	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
+	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\"8\n" +
+	"\vRelayAdvice\x12)\n" +
+	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\"R\n" +
+	"\x05Relay\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\"?\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\"s\n" +
 	"\rResponseBatch\x122\n" +
@@ -2308,7 +2439,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(Outcome)(0),              // 0: splitkv.v1.Outcome
 	(Condition_Kind)(0),       // 1: splitkv.v1.Condition.Kind
@@ -2334,13 +2465,15 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*LoadRequest)(nil),       // 21: splitkv.v1.LoadRequest
 	(*Request)(nil),           // 22: splitkv.v1.Request
 	(*Response)(nil),          // 23: splitkv.v1.Response
-	(*RequestBatch)(nil),      // 24: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 25: splitkv.v1.ResponseBatch
-	(*Replica)(nil),           // 26: splitkv.v1.Replica
-	(*Shard)(nil),             // 27: splitkv.v1.Shard
-	(*Route)(nil),             // 28: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),  // 29: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil), // 30: splitkv.v1.GetRoutesResponse
+	(*RelayAdvice)(nil),       // 24: splitkv.v1.RelayAdvice
+	(*Relay)(nil),             // 25: splitkv.v1.Relay
+	(*RequestBatch)(nil),      // 26: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 27: splitkv.v1.ResponseBatch
+	(*Replica)(nil),           // 28: splitkv.v1.Replica
+	(*Shard)(nil),             // 29: splitkv.v1.Shard
+	(*Route)(nil),             // 30: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),  // 31: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil), // 32: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -2370,36 +2503,38 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 24: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
 	19, // 25: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
 	5,  // 26: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	28, // 27: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	22, // 28: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	23, // 29: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	4,  // 30: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	26, // 31: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	27, // 32: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	28, // 33: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	6,  // 34: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	8,  // 35: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	10, // 36: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	15, // 37: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	16, // 38: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	17, // 39: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	18, // 40: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	29, // 41: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	24, // 42: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	7,  // 43: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	9,  // 44: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	11, // 45: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	20, // 46: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	20, // 47: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	20, // 48: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	20, // 49: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	30, // 50: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	25, // 51: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	43, // [43:52] is the sub-list for method output_type
-	34, // [34:43] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	30, // 27: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	24, // 28: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	25, // 29: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	22, // 30: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	23, // 31: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	4,  // 32: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	28, // 33: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	29, // 34: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	30, // 35: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	6,  // 36: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	8,  // 37: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	10, // 38: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	15, // 39: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	16, // 40: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	17, // 41: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	18, // 42: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	31, // 43: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	26, // 44: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	7,  // 45: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	9,  // 46: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	11, // 47: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	20, // 48: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	20, // 49: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	20, // 50: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	20, // 51: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	32, // 52: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	27, // 53: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	45, // [45:54] is the sub-list for method output_type
+	36, // [36:45] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -2415,7 +2550,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

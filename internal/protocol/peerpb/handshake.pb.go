@@ -30,9 +30,11 @@ type Hello struct {
 	// The sender's advertised address.
 	FromAddress string `protobuf:"bytes,4,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	// The node that the sender expects at the address that it dialed.
-	ToNodeId      uint64 `protobuf:"varint,5,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ToNodeId uint64 `protobuf:"varint,5,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	// The sender's capabilities: the highest cluster version that its release knows. Zero means 1.
+	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -100,13 +102,25 @@ func (x *Hello) GetToNodeId() uint64 {
 	return 0
 }
 
+func (x *Hello) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code; zero if the connection is accepted.
-	Code          uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Code    uint32 `protobuf:"varint,1,opt,name=code,proto3" json:"code,omitempty"`
+	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	// The node that was reached. Both are empty until it is a member, and in a release of cluster version 1.
+	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId    uint64 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// As in Hello.
+	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *HelloReply) Reset() {
@@ -153,11 +167,32 @@ func (x *HelloReply) GetMessage() string {
 	return ""
 }
 
+func (x *HelloReply) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *HelloReply) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *HelloReply) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xac\x01\n" +
+	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xdc\x01\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x1d\n" +
 	"\n" +
@@ -166,11 +201,16 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"fromNodeId\x12!\n" +
 	"\ffrom_address\x18\x04 \x01(\tR\vfromAddress\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\":\n" +
+	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12.\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"\xa2\x01\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
-	"\amessage\x18\x02 \x01(\tR\amessageB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\amessage\x18\x02 \x01(\tR\amessage\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x17\n" +
+	"\anode_id\x18\x04 \x01(\x04R\x06nodeId\x12.\n" +
+	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersionB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_handshake_proto_rawDescOnce sync.Once

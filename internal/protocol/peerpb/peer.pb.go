@@ -796,9 +796,12 @@ type Ping struct {
 	// In a reply: the boot to which sent_nanos belongs.
 	RequesterBootId uint64 `protobuf:"varint,5,opt,name=requester_boot_id,json=requesterBootId,proto3" json:"requester_boot_id,omitempty"`
 	// The sender is about to stop, and takes no leadership.
-	IsDraining    bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDraining bool `protobuf:"varint,6,opt,name=is_draining,json=isDraining,proto3" json:"is_draining,omitempty"`
+	// As in Hello.
+	MaxClusterVersion uint32        `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	Health            *HealthSample `protobuf:"bytes,8,opt,name=health,proto3" json:"health,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -873,6 +876,73 @@ func (x *Ping) GetIsDraining() bool {
 	return false
 }
 
+func (x *Ping) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
+}
+
+func (x *Ping) GetHealth() *HealthSample {
+	if x != nil {
+		return x.Health
+	}
+	return nil
+}
+
+// HealthSample holds the sender's recent local delays.
+type HealthSample struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	LogSyncMicros  uint32                 `protobuf:"varint,1,opt,name=log_sync_micros,json=logSyncMicros,proto3" json:"log_sync_micros,omitempty"`
+	RunQueueMicros uint32                 `protobuf:"varint,2,opt,name=run_queue_micros,json=runQueueMicros,proto3" json:"run_queue_micros,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *HealthSample) Reset() {
+	*x = HealthSample{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HealthSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HealthSample) ProtoMessage() {}
+
+func (x *HealthSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
+func (*HealthSample) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *HealthSample) GetLogSyncMicros() uint32 {
+	if x != nil {
+		return x.LogSyncMicros
+	}
+	return 0
+}
+
+func (x *HealthSample) GetRunQueueMicros() uint32 {
+	if x != nil {
+		return x.RunQueueMicros
+	}
+	return 0
+}
+
 // Forward hands requests to the node that is believed to lead their shard.
 type Forward struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -889,7 +959,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -901,7 +971,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -914,7 +984,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -956,7 +1026,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1038,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1051,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -1024,7 +1094,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1036,7 +1106,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1049,7 +1119,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -1168,7 +1238,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1250,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1263,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -1210,7 +1280,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1292,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1305,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -1272,7 +1342,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1354,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1367,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1347,7 +1417,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1359,7 +1429,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1372,7 +1442,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -1447,7 +1517,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1459,7 +1529,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1472,7 +1542,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -1548,7 +1618,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1630,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1643,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -1602,7 +1672,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1684,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1697,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -1661,7 +1731,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1743,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1756,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -1765,7 +1835,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
-	"\x0eREASON_RETIRED\x10\x02\"\xc7\x01\n" +
+	"\x0eREASON_RETIRED\x10\x02\"\xae\x02\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -1775,7 +1845,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"wallMicros\x12*\n" +
 	"\x11requester_boot_id\x18\x05 \x01(\x04R\x0frequesterBootId\x12\x1f\n" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
-	"isDraining\"\x96\x01\n" +
+	"isDraining\x12.\n" +
+	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x125\n" +
+	"\x06health\x18\b \x01(\v2\x1d.splitkv.peer.v1.HealthSampleR\x06health\"`\n" +
+	"\fHealthSample\x12&\n" +
+	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x12(\n" +
+	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\x96\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
@@ -1851,7 +1926,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(*Message)(nil),               // 1: splitkv.peer.v1.Message
@@ -1864,31 +1939,32 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*RecoveryReply)(nil),         // 8: splitkv.peer.v1.RecoveryReply
 	(*Absence)(nil),               // 9: splitkv.peer.v1.Absence
 	(*Ping)(nil),                  // 10: splitkv.peer.v1.Ping
-	(*Forward)(nil),               // 11: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 12: splitkv.peer.v1.ForwardReply
-	(*Command)(nil),               // 13: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 14: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 15: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 16: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 17: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 18: splitkv.peer.v1.SnapshotOffer
-	(*SnapshotFile)(nil),          // 19: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 20: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 21: splitkv.peer.v1.SnapshotEnd
-	(*v1.SplitProgress)(nil),      // 22: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 23: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 24: splitkv.v1.Request
-	(*v1.Response)(nil),           // 25: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 26: splitkv.v1.SplitShardRequest
-	(*v1.ShardStatus)(nil),        // 27: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 28: splitkv.v1.SplitShardResponse
+	(*HealthSample)(nil),          // 11: splitkv.peer.v1.HealthSample
+	(*Forward)(nil),               // 12: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 13: splitkv.peer.v1.ForwardReply
+	(*Command)(nil),               // 14: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 15: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 16: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 17: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 18: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 19: splitkv.peer.v1.SnapshotOffer
+	(*SnapshotFile)(nil),          // 20: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 21: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 22: splitkv.peer.v1.SnapshotEnd
+	(*v1.SplitProgress)(nil),      // 23: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 24: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 25: splitkv.v1.Request
+	(*v1.Response)(nil),           // 26: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 27: splitkv.v1.SplitShardRequest
+	(*v1.ShardStatus)(nil),        // 28: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 29: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
 	10, // 1: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	11, // 2: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	12, // 3: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	17, // 4: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	12, // 2: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	13, // 3: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	18, // 4: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	1,  // 5: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
 	4,  // 6: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
 	6,  // 7: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
@@ -1896,29 +1972,30 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	8,  // 9: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
 	9,  // 10: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
 	5,  // 11: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	22, // 12: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	23, // 13: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	23, // 12: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	24, // 13: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
 	0,  // 14: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	24, // 15: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	13, // 16: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	25, // 17: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	16, // 18: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	14, // 19: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	26, // 20: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	15, // 21: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	27, // 22: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	28, // 23: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	18, // 24: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	20, // 25: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	20, // 26: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	21, // 27: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	23, // 28: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	19, // 29: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	11, // 15: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	25, // 16: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	14, // 17: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	26, // 18: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	17, // 19: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	15, // 20: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	27, // 21: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	16, // 22: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	28, // 23: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	29, // 24: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	19, // 25: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	21, // 26: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	21, // 27: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	22, // 28: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	24, // 29: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	20, // 30: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -1926,7 +2003,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[13].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -1940,7 +2017,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
