@@ -21,6 +21,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/buildinfo"
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/bootstrap"
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/flow/signals"
@@ -164,7 +165,10 @@ func (d *daemon) serve(ctx context.Context) error {
 		defer httpListener.Close()
 		httpAddress = httpListener.Addr().String()
 	}
-	self := &pb.Node{Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone}
+	self := &pb.Node{
+		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
+		MaxClusterVersion: uint32(ids.MaxClusterVersion),
+	}
 	d.server = server.New(server.Options{Logger: config.Logger, Credentials: d.credentials, Peers: d.transport})
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial,

@@ -41,6 +41,9 @@ func (n *Node) Initialize(
 			n.shared.Catalog.Update(func() { n.options.Runtime.Go(func() { done(nil) }) }, func(batch *catalog.Batch) {
 				batch.EditIdentity(func(identity *statepb.Identity) {
 					identity.ClusterId, identity.NodeId, identity.DirectoryState = clusterID, uint64(id), directoryState
+					if plan != nil {
+						identity.FormatVersion = uint32(directory.GetInitialVersion(plan))
+					}
 				})
 				for _, record := range records {
 					batch.Create(record, bootstrapEntry)

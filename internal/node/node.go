@@ -6,6 +6,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -57,6 +58,8 @@ type Options struct {
 	GetResourceSignals func() signals.Resources
 	// MaxOpenFiles is the process's limit, or zero if it has none.
 	MaxOpenFiles uint64
+	// MaxClusterVersion, if set, makes the node act as a release that knows no higher version.
+	MaxClusterVersion ids.ClusterVersion
 	// OnFailure reports an error after which the process must exit.
 	OnFailure func(error)
 
@@ -75,6 +78,8 @@ type Node struct {
 	routes  *routing.Table
 	// diskEpoch is what the rollback detector stores beside the log's position.
 	diskEpoch atomic.Uint64
+	// diskVersion is the durable format version of the node's identity.
+	diskVersion atomic.Uint32
 	// preparedStores are open from Initialize or PrepareStores until Start.
 	preparedStores map[ids.ShardID]replica.Options
 
@@ -88,6 +93,7 @@ type Node struct {
 
 // Open locks the data directory, creating it if needed, and reads the log.
 func Open(options Options) (_ *Node, err error) {
+	options.MaxClusterVersion = cmp.Or(options.MaxClusterVersion, ids.MaxClusterVersion)
 	layout := catalog.Layout(options.Directory)
 	n := &Node{options: options, routes: routing.NewTable(), preparedStores: make(map[ids.ShardID]replica.Options)}
 	if err := createDirectories(options.FS, layout); err != nil {
@@ -121,7 +127,7 @@ func Open(options Options) (_ *Node, err error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if n.shared.Catalog, err = catalog.Load(n.shared.Log); err == nil {
+	if n.shared.Catalog, err = catalog.Load(n.shared.Log, options.MaxClusterVersion); err == nil {
 		err = n.checkUninitialized()
 	}
 	if err != nil {

@@ -79,6 +79,7 @@ func (n *Node) Start() (err error) {
 	defer n.closePreparedStores()
 	identity, shared, options := n.shared.Catalog.Identity(), n.shared, n.options
 	shared.NodeID = ids.NodeID(identity.NodeId)
+	n.diskVersion.Store(identity.FormatVersion)
 	n.replicas = newReplicaSet(n)
 	shared.LifeCycle = n.replicas
 	shared.Peers = peers.NewTracker(peers.Options{
@@ -99,7 +100,10 @@ func (n *Node) Start() (err error) {
 	})
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,
-		Self:      &pb.Node{Id: identity.NodeId, Address: options.Address, Machine: options.Machine, Zone: options.Zone},
+		Self: &pb.Node{
+			Id: identity.NodeId, Address: options.Address, Machine: options.Machine, Zone: options.Zone,
+			MaxClusterVersion: uint32(options.MaxClusterVersion),
+		},
 		ClusterID: identity.ClusterId, State: identity.DirectoryState, Config: options.DirectoryConfig,
 	})
 	if err != nil {

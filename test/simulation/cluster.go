@@ -43,6 +43,8 @@ type Options struct {
 	MaxTaskDelay time.Duration
 	// HasUniformDisks removes the random slow steps of every disk.
 	HasUniformDisks bool
+	// InitialVersion, if set, is the MaxClusterVersion of the founders.
+	InitialVersion ids.ClusterVersion
 	// Configure, if set, changes a node's options before each start.
 	Configure func(*node.Options)
 	// Log, if set, receives the nodes' logs and the injected faults.
@@ -88,7 +90,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 
 	var founders []*pb.Node
 	for range cmp.Or(options.NodeCount, 3) {
-		founders = append(founders, c.AddMachine().describe())
+		m := c.AddMachine()
+		m.MaxClusterVersion = cmp.Or(options.InitialVersion, m.MaxClusterVersion)
+		founders = append(founders, m.describe())
 	}
 	plan, err := directory.NewPlan(founders, options.SplitKeys)
 	c.requireNoError(err, "plan cluster")
@@ -105,7 +109,10 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 
 // AddMachine adds a machine with an empty disk. Its Start joins the cluster.
 func (c *Cluster) AddMachine() *Machine {
-	m := &Machine{Name: fmt.Sprint("m", len(c.Machines)+1), Disk: sim.NewDisk(), cluster: c, detector: &diskio.MemoryRollbackDetector{}}
+	m := &Machine{
+		Name: fmt.Sprint("m", len(c.Machines)+1), Disk: sim.NewDisk(), MaxClusterVersion: ids.MaxClusterVersion,
+		cluster: c, detector: &diskio.MemoryRollbackDetector{},
+	}
 	c.Machines = append(c.Machines, m)
 	return m
 }
@@ -114,7 +121,7 @@ func (c *Cluster) AddMachine() *Machine {
 // flushes, log truncation, segment reuse and snapshots.
 func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options := node.Options{
-		Directory: dataDirectory, Address: m.Name, Machine: m.Name,
+		Directory: dataDirectory, Address: m.Name, Machine: m.Name, MaxClusterVersion: m.MaxClusterVersion,
 		Logger:             c.newLogger().With("machine", m.Name),
 		GetResourceSignals: func() signals.Resources { return signals.Resources{CPUUtilization: m.CPUUtilization} },
 	}

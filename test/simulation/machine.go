@@ -36,6 +36,8 @@ type Machine struct {
 	Disk *sim.Disk
 	// CPUUtilization is what the node reads as its own. It slows nothing.
 	CPUUtilization float64
+	// MaxClusterVersion is that of the release which the next start runs.
+	MaxClusterVersion ids.ClusterVersion
 
 	cluster     *Cluster
 	running     *incarnation // nil while the machine is down
@@ -96,7 +98,9 @@ func (m *Machine) openNode() *incarnation {
 	return i
 }
 
-func (m *Machine) describe() *pb.Node { return &pb.Node{Address: m.Name, Machine: m.Name} }
+func (m *Machine) describe() *pb.Node {
+	return &pb.Node{Address: m.Name, Machine: m.Name, MaxClusterVersion: uint32(m.MaxClusterVersion)}
+}
 
 // Call runs action as a task of the node's process. If the machine is down, it does nothing.
 func (m *Machine) Call(action func(*node.Node)) {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 )
 
@@ -56,9 +57,14 @@ func drawOptions(seed uint64) Options {
 	segmentBytes, snapshotRate := int64(32<<10)<<random.IntN(4), int64(32<<10)<<random.IntN(8)
 	retireTimeout := 200 * time.Millisecond << random.IntN(8)
 	tableIndexBytes := int64(256<<10) << (2 * (seed % 6)) // from 4 tables to all
+	initialVersion := ids.MaxClusterVersion
+	if seed%5 == 0 {
+		initialVersion = ids.ClusterVersion1
+	}
 	return Options{
-		MaxTaskDelay: 20 * time.Microsecond << random.IntN(7),
-		Seed:         seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
+		InitialVersion: initialVersion,
+		MaxTaskDelay:   20 * time.Microsecond << random.IntN(7),
+		Seed:           seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
 		Automation: random.IntN(4) > 0, MayAbandonRequests: true, Log: getLogWriter(),
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
@@ -74,6 +80,7 @@ func drawOptions(seed uint64) Options {
 func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	c := NewCluster(t, drawOptions(seed))
 	c.StartWorkload()
+	c.scheduleUpgrades(faultDuration)
 	c.startOperator(1500 * time.Millisecond)
 	c.startTransientFaults(time.Second << c.Rand().IntN(3))
 	switch c.Rand().IntN(6) {

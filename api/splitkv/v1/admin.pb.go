@@ -80,11 +80,13 @@ type Node struct {
 	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	// Nodes with the same machine or zone label fail together.
-	Machine       string     `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
-	Zone          string     `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
-	State         Node_State `protobuf:"varint,5,opt,name=state,proto3,enum=splitkv.v1.Node_State" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Machine string     `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
+	Zone    string     `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
+	State   Node_State `protobuf:"varint,5,opt,name=state,proto3,enum=splitkv.v1.Node_State" json:"state,omitempty"`
+	// The highest cluster version that the node's release can run. Zero means 1.
+	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -150,6 +152,13 @@ func (x *Node) GetState() Node_State {
 		return x.State
 	}
 	return Node_STATE_UNSPECIFIED
+}
+
+func (x *Node) GetMaxClusterVersion() uint32 {
+	if x != nil {
+		return x.MaxClusterVersion
+	}
+	return 0
 }
 
 type NodeLoad struct {
@@ -488,8 +497,12 @@ type GetClusterResponse struct {
 	UnavailableShards  []*ShardStatus `protobuf:"bytes,10,rep,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
 	// Shards, the system shard included, that serve while a voter is down or catching up.
 	DegradedShardCount uint32 `protobuf:"varint,11,opt,name=degraded_shard_count,json=degradedShardCount,proto3" json:"degraded_shard_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Selects the log commands and stored formats that the cluster uses. Zero means 1.
+	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	// Why cluster_version is below the highest that the system shard's leader can run.
+	UpgradeBlockedReason string `protobuf:"bytes,13,opt,name=upgrade_blocked_reason,json=upgradeBlockedReason,proto3" json:"upgrade_blocked_reason,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -569,6 +582,20 @@ func (x *GetClusterResponse) GetDegradedShardCount() uint32 {
 		return x.DegradedShardCount
 	}
 	return 0
+}
+
+func (x *GetClusterResponse) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
+func (x *GetClusterResponse) GetUpgradeBlockedReason() string {
+	if x != nil {
+		return x.UpgradeBlockedReason
+	}
+	return ""
 }
 
 type GetNodeRequest struct {
@@ -1778,13 +1805,14 @@ var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xe5\x01\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\x95\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12,\n" +
-	"\x05state\x18\x05 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"W\n" +
+	"\x05state\x18\x05 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\x12.\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
@@ -1815,7 +1843,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\"6\n" +
 	"\x11GetClusterRequest\x12!\n" +
-	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xdc\x02\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xbb\x03\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1826,7 +1854,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x15system_leader_node_id\x18\x05 \x01(\x04R\x12systemLeaderNodeId\x12F\n" +
 	"\x12unavailable_shards\x18\n" +
 	" \x03(\v2\x17.splitkv.v1.ShardStatusR\x11unavailableShards\x120\n" +
-	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\"9\n" +
+	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\x12'\n" +
+	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x124\n" +
+	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xb8\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +

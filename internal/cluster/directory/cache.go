@@ -24,7 +24,7 @@ type cache struct {
 	options   *Options
 	feed      feed
 	addresses addressBook
-	isFrozen  atomic.Bool
+	settings  atomic.Pointer[directorypb.Settings]
 
 	savedVersion cacheVersion
 	nextSaveTime time.Duration
@@ -61,7 +61,8 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 		case entry.Route != nil:
 			c.options.Routes.Update(entry.Route)
 		case entry.Settings != nil:
-			c.isFrozen.Store(entry.Settings.AutomationFrozen)
+			c.settings.Store(entry.Settings)
+			c.options.Host.RaiseDiskVersion(ids.DecodeClusterVersion(entry.Settings.TargetVersion))
 		}
 	}
 	c.feed.compactIfDue(c.options.Routes)

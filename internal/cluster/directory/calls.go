@@ -71,14 +71,18 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		if request.Join.GetNode().GetAddress() == "" {
 			return newRefusal(codes.InvalidArgument, "the joining node has no address")
 		}
+		if err := checkRelease(l.settings, request.Join.Node); err != nil {
+			return newRefusal(codes.FailedPrecondition, "%v", err)
+		}
 		return &directorypb.Answer{Node: &pb.NodeStatus{Node: l.registry.join(request.Join.Node, request.Join.Token, now).Node}}
 	case *directorypb.Call_AllocateSplit:
 		return l.allocateSplit(ids.ShardID(request.AllocateSplit.GetParentId()), request.AllocateSplit.GetAutomatic(), now)
 	case *directorypb.Call_SetNodeState:
 		return l.setNodeState(ids.NodeID(request.SetNodeState.GetNodeId()), request.SetNodeState.GetState(), now)
 	case *directorypb.Call_SetAutomation:
-		l.isFrozen = request.SetAutomation.GetFrozen()
-		l.store.publish(&directorypb.Entry{Settings: &directorypb.Settings{AutomationFrozen: l.isFrozen}})
+		settings := l.settings.CloneVT()
+		settings.AutomationFrozen = request.SetAutomation.GetFrozen()
+		l.setSettings(settings)
 		return &directorypb.Answer{}
 	case *directorypb.Call_PinShardId:
 		l.controller.Pin(now, placement.Pin{Shard: ids.ShardID(request.PinShardId), Duration: placement.PinDuration})
@@ -98,7 +102,7 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 
 func (l *leader) allocateSplit(parent ids.ShardID, automatic bool, now time.Duration) *directorypb.Answer {
 	switch limit := l.service.options.Config.MaxAutomaticSplits; {
-	case automatic && l.isFrozen:
+	case automatic && l.settings.AutomationFrozen:
 		return newRefusal(codes.FailedPrecondition, "automation is frozen")
 	case automatic && l.splits.countAutomatic(parent, now) >= limit:
 		return newRefusal(codes.ResourceExhausted, "the cluster is at its limit of %d running automatic splits", limit)
@@ -140,10 +144,12 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 func (l *leader) describeCluster(now time.Duration) *pb.GetClusterResponse {
 	response := &pb.GetClusterResponse{
 		ClusterId:          l.service.options.ClusterID,
-		AutomationFrozen:   l.isFrozen,
+		AutomationFrozen:   l.settings.AutomationFrozen,
 		ShardCount:         uint32(len(l.shards.records.keys) - 1),
 		SystemLeaderNodeId: uint64(l.service.selfID),
+		ClusterVersion:     uint32(ids.DecodeClusterVersion(l.service.cache.settings.Load().GetVersion())),
 	}
+	_, response.UpgradeBlockedReason = l.decideUpgrade()
 	for _, status := range l.describeNodes(now) {
 		// A removed node stays listed until its replicas have been rebuilt.
 		if status.Node.State != pb.Node_STATE_REMOVED || status.Load.ReplicaCount > 0 {

@@ -24,10 +24,11 @@ import (
 
 // testNode is a Host whose shards are the cluster's models.
 type testNode struct {
-	cluster *testCluster
-	record  *pb.Node
-	state   []byte
-	logs    bytes.Buffer
+	cluster     *testCluster
+	record      *pb.Node
+	state       []byte
+	diskVersion ids.ClusterVersion
+	logs        bytes.Buffer
 
 	process *sim.Process
 	service *Service
@@ -222,6 +223,14 @@ func (n *testNode) SaveState(state []byte) {
 	if !n.cluster.sharesMemory {
 		n.state = state
 	}
+}
+
+func (n *testNode) RaiseDiskVersion(version ids.ClusterVersion) {
+	n.diskVersion = max(n.diskVersion, version)
+}
+
+func (n *testNode) GetDiskVersion() ids.ClusterVersion {
+	return max(n.diskVersion, ids.ClusterVersion1)
 }
 
 // systemShard is the key-value content of the system shard.

@@ -31,7 +31,7 @@ type leader struct {
 	registry   registry
 	shards     shardIndex
 	splits     splitHistory
-	isFrozen   bool
+	settings   *directorypb.Settings
 	answers    answerCache
 	controller *placement.Controller
 	// nextRoundTime is when placement runs next. An urgent report resets it to zero.
@@ -47,6 +47,7 @@ func startLeader(service *Service, term ids.Term) *leader {
 			store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout, relays: map[relayGroup]*member{},
 		},
 		splits:     splitHistory{store: store},
+		settings:   &directorypb.Settings{},
 		controller: placement.NewController(),
 	}
 	l.shards = shardIndex{store: store, routes: routing.NewTable(), onSuperseded: func(id ids.ShardID) {
@@ -68,8 +69,8 @@ func (l *leader) load(stored *contents) {
 			l.registry.load(entry, l.startTime)
 		case entry.Route != nil:
 			l.shards.load(entry.Route)
-		default:
-			l.isFrozen = entry.Settings.GetAutomationFrozen()
+		case entry.Settings != nil:
+			l.settings = entry.Settings
 		}
 	}
 	l.loadPins()
@@ -88,7 +89,9 @@ func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, r
 	now := l.service.getElapsed()
 	for _, report := range reports {
 		m := l.registry.find(ids.NodeID(report.NodeId))
-		if m == nil || !l.registry.recordReport(m, report, now) {
+		// An old copy of a disk can run an old release. Its node must not count as live, or it would get replicas.
+		isOutdated := report.DiskVersion == 0 && ids.DecodeClusterVersion(l.settings.Version) > ids.ClusterVersion1
+		if m == nil || isOutdated || !l.registry.recordReport(m, report, now) {
 			continue
 		}
 		if !m.isSynchronized {
@@ -124,7 +127,15 @@ func (l *leader) getLeaderID(record *shardRecord, now time.Duration) ids.NodeID 
 func (l *leader) tick() {
 	now := l.service.getElapsed()
 	l.answers.expire(now)
-	if !l.isReady() || now < l.nextRoundTime && !l.controller.HasPressure() || !l.isViewComplete(now) {
+	if !l.isReady() {
+		return
+	}
+	if next, _ := l.decideUpgrade(); next != nil {
+		l.service.options.Logger.Info("upgrading the cluster", "target_version", next.TargetVersion,
+			"version", ids.DecodeClusterVersion(next.Version))
+		l.setSettings(next)
+	}
+	if now < l.nextRoundTime && !l.controller.HasPressure() || !l.isViewComplete(now) {
 		return
 	}
 	l.nextRoundTime = now + roundInterval
@@ -132,6 +143,11 @@ func (l *leader) tick() {
 	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
 		l.execute(action)
 	}
+}
+
+func (l *leader) setSettings(settings *directorypb.Settings) {
+	l.settings = settings
+	l.store.publish(&directorypb.Entry{Settings: settings})
 }
 
 // isViewComplete reports whether every node has reported, or has had the time to.
@@ -143,7 +159,7 @@ func (l *leader) isViewComplete(now time.Duration) bool {
 
 func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 	cluster := &placement.Cluster{
-		Frozen: l.isFrozen,
+		Frozen: l.settings.AutomationFrozen,
 		Nodes:  make([]placement.Node, len(l.registry.members)),
 		Shards: make([]placement.Shard, len(l.shards.records.values)),
 	}

@@ -77,7 +77,20 @@ func newInitialState(plan *Plan) *directorypb.State {
 	for _, shard := range plan.Shards {
 		add(&directorypb.Entry{Route: &pb.Route{Shard: shard, LeaderNodeId: shard.Replicas[0].NodeId}})
 	}
+	// At version 1 the feed must equal the one that an older release derives from the plan.
+	if version := GetInitialVersion(plan); version > ids.ClusterVersion1 {
+		add(&directorypb.Entry{Settings: &directorypb.Settings{TargetVersion: uint32(version), Version: uint32(version)}})
+	}
 	return &directorypb.State{Format: format, Page: page}
+}
+
+// GetInitialVersion returns the highest cluster version that all of plan's nodes can run.
+func GetInitialVersion(plan *Plan) ids.ClusterVersion {
+	version := ids.MaxClusterVersion
+	for _, node := range plan.Nodes {
+		version = min(version, ids.DecodeClusterVersion(node.MaxClusterVersion))
+	}
+	return version
 }
 
 func newShard(id ids.ShardID, voters []ids.NodeID) *pb.Shard {
@@ -93,5 +106,8 @@ func newShard(id ids.ShardID, voters []ids.NodeID) *pb.Shard {
 
 // newNodeRecord returns a registry record with the address and labels of node.
 func newNodeRecord(id ids.NodeID, node *pb.Node, state pb.Node_State) *pb.Node {
-	return &pb.Node{Id: uint64(id), Address: node.Address, Machine: node.Machine, Zone: node.Zone, State: state}
+	return &pb.Node{
+		Id: uint64(id), Address: node.Address, Machine: node.Machine, Zone: node.Zone, State: state,
+		MaxClusterVersion: node.MaxClusterVersion,
+	}
 }

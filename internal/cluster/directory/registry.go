@@ -44,6 +44,7 @@ type member struct {
 	// isSynchronized means that no report is missing since the last full one.
 	isSynchronized bool
 	load           *pb.NodeLoad
+	diskVersion    ids.ClusterVersion
 
 	// startTime is when this leader learned of the node.
 	startTime time.Duration
@@ -122,6 +123,7 @@ func (r *registry) recordReport(m *member, report *directorypb.Report, now time.
 	m.bootID = report.BootId
 	m.sequence = report.Sequence
 	m.load = report.Load
+	m.diskVersion = ids.DecodeClusterVersion(report.DiskVersion)
 	m.reportTime = now
 	m.isReplaced = false
 	if report.Node != nil {

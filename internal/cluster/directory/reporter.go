@@ -62,6 +62,7 @@ func (r *reporter) buildReport(recordCount int) *directorypb.Report {
 	r.sequence++
 	report := &directorypb.Report{
 		NodeId: r.options.Self.Id, BootId: r.bootID, Sequence: r.sequence, Load: r.options.Host.GetLoad(),
+		DiskVersion: uint32(r.options.Host.GetDiskVersion()),
 	}
 	if r.needsFullReport {
 		report.Node = r.options.Self

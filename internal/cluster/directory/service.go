@@ -2,8 +2,8 @@
 //
 // A shard's own log is the authority on its range and members, so the directory
 // is only an index of what shard leaders have reported. No read, write or
-// cutover waits for it. It is the authority on three things: the node registry,
-// the ID counters and the automation freeze.
+// cutover waits for it. It is the authority on the node registry, the ID
+// counters, the automation freeze and the cluster version.
 //
 // Every node runs a Service. The node that leads the system shard also runs the
 // leader, which keeps its durable records in that shard like any other client.
@@ -76,6 +76,10 @@ type Host interface {
 	ListPeerSilences() []peers.Silence
 	// SaveState makes state durable soon, for Options.State after a restart.
 	SaveState(state []byte)
+	// RaiseDiskVersion starts to make releases that lack version refuse the data directory.
+	RaiseDiskVersion(version ids.ClusterVersion)
+	// GetDiskVersion returns the highest version for which that is durable.
+	GetDiskVersion() ids.ClusterVersion
 }
 
 // Config holds the settings that apply while this node is the leader. A zero
@@ -181,7 +185,7 @@ func (s *Service) GetAddress(id ids.NodeID) string { return s.cache.addresses.ge
 func (s *Service) LearnAddress(id ids.NodeID, address string) { s.cache.addresses.learn(id, address) }
 
 // IsAutomationFrozen reports the newest setting that this node knows.
-func (s *Service) IsAutomationFrozen() bool { return s.cache.isFrozen.Load() }
+func (s *Service) IsAutomationFrozen() bool { return s.cache.settings.Load().GetAutomationFrozen() }
 
 // NotifyChange reports soon, because the node gained or lost a leadership or
 // a local leader's route, split or move changed.

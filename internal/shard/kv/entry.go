@@ -7,10 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-const (
-	entryFormatVersion = 1
-	entryHeaderBytes   = 1 + 6*8
-)
+const entryHeaderBytes = 1 + 6*8
 
 // Entry is the payload of a Raft log entry. It holds either effects and
 // results, or a control command.
@@ -19,6 +16,8 @@ const (
 // LatestExpiry and the lengths of Effects and Results as little-endian 64-bit
 // integers; then Effects, Results and Control.
 type Entry struct {
+	// Format is the cluster version that the leader knew. A release exits on a higher one than its own.
+	Format ids.ClusterVersion
 	// Term is the term of evaluation. An entry logged in another term was
 	// evaluated against a state that may never have existed, and has no effect.
 	Term         ids.Term
@@ -35,7 +34,7 @@ type Entry struct {
 
 // encodeInPlace completes a buffer that holds room for the header, then Effects.
 func (e *Entry) encodeInPlace(buffer []byte) []byte {
-	buffer[0] = entryFormatVersion
+	buffer[0] = byte(e.Format)
 	for index, field := range [...]uint64{
 		uint64(e.Term), uint64(e.LogTime), uint64(e.LastVersion), uint64(e.LatestExpiry),
 		uint64(len(e.Effects)), uint64(len(e.Results)),
@@ -50,11 +49,14 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return Entry{}, ErrMalformed
 	}
-	if data[0] != entryFormatVersion {
-		return Entry{}, fmt.Errorf("log entry has format version %d; this release reads version %d", data[0], entryFormatVersion)
+	format := ids.ClusterVersion(data[0])
+	if format < ids.ClusterVersion1 || format > ids.MaxClusterVersion {
+		return Entry{}, fmt.Errorf("log entry has format version %d; this release reads up to version %d",
+			format, ids.MaxClusterVersion)
 	}
 	d := decoder{data: data[1:]}
 	entry := Entry{
+		Format:       format,
 		Term:         ids.Term(d.readUint64()),
 		LogTime:      ids.Timestamp(d.readUint64()),
 		LastVersion:  ids.Version(d.readUint64()),

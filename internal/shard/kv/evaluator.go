@@ -62,9 +62,12 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		records:     newOverlay(),
 		idempotency: newOverlay(),
 		buffer:      make([]byte, entryHeaderBytes),
-		entry:       Entry{Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
+		entry:       Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 	}
 }
+
+// SetClusterVersion selects the format of the entries that begin afterwards.
+func (e *Evaluator) SetClusterVersion(version ids.ClusterVersion) { e.entry.Format = version }
 
 // BeginEntry starts the entry that will have the given index.
 func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {

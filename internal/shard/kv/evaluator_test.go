@@ -314,8 +314,8 @@ func TestScanPagesCoverEachKeyOnce(t *testing.T) {
 }
 
 func TestNewerEntryFormatIsRefused(t *testing.T) {
-	_, err := DecodeEntry([]byte{entryFormatVersion + 1})
-	require.ErrorContains(t, err, "format version 2")
+	_, err := DecodeEntry([]byte{byte(ids.MaxClusterVersion + 1)})
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func FuzzDecoders(f *testing.F) {

@@ -200,7 +200,9 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 	}
 	if len(entry.Control) > 0 {
 		control = &statepb.Control{}
-		err = control.UnmarshalVT(entry.Control)
+		if err = control.UnmarshalVT(entry.Control); err == nil {
+			err = statepb.CheckKnown(control)
+		}
 	}
 	return entry, control, change, err
 }

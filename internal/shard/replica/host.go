@@ -40,6 +40,8 @@ type Host interface {
 	// Send may lose message.
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
 	GetResourceSignals() signals.Resources
+	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
+	GetClusterVersion() ids.ClusterVersion
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
 	CheckOpenFileLimit(addedCount int) error
 	AllocateSplit(parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error))

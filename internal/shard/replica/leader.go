@@ -131,6 +131,7 @@ func (l *leader) canPropose() bool {
 // beginEntry starts the next entry. ok is false while the time is unknown.
 func (l *leader) beginEntry() (ok bool) {
 	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
+	l.evaluator.SetClusterVersion(l.shared.Host.GetClusterVersion())
 	l.evaluator.BeginEntry(l.group.lastIndex+1, kv.TimeBounds{Earliest: earliest, Latest: latest})
 	return ok
 }

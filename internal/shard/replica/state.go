@@ -71,6 +71,9 @@ func LoadState(store *storage.Store) (*State, error) {
 		return nil, fmt.Errorf("applied state has format version %d; this release reads version %d",
 			stored.FormatVersion, stateFormatVersion)
 	}
+	if err := statepb.CheckKnown(&stored); err != nil {
+		return nil, fmt.Errorf("decode applied state: %w", err)
+	}
 	retries, err := kv.DecodeRetryTable(stored.RetryTable)
 	if err != nil {
 		return nil, fmt.Errorf("decode retry table: %w", err)

@@ -32,24 +32,25 @@ type Catalog struct {
 	records  map[ids.ShardID]*statepb.Catalog
 }
 
-// Load reads the catalog from log.
-func Load(log *raftlog.Log) (*Catalog, error) {
+// Load reads the catalog from log. It refuses a disk version above maxClusterVersion.
+func Load(log *raftlog.Log, maxClusterVersion ids.ClusterVersion) (*Catalog, error) {
 	c := &Catalog{log: log, identity: &statepb.Identity{}, records: make(map[ids.ShardID]*statepb.Catalog)}
 	for _, shard := range log.Shards() {
 		var record interface {
 			UnmarshalVT([]byte) error
 			GetFormatVersion() uint32
 		} = c.identity
+		maxVersion := uint32(maxClusterVersion)
 		if shard != identityGroup {
 			c.records[shard] = &statepb.Catalog{}
-			record = c.records[shard]
+			record, maxVersion = c.records[shard], formatVersion
 		}
 		if err := record.UnmarshalVT(log.Group(shard).Metadata()); err != nil {
 			return nil, fmt.Errorf("decode catalog record of shard %d: %w", shard, err)
 		}
-		if record.GetFormatVersion() > formatVersion {
+		if record.GetFormatVersion() > maxVersion {
 			return nil, fmt.Errorf("catalog has format version %d; this release reads up to version %d",
-				record.GetFormatVersion(), formatVersion)
+				record.GetFormatVersion(), maxVersion)
 		}
 	}
 	return c, nil
@@ -135,7 +136,7 @@ func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 func (b *Batch) EditIdentity(edit func(*statepb.Identity)) {
 	identity := b.catalog.identity.CloneVT()
 	edit(identity)
-	identity.FormatVersion = formatVersion
+	identity.FormatVersion = max(identity.FormatVersion, formatVersion)
 	b.catalog.identity = identity
 	metadata, _ := identity.MarshalVT() // cannot fail
 	b.Write(raftlog.Write{Shard: identityGroup, Metadata: metadata})

@@ -29,7 +29,7 @@ func openFixture(t *testing.T, seed uint64, disk *sim.Disk) fixture {
 		Logger: slog.New(slog.DiscardHandler), SegmentBytes: 64 << 10,
 	})
 	require.NoError(t, err)
-	loaded, err := Load(log)
+	loaded, err := Load(log, ids.MaxClusterVersion)
 	require.NoError(t, err)
 	return fixture{loaded, t, scheduler, disk}
 }
@@ -108,19 +108,19 @@ func TestEditIsVisibleAtOnceAndLeavesEarlierRecordsUnchanged(t *testing.T) {
 }
 
 func TestLoadRefusesNewerAndMalformedRecords(t *testing.T) {
-	newerIdentity, _ := (&statepb.Identity{FormatVersion: formatVersion + 1}).MarshalVT()
+	newerIdentity, _ := (&statepb.Identity{FormatVersion: uint32(ids.MaxClusterVersion + 1)}).MarshalVT()
 	newerRecord, _ := (&statepb.Catalog{FormatVersion: formatVersion + 1}).MarshalVT()
 	for _, test := range []struct {
 		write   raftlog.Write
 		message string
 	}{
-		{raftlog.Write{Shard: identityGroup, Metadata: newerIdentity}, "catalog has format version 2"},
+		{raftlog.Write{Shard: identityGroup, Metadata: newerIdentity}, "catalog has format version 3"},
 		{raftlog.Write{Shard: 2, Metadata: newerRecord}, "catalog has format version 2"},
 		{raftlog.Write{Shard: 2, Metadata: []byte{0xff}}, "decode catalog record of shard 2"},
 	} {
 		f := openFixture(t, 1, sim.NewDisk())
 		f.updateDurably(func(batch *Batch) { batch.Write(test.write) })
-		_, err := Load(f.log)
+		_, err := Load(f.log, ids.MaxClusterVersion)
 		require.ErrorContains(t, err, test.message)
 	}
 }

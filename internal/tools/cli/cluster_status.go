@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
 
@@ -82,6 +83,11 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is down or catching up", cluster.DegradedShardCount))
 	printRow(output, "System shard:", systemState)
 	printRow(output, "Automation:", automation)
+	version := fmt.Sprint(ids.DecodeClusterVersion(cluster.ClusterVersion))
+	if cluster.UpgradeBlockedReason != "" {
+		version += "; not raised, because " + cluster.UpgradeBlockedReason
+	}
+	printRow(output, "Version:", version)
 	fmt.Fprintln(output)
 	printRow(output, "NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "CPU", "DISK FREE")
 	for _, status := range cluster.Nodes {

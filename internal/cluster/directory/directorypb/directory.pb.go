@@ -214,8 +214,12 @@ func (x *Entry) GetSettings() *Settings {
 type Settings struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	AutomationFrozen bool                   `protobuf:"varint,1,opt,name=automation_frozen,json=automationFrozen,proto3" json:"automation_frozen,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The version to which every node must raise its disk. Zero means 1, as in each version field.
+	TargetVersion uint32 `protobuf:"varint,2,opt,name=target_version,json=targetVersion,proto3" json:"target_version,omitempty"`
+	// The cluster version: every node's disk has reached it.
+	Version       uint32 `protobuf:"varint,3,opt,name=version,proto3" json:"version,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -253,6 +257,20 @@ func (x *Settings) GetAutomationFrozen() bool {
 		return x.AutomationFrozen
 	}
 	return false
+}
+
+func (x *Settings) GetTargetVersion() uint32 {
+	if x != nil {
+		return x.TargetVersion
+	}
+	return 0
+}
+
+func (x *Settings) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 // Page holds every current entry with a revision in (after, through], ascending.
@@ -715,7 +733,9 @@ type Report struct {
 	// Shards that the node no longer leads.
 	ResignedShardIds []uint64 `protobuf:"varint,7,rep,packed,name=resigned_shard_ids,json=resignedShardIds,proto3" json:"resigned_shard_ids,omitempty"`
 	// In a full report: the nodes that share a shard with this one, and have ever sent it a message.
-	PeerSilences  []*PeerSilence `protobuf:"bytes,8,rep,name=peer_silences,json=peerSilences,proto3" json:"peer_silences,omitempty"`
+	PeerSilences []*PeerSilence `protobuf:"bytes,8,rep,name=peer_silences,json=peerSilences,proto3" json:"peer_silences,omitempty"`
+	// No release below this cluster version can open the node's data directory.
+	DiskVersion   uint32 `protobuf:"varint,9,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -804,6 +824,13 @@ func (x *Report) GetPeerSilences() []*PeerSilence {
 		return x.PeerSilences
 	}
 	return nil
+}
+
+func (x *Report) GetDiskVersion() uint32 {
+	if x != nil {
+		return x.DiskVersion
+	}
+	return 0
 }
 
 // PeerSilence is the time since a node's last message to the reporter.
@@ -1362,9 +1389,11 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
 	"join_token\x18\x03 \x01(\x06R\tjoinToken\x12'\n" +
 	"\x05route\x18\x04 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12:\n" +
-	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\"7\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\"x\n" +
 	"\bSettings\x12+\n" +
-	"\x11automation_frozen\x18\x01 \x01(\bR\x10automationFrozen\"\x81\x01\n" +
+	"\x11automation_frozen\x18\x01 \x01(\bR\x10automationFrozen\x12%\n" +
+	"\x0etarget_version\x18\x02 \x01(\rR\rtargetVersion\x12\x18\n" +
+	"\aversion\x18\x03 \x01(\rR\aversion\"\x81\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x125\n" +
@@ -1398,7 +1427,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
 	"\x11system_generation\x18\x04 \x01(\x04R\x10systemGeneration\x12\x1f\n" +
 	"\vsystem_term\x18\x05 \x01(\x04R\n" +
-	"systemTerm\"\xcd\x02\n" +
+	"systemTerm\"\xf0\x02\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x1a\n" +
@@ -1407,7 +1436,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04load\x18\x05 \x01(\v2\x14.splitkv.v1.NodeLoadR\x04load\x12/\n" +
 	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12,\n" +
 	"\x12resigned_shard_ids\x18\a \x03(\x04R\x10resignedShardIds\x12F\n" +
-	"\rpeer_silences\x18\b \x03(\v2!.splitkv.directory.v1.PeerSilenceR\fpeerSilences\"@\n" +
+	"\rpeer_silences\x18\b \x03(\v2!.splitkv.directory.v1.PeerSilenceR\fpeerSilences\x12!\n" +
+	"\fdisk_version\x18\t \x01(\rR\vdiskVersion\"@\n" +
 	"\vPeerSilence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xde\x02\n" +

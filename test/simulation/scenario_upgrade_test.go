@@ -1,0 +1,72 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+func withFirstClusterVersion(o *Options) { o.InitialVersion = ids.ClusterVersion1 }
+
+func (s *scenario) canOpenDisk(m *Machine, maxVersion ids.ClusterVersion) bool {
+	_, err := catalog.Load(s.openLogCopy(m), maxVersion)
+	return err == nil
+}
+
+func (s *scenario) requireNoUpgrade() {
+	s.RunFor(4 * time.Second)
+	for _, m := range s.listRunningMachines() {
+		s.Equal(ids.ClusterVersion1, m.Node().GetClusterVersion())
+		s.True(s.canOpenDisk(m, ids.ClusterVersion1))
+	}
+}
+
+func isUpgraded(m *Machine) bool {
+	return m.IsRunning() && m.Node().GetClusterVersion() == ids.MaxClusterVersion
+}
+
+func TestClusterVersionRisesOnlyAfterEveryDiskRefusesOlderRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.SetAutomation(true)
+		s.leader.InstallRelease(ids.MaxClusterVersion)
+		s.follower.InstallRelease(ids.MaxClusterVersion)
+		s.requireNoUpgrade()
+
+		s.SetAutomation(false)
+		s.other.InstallRelease(ids.MaxClusterVersion)
+		s.requireNoUpgrade()
+
+		releaseLog := s.other.Stall("raftlog.before-sync")
+		s.SetAutomation(true)
+		s.RunFor(3 * time.Second)
+		s.False(slices.ContainsFunc(s.Machines, isUpgraded), "the version rose before one disk had synced")
+		releaseLog()
+
+		s.WaitUntil("a node uses the new version", func() bool { return slices.ContainsFunc(s.Machines, isUpgraded) })
+		s.rebootAll()
+		for _, m := range s.Machines {
+			s.False(s.canOpenDisk(m, ids.ClusterVersion1))
+		}
+		s.startAll()
+		for _, m := range s.Machines {
+			s.WaitUntil("every node uses the new version", func() bool { return isUpgraded(m) })
+		}
+	}, withFirstClusterVersion)
+}
+
+func TestOlderReleaseCannotJoinUpgradedCluster(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		var refusal error
+		s.leader.Call(func(n *node.Node) {
+			n.Directory().Join(&pb.Node{Address: "old"}, 1, func(_ ids.NodeID, _ []byte, err error) { refusal = err })
+		})
+		s.WaitUntil("the join is refused", func() bool { return refusal != nil })
+		s.ErrorContains(refusal, "knows cluster version 1, but the cluster requires 2")
+	})
+}
