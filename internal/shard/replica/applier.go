@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -38,8 +39,8 @@ type applier struct {
 	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
 	frozenIndex atomic.Uint64
 
-	// pending holds MsgStorageApply messages; next is a position in the first.
-	pending []*raftpb.Message
+	// next is the index of the next entry in the first of pending.
+	pending []raftgroup.Committed
 	next    int
 	changes []*raftpb.ConfChangeV2
 	// releaseCount counts stores and staging directories that are being
@@ -58,10 +59,10 @@ func newApplier(r *Replica) *applier {
 	return a
 }
 
-func (a *applier) enqueue(message *raftpb.Message) {
+func (a *applier) enqueue(committed raftgroup.Committed) {
 	a.queue.Post(func() {
 		a.shared.Runtime.HitFailpoint("apply.before")
-		a.pending = append(a.pending, message)
+		a.pending = append(a.pending, committed)
 	})
 }
 
@@ -80,7 +81,7 @@ func (a *applier) install(store *storage.Store, state *State, released func()) {
 			released()
 			if !a.closed && a.store == store {
 				a.startStaging()
-				a.report(nil)
+				a.report(raftgroup.Committed{})
 			}
 		})
 	})
@@ -106,13 +107,13 @@ func (a *applier) isPending() bool {
 // applyPending applies entries until none is left or the store must flush first.
 func (a *applier) applyPending() {
 	for !a.closed && a.releaseCount == 0 && len(a.pending) > 0 {
-		message := a.pending[0]
-		if a.next == len(message.Entries) {
-			a.pending[0], a.pending, a.next = nil, a.pending[1:], 0
-			a.report(message.Responses)
+		committed := a.pending[0]
+		if a.next == len(committed.Entries) {
+			a.pending[0], a.pending, a.next = raftgroup.Committed{}, a.pending[1:], 0
+			a.report(committed)
 			continue
 		}
-		entry := message.Entries[a.next]
+		entry := committed.Entries[a.next]
 		switch err := a.applyEntry(entry); {
 		case errors.Is(err, errWait):
 			return
@@ -124,10 +125,10 @@ func (a *applier) applyPending() {
 	}
 }
 
-func (a *applier) report(responses []*raftpb.Message) {
+func (a *applier) report(committed raftgroup.Committed) {
 	report, changes := a.appliedReport, a.changes
 	a.changes = nil
-	a.replica.post(func() { a.replica.receiveApplied(report, changes, responses) })
+	a.replica.post(func() { a.replica.receiveApplied(report, changes, committed) })
 }
 
 func (a *applier) applyEntry(logged *raftpb.Entry) error {

@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 const (
@@ -33,11 +35,17 @@ type catchUpChunk struct {
 	entries []*raftpb.Entry // nil while they are being read
 }
 
+// raftLog implements raftgroup.Log.
+type raftLog struct {
+	*raftlog.Group
+	replica *Replica
+}
+
 // Entries returns no entry, rather than wait for the disk, when a leader requests
 // applied entries. Raft requests those only for a follower, and then tries again.
-func (s raftStorage) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
-	r := s.group.replica
-	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != maxMessageBytes || !s.IsEvicted(ids.Index(low)) {
+func (s raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
+	r := s.replica
+	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != raftgroup.MaxMessageBytes || !s.IsEvicted(ids.Index(low)) {
 		return s.Group.Entries(low, high, maxBytes)
 	}
 	entries := r.leader.catchUp.take(ids.Index(low))
@@ -75,7 +83,7 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 	}
 	l.shared.Runtime.After(delay, func() {
 		// After a truncation Raft sends a snapshot, and after any other error the log stops the node.
-		entries, err := l.group.log.Entries(uint64(first), uint64(end), maxMessageBytes)
+		entries, err := l.group.log.Entries(uint64(first), uint64(end), raftgroup.MaxMessageBytes)
 		l.replica.post(func() {
 			if chunk.entries = entries; err != nil {
 				c.remove(chunk)
@@ -95,20 +103,17 @@ func (c *catchUpReader) reserveRead() time.Duration {
 	}
 	rate := max(catchUpMultiple*l.load.load.GetWriteBytesPerSecond(), minCatchUpBytesPerSecond)
 	start := max(c.nextReadTime, l.now)
-	c.nextReadTime = start + time.Duration(maxMessageBytes/rate*float64(time.Second))
+	c.nextReadTime = start + time.Duration(raftgroup.MaxMessageBytes/rate*float64(time.Second))
 	return start - l.now
 }
 
-// resumeFollowers repeats the last heartbeat response of each follower that
-// waits for the entry at index, to which Raft answers with an append.
+// resumeFollowers sends an append to each follower that waits for the entry at index.
 func (c *catchUpReader) resumeFollowers(index ids.Index) {
 	l := c.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		id := member.ReplicaID()
-		if l.followers.hasHeardRecently(id) && ids.Index(l.followers.getProgress(id).Next) == index {
-			l.group.step(&raftpb.Message{
-				Type: raftpb.MsgHeartbeatResp.Enum(), From: new(member.ReplicaId), Term: new(uint64(l.term)),
-			})
+		if l.followers.hasHeardRecently(id) && l.followers.getProgress(id).Next == index {
+			l.group.raft.ResumeAppends(id)
 		}
 	}
 }

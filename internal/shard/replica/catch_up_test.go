@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 )
 
 func TestCatchUpIsPacedOnlyAfterDelayedWrites(t *testing.T) {
@@ -38,7 +39,7 @@ func TestCatchUpIsPacedOnlyAfterDelayedWrites(t *testing.T) {
 				require.Zero(t, delay)
 				return
 			}
-			require.InEpsilon(t, test.expectedRate, maxMessageBytes/delay.Seconds(), 0.001)
+			require.InEpsilon(t, test.expectedRate, raftgroup.MaxMessageBytes/delay.Seconds(), 0.001)
 			l.now += time.Second
 			require.Zero(t, reader.reserveRead())
 			require.Equal(t, delay, reader.reserveRead(), "a pause saves no budget")

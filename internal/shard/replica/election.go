@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/split"
 )
 
@@ -15,9 +15,7 @@ import (
 const TickInterval = 50 * time.Millisecond
 
 const (
-	heartbeatTicks = 2
-	// quorumCheckTicks is how often Raft checks that a majority answers its leader.
-	quorumCheckTicks = 20
+	heartbeatTicks = raftgroup.HeartbeatTicks
 	// After leaderLeaseTicks of silence, a follower grants votes to others.
 	leaderLeaseTicks = 10
 	// The first follower campaigns after electionTicks of silence, and each
@@ -65,9 +63,8 @@ func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
 	e.reset()
 	switch {
 	case isAppointed:
-		r.group.acceptAppointment()
 	case firstLeader == r.id && !r.recovery.isActive():
-		r.group.campaignAtOnce()
+		r.group.raft.CampaignAtOnce()
 	case firstLeader == 0:
 		if len(r.applied.Shard.Replicas) == 1 {
 			e.campaign()
@@ -132,7 +129,7 @@ func (e *election) campaign() {
 	e.retryTicks = min(2*e.retryTicks, electionTicks)
 	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() {
 		r.shared.Counters.Campaigns.Add(1)
-		_ = r.group.raft.Campaign() // never fails
+		r.group.raft.Campaign()
 	}
 }
 
@@ -140,7 +137,7 @@ func (e *election) tick() {
 	r := e.replica
 	e.elapsedTicks++
 	if e.elapsedTicks >= leaderLeaseTicks && r.group.leaderID != 0 {
-		_ = r.group.raft.ForgetLeader() // never fails
+		r.group.raft.ForgetLeader()
 	}
 	if e.elapsedTicks >= e.timeoutTicks {
 		e.campaign()
@@ -166,10 +163,10 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVoteResp:
 		// A real election is starting: give it a full timeout, and a longer one than the last.
-		if r.leader == nil && ids.Term(r.group.raft.BasicStatus().GetTerm()) > r.group.term {
+		if r.leader == nil && r.group.raft.GetLatestTerm() > r.group.term {
 			e.reset()
 			e.failedCount++
-		} else if message.GetType() == raftpb.MsgVote && r.group.raft.BasicStatus().RaftState == raft.StateCandidate {
+		} else if message.GetType() == raftpb.MsgVote && r.group.raft.IsCandidate() {
 			e.retrySplitVote()
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
@@ -190,13 +187,13 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 // voter down neither can win, and a second full timeout would pass two seconds.
 func (e *election) retrySplitVote() {
 	g := e.replica.group
-	term, delay := ids.Term(g.raft.BasicStatus().GetTerm()), splitVoteDelay*time.Duration(1+e.failedCount)
+	term, delay := g.raft.GetLatestTerm(), splitVoteDelay*time.Duration(1+e.failedCount)
 	e.campaignAfter(delay*time.Duration(1+e.getRank(0)), func() bool { return g.term == term })
 }
 
 // retryPreVote shortens the delay after a failed pre-vote, because a node has returned.
 func (e *election) retryPreVote() {
-	isPreCandidate := func() bool { return e.replica.group.raft.BasicStatus().RaftState == raft.StatePreCandidate }
+	isPreCandidate := e.replica.group.raft.IsPreCandidate
 	if isPreCandidate() {
 		e.retryTicks = preVoteRetryTicks
 		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(0)), isPreCandidate)
@@ -212,7 +209,7 @@ func (e *election) suspectLeader(isLive bool) {
 		return
 	}
 	term, rank := r.group.term, e.getRank(r.group.leaderID)
-	_ = r.group.raft.ForgetLeader() // never fails
+	r.group.raft.ForgetLeader()
 	// The second round covers a voter that learned of the failure later.
 	for _, delay := range []time.Duration{candidateStagger / 3, 5 * candidateStagger} {
 		e.campaignAfter(delay+candidateStagger*time.Duration(rank), func() bool { return r.group.term == term })

@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -51,18 +48,13 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 			}
 			index := state.transfer.GetIndex()
 			state.transfer, state.nextSnapshotTime = nil, l.shared.Runtime.Elapsed()+snapshotBackoff
-			status := raft.SnapshotFinish
 			if err != nil {
 				r.logger.Debug("snapshot failed", "node", member.NodeId, "error", err)
 				r.handleStoreError(err)
-				status = raft.SnapshotFailure
+				index = 0
 			}
-			if l.closed {
-				return
-			}
-			l.group.raft.ReportSnapshot(uint64(id), status)
-			if err == nil {
-				f.acknowledgeSnapshot(id, index)
+			if !l.closed {
+				l.group.raft.ReportSnapshot(id, index)
 			}
 		})
 	})
@@ -74,14 +66,5 @@ func (f *followers) isSendingSnapshot() bool {
 	return slices.ContainsFunc(f.leader.replica.applied.Shard.Replicas, func(member *pb.Replica) bool {
 		transfer := f.get(member.ReplicaID()).transfer
 		return transfer != nil && transfer.GetIndex() != 0
-	})
-}
-
-// acknowledgeSnapshot tells Raft that the member holds the committed log through
-// index. Raft did not ask for the snapshot of a missing replica, and would
-// otherwise send another.
-func (f *followers) acknowledgeSnapshot(id ids.ReplicaID, index ids.Index) {
-	f.leader.group.step(&raftpb.Message{
-		Type: new(raftpb.MsgAppResp), From: new(uint64(id)), Term: new(uint64(f.leader.term)), Index: new(uint64(index)),
 	})
 }

@@ -5,13 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
@@ -69,13 +68,8 @@ func (f *followers) get(id ids.ReplicaID) *follower {
 	return f.byID[id]
 }
 
-func (f *followers) getProgress(id ids.ReplicaID) (progress tracker.Progress) {
-	f.leader.group.raft.WithProgress(func(other uint64, _ raft.ProgressType, p tracker.Progress) {
-		if ids.ReplicaID(other) == id {
-			progress = p
-		}
-	})
-	return progress
+func (f *followers) getProgress(id ids.ReplicaID) raftgroup.Progress {
+	return f.leader.group.raft.GetProgress(id)
 }
 
 func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
@@ -93,20 +87,20 @@ func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
 
 	// Raft never lowers a match index within a term, so a follower that has
 	// lost acknowledged entries can catch up only in a new one.
-	if envelope.Reject && envelope.Recovering && envelope.Index <= f.getProgress(sender).Match {
+	if envelope.Reject && envelope.Recovering && ids.Index(envelope.Index) <= f.getProgress(sender).Match {
 		l.replica.logger.Info("starting a new term for a follower that lost entries", "replica", sender)
-		l.group.raiseTerm(l.term + 1)
-		l.group.campaignAtOnce()
+		l.group.raft.RaiseTerm(l.term + 1)
+		l.group.raft.CampaignAtOnce()
 	}
 }
 
 // permit reports whether Raft may see a member's message. While Raft looks for
 // the end of a follower's log, it answers every heartbeat response with up to
-// maxMessageBytes of entries. Reads send hundreds of heartbeats a second, so
+// MaxMessageBytes of entries. Reads send hundreds of heartbeats a second, so
 // those copies would fill the connection and keep the follower from catching up.
 func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgHeartbeatResp || ids.Term(message.GetTerm()) != f.leader.term ||
-		f.getProgress(sender).State != tracker.StateProbe {
+		!f.getProgress(sender).IsProbing {
 		return true
 	}
 	state, now := f.get(sender), f.leader.shared.Runtime.Elapsed()
@@ -147,8 +141,7 @@ func (f *followers) checkQuorum() {
 	if f.isolatedTicks++; f.hasHeardMajority(isolationTimeout) || l.replica.applied.Shard.IsMoving() {
 		f.isolatedTicks = 0
 	} else if f.isolatedTicks >= maxIsolatedTicks {
-		l.group.stepLocal(raftpb.MsgCheckQuorum, 0) // forgets who answered before
-		l.group.stepLocal(raftpb.MsgCheckQuorum, 0)
+		l.group.raft.StepDown()
 	}
 }
 
@@ -170,23 +163,15 @@ func (f *followers) hasHeardMajority(timeout time.Duration) bool {
 func (f *followers) canCommitWithoutCatchUp() bool {
 	l := f.leader
 	return f.hasMajority(func(id ids.ReplicaID) bool {
-		return l.now-f.get(id).lastHeard < isolationTimeout && ids.Index(f.getProgress(id).Match) >= l.group.commit
+		return l.now-f.get(id).lastHeard < isolationTimeout && f.getProgress(id).Match >= l.group.commit
 	})
 }
 
-// hasMajority reports whether the leader and the followers that meet condition are most of the voters.
+// hasMajority reports whether the leader and the followers that meet condition are a quorum.
 func (f *followers) hasMajority(condition func(ids.ReplicaID) bool) bool {
-	margin := 0
-	for _, member := range f.leader.replica.applied.Shard.Replicas {
-		switch id := member.ReplicaID(); {
-		case !member.IsVoter():
-		case id == f.leader.replica.id || condition(id):
-			margin++
-		default:
-			margin--
-		}
-	}
-	return margin > 0
+	return raftgroup.HasQuorum(f.leader.replica.applied.Shard, func(member *pb.Replica) bool {
+		return member.ReplicaID() == f.leader.replica.id || condition(member.ReplicaID())
+	})
 }
 
 // isCurrent reports whether the member could take over in about the time of one commit.
@@ -241,7 +226,7 @@ func (f *followers) getRetainedIndex(retention Retention) ids.Index {
 	first, _ := l.group.log.FirstIndex()
 	for _, member := range l.replica.applied.Shard.Replicas {
 		state := f.get(member.ReplicaID())
-		needed := max(ids.Index(f.getProgress(member.ReplicaID()).Match), state.snapshotIndex)
+		needed := max(f.getProgress(member.ReplicaID()).Match, state.snapshotIndex)
 		if state.transfer == nil && f.isCurrent(member.ReplicaID()) {
 			state.snapshotIndex = 0
 		}
@@ -264,7 +249,7 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 		// A node whose connection has just closed still counts as responsive, but not as live.
 		isLive := r.shared.Peers.IsLive(member.NodeID())
 		status := &pb.ReplicaStatus{
-			NodeId: member.NodeId, MatchIndex: f.getProgress(id).Match, Current: isLive && f.isCurrent(id) && !f.hasStorageBacklog(id),
+			NodeId: member.NodeId, MatchIndex: uint64(f.getProgress(id).Match), Current: isLive && f.isCurrent(id) && !f.hasStorageBacklog(id),
 		}
 		if id == r.id {
 			status.Current = true

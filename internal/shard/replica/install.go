@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -31,15 +32,14 @@ type Installation struct {
 func (r *Replica) Install(installation *Installation, done func(error)) {
 	r.queue.Post(func() {
 		sender := ids.ReplicaID(installation.Offer.FromReplicaId)
-		message := decodeRaftMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
-		message.Snapshot = installation.State.describeSnapshot()
+		message := raftgroup.DecodeMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
 		if r.closed || installation.Offer.LeaderTerm == 0 || !r.recovery.permit(message) {
 			done(errSnapshotIgnored)
 			return
 		}
 		r.wake()
 		r.group.nodes[sender], r.group.incoming = installation.From, installation
-		r.group.step(message)
+		r.group.raft.OfferSnapshot(message, installation.State.describeForRaft())
 		r.group.processReady()
 		if r.group.incoming != nil {
 			r.group.incoming = nil
@@ -74,6 +74,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 		batch.Write(write)
 	})
 	r.applied = appliedReport{Applied: state.Applied, store: installation.Store}
+	r.group.raft.SetApplied(state.describeForRaft(), nil)
 	r.store.Store(installation.Store)
 	r.applier.install(installation.Store, state, removeOldStore)
 }

@@ -200,7 +200,7 @@ func (l *leader) tick() {
 			l.evaluator.Trim()
 		}
 		l.replica.quiescent.Store(true)
-		l.group.stepLocal(raftpb.MsgBeat, 0)
+		l.group.raft.SendHeartbeats()
 	}
 }
 

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/split"
 )
 
@@ -37,7 +38,7 @@ func (m *mover) start(move *peerpb.Move, done func(error)) {
 	switch {
 	case move.Cancel && learner != nil:
 		m.removeLearner(learner, done)
-	case move.Cancel && isJoint(shard):
+	case move.Cancel && raftgroup.IsJoint(shard):
 		refuse("shard %d is in joint consensus, so its move can only complete", shard.Id)
 	case move.Cancel, learner != nil && learner.NodeID() == to && learner.ReplacesReplicaId == from.GetReplicaId():
 		done(nil)
@@ -118,7 +119,7 @@ func (m *mover) enterJoint(incoming, outgoing *pb.Replica, done func(error)) boo
 		next.FindReplica(outgoing.ReplicaID()).Role = pb.Replica_ROLE_OUTGOING
 		change.Changes = append(change.Changes, describeChange(raftpb.ConfChangeRemoveNode, outgoing)...)
 	}
-	voters, liveCount := describeConfiguration(next).Voters, 0
+	voters, liveCount := raftgroup.DescribeConfiguration(next).Voters, 0
 	for _, voter := range voters {
 		// A node that has just started takes every peer for live.
 		id := ids.ReplicaID(voter)

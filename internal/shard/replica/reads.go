@@ -1,15 +1,13 @@
 package replica
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -67,11 +65,10 @@ func (p *readPipeline) admit(call Call) {
 // committed before the call, or with false if it cannot confirm that it leads.
 func (p *readPipeline) addBarrier(done func(confirmed bool)) { p.barriers = append(p.barriers, done) }
 
-func (p *readPipeline) confirm(state raft.ReadState) {
-	id := binary.LittleEndian.Uint64(state.RequestCtx)
+func (p *readPipeline) confirm(read raftgroup.ConfirmedRead) {
 	for _, round := range p.rounds {
-		if round.id == id {
-			round.index = ids.Index(state.Index)
+		if round.id == read.ID {
+			round.index = read.Index
 		}
 	}
 }
@@ -123,7 +120,7 @@ func (p *readPipeline) startRound() {
 	round.calls, _ = p.queue.pop(maxRoundCalls, maxQueuedBytes)
 	p.rounds, p.barriers = append(p.rounds, round), nil
 	l.load.window.readCount += len(round.calls)
-	l.group.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, round.id))
+	l.group.raft.RequestRead(round.id)
 }
 
 // finishRound removes the oldest round and returns its calls.

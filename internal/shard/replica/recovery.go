@@ -95,8 +95,8 @@ func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 	if l := r.leader; l != nil {
 		// Raft sends nothing to a follower that it believes to be current. Any other
 		// rejects its next append, and a probe would only repeat those in flight.
-		if ids.Index(l.followers.getProgress(sender).Match) == r.group.lastIndex {
-			r.group.raft.ReportUnreachable(uint64(sender))
+		if l.followers.getProgress(sender).Match == r.group.lastIndex {
+			r.group.raft.ProbeLog(sender)
 		}
 		if !query.HasFloor && !r.applied.isFrozen() {
 			l.submitControl(&statepb.Control{}, nil, func(applied bool) {
@@ -150,7 +150,7 @@ func (c *recovery) setFloor() {
 		for _, reply := range c.replies {
 			c.voteFloorTerm = max(c.voteFloorTerm, ids.Term(reply.Term))
 		}
-		c.replica.group.raiseTerm(c.voteFloorTerm)
+		c.replica.group.raft.RaiseTerm(c.voteFloorTerm)
 	}
 	var floor, reachable ids.EntryID
 	for id, reply := range c.replies {

@@ -21,6 +21,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -44,17 +45,16 @@ type Replica struct {
 	shedder   writeShedder
 
 	// The Raft queue owns the rest.
-	applied    appliedReport
-	waiters    []appliedWaiter
-	group      *group
-	election   election
-	recovery   recovery
-	jointVotes jointVotes
-	reporter   splitReporter
-	seeder     seeder
-	leader     *leader // nil unless leading
-	closed     bool
-	deferral   compactionDeferral
+	applied  appliedReport
+	waiters  []appliedWaiter
+	group    *group
+	election election
+	recovery recovery
+	reporter splitReporter
+	seeder   seeder
+	leader   *leader // nil unless leading
+	closed   bool
+	deferral compactionDeferral
 }
 
 // appliedWaiter runs once the replica has applied index.
@@ -93,7 +93,6 @@ func Start(shared *Shared, options Options) *Replica {
 	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
 	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
-	r.jointVotes.replica = r
 	isAppointed := options.IsAppointed && options.FirstLeader == r.id && !record.Recovering
 	r.group = newGroup(r, isAppointed)
 	r.applier = newApplier(r)
@@ -177,8 +176,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 }
 
 func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
-	message := decodeRaftMessage(sender, r.id, envelope)
-	if !r.recovery.permit(message) || !r.jointVotes.permit(message) || !r.group.hasRoomFor(message) {
+	message := raftgroup.DecodeMessage(sender, r.id, envelope)
+	if !r.recovery.permit(message) || !r.group.hasRoomFor(message) {
 		return
 	}
 	if r.leader != nil {
@@ -188,7 +187,7 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 			return
 		}
 	}
-	r.group.step(message)
+	r.group.raft.Step(message)
 	r.election.observe(message, envelope.Quiesce)
 }
 
@@ -241,7 +240,7 @@ func (r *Replica) advance() {
 		if r.leader != nil {
 			r.leader.advance()
 		}
-		if !r.group.raft.HasReady() {
+		if !r.group.raft.HasOutput() {
 			return
 		}
 	}
@@ -273,18 +272,16 @@ func (r *Replica) recordDescriptor() {
 }
 
 // receiveApplied takes the apply queue's report on a batch of entries.
-func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfChangeV2, responses []*raftpb.Message) {
+func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfChangeV2, committed raftgroup.Committed) {
 	// A snapshot may have overtaken the batch, and brought a later configuration.
 	if report.store == r.applied.store {
-		for _, change := range changes {
-			r.group.raft.ApplyConfChange(change)
-		}
+		r.group.raft.SetApplied(report.describeForRaft(), changes)
 		if report.Split != r.applied.Split {
 			r.wake()
 		}
 		r.applied = report
 	}
-	r.group.deliver(responses)
+	r.group.raft.NotifyApplied(committed)
 	for len(r.waiters) > 0 && r.waiters[0].index <= r.applied.Entry.Index {
 		waiter := r.waiters[0]
 		r.waiters = r.waiters[1:]

@@ -3,12 +3,11 @@ package replica
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -91,11 +90,6 @@ func LoadState(store *storage.Store) (*State, error) {
 	}, nil
 }
 
-// describeSnapshot returns the Raft metadata of a snapshot at this state.
-func (a *Applied) describeSnapshot() *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
-		Index:     new(uint64(a.Entry.Index)),
-		Term:      new(uint64(a.Entry.Term)),
-		ConfState: describeConfiguration(a.Shard),
-	}}
+func (a *Applied) describeForRaft() raftgroup.Applied {
+	return raftgroup.Applied{Entry: a.Entry, Shard: a.Shard}
 }

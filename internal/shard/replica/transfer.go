@@ -94,7 +94,7 @@ func (t *leaderTransfer) advance() {
 	l.holds.set(holdTransfer, l.holds.contains(holdTransfer) || t.isEligible(t.target))
 	if l.holds.contains(holdTransfer) && len(l.writes.proposals) == 0 {
 		t.isRequested = true
-		l.group.raft.TransferLeader(uint64(t.target))
+		l.group.raft.TransferLeader(t.target)
 	}
 }
 
@@ -105,7 +105,7 @@ func (t *leaderTransfer) tick() {
 		t.lastApplied, t.stalledTicks = r.applied.Entry.Index, 0
 	}
 	switch {
-	case t.isRequested && l.group.raft.BasicStatus().LeadTransferee == 0, !t.isRequested && t.target != 0 && l.now > t.deadline:
+	case t.isRequested && !l.group.raft.IsTransferring(), !t.isRequested && t.target != 0 && l.now > t.deadline:
 		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time",
 			l.group.findNode(t.target), r.shardID))
 	case t.target != 0:

@@ -1,4 +1,4 @@
-package replica
+package raftgroup
 
 import (
 	"go.etcd.io/raft/v3"
@@ -16,44 +16,41 @@ import (
 // unnoticed. Once the first round has reached a quorum, that cannot happen: one
 // of the voters that it asks is in the candidate's term.
 type jointVotes struct {
-	replica *Replica
-	term    ids.Term
+	term ids.Term
 	// firstRound holds the members that granted a vote in term before the second round began.
 	firstRound    map[uint64]bool
 	isSecondRound bool
 }
 
-// permit reports whether Raft may see message.
-func (v *jointVotes) permit(message *raftpb.Message) bool {
-	r := v.replica
+// permitVote reports whether Raft may see message.
+func (g *Group) permitVote(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgVoteResp || message.GetReject() ||
-		r.applied.Shard.FindReplica(r.id).GetRole() == pb.Replica_ROLE_VOTER {
+		g.storage.applied.Shard.FindReplica(g.id).GetRole() == pb.Replica_ROLE_VOTER {
 		return true
 	}
-	status := r.group.raft.Status()
+	status, v := g.raft.Status(), &g.votes
 	if status.RaftState != raft.StateCandidate || status.GetTerm() != message.GetTerm() {
 		return true
 	}
 	if term := ids.Term(message.GetTerm()); v.term != term {
-		v.term, v.firstRound, v.isSecondRound = term, map[uint64]bool{uint64(r.id): true}, false
+		v.term, v.firstRound, v.isSecondRound = term, map[uint64]bool{uint64(g.id): true}, false
 	}
 	if v.isSecondRound {
 		return v.firstRound[message.GetFrom()]
 	}
 	v.firstRound[message.GetFrom()] = true
 	if v.isSecondRound = status.Config.Voters.VoteResult(v.firstRound) == quorum.VoteWon; v.isSecondRound {
-		v.repeatRequests()
+		g.repeatVoteRequests()
 	}
 	return false
 }
 
-func (v *jointVotes) repeatRequests() {
-	r := v.replica
-	last := r.group.log.LastEntry()
-	for _, member := range r.applied.Shard.Replicas {
-		if member.ReplicaID() != r.id && v.firstRound[member.ReplicaId] {
-			r.group.sendRaft(&raftpb.Message{
-				Type: new(raftpb.MsgVote), To: new(member.ReplicaId), Term: new(uint64(v.term)),
+func (g *Group) repeatVoteRequests() {
+	last := g.storage.LastEntry()
+	for _, member := range g.storage.applied.Shard.Replicas {
+		if member.ReplicaID() != g.id && g.votes.firstRound[member.ReplicaId] {
+			g.outbox = append(g.outbox, &raftpb.Message{
+				Type: new(raftpb.MsgVote), To: new(member.ReplicaId), Term: new(uint64(g.votes.term)),
 				LogTerm: new(uint64(last.Term)), Index: new(uint64(last.Index)),
 			})
 		}
