@@ -19,6 +19,16 @@ const expiryGrace = 100 * time.Millisecond
 // deadlineSlack lets a client's estimate of cluster time run ahead.
 const deadlineSlack = 10 * time.Second
 
+const (
+	// maxEffectOverheadBytes covers an effect's lengths, key prefix, version and expiry.
+	maxEffectOverheadBytes = 32
+	// maxLoadEffectBytes ends a load of tiny records, whose effects are mostly overhead.
+	maxLoadEffectBytes = 2 * pb.MaxRequestBytes
+	// MaxWriteBytes bounds what one write adds to an entry: its own keys and values,
+	// the values that it keeps, and their overhead. A conflict's two results are smaller.
+	MaxWriteBytes = pb.MaxRequestBytes + pb.MaxStoredOperandBytes + 64<<10
+)
+
 // TimeBounds brackets the present, unless a majority of clocks is wrong.
 // Log time advances to Earliest, and a TTL counts from Latest.
 type TimeBounds struct {
@@ -196,7 +206,9 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 		}
 		return first.fillResponse(response)
 	}
-	e.evaluateTxn(write, response)
+	if e.evaluateTxn(write, response); response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+		return nil
+	}
 	e.putIdempotencyRow(storeKey, record{
 		version: e.assignVersion(),
 		expiry:  e.ttlBase.Add(pb.IdempotencyWindow),
@@ -206,9 +218,10 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 }
 
 func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
-	records := load.Records
+	records, effectBytes := load.Records, 0
 	for index, loaded := range records {
-		if !e.keyRange.Contains(loaded.Key) {
+		effectBytes += maxEffectOverheadBytes + len(loaded.Key) + len(loaded.Value)
+		if !e.keyRange.Contains(loaded.Key) || effectBytes > maxLoadEffectBytes {
 			records = records[:index]
 			break
 		}

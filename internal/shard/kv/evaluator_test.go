@@ -77,7 +77,8 @@ func (s *testShard) applyAll() {
 
 func (s *testShard) fetch(txn *pb.TxnRequest) *Write {
 	writes := []Write{{Request: &pb.Request{Txn: txn}}}
-	require.NoError(s.t, Fetch(s.rows, writes))
+	_, _, err := Fetch(s.rows, writes)
+	require.NoError(s.t, err)
 	return &writes[0]
 }
 

@@ -5,7 +5,11 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-const typicalKeyBytes = 48
+const (
+	typicalKeyBytes = 48
+	// A fetch ends with the write that takes its rows to maxFetchBytes.
+	maxFetchBytes = 1 << 20
+)
 
 // RowSource is a consistent view of a store's rows.
 type RowSource interface {
@@ -22,11 +26,54 @@ type Write struct {
 	// rows holds one record for each condition, one for each mutation, and one
 	// for the idempotency key. Those that evaluation does not read stay zero.
 	rows []record
+	// isOversized says that rows is incomplete, because it passed pb.MaxStoredOperandBytes.
+	isOversized bool
 }
 
 // Fetch reads the rows of writes from source. It is the part of evaluation
 // that may touch the disk, and it runs in parallel, before the ordered step.
-func Fetch(source RowSource, writes []Write) error {
+// A small request can name large rows, so Fetch may cover only a prefix of writes.
+// It returns the length of that prefix, at least 1, and the size of its rows.
+func Fetch(source RowSource, writes []Write) (writeCount, rowBytes int, err error) {
+	storeKeys, targets := planFetch(writes)
+	source.Prefetch(storeKeys)
+	current, operandBytes := 0, 0
+	for index, target := range targets {
+		if target.writeIndex != current {
+			if rowBytes >= maxFetchBytes {
+				return target.writeIndex, rowBytes, nil
+			}
+			current, operandBytes = target.writeIndex, 0
+		}
+		// An oversized transaction may still have a stored result to replay.
+		write := &writes[current]
+		isOperand := target.row != &write.rows[len(write.rows)-1]
+		if isOperand && write.isOversized {
+			continue
+		}
+		row, err := source.Get(storeKeys[index])
+		if err == nil {
+			*target.row, err = decodeRecord(row)
+		}
+		if err != nil {
+			return 0, 0, err
+		}
+		if rowBytes += len(row); isOperand {
+			operandBytes += len(target.row.value)
+			write.isOversized = operandBytes > pb.MaxStoredOperandBytes
+		}
+	}
+	return len(writes), rowBytes, nil
+}
+
+// fetchTarget is where a fetched row goes.
+type fetchTarget struct {
+	writeIndex int
+	row        *record
+}
+
+// planFetch allocates the rows of writes, and lists those to read, in order.
+func planFetch(writes []Write) (storeKeys [][]byte, targets []fetchTarget) {
 	rowCount := 0
 	for _, write := range writes {
 		rowCount += countRows(write.Request.Txn)
@@ -34,17 +81,19 @@ func Fetch(source RowSource, writes []Write) error {
 	rows := make([]record, rowCount)
 	// About half of the rows are read. Keys that do not fit in buffer are allocated apart.
 	buffer := make([]byte, 0, typicalKeyBytes*rowCount/2)
-	storeKeys, targets := make([][]byte, 0, rowCount), make([]*record, 0, rowCount)
-	addRow := func(storeKey []byte, target *record) {
-		buffer, storeKeys, targets = storeKey[len(storeKey):], append(storeKeys, storeKey), append(targets, target)
-	}
-	for index := range writes {
-		txn := writes[index].Request.Txn
+	storeKeys, targets = make([][]byte, 0, rowCount), make([]fetchTarget, 0, rowCount)
+	for writeIndex := range writes {
+		write := &writes[writeIndex]
+		txn := write.Request.Txn
 		if txn == nil {
 			continue
 		}
-		writes[index].rows, rows = rows[:countRows(txn)], rows[countRows(txn):]
-		conditionRows, mutationRows, idempotencyRow := writes[index].splitRows()
+		addRow := func(storeKey []byte, row *record) {
+			buffer, storeKeys = storeKey[len(storeKey):], append(storeKeys, storeKey)
+			targets = append(targets, fetchTarget{writeIndex, row})
+		}
+		write.rows, rows = rows[:countRows(txn)], rows[countRows(txn):]
+		conditionRows, mutationRows, idempotencyRow := write.splitRows()
 		for index, condition := range txn.Conditions {
 			addRow(keys.AppendRecordKey(buffer, condition.Key), &conditionRows[index])
 		}
@@ -57,17 +106,7 @@ func Fetch(source RowSource, writes []Write) error {
 			addRow(appendIdempotencyKey(buffer, txn), idempotencyRow)
 		}
 	}
-	source.Prefetch(storeKeys)
-	for index, storeKey := range storeKeys {
-		row, err := source.Get(storeKey)
-		if err == nil {
-			*targets[index], err = decodeRecord(row)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+	return storeKeys, targets
 }
 
 func countRows(txn *pb.TxnRequest) int {

@@ -54,7 +54,8 @@ func BenchmarkEvaluate(b *testing.B) {
 					WriteId:    &pb.WriteID{ClientLow: uint64(index % clientCount), DeadlineMicros: int64(s.now.Add(time.Minute))},
 				}}
 			}
-			require.NoError(b, Fetch(s.rows, writes))
+			_, _, err := Fetch(s.rows, writes)
+			require.NoError(b, err)
 			b.ReportAllocs()
 			var response pb.Response
 			for count := 0; b.Loop(); count++ {

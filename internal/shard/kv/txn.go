@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -10,6 +11,12 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
+var oversizedOperands = &pb.Failure{
+	Reason: pb.Failure_REASON_INVALID,
+	Message: fmt.Sprintf("the stored values that the transaction tests or keeps exceed %d bytes; use fewer keys",
+		pb.MaxStoredOperandBytes),
+}
+
 // stagedRecord is a mutation's outcome while a later one may still conflict.
 type stagedRecord struct {
 	key []byte
@@ -17,6 +24,10 @@ type stagedRecord struct {
 }
 
 func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
+	if write.isOversized {
+		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, oversizedOperands
+		return
+	}
 	txn := write.Request.Txn
 	conditionRows, mutationRows, _ := write.splitRows()
 	setConflict := func(key []byte, current record) {
@@ -29,7 +40,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		}
 	}
 
-	version := e.entry.LastVersion + 1
+	version, keptBytes := e.entry.LastVersion+1, 0
 	e.staged = e.staged[:0]
 	for index, mutation := range txn.Mutations {
 		next := record{version: version, value: mutation.Value}
@@ -45,8 +56,14 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 				setConflict(mutation.Key, current)
 				return
 			}
+			keptBytes += len(next.value)
 		}
 		e.staged = append(e.staged, stagedRecord{mutation.Key, next})
+	}
+	// Fetch has not seen the values of the overlay, nor the transaction's own.
+	if keptBytes > pb.MaxStoredOperandBytes {
+		response.Outcome, response.Failure, response.Counters = pb.Outcome_OUTCOME_REJECTED, oversizedOperands, nil
+		return
 	}
 	for _, staged := range e.staged {
 		e.putRecord(staged.key, staged.record)

@@ -20,6 +20,7 @@ const (
 	maxUnevaluatedCalls = 4096
 	maxUnevaluatedBytes = 8 << 20
 
+	// An entry ends with the write that takes its evaluated size to maxEntryBytes.
 	maxEntryBytes = 512 << 10
 	// While minPipelineDepth entries await commit, writes gather into the next
 	// one, until it has eagerEntryBytes.
@@ -62,8 +63,9 @@ type fetch struct {
 	writes       []kv.Write
 	// expired holds the result of a sweep.
 	expired [][]byte
-	size    int
-	isDone  bool
+	// size estimates the calls' share of an entry, and rowBytes counts the fetched rows.
+	size, rowBytes int
+	isDone         bool
 }
 
 type proposal struct {
@@ -80,7 +82,7 @@ func (w *writePipeline) admit(call Call) {
 	}
 }
 
-// estimateEntryBytes approximates, from above, what request adds to an entry.
+// estimateEntryBytes approximates what request adds to an entry, apart from stored values.
 func estimateEntryBytes(request *pb.Request) int {
 	const resultBytes, rowBytes = 48, 24
 	size := resultBytes
@@ -125,7 +127,9 @@ func (w *writePipeline) startFetches() {
 			for index, call := range calls {
 				f.writes[index].Request = call.Request()
 			}
-			return kv.Fetch(source, f.writes)
+			count, rowBytes, err := kv.Fetch(source, f.writes)
+			f.writes, f.rowBytes = f.writes[:count], rowBytes
+			return err
 		})
 	}
 }
@@ -153,20 +157,37 @@ func (w *writePipeline) startFetch(f *fetch, read func(source kv.RowSource, logT
 		r.queue.Post(func() {
 			w.runningCount--
 			f.isDone = true
+			w.unevaluatedBytes += f.rowBytes
 			if err != nil {
 				r.handleStoreError(err)
 				w.leader.reject(stalled, w.remove(f)...)
 			} else if w.leader.closed || len(f.calls)+len(f.expired) == 0 {
 				reroute(w.remove(f))
+			} else if len(f.writes) < len(f.calls) {
+				w.requeueUnfetched(f)
 			}
 		})
 	})
 }
 
+// requeueUnfetched returns the calls that f had no room for to the head of the queue.
+func (w *writePipeline) requeueUnfetched(f *fetch) {
+	var unfetched []queuedCall
+	size := 0
+	for _, call := range f.calls[len(f.writes):] {
+		queued := queuedCall{call, f.time - f.waitDuration, estimateEntryBytes(call.Request())}
+		unfetched, size = append(unfetched, queued), size+queued.size
+	}
+	w.queue.calls, w.queue.bytes = slices.Insert(w.queue.calls, 0, unfetched...), w.queue.bytes+size
+	f.calls, f.size = f.calls[:len(f.writes)], f.size-size
+	w.unevaluatedCalls -= len(unfetched)
+	w.unevaluatedBytes -= size
+}
+
 func (w *writePipeline) remove(f *fetch) []Call {
 	w.fetches = slices.DeleteFunc(w.fetches, func(other *fetch) bool { return other == f })
 	w.unevaluatedCalls -= len(f.calls)
-	w.unevaluatedBytes -= f.size
+	w.unevaluatedBytes -= f.size + f.rowBytes
 	return f.calls
 }
 
@@ -216,15 +237,9 @@ func (w *writePipeline) proposeEntry() bool {
 	}
 	next := proposal{time: l.now, arrival: l.now, calls: make([]Call, 0, callCount), responses: make([]pb.Response, callCount)}
 	for _, f := range fetched {
-		for index := range f.writes {
-			if err := l.evaluator.Evaluate(&f.writes[index], &next.responses[len(next.calls)+index]); err != nil {
-				l.replica.handleStoreError(err)
-				l.holds.set(holdInvalid, true)
-			}
+		if !w.evaluateFetch(f, &next) {
+			break
 		}
-		l.evaluator.Purge(f.expired)
-		next.arrival = min(next.arrival, f.time-f.waitDuration)
-		next.calls = append(next.calls, w.remove(f)...)
 	}
 	entryBytes := l.evaluator.EntryBytes()
 	if !l.holds.contains(holdInvalid) {
@@ -235,10 +250,30 @@ func (w *writePipeline) proposeEntry() bool {
 		return false
 	}
 	w.proposals = append(w.proposals, next)
-	l.load.window.writeCount += callCount
+	l.load.window.writeCount += len(next.calls)
 	l.load.window.writeBytes += entryBytes
-	w.pacer.countEntry(callCount, entryBytes, l.now)
+	w.pacer.countEntry(len(next.calls), entryBytes, l.now)
 	w.needsEntry = false
+	return true
+}
+
+// evaluateFetch moves the calls of f to next, and returns false if the entry filled first.
+func (w *writePipeline) evaluateFetch(f *fetch, next *proposal) bool {
+	l := w.leader
+	next.arrival = min(next.arrival, f.time-f.waitDuration)
+	for ; len(f.writes) > 0; f.writes, f.calls = f.writes[1:], f.calls[1:] {
+		if l.evaluator.EntryBytes() >= maxEntryBytes {
+			return false
+		}
+		if err := l.evaluator.Evaluate(&f.writes[0], &next.responses[len(next.calls)]); err != nil {
+			l.replica.handleStoreError(err)
+			l.holds.set(holdInvalid, true)
+		}
+		next.calls = append(next.calls, f.calls[0])
+		w.unevaluatedCalls--
+	}
+	l.evaluator.Purge(f.expired)
+	w.remove(f)
 	return true
 }
 

@@ -1,0 +1,80 @@
+package kv
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+)
+
+var largestRow = append(AppendRecordHeader(nil, 1, 0), make([]byte, pb.MaxValueBytes)...)
+
+func (s *testShard) storeLargestValue(key []byte) {
+	s.rows[string(keys.AppendRecordKey(nil, key))] = largestRow
+}
+
+func TestNoValidTransactionExceedsMaxWriteBytes(t *testing.T) {
+	require.Less(t, 2*MaxWriteBytes, rpc.MaxMessageBytes)
+	rapid.Check(t, func(t *rapid.T) {
+		s := newTestShard(t)
+		drawKey := func() []byte { return fmt.Append(nil, "p#", rapid.IntRange(0, 2).Draw(t, "key")) }
+		for range rapid.IntRange(0, 6).Draw(t, "storedCount") {
+			s.storeLargestValue(drawKey())
+		}
+		txn := &pb.TxnRequest{IdempotencyKey: []byte("order"), WriteId: s.newWriteID(1, true)}
+		for range rapid.IntRange(0, 3).Draw(t, "putCount") {
+			txn.Mutations = append(txn.Mutations, &pb.Mutation{Kind: pb.Mutation_KIND_PUT, Key: drawKey(), Value: largestRow[2:]})
+		}
+		for range rapid.IntRange(1, 100).Draw(t, "ttlCount") {
+			txn.Mutations = append(txn.Mutations, &pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL, Key: drawKey()})
+		}
+		for range rapid.IntRange(0, 20).Draw(t, "conditionCount") {
+			txn.Conditions = append(txn.Conditions, &pb.Condition{Kind: pb.Condition_KIND_PRESENT, Key: drawKey()})
+		}
+		writes := []Write{{Request: &pb.Request{Txn: txn}}}
+		require.NoError(t, writes[0].Request.Validate())
+		_, rowBytes, err := Fetch(s.rows, writes)
+		require.NoError(t, err)
+		require.Less(t, rowBytes, pb.MaxStoredOperandBytes+2*pb.MaxValueBytes)
+
+		response := s.evaluate(&writes[0])
+		require.LessOrEqual(t, len(s.log[0]), MaxWriteBytes)
+		if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+			require.Greater(t, (len(txn.Conditions)+len(txn.Mutations))*pb.MaxValueBytes, pb.MaxStoredOperandBytes)
+			entry, err := DecodeEntry(s.log[0])
+			require.NoError(t, err)
+			require.Empty(t, entry.Effects)
+		}
+	})
+}
+
+func TestResultIsReplayedAfterOperandsOutgrowTheLimit(t *testing.T) {
+	s := newTestShard(t)
+	txn := newHold("p#seat", 0)
+	txn.IdempotencyKey = []byte("order")
+	for range 20 {
+		txn.Conditions = append(txn.Conditions, txn.Conditions[0])
+	}
+	first := s.execute(txn)
+	s.changeLeader()
+	s.storeLargestValue([]byte("p#seat"))
+	require.Equal(t, first.Version, s.execute(txn).Version)
+}
+
+func TestLoadOfTinyRecordsEndsAtItsEvaluatedSize(t *testing.T) {
+	s := newTestShard(t)
+	records := make([]*pb.Record, pb.MaxRequestBytes/3)
+	record := &pb.Record{Key: []byte("key"), Version: 1 << 40, ExpiresAtMicros: math.MaxInt64}
+	for index := range records {
+		records[index] = record
+	}
+	response := s.evaluate(&Write{Request: &pb.Request{Load: &pb.LoadRequest{Records: records}}})
+	require.Positive(t, response.LoadedCount)
+	require.LessOrEqual(t, len(s.log[0]), MaxWriteBytes)
+}

@@ -1,0 +1,46 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func (s *scenario) requireMessagesBelow(limit int) {
+	for _, packet := range s.packets {
+		s.Less(packet.Message.SizeVT(), limit)
+	}
+}
+
+func TestTransactionThatKeepsTooManyBytesIsRefused(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.put(seatKey, strings.Repeat("v", 300<<10))
+		mutations := make([]*pb.Mutation, 120)
+		for index := range mutations {
+			mutations[index] = &pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL, Key: []byte(seatKey)}
+		}
+		response := s.waitForResponse(s.sendOnce(s.leader, &pb.Request{Txn: &pb.TxnRequest{Mutations: mutations}}))
+		s.Equal(pb.Failure_REASON_INVALID, response.Failure.GetReason())
+		s.put(seatKey, "small")
+		s.requireMessagesBelow(1 << 20)
+	})
+}
+
+// Each conflict stores the record that it saw under its idempotency key.
+func TestEntryEndsAtItsEvaluatedSize(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.put(seatKey, strings.Repeat("v", 64<<10))
+		var holds []*Operation
+		for index := range 60 {
+			request := newPutIfAbsent(seatKey, "late", 0)
+			request.Txn.IdempotencyKey = fmt.Append(nil, "order", index)
+			holds = append(holds, s.sendOnce(s.leader, request))
+		}
+		for _, hold := range holds {
+			s.Equal(pb.Outcome_OUTCOME_CONFLICT, s.waitForResponse(hold).Outcome)
+		}
+		s.requireMessagesBelow(1100 << 10)
+	})
+}
