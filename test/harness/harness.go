@@ -6,6 +6,7 @@
 package harness
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
@@ -71,7 +72,7 @@ func NewContext(t testing.TB) context.Context {
 // test prints the end of each node's log.
 func StartCluster(t testing.TB, options localcluster.Options) *localcluster.Cluster {
 	t.Helper()
-	options.Binary = GetBinary(t)
+	options.Binary = cmp.Or(options.Binary, GetBinary(t))
 	if options.OnExit == nil {
 		options.OnExit = func(index int, err error) { t.Errorf("node %d exited: %v", index, err) }
 	}
