@@ -56,12 +56,16 @@ func TestRollingUpgrade(t *testing.T) {
 	a.waitForClusterVersion(ids.MaxClusterVersion)
 	a.runSplit(newRandomPlan(&partition))
 
-	require.ErrorContains(t, restartOn(released, 0), "version 2")
-	require.NoError(t, restartOn(harness.GetBinary(t), 0))
+	require.NoError(t, a.cluster.Stop(0))
+	output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
+		"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
+	require.Error(t, err)
+	require.Contains(t, string(output), "version 2")
+	a.restart(0)
 	a.waitForRepair()
 
 	// The released client and its checker, through a split that the released command begins.
-	output, err := exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
+	output, err = exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
 		"--endpoints", strings.Join(a.cluster.Endpoints(), ","), "--shard-size", "1MiB", "--connections", "4",
 		"--base-rate", "200", "--rate", "200", "--surge-at", "0s", "--split-at", "1s", "--duration", "2s").CombinedOutput()
 	require.NoError(t, err, "%s", output)
