@@ -35,6 +35,18 @@ func (s *replicaSet) MarkCorrupt(r *replica.Replica, err error) {
 	}
 }
 
+// MarkLineageCorrupt implements replica.LifeCycle.
+func (s *replicaSet) MarkLineageCorrupt(shard ids.ShardID, err error) {
+	if r := s.get(shard); r != nil {
+		s.MarkCorrupt(r, err)
+	}
+	for _, child := range s.shared.Catalog.Shards() {
+		if ids.ShardID(s.shared.Catalog.Get(child).ParentId) == shard {
+			s.MarkLineageCorrupt(child, err)
+		}
+	}
+}
+
 // announceCorruption tells a damaged replica's peers, which do not notice while
 // they are quiescent. The housekeeper repeats it.
 func (s *replicaSet) announceCorruption(record *statepb.Catalog) {

@@ -99,6 +99,10 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 	if err == nil && (state.Shard.ShardID() != shard || state.Shard.FindReplica(id).NodeID() != s.shared.NodeID) {
 		err = fmt.Errorf("the snapshot does not list replica %d of shard %d", id, shard)
 	}
+	// The sender credits the replica with the offered index, and an older release does not prove it.
+	if err == nil && uint64(state.Entry.Index) < offer.Index {
+		err = fmt.Errorf("the snapshot holds index %d, but was offered at index %d", state.Entry.Index, offer.Index)
+	}
 	if err != nil {
 		finish(err)
 		return

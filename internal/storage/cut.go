@@ -24,44 +24,6 @@ func (s *Store) PostIO(task func()) {
 	}
 }
 
-// Checkpoint hard-links the durable state into directory, which must not
-// exist, and calls done from the I/O queue. Unless a flush fails, that state
-// includes every table that was sealed before the call.
-func (s *Store) Checkpoint(directory string, done func(error)) {
-	s.mu.Lock()
-	sealedCount := len(s.sealed)
-	s.mu.Unlock()
-	s.postAfterFlushes(sealedCount, func() { done(s.WriteCheckpoint(directory, nil)) })
-}
-
-// postAfterFlushes runs task on the I/O queue after the next flushCount
-// flushes. Each flush queues its successor, so one pass through the queue waits for one.
-func (s *Store) postAfterFlushes(flushCount int, task func()) {
-	if flushCount <= 1 {
-		s.PostIO(task)
-		return
-	}
-	s.PostIO(func() { s.postAfterFlushes(flushCount-1, task) })
-}
-
-// WriteCheckpoint is the blocking form of Checkpoint, and waits for no flush.
-// Only on the I/O queue is its result sure to be at DurableIndex. If spans is
-// set, it omits the files that have no row in spans.
-func (s *Store) WriteCheckpoint(directory string, spans []keys.Span) error {
-	var included []pebble.CheckpointSpan
-	for _, span := range spans {
-		included = append(included, pebble.CheckpointSpan(span))
-	}
-	if spans != nil {
-		included = append(included, pebble.CheckpointSpan(stateSpan))
-	}
-	return s.withDB(func() error {
-		s.engine.options.Runtime.HitFailpoint("checkpoint.before")
-		defer s.engine.options.Runtime.HitFailpoint("checkpoint.after")
-		return s.db.Checkpoint(directory, pebble.WithRestrictToSpans(included))
-	})
-}
-
 // CutByLink creates a store in directory with the durable rows in spans, which
 // must be in order, and the durable state. It shares its files and their loaded
 // table index with s, and its compactions are paused. CutByLink must run on the
@@ -75,14 +37,24 @@ func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 	} else if index != nil {
 		index.Release()
 	}
+	if IsCorruption(err) {
+		s.reportCorruption(err)
+	}
 	return child, err
 }
 
 func (s *Store) openExcisedCheckpoint(directory string, spans []keys.Span) (*Store, error) {
-	if err := s.WriteCheckpoint(directory, spans); err != nil {
+	if err := s.linkFiles(directory, spans); err != nil {
 		return nil, err
 	}
 	return s.engine.openStore(directory, openMode{pauseCompactions: true}, func(child *Store) error {
+		record, err := readStateRecord(child.db)
+		if err == nil {
+			err = s.checkCheckpointIndex(record.mark.Index, s.DurableIndex())
+		}
+		if err != nil {
+			return err
+		}
 		s.engine.options.Runtime.HitFailpoint("excise.before")
 		defer s.engine.options.Runtime.HitFailpoint("excise.after")
 		// A file that crosses a bound of spans still has rows outside them.
@@ -95,9 +67,7 @@ func (s *Store) openExcisedCheckpoint(directory string, spans []keys.Span) (*Sto
 		// Excise takes a failed seek for the end of a file, and silently drops
 		// the rows that it should have kept.
 		if child.hasBadBlock.Load() {
-			err := fmt.Errorf("%w: the link cut of %s read a damaged block", errCorruption, s.directory)
-			s.reportCorruption(err)
-			return err
+			return fmt.Errorf("%w: the link cut of %s read a damaged block", errCorruption, s.directory)
 		}
 		if s.engine.fs.readErrorCount.Load() != readErrorCount {
 			return errors.New("a read failed during the link cut")

@@ -4,8 +4,12 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
+	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
 )
 
 var (
@@ -20,7 +24,38 @@ var (
 func IsCorruption(err error) bool {
 	return errors.Is(err, errCorruption) || errors.Is(err, fs.ErrNotExist) ||
 		errors.Is(err, pebble.ErrDBDoesNotExist) || errors.Is(err, pebble.ErrDBNotPristine) ||
+		errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF) ||
 		pebble.IsCorruptionError(err)
+}
+
+// maxFailureCount is how often in a row a step may fail.
+const maxFailureCount = 20
+
+// FailureCounter puts an end to the retries of one step. It is safe for concurrent use.
+type FailureCounter struct{ count atomic.Int32 }
+
+// Observe takes the result of an attempt and returns it. After maxFailureCount
+// failures in a row, the result satisfies IsCorruption, so that the replica is
+// rebuilt. An exhausted resource does not count: it may affect every replica,
+// and a rebuild would need more of it.
+func (c *FailureCounter) Observe(err error) error {
+	switch errno, _ := errors.AsType[syscall.Errno](err); {
+	case err == nil:
+		c.count.Store(0)
+	case errors.Is(err, ErrClosed) || errors.Is(err, errHalted):
+	case slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno):
+	case c.count.Add(1) >= maxFailureCount:
+		return fmt.Errorf("%w: %d attempts in a row failed: %w", errCorruption, maxFailureCount, err)
+	}
+	return err
+}
+
+// observeResult is counter.Observe, and reports a result that means corruption.
+func (s *Store) observeResult(counter *FailureCounter, err error) error {
+	if err = counter.Observe(err); IsCorruption(err) {
+		s.reportCorruption(err)
+	}
+	return err
 }
 
 func newTableError(path string, err error) error {

@@ -52,7 +52,7 @@ func (s *Store) Export(state []byte) *Export {
 // every row that differs between the checkpoint and the mark.
 func (e *Export) Write(directory string, memory vfs.FS) error {
 	s := e.store
-	if err := s.WriteCheckpoint(directory, nil); err != nil {
+	if _, err := s.WriteCheckpoint(directory); err != nil {
 		return err
 	}
 	s.mu.Lock()

@@ -60,5 +60,6 @@ func TestExportFailsOnceALaterSealIsFlushed(t *testing.T) {
 	f.apply(10)
 	f.flush()
 	require.ErrorIs(t, export.Write("/node/export", vfs.NewMem()), storage.ErrExportOvertaken)
-	require.NoError(t, f.store.WriteCheckpoint("/node/export", nil), "the directory is free again")
+	_, err := f.store.WriteCheckpoint("/node/export")
+	require.NoError(t, err, "the directory is free again")
 }

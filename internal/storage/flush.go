@@ -69,7 +69,7 @@ func (s *Store) flushOldest() {
 		s.renewIndex()
 		return nil
 	})
-	switch {
+	switch err = s.observeResult(&s.flushFailures, err); {
 	case err == nil:
 		s.flushRetryCount = 0
 	case errors.Is(err, ErrClosed) || s.engine.fs.halted.Load():

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -72,6 +73,9 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 			e.options.Runtime.Go(func() { s.reportCorruption(err) })
 		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
+			if !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
+				e.options.Runtime.Go(func() { _ = s.observeResult(&s.compactionFailures, info.Err) }) // Pebble logs it
+			}
 			if info.Err != nil {
 				s.compactions.updateDemand(func(d *compactionDemand) { d.isPaused = true })
 				e.options.Runtime.After(compactionRetryDelay, s.ResumeCompactions)

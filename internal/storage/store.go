@@ -45,6 +45,8 @@ type Store struct {
 	// hasBadBlock is set inside the read that finds corruption, before any hook runs.
 	hasBadBlock atomic.Bool
 
+	flushFailures, compactionFailures, checkpointFailures FailureCounter
+
 	opened         atomic.Bool // db is set
 	statsMu        sync.Mutex  // keeps an older reading from replacing a newer one
 	memoryBytes    atomic.Int64

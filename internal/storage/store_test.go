@@ -280,8 +280,9 @@ func TestCheckpointOpensAtTheDurableState(t *testing.T) {
 	}
 	f.apply(5)
 	f.WaitForCallback(t, func(done func()) {
-		f.store.Checkpoint("/node/checkpoint", func(err error) {
+		f.store.Checkpoint("/node/checkpoint", func(index ids.Index, err error) {
 			require.NoError(t, err)
+			require.Equal(t, ids.Index(10), index)
 			done()
 		})
 	})

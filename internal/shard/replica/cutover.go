@@ -115,7 +115,8 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 			return
 		}
 		if record.Verify {
-			r.startSplitVerification(record, parent, stores, states)
+			// The task follows the children's start, so that it can stop one.
+			defer a.shared.Runtime.Go(r.prepareSplitVerification(record, parent, stores, states))
 		}
 		for index, store := range stores {
 			if store != nil {

@@ -65,6 +65,9 @@ type LifeCycle interface {
 	Retire(parent *Replica)
 	// MarkCorrupt stops a replica whose store is corrupt, so that peers rebuild it.
 	MarkCorrupt(replica *Replica, err error)
+	// MarkLineageCorrupt is MarkCorrupt for the replica of shard, and for each
+	// one that local cutovers have built from it.
+	MarkLineageCorrupt(shard ids.ShardID, err error)
 	// RemoveDirectory deletes, in the background, a store that no record claims.
 	RemoveDirectory(path string)
 }

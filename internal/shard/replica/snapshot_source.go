@@ -27,7 +27,10 @@ func (r *Replica) newSnapshotSource() *snapshotSource {
 }
 
 func (s *snapshotSource) WriteDraft(directory string, done func(ids.Index, error)) {
-	s.applier.shared.Runtime.Go(func() { done(s.startIndex, s.store.WriteCheckpoint(directory, nil)) })
+	s.applier.shared.Runtime.Go(func() {
+		_, err := s.store.WriteCheckpoint(directory)
+		done(s.startIndex, err)
+	})
 }
 
 func (s *snapshotSource) WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error)) {
@@ -52,10 +55,9 @@ func (s *snapshotSource) WriteCheckpoint(directory string, memory vfs.FS, done f
 		}
 		index := a.Entry.Index
 		if export == nil {
-			// The index is below the applied one if the store is frozen, or the flush
-			// fails. The callback runs on the I/O queue, before any later flush.
+			// The index is below the applied one if the store is frozen, or the flush fails.
 			a.flush()
-			s.store.Checkpoint(directory, func(err error) { done(s.store.DurableIndex(), err) })
+			s.store.Checkpoint(directory, done)
 			return
 		}
 		a.shared.Runtime.Go(func() {

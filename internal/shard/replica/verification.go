@@ -1,22 +1,23 @@
 package replica
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
-// runVerification takes a snapshot of each store now, runs check on them in
-// the background, and records the result under id.
-func (r *Replica) runVerification(
+// prepareVerification takes a snapshot of each store now. It returns the
+// blocking task that runs check on them, and records the result under id.
+func (r *Replica) prepareVerification(
 	id uint64, index ids.Index, stores []*storage.Store, check func([]*storage.Snapshot, *pb.Verification) error,
-) {
+) (task func()) {
 	result := &pb.Verification{NodeId: uint64(r.shared.NodeID), Index: uint64(index)}
 	r.shared.Host.RecordVerification(id, result.CloneVT())
 	var snapshots []*storage.Snapshot
@@ -28,7 +29,7 @@ func (r *Replica) runVerification(
 		}
 		snapshots = append(snapshots, snapshot)
 	}
-	r.shared.Runtime.Go(func() {
+	return func() {
 		if err == nil {
 			err = check(snapshots, result)
 		}
@@ -44,31 +45,39 @@ func (r *Replica) runVerification(
 		}
 		result.Finished = true
 		r.shared.Host.RecordVerification(id, result)
-	})
+	}
 }
 
-// startSplitVerification compares the frozen parent with the children that it
-// built, which have not applied any entry yet.
-func (r *Replica) startSplitVerification(record *pb.Split, parent *storage.Store, children []*storage.Store, states []*State) {
+// prepareSplitVerification returns the task that compares the frozen parent with the
+// children that it built, which have not applied any entry yet. A child that differs is rebuilt.
+func (r *Replica) prepareSplitVerification(record *pb.Split, parent *storage.Store, children []*storage.Store, states []*State) func() {
 	stores := []*storage.Store{parent}
-	var ranges []keys.Range
+	var shards []*pb.Shard
 	for index, child := range children {
 		if child != nil {
-			stores, ranges = append(stores, child), append(ranges, states[index].Shard.Range())
+			stores, shards = append(stores, child), append(shards, states[index].Shard)
 		}
 	}
-	r.runVerification(record.Id, ids.Index(record.EndIndex), stores, func(snapshots []*storage.Snapshot, result *pb.Verification) error {
-		rowCount, err := split.Verify(snapshots[0], snapshots[1:], ranges)
-		result.RowCount = uint64(rowCount)
-		return err
-	})
+	check := func(snapshots []*storage.Snapshot, result *pb.Verification) error {
+		var mismatch, failure error
+		for index, shard := range shards {
+			rowCount, err := split.Verify(snapshots[0], snapshots[1+index], shard.Range())
+			result.RowCount += uint64(rowCount)
+			if failure = cmp.Or(failure, err); errors.Is(err, split.ErrMismatch) {
+				mismatch = fmt.Errorf("shard %d: %w", shard.Id, err)
+				r.shared.LifeCycle.MarkLineageCorrupt(shard.ShardID(), mismatch)
+			}
+		}
+		return cmp.Or(mismatch, failure)
+	}
+	return r.prepareVerification(record.Id, ids.Index(record.EndIndex), stores, check)
 }
 
 // startChecksum hashes every row at the applied index. It also finds all the
 // damage that would later stop the replica from sending a snapshot.
 func (a *applier) startChecksum(id uint64) {
 	spans, store := a.Shard.Range().Spans(), a.store
-	a.replica.runVerification(id, a.Entry.Index, []*storage.Store{store}, func(snapshots []*storage.Snapshot, result *pb.Verification) error {
+	check := func(snapshots []*storage.Snapshot, result *pb.Verification) error {
 		if err := store.VerifyFiles(spans); err != nil {
 			a.replica.handleStoreError(err)
 			return err
@@ -88,7 +97,8 @@ func (a *applier) startChecksum(id uint64) {
 		}
 		result.Digest = digest.Sum(nil)
 		return nil
-	})
+	}
+	a.shared.Runtime.Go(a.replica.prepareVerification(id, a.Entry.Index, []*storage.Store{store}, check))
 }
 
 // VerifyLink checks, in the background, the replica's hard link to another

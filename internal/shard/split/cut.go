@@ -19,7 +19,7 @@ func (s *Staging) cut() (err error) {
 	}
 	if !s.options.Copy {
 		err = s.linkChildren(func(int) bool { return true })
-	} else if err = s.options.Parent.WriteCheckpoint(s.makeSourcePath(), nil); err == nil {
+	} else if _, err = s.options.Parent.WriteCheckpoint(s.makeSourcePath()); err == nil {
 		s.source, err = s.options.Engine.OpenStaged(s.makeSourcePath())
 	}
 	if err != nil {

@@ -174,8 +174,12 @@ func benchmarkReplayByRun(b *testing.B) {
 		defer snapshot.Close()
 		snapshots = append(snapshots, snapshot)
 	}
-	rowCount, err := Verify(snapshots[2], snapshots[:2], []keys.Range{p.Children[0].Range, p.Children[1].Range})
-	require.NoError(b, err)
+	var rowCount int64
+	for index, child := range p.Children {
+		childRowCount, err := Verify(snapshots[2], snapshots[index], child.Range)
+		require.NoError(b, err)
+		rowCount += childRowCount
+	}
 	b.ReportMetric(float64(rowCount), "verified-rows")
 }
 

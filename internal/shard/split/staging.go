@@ -97,7 +97,8 @@ type Staging struct {
 	// resumeCompactions is set while the parent's compactions are deferred.
 	resumeCompactions func()
 
-	warmingCount atomic.Int32 // children whose table index is loading
+	activationFailures storage.FailureCounter
+	warmingCount       atomic.Int32 // children whose table index is loading
 
 	mu             sync.Mutex
 	progress       Progress

@@ -19,7 +19,7 @@ type StateEncoder func() []byte
 //
 // In StageReady it does no I/O and calls done before it returns. Otherwise it
 // cuts the parent's files anew by link, and retries until that succeeds, the
-// parent is found corrupt, or the staging is closed.
+// parent counts as corrupt, or the staging is closed.
 func (s *Staging) Activate(states []StateEncoder, done func(children []*storage.Store, err error)) {
 	// Under the lock, no failed replay can let a table leave the parent's
 	// memory between the check and Freeze.
@@ -82,7 +82,7 @@ func (s *Staging) activateByLink(handover *storage.Handover, states []StateEncod
 		return
 	}
 	s.stopAndRemove()
-	if storage.IsCorruption(err) {
+	if err = s.activationFailures.Observe(err); storage.IsCorruption(err) {
 		done(nil, fmt.Errorf("cut the frozen parent: %w", err))
 		return
 	}

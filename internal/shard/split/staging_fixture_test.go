@@ -107,7 +107,7 @@ func (f *stagingFixture) activate(states []StateEncoder) (children []*storage.St
 		snapshot, err := child.Snapshot()
 		require.NoError(f.t, err)
 		f.log.RequireRows(f.t, snapshot, f.options.Children[index].Range)
-		_, err = Verify(parent, []*storage.Snapshot{snapshot}, []keys.Range{f.options.Children[index].Range})
+		_, err = Verify(parent, snapshot, f.options.Children[index].Range)
 		require.NoError(f.t, err)
 		snapshot.Close()
 	}

@@ -278,7 +278,7 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 	}
 	parent := createSnapshot("a", large, "c", "1", "e", "2", "x", "3")
 	verify := func(rows ...string) (int64, error) {
-		return Verify(parent, []*storage.Snapshot{createSnapshot(rows...)}, []keys.Range{{End: []byte("m")}})
+		return Verify(parent, createSnapshot(rows...), keys.Range{End: []byte("m")})
 	}
 	rowCount, err := verify("a", large, "c", "1", "e", "2")
 	require.NoError(t, err)

@@ -13,22 +13,15 @@ import (
 // verifyPageBytes bounds the parent's rows that Verify holds in memory.
 const verifyPageBytes = 1 << 20
 
-// Verify checks that children[i] holds exactly the parent's rows in ranges[i].
-// It returns the number of rows compared, and blocks until it is done.
-func Verify(parent *storage.Snapshot, children []*storage.Snapshot, ranges []keys.Range) (rowCount int64, err error) {
-	for index, child := range children {
-		childRowCount, err := verifyChild(parent, child, ranges[index].Spans())
-		if err != nil {
-			return 0, fmt.Errorf("child with range %s: %w", ranges[index], err)
-		}
-		rowCount += childRowCount
-	}
-	return rowCount, nil
-}
+// ErrMismatch means that a child's rows differ from its parent's.
+var ErrMismatch = errors.New("the child differs from its parent")
 
-func verifyChild(parent, child *storage.Snapshot, spans []keys.Span) (rowCount int64, err error) {
+// Verify checks that child holds exactly the parent's rows in childRange. It
+// returns the number of rows compared, and blocks until it is done.
+func Verify(parent, child *storage.Snapshot, childRange keys.Range) (rowCount int64, err error) {
+	spans := childRange.Spans()
 	if key, err := child.FindKeyOutside(spans); key != nil || err != nil {
-		return 0, cmp.Or(err, fmt.Errorf("key %q is outside the range", key))
+		return 0, cmp.Or(err, fmt.Errorf("%w: key %q is outside the range", ErrMismatch, key))
 	}
 	for _, span := range spans {
 		for rest := span; rest.Start != nil; {
@@ -71,10 +64,10 @@ func comparePage(child *storage.Snapshot, span keys.Span, expected []verifiedRow
 	err := child.Scan(span, func(key, value []byte) bool {
 		switch {
 		case len(expected) == 0 || bytes.Compare(key, expected[0].key) < 0:
-			mismatch = fmt.Errorf("key %q is not in the parent", key)
+			mismatch = fmt.Errorf("%w: key %q is not in the parent", ErrMismatch, key)
 		case !bytes.Equal(key, expected[0].key):
 		case !bytes.Equal(value, expected[0].value):
-			mismatch = fmt.Errorf("key %q has a different value than in the parent", key)
+			mismatch = fmt.Errorf("%w: key %q has a different value than in the parent", ErrMismatch, key)
 		default:
 			expected = expected[1:]
 			return true
@@ -82,7 +75,7 @@ func comparePage(child *storage.Snapshot, span keys.Span, expected []verifiedRow
 		return false
 	})
 	if err = errors.Join(err, mismatch); err == nil && len(expected) > 0 {
-		return fmt.Errorf("key %q of the parent is missing", expected[0].key)
+		return fmt.Errorf("%w: key %q of the parent is missing", ErrMismatch, expected[0].key)
 	}
 	return err
 }

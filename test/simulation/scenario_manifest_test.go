@@ -1,0 +1,113 @@
+package simulation
+
+import (
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+var eachCut = map[string]pb.Cut{"link": pb.Cut_CUT_LINK, "copy": pb.Cut_CUT_COPY}
+
+// findManifest returns the path of the newest Pebble MANIFEST of the parent's store on m.
+func (s *scenario) findManifest(m *Machine) (manifestPath string) {
+	directory := s.listStores(m, s.parentID)[0]
+	names, err := m.Disk.List(directory)
+	s.NoError(err)
+	for _, name := range names {
+		if strings.HasPrefix(name, "MANIFEST-") {
+			manifestPath = max(manifestPath, path.Join(directory, name))
+		}
+	}
+	return manifestPath
+}
+
+// replaceManifest swaps in a copy, as a file restore does. Pebble goes on writing to the unlinked file.
+func (s *scenario) replaceManifest(m *Machine) {
+	manifestPath := s.findManifest(m)
+	content, err := diskio.ReadFile(m.Disk, manifestPath)
+	s.NoError(err)
+	s.NoError(diskio.WriteFile(m.Disk, manifestPath+".copy", content, vfs.WriteCategoryUnspecified))
+	s.NoError(m.Disk.Rename(manifestPath+".copy", manifestPath))
+}
+
+func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
+	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
+		s.replaceManifest(s.leader)
+		s.putRows(200)
+		command := s.NewSplitCommand(splitKey, cut)
+		command.GetSplit().Verify = false
+		s.leader.SendCommand(command, func(*peerpb.CommandResult) {})
+		s.waitForFailpoint(s.leader, "snapshot.install.after")
+		s.waitForParentDeletion(s.Machines...)
+		s.requireValue(leftKey, "0")
+		s.requireValue(rightKey, "0")
+	})
+}
+
+func TestReplicaWithReplacedManifestSendsNoSnapshot(t *testing.T) {
+	for name, utilization := range map[string]float64{"checkpoint": 0, "export": 1} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				s.replaceManifest(s.leader)
+				s.putRows(200)
+				s.RunFor(time.Second)
+				s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
+				s.waitForFailpoint(s.leader, "snapshot.install.after")
+			}, withNodeCount(4), withNodeOptions(func(options *node.Options) { setDiskUtilization(options, utilization) }))
+		})
+	}
+}
+
+func TestSplitRebuildsReplicaWithDamagedManifest(t *testing.T) {
+	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
+		s.putRows(200)
+		s.NoError(s.follower.Disk.CorruptByte(s.findManifest(s.follower), 20))
+		s.waitForChildren(s.Split(splitKey, cut))
+		s.waitForParentDeletion(s.Machines...)
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+	})
+}
+
+func TestCutThatKeepsFailingEndsInRebuild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		release := s.follower.Stall("checkpoint.before")
+		split := s.Split(splitKey, pb.Cut_CUT_LINK)
+		occupyDirectory := func(m *Machine, _ string) {
+			s.NoError(m.Disk.MkdirAll(scenarioLayout.Store(catalog.NameStore(ids.ShardID(split.RightId), 0)), 0o700))
+		}
+		occupyDirectory(s.follower, "")
+		cancel := s.OnEachFailpoint(s.follower, "checkpoint.before", occupyDirectory)
+		release()
+		s.WaitUntil("the parent counts as corrupt", func() bool { return s.findUnavailableReason(s.follower, s.parentID) != "" })
+		cancel()
+		s.waitForParentDeletion(s.Machines...)
+	})
+}
+
+func TestChildThatDiffersFromItsParentIsRebuilt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putRows(200)
+		release := s.leader.Stall("copy.create.before")
+		split := s.Split(splitKey, pb.Cut_CUT_COPY)
+		s.waitForFailpoint(s.leader, "copy.create.before")
+		// A valid table with the wrong rows passes every checksum.
+		directory := path.Join(scenarioLayout.Split(ids.SplitID(split.Id)), "copy")
+		s.NoError(s.leader.Disk.Remove(path.Join(directory, "1-0")))
+		s.NoError(s.leader.Disk.Link(path.Join(directory, "0-0"), path.Join(directory, "1-0")))
+		s.splitIDs = nil // the mismatch is expected
+		release()
+		s.waitForFailpoint(s.leader, "snapshot.install.after")
+		s.Contains(s.leader.Node().GetVerification(split.Id).Error, "differs from its parent")
+		s.Equal(1, s.countSnapshots(s.leader))
+	})
+}
