@@ -57,12 +57,15 @@ type RejectedError struct {
 func (e *RejectedError) Error() string { return "rejected: " + e.Message }
 func (e *RejectedError) Unwrap() error { return e.cause }
 
-// UnknownError reports that a write may or may not have applied, or may apply
-// in the next few seconds. To find out, repeat it with the same idempotency
-// key. It wraps the context's error if that ended the request.
+// UnknownError reports that a write may or may not have applied, or may yet. To
+// learn its result, repeat it with the same idempotency key, or read after
+// SettledAt. It wraps the context's error if that ended the request.
 type UnknownError struct {
 	Message string
-	cause   error
+	// A read that begins after SettledAt, and succeeds, is final: if the write
+	// had not applied before that read, it never will.
+	SettledAt time.Time
+	cause     error
 }
 
 func (e *UnknownError) Error() string { return "outcome unknown: " + e.Message }

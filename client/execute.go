@@ -1,16 +1,20 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sort"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 const (
@@ -40,7 +44,11 @@ func (c *Client) execute(ctx context.Context, request *pb.Request) (*pb.Response
 		c.unlock()
 		response = <-result
 	}
-	return response, convertOutcome(ctx, response)
+	err := convertOutcome(ctx, response)
+	if unknown, ok := errors.AsType[*UnknownError](err); ok {
+		unknown.SettledAt = time.Now().Add(call.deadline - readClock() + deadlineSlack + pb.SettleDelay)
+	}
+	return response, err
 }
 
 // executeByShard covers ascending keys with requests, in parallel across
@@ -74,12 +82,16 @@ func (c *Client) executeByShard(keys [][]byte, executePart func(start, end int) 
 }
 
 // countShardKeys returns how many of the ascending keys to send with the first.
-func (c *Client) countShardKeys(keys [][]byte) int {
-	route := c.routes.Lookup(keys[0])
-	if route == nil {
-		return min(len(keys), maxUnroutedKeyCount)
+// It never divides a partition, whose keys must be read from one snapshot.
+func (c *Client) countShardKeys(ascending [][]byte) int {
+	if route := c.routes.Lookup(ascending[0]); route != nil {
+		return sort.Search(len(ascending), func(index int) bool { return !route.Shard.Range().Contains(ascending[index]) })
 	}
-	return sort.Search(len(keys), func(index int) bool { return !route.Shard.Range().Contains(keys[index]) })
+	count := min(len(ascending), maxUnroutedKeyCount)
+	for count < len(ascending) && bytes.Equal(keys.Partition(ascending[count-1]), keys.Partition(ascending[count])) {
+		count++
+	}
+	return count
 }
 
 // sortByKey returns the indexes below count, ordered by key and then by index.

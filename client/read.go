@@ -44,7 +44,8 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 }
 
 // BatchGet returns one record for each key, in order, with Version 0 for an
-// absent key. Each read is linearizable, but together they are not a snapshot.
+// absent key. Each read is linearizable. The keys of one partition are read from one
+// snapshot, unless their records reach 2 MiB; different partitions are not.
 func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error) {
 	if len(keys) == 0 {
 		return nil, nil
@@ -77,12 +78,13 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 type Page struct {
 	Records []Record
 	// NextStart continues the scan, and is empty after the last page. A page
-	// ends at a shard's boundary, so it can be short or empty before then.
+	// ends at a shard's or a partition's boundary, so it can be short or empty before then.
 	NextStart string
 }
 
 // ScanPage returns the first records of [start, end), at most limit of them.
-// An empty end means no upper bound, and a zero limit means 1,000.
+// An empty end means no upper bound, and a zero limit means 1,000 plus the rest of
+// the last partition. A page is one snapshot.
 func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Page, error) {
 	if limit < 0 || limit > pb.MaxScanLimit {
 		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
@@ -98,7 +100,8 @@ func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Pa
 }
 
 // Scan yields the records of [start, end) in key order, and stops after an
-// error. Each page is read linearizably, but the scan is not one snapshot.
+// error. Each partition below 10,000 records and 2 MiB is read linearizably from one
+// snapshot, so the scan sees all of a transaction or none. The whole scan is not one snapshot.
 func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for next := start; ; {

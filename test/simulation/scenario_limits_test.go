@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
@@ -42,5 +43,24 @@ func TestEntryEndsAtItsEvaluatedSize(t *testing.T) {
 			s.Equal(pb.Outcome_OUTCOME_CONFLICT, s.waitForResponse(hold).Outcome)
 		}
 		s.requireMessagesBelow(1100 << 10)
+	})
+}
+
+func TestReadAfterDeadlineSettlesUnknownWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower.Stall("raftlog.before-sync")
+		s.other.Stall("raftlog.before-sync")
+		write := s.begin(NewPut(leftKey, "1"))
+		write.Request.Txn.WriteId.DeadlineMicros = int64(s.Now().Add(10 * time.Millisecond))
+		s.leader.Send(write.Request, write.Finish)
+		s.RunFor(10*time.Millisecond + pb.SettleDelay)
+		write.Finish(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN})
+
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.RunFor(time.Second)
+		s.Heal()
+		settled := s.waitForResponse(read).Records[0]
+		s.put(rightKey, "1")
+		s.requireValue(leftKey, string(settled.Value))
 	})
 }

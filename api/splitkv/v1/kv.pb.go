@@ -569,7 +569,8 @@ type ScanRequest struct {
 	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Exclusive; empty means no upper bound.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	// The most records in the page; zero means 1000.
+	// The most records in the page; zero means 1000 plus the rest of the last
+	// partition. A page divides a partition only if that alone exceeds a limit.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -851,8 +852,8 @@ type WriteID struct {
 	Sequence uint64 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The client will retry no sequence below this one.
 	Watermark uint64 `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
-	// Cluster time after which no attempt applies; at most 2 minutes ahead, and
-	// the same in every attempt.
+	// Cluster time after which no attempt is accepted; at most 2 minutes ahead, and
+	// the same in every attempt. A read that begins 3 s after it settles the write.
 	DeadlineMicros int64 `protobuf:"varint,5,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
 	// Must be set once the outcome of any earlier attempt is unknown.
 	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`

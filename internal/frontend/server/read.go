@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sort"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -12,6 +13,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -95,15 +97,20 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 }
 
 // groupByShard returns the indexes of the keys of each route, in key order, so
-// that each shard's keys are consecutive even if the route has since split.
-func groupByShard(routes *routing.Table, keys [][]byte) map[*pb.Route][]int {
-	groups := map[*pb.Route][]int{}
-	for index, key := range keys {
-		route := routes.Lookup(key)
-		groups[route] = append(groups[route], index)
+// that each shard's keys are consecutive even if the route has since split. The
+// keys of a partition share a group even if routes change meanwhile.
+func groupByShard(routes *routing.Table, batch [][]byte) (groups [][]int) {
+	order := make([]int, len(batch))
+	for index := range order {
+		order[index] = index
 	}
-	for _, indexes := range groups {
-		slices.SortFunc(indexes, func(a, b int) int { return bytes.Compare(keys[a], keys[b]) })
+	slices.SortFunc(order, func(a, b int) int { return bytes.Compare(batch[a], batch[b]) })
+	for len(order) > 0 {
+		count := len(order)
+		if route := routes.Lookup(batch[order[0]]); route != nil {
+			count = sort.Search(count, func(position int) bool { return !route.Shard.Range().Contains(batch[order[position]]) })
+		}
+		groups, order = append(groups, order[:count]), order[count:]
 	}
 	return groups
 }
@@ -112,10 +119,16 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 	limit := int(cmp.Or(request.Limit, pb.DefaultScanLimit))
 	page, size := &pb.ScanResponse{NextStart: request.Start}, 0
 	for range maxScanPageReads {
-		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: uint32(limit - len(page.Records))}
+		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: request.Limit}
+		if len(page.Records) > 0 {
+			scan.Limit = uint32(limit - len(page.Records))
+		}
 		response, err := k.read(ctx, &pb.Request{Scan: scan})
 		if err != nil {
 			return nil, err
+		}
+		if len(page.Records) > 0 && !keys.IsPartitionBoundary(response.NextStart) {
+			break // the next page may hold that partition whole
 		}
 		page.Records, page.NextStart = append(page.Records, response.Records...), response.NextStart
 		if size += response.SizeVT(); size >= scanPageBytes || len(page.Records) >= limit || len(page.NextStart) == 0 {

@@ -10,12 +10,8 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-const (
-	// A response ends with the record that takes it to maxResponseBytes.
-	maxResponseBytes = 2 << 20
-	// maxSkippedRows bounds the work of one page among expired rows.
-	maxSkippedRows = 20_000
-)
+// A response ends with the record that takes it to maxResponseBytes.
+const maxResponseBytes = pb.MaxSnapshotReadBytes
 
 // ErrExpiryPending means that a read found a record whose expiry has passed by the clock
 // but not in log time. The caller advances log time and reads again.
@@ -32,7 +28,8 @@ type Reader struct {
 	storeKey []byte
 }
 
-// Read answers the part of a get or scan that the shard owns.
+// Read answers the part of a get or scan that the shard owns. The caller reads
+// the rest from a later snapshot, so the part ends between partitions if it can.
 func (r *Reader) Read(request *pb.Request) (*pb.Response, error) {
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	if request.Get != nil {
@@ -52,7 +49,11 @@ func (r *Reader) decodeVisible(row []byte) (record, error) {
 func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 	size := 0
 	for _, key := range request.Keys {
-		if size >= maxResponseBytes || !r.Range.Contains(key) {
+		if !r.Range.Contains(key) {
+			break
+		}
+		if size >= maxResponseBytes {
+			response.Records = trimPartition(response.Records, keys.Partition(key))
 			break
 		}
 		r.storeKey = keys.AppendRecordKey(r.storeKey[:0], key)
@@ -70,26 +71,25 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 	return nil
 }
 
+// trimPartition removes the trailing records of partition, unless no others precede them.
+func trimPartition(records []*pb.Record, partition []byte) []*pb.Record {
+	for count := len(records); count > 0; count-- {
+		if !bytes.Equal(keys.Partition(records[count-1].Key), partition) {
+			return records[:count]
+		}
+	}
+	return records
+}
+
 func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 	scanned := r.Range.Intersect(keys.Range{Start: request.Start, End: request.End})
+	page := newScanPage(request)
 	if !bytes.Equal(scanned.End, request.End) {
-		response.NextStart = scanned.End
+		page.nextStart = scanned.End
 	}
-	limit := int(cmp.Or(request.Limit, pb.DefaultScanLimit))
-	size, skipped := 0, 0
-	return r.scanRecords(scanned, func(key []byte, stored record) bool {
-		if len(response.Records) == limit || size >= maxResponseBytes || skipped == maxSkippedRows {
-			response.NextStart = bytes.Clone(key)
-			return false
-		}
-		if !stored.isPresent() {
-			skipped++
-			return true
-		}
-		response.Records = append(response.Records, copyRecord(key, stored))
-		size += len(key) + len(stored.value)
-		return true
-	})
+	err := r.scanRecords(scanned, page.addRow)
+	response.Records, response.NextStart = page.records, page.nextStart
+	return err
 }
 
 // scanRecords visits each stored row of scanned. An expired row is absent.

@@ -33,13 +33,15 @@ type readPipeline struct {
 	ready     []Call
 	taskCount int
 	// due holds reads that wait for log time to advance.
-	due []dueReads
+	due     []dueReads
+	settled settledIndex
 }
 
 type readRound struct {
 	id       uint64
 	time     time.Duration
 	index    ids.Index // zero until confirmed
+	minIndex ids.Index // the settledIndex at its start
 	calls    []Call
 	barriers []func(confirmed bool)
 }
@@ -68,7 +70,7 @@ func (p *readPipeline) addBarrier(done func(confirmed bool)) { p.barriers = appe
 func (p *readPipeline) confirm(read raftgroup.ConfirmedRead) {
 	for _, round := range p.rounds {
 		if round.id == read.ID {
-			round.index = read.Index
+			round.index = max(read.Index, round.minIndex)
 		}
 	}
 }
@@ -117,6 +119,7 @@ func (p *readPipeline) startRound() {
 	l := p.leader
 	// A random ID cannot match a request of an earlier leader object in this term.
 	round := &readRound{id: l.shared.Runtime.Uint64(), time: l.now, barriers: p.barriers}
+	round.minIndex = p.settled.update(l.group.lastIndex, l.now)
 	round.calls, _ = p.queue.pop(maxRoundCalls, maxQueuedBytes)
 	p.rounds, p.barriers = append(p.rounds, round), nil
 	l.load.window.readCount += len(round.calls)
@@ -246,6 +249,7 @@ func (r *Replica) ReadShard(done func(*kv.ShardReader, error)) {
 // expire ends the reads that a stalled shard has held for too long.
 func (p *readPipeline) expire() {
 	l := p.leader
+	p.settled.update(l.group.lastIndex, l.now)
 	l.reject(stalled, p.queue.popExpired(l.now)...)
 	for len(p.rounds) > 0 && l.now-p.rounds[0].time > callTimeout {
 		l.reject(stalled, p.finishRound(false)...)

@@ -62,7 +62,7 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		Use:   "scan [PREFIX]",
 		Short: "List records in key order",
 		Long: `List records in key order, one a line: a quoted key and value, or a JSON object.
-Each page is read linearizably, but the scan is not one snapshot.`,
+Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is not.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)

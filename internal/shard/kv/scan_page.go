@@ -1,0 +1,61 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// targetSkippedRows ends a page at the next partition, to bound its work among absent rows.
+const targetSkippedRows = 20_000
+
+// scanPage collects the records of one page. Transactions are atomic within a
+// partition, and two pages are two snapshots. So a page divides a partition only
+// if that partition alone passes a limit.
+type scanPage struct {
+	// The page ends between partitions from targetCount records on, and never exceeds maxCount.
+	targetCount, maxCount int
+
+	records                 []*pb.Record
+	byteCount, skippedCount int
+	nextStart               []byte
+
+	// partition is that of the last row, and partitionOffset the number of records before it.
+	partition           []byte
+	partitionOffset     int
+	hasEarlierPartition bool
+}
+
+func newScanPage(request *pb.ScanRequest) *scanPage {
+	return &scanPage{
+		targetCount: int(cmp.Or(request.Limit, pb.DefaultScanLimit)), maxCount: int(cmp.Or(request.Limit, pb.MaxScanLimit)),
+	}
+}
+
+// addRow takes the next row in key order, and returns false if the page ends before it.
+func (p *scanPage) addRow(key []byte, stored record) (more bool) {
+	if partition := keys.Partition(key); !bytes.Equal(partition, p.partition) {
+		if len(p.records) >= p.targetCount || p.skippedCount >= targetSkippedRows {
+			// Not key: a transaction may add an earlier key to the partition before the next page.
+			p.nextStart = bytes.Clone(partition)
+			return false
+		}
+		p.hasEarlierPartition = p.partition != nil
+		p.partition, p.partitionOffset = append(p.partition[:0], partition...), len(p.records)
+	}
+	isFull := len(p.records) == p.maxCount || p.byteCount >= maxResponseBytes || p.skippedCount > pb.MaxSnapshotSkippedRows
+	switch {
+	case isFull && p.hasEarlierPartition:
+		p.records, p.nextStart = p.records[:p.partitionOffset], p.partition
+	case isFull:
+		p.nextStart = bytes.Clone(key)
+	case stored.isPresent():
+		p.records = append(p.records, copyRecord(key, stored))
+		p.byteCount += len(key) + len(stored.value)
+	default:
+		p.skippedCount++
+	}
+	return !isFull
+}
