@@ -35,13 +35,20 @@ const (
 type ConflictError struct {
 	// Current is the record that failed. Its Version is 0 if the key is absent.
 	Current Record
+	// Replayed says that this is the conflict of an earlier attempt with the same
+	// idempotency key. Nothing was tested now, and Current may be out of date.
+	Replayed bool
 }
 
 func (e *ConflictError) Error() string {
-	if e.Current.Version == 0 {
-		return fmt.Sprintf("conflict: key %.100q is absent", e.Current.Key)
+	prefix := "conflict"
+	if e.Replayed {
+		prefix = "conflict, replayed from the first use of the idempotency key"
 	}
-	return fmt.Sprintf("conflict: key %.100q has version %d and value %.100q", e.Current.Key, e.Current.Version, e.Current.Value)
+	if e.Current.Version == 0 {
+		return fmt.Sprintf("%s: key %.100q is absent", prefix, e.Current.Key)
+	}
+	return fmt.Sprintf("%s: key %.100q has version %d and value %.100q", prefix, e.Current.Key, e.Current.Version, e.Current.Value)
 }
 
 // RejectedError reports that a request was not applied and never will be, or
@@ -77,7 +84,7 @@ func convertOutcome(ctx context.Context, response *pb.Response) error {
 	case pb.Outcome_OUTCOME_APPLIED:
 		return nil
 	case pb.Outcome_OUTCOME_CONFLICT:
-		return &ConflictError{Current: convertRecord(response.Current)}
+		return &ConflictError{Current: convertRecord(response.Current), Replayed: response.Replayed}
 	}
 	failure, cause := response.Failure, ctx.Err()
 	// The call's timer can fire just before the context's own.

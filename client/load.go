@@ -1,7 +1,10 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
@@ -20,6 +23,7 @@ func (c *Client) Load(ctx context.Context, records []Record) error {
 	keys := make([][]byte, 0, len(records))
 	sorted := make([]*pb.Record, 0, len(records))
 	storage := make([]pb.Record, len(records))
+	now := time.Now()
 	for position, index := range order {
 		record := &records[index]
 		if position+1 < len(order) && records[order[position+1]].Key == record.Key {
@@ -27,9 +31,10 @@ func (c *Client) Load(ctx context.Context, records []Record) error {
 		}
 		converted := &storage[position]
 		converted.Key, converted.Value, converted.Version = []byte(record.Key), record.Value, record.Version
-		if !record.ExpiresAt.IsZero() {
-			// Zero would mean that the record never expires.
-			converted.ExpiresAtMicros = max(record.ExpiresAt.UnixMicro(), 1)
+		var err error
+		converted.ExpiresAtMicros, err = pb.ConvertExpiry(record.ExpiresAt)
+		if err = cmp.Or(err, pb.ValidateLoadedVersion(record.Version, now)); err != nil {
+			return newInvalidError(fmt.Errorf("key %.100q: %w", record.Key, err))
 		}
 		if err := pb.ValidateRecord(converted.Key, converted.Value); err != nil {
 			return newInvalidError(err)

@@ -15,6 +15,9 @@ type Result struct {
 	Version uint64
 	// Counters holds the new value of each increment, in order.
 	Counters []int64
+	// Replayed says that an earlier attempt with the same idempotency key applied
+	// the write. Nothing ran now, and the records may have changed or expired since.
+	Replayed bool
 }
 
 // Put sets the key's value and returns its new version. The record does not
@@ -62,7 +65,7 @@ func (c *Client) Txn(ctx context.Context, ops []Op, options ...Option) (Result, 
 		return Result{}, newInvalidError(builder.err)
 	}
 	response, err := c.execute(ctx, &pb.Request{Txn: builder.txn})
-	return Result{Version: response.Version, Counters: response.Counters}, err
+	return Result{Version: response.Version, Counters: response.Counters, Replayed: response.Replayed}, err
 }
 
 // Op is one key's part of a transaction: a mutation, conditions, or both.
@@ -140,30 +143,42 @@ func WithTTL(ttl time.Duration) Option {
 		if ttl <= 0 {
 			return fmt.Errorf("TTL is %v; it must be positive", ttl)
 		}
+		if b.mutation.TtlMs != 0 {
+			return errors.New("a write takes one TTL")
+		}
 		b.mutation.TtlMs = convertTTL(ttl)
 		return nil
 	}
 }
 
 // WithMin is the lowest sum that an increment may produce.
-func WithMin(bound int64) Option { return newBound(func(m *pb.Mutation) { m.Min = &bound }) }
+func WithMin(bound int64) Option {
+	return newBound(bound, func(m *pb.Mutation) **int64 { return &m.Min })
+}
 
 // WithMax is the highest sum that an increment may produce.
-func WithMax(bound int64) Option { return newBound(func(m *pb.Mutation) { m.Max = &bound }) }
+func WithMax(bound int64) Option {
+	return newBound(bound, func(m *pb.Mutation) **int64 { return &m.Max })
+}
 
-func newBound(setBound func(*pb.Mutation)) Option {
+func newBound(bound int64, getField func(*pb.Mutation) **int64) Option {
 	return func(b *txnBuilder) error {
 		if b.mutation.GetKind() != pb.Mutation_KIND_INCREMENT {
 			return errors.New("min and max apply only to an increment")
 		}
-		setBound(b.mutation)
+		field := getField(b.mutation)
+		if *field != nil {
+			return errors.New("an increment takes one min and one max")
+		}
+		*field = &bound
 		return nil
 	}
 }
 
 // WithIdempotencyKey extends exactly-once across client restarts. For 10
 // minutes, the same write with the same key, from any client, returns the first
-// result and does not run again.
+// result, even a conflict, and does not run again. Result.Replayed and
+// ConflictError.Replayed mark that; give a new decision a new key.
 func WithIdempotencyKey(key string) Option {
 	return func(b *txnBuilder) error {
 		if key == "" || b.txn.IdempotencyKey != nil {

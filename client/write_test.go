@@ -22,6 +22,8 @@ func TestInvalidWriteIsRejectedWithoutBeingSent(t *testing.T) {
 		"must not be negative": {OpSetTTL("a", -time.Second)},
 		"only to a put":        {OpDelete("a", WithTTL(time.Second))},
 		"only to an increment": {OpPut("a", nil, WithMax(1))},
+		"takes one TTL":        {OpPut("a", nil, WithTTL(time.Second), WithTTL(time.Hour))},
+		"one min and one max":  {OpIncrement("a", 1, WithMax(1), WithMax(2))},
 		"has no condition":     {OpPut("a", nil), OpCheck("a")},
 		"one idempotency key":  {OpPut("a", nil, WithIdempotencyKey(""))},
 	} {
@@ -33,6 +35,8 @@ func TestInvalidWriteIsRejectedWithoutBeingSent(t *testing.T) {
 	}
 	_, err := c.Txn(t.Context(), []Op{OpPut("a", nil)}, IfAbsent())
 	require.ErrorContains(t, err, "a condition needs a key")
+	err = c.Load(t.Context(), []Record{{Key: "a", ExpiresAt: time.Unix(1<<50, 0)}})
+	require.ErrorContains(t, err, "the limit is 9999")
 	require.Zero(t, c.Stats().AttemptCount)
 }
 
@@ -47,7 +51,9 @@ func TestConflictCarriesCurrentRecord(t *testing.T) {
 	}).connect(Config{})
 
 	_, err := c.Put(t.Context(), "a", []byte("mine"), IfVersion(2), WithTTL(1001*time.Microsecond), WithIdempotencyKey("once"))
-	require.Equal(t, &ConflictError{Record{Key: "a", Value: []byte("theirs"), Version: 3, ExpiresAt: time.UnixMicro(9)}}, err)
+	require.Equal(t, &ConflictError{
+		Current: Record{Key: "a", Value: []byte("theirs"), Version: 3, ExpiresAt: time.UnixMicro(9)},
+	}, err)
 	sent := <-requests
 	expected := &pb.TxnRequest{
 		Conditions:     []*pb.Condition{{Kind: pb.Condition_KIND_VERSION_EQUALS, Key: []byte("a"), Version: 2}},

@@ -5,6 +5,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -26,19 +27,25 @@ type cart struct {
 	id      string
 	section string // ends with '#'
 	seats   []string
+	// holdVersion identifies the latest hold. A real service stores it with the cart.
+	holdVersion uint64
 }
 
-func (c cart) getHoldValue() []byte { return []byte("held by " + c.id) }
+func (c *cart) getHoldValue() []byte { return []byte("held by " + c.id) }
 
 // holdSeats takes all the seats or none. An abandoned hold expires by itself.
-func (c cart) holdSeats(ctx context.Context) error {
-	return c.updateSeats(ctx, func(key string) client.Op {
+func (c *cart) holdSeats(ctx context.Context) (client.Result, error) {
+	result, err := c.updateSeats(ctx, func(key string) client.Op {
 		return client.OpPut(key, c.getHoldValue(), client.IfAbsent(), client.WithTTL(holdDuration))
 	})
+	if err == nil {
+		c.holdVersion = result.Version
+	}
+	return result, err
 }
 
 // extendHold fails if the hold has expired, even if nobody else took the seats.
-func (c cart) extendHold(ctx context.Context) error {
+func (c *cart) extendHold(ctx context.Context) (client.Result, error) {
 	return c.updateSeats(ctx, func(key string) client.Op {
 		return client.OpSetTTL(key, holdDuration, client.IfValue(c.getHoldValue()))
 	})
@@ -47,26 +54,28 @@ func (c cart) extendHold(ctx context.Context) error {
 // buySeats replaces the hold with records that never expire. With the
 // idempotency key, a process that crashed or heard "unknown" can call it again,
 // and gets the first result rather than a conflict with its own purchase.
-func (c cart) buySeats(ctx context.Context) error {
+// A conflict is replayed too, so each hold has a key of its own.
+func (c *cart) buySeats(ctx context.Context) (client.Result, error) {
 	return c.updateSeats(ctx, func(key string) client.Op {
 		return client.OpPut(key, []byte("sold to "+c.id), client.IfValue(c.getHoldValue()))
-	}, client.WithIdempotencyKey("buy/"+c.id))
+	}, client.WithIdempotencyKey(fmt.Sprintf("buy/%s/%d", c.id, c.holdVersion)))
 }
 
 // releaseSeats cannot free a seat that another cart has held since.
-func (c cart) releaseSeats(ctx context.Context) error {
+func (c *cart) releaseSeats(ctx context.Context) (client.Result, error) {
 	return c.updateSeats(ctx, func(key string) client.Op {
 		return client.OpDelete(key, client.IfValue(c.getHoldValue()))
 	})
 }
 
-func (c cart) updateSeats(ctx context.Context, buildOp func(key string) client.Op, options ...client.Option) error {
+func (c *cart) updateSeats(
+	ctx context.Context, buildOp func(key string) client.Op, options ...client.Option,
+) (client.Result, error) {
 	var ops []client.Op
 	for _, seat := range c.seats {
 		ops = append(ops, buildOp(c.section+seat))
 	}
-	_, err := c.store.Txn(ctx, ops, options...)
-	return err
+	return c.store.Txn(ctx, ops, options...)
 }
 
 func sellTickets(ctx context.Context, endpoints []string) error {
@@ -77,12 +86,12 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 	defer store.Close()
 
 	section := "seat/" + rand.Text()[:8] + "/sec101#" // a new event for each run
-	first := cart{store, "cart-1", section, []string{"r7s12", "r7s13"}}
-	second := cart{store, "cart-2", section, []string{"r7s13", "r7s14"}}
-	third := cart{store, "cart-3", section, []string{"r7s14"}}
+	first := &cart{store: store, id: "cart-1", section: section, seats: []string{"r7s12", "r7s13"}}
+	second := &cart{store: store, id: "cart-2", section: section, seats: []string{"r7s13", "r7s14"}}
+	third := &cart{store: store, id: "cart-3", section: section, seats: []string{"r7s14"}}
 	for _, step := range []struct {
 		name string
-		run  func(context.Context) error
+		run  func(context.Context) (client.Result, error)
 	}{
 		{"cart-1 holds", first.holdSeats},
 		{"cart-2 holds", second.holdSeats},
@@ -91,14 +100,21 @@ func sellTickets(ctx context.Context, endpoints []string) error {
 		{"cart-1 buys", first.buySeats},
 		{"cart-1 buys again", first.buySeats},
 		{"cart-3 releases", third.releaseSeats},
+		{"cart-3 buys without a hold", third.buySeats},
+		{"cart-3 holds again", third.holdSeats},
+		{"cart-3 buys", third.buySeats},
 	} {
-		err := step.run(ctx)
-		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
+		result, err := step.run(ctx)
+		conflict, isConflict := errors.AsType[*client.ConflictError](err)
+		switch {
+		case isConflict:
 			fmt.Printf("%s: conflict, %s is %s\n",
-				step.name, strings.TrimPrefix(conflict.Current.Key, section), conflict.Current.Value)
-		} else if err != nil {
+				step.name, strings.TrimPrefix(conflict.Current.Key, section), cmp.Or(string(conflict.Current.Value), "free"))
+		case err != nil:
 			return fmt.Errorf("%s: %w", step.name, err)
-		} else {
+		case result.Replayed:
+			fmt.Printf("%s: applied earlier\n", step.name)
+		default:
 			fmt.Printf("%s: applied\n", step.name)
 		}
 	}

@@ -32,10 +32,14 @@ cart-2 holds: conflict, r7s13 is held by cart-1
 cart-3 holds: applied
 cart-1 extends: applied
 cart-1 buys: applied
-cart-1 buys again: applied
+cart-1 buys again: applied earlier
 cart-3 releases: applied
+cart-3 buys without a hold: conflict, r7s14 is free
+cart-3 holds again: applied
+cart-3 buys: applied
 r7s12 is sold to cart-1
 r7s13 is sold to cart-1
+r7s14 is sold to cart-3
 `, output)
 }
 

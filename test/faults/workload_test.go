@@ -180,6 +180,7 @@ func (w *workload) replayWrite(ctx context.Context, kv kvClient) bool {
 	response := w.send(ctx, kv, first.txn)
 	if isDefinite(response) {
 		w.history.count(event)
+		response.Replayed = first.response.Replayed // the one field that may differ
 		assert.True(w.t, response.EqualVT(first.response), "replay of %v returned {%v}", first, response)
 	}
 	return isDefinite(response)

@@ -680,6 +680,7 @@ func (x *ScanResponse) GetNextStart() []byte {
 	return nil
 }
 
+// A field that the kind does not use must be unset.
 type Condition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Condition_Kind         `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.Condition_Kind" json:"kind,omitempty"`
@@ -749,6 +750,7 @@ func (x *Condition) GetValue() []byte {
 	return nil
 }
 
+// A field that the kind does not use must be unset.
 type Mutation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Kind  Mutation_Kind          `protobuf:"varint,1,opt,name=kind,proto3,enum=splitkv.v1.Mutation_Kind" json:"kind,omitempty"`
@@ -1329,8 +1331,11 @@ type WriteResponse struct {
 	// Applied: the new value of each increment, in order.
 	Counters []int64 `protobuf:"zigzag64,3,rep,packed,name=counters,proto3" json:"counters,omitempty"`
 	// Conflict: the record that failed; version 0 if it is absent.
-	Current       *Record  `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
-	Failure       *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	Current *Record  `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
+	Failure *Failure `protobuf:"bytes,5,opt,name=failure,proto3" json:"failure,omitempty"`
+	// This is the stored result of an earlier attempt with the same idempotency
+	// key. Nothing ran now, and the records may have changed since.
+	Replayed      bool `protobuf:"varint,6,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1398,6 +1403,13 @@ func (x *WriteResponse) GetFailure() *Failure {
 		return x.Failure
 	}
 	return nil
+}
+
+func (x *WriteResponse) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
 }
 
 // LoadRequest writes records unconditionally, across partitions, for bulk
@@ -1568,8 +1580,10 @@ type Response struct {
 	// Load: the length of the handled prefix.
 	LoadedCount uint32 `protobuf:"varint,9,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
-	Routes        []*Route     `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
-	RelayAdvice   *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
+	Routes      []*Route     `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	RelayAdvice *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
+	// As in WriteResponse.
+	Replayed      bool `protobuf:"varint,12,opt,name=replayed,proto3" json:"replayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1679,6 +1693,13 @@ func (x *Response) GetRelayAdvice() *RelayAdvice {
 		return x.RelayAdvice
 	}
 	return nil
+}
+
+func (x *Response) GetReplayed() bool {
+	if x != nil {
+		return x.Replayed
+	}
+	return false
 }
 
 // RelayAdvice names the nodes through which clients should reach a busy leader.
@@ -2331,13 +2352,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x03\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x04\x12\x1a\n" +
 	"\x16REASON_DEADLINE_PASSED\x10\x05\x12\x1c\n" +
-	"\x18REASON_PERMISSION_DENIED\x10\x06\"\xd1\x01\n" +
+	"\x18REASON_PERMISSION_DENIED\x10\x06\"\xed\x01\n" +
 	"\rWriteResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bcounters\x18\x03 \x03(\x12R\bcounters\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
-	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\"k\n" +
+	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\"k\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
 	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\x8f\x02\n" +
@@ -2350,7 +2372,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\"\xb3\x03\n" +
+	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\"\xcf\x03\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2364,7 +2386,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12)\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
-	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\"8\n" +
+	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
+	"\breplayed\x18\f \x01(\bR\breplayed\"8\n" +
 	"\vRelayAdvice\x12)\n" +
 	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\"R\n" +
 	"\x05Relay\x12\x17\n" +

@@ -2,9 +2,13 @@ package splitkvv1
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/finchline/splitkv/internal/base/keys"
 )
@@ -25,8 +29,8 @@ const (
 	MaxWriteDeadline = 2 * time.Minute
 	// IdempotencyWindow is how long an idempotency key keeps its result.
 	IdempotencyWindow = 10 * time.Minute
-	// MaxLoadedVersion leaves room for a shard's version counter to grow.
-	MaxLoadedVersion = 1 << 62
+	// MaxExpiryMicros is the end of the year 9999 in UTC, the last time that RFC 3339 can express.
+	MaxExpiryMicros = 253_402_300_799_999_999
 )
 
 // Validate returns the first rule or limit that the request breaks. The answer
@@ -84,14 +88,30 @@ func (r *TxnRequest) validate() error {
 		if err := validateOperand(condition.GetKey(), condition.GetValue()); err != nil {
 			return err
 		}
-		if condition.Kind < Condition_KIND_ABSENT || condition.Kind > Condition_KIND_VALUE_EQUALS {
-			return fmt.Errorf("condition on key %.100q has unknown kind %v", condition.Key, condition.Kind)
+		if err := condition.validate(); err != nil {
+			return err
 		}
 	}
-	return validateSize(size)
+	return cmp.Or(validateSize(size), validateNoUnknownField("TxnRequest", r.unknownFields))
+}
+
+func (c *Condition) validate() error {
+	unusedField := ""
+	switch {
+	case c.Kind < Condition_KIND_ABSENT || c.Kind > Condition_KIND_VALUE_EQUALS:
+		return fmt.Errorf("condition on key %.100q has unknown kind %v", c.Key, c.Kind)
+	case c.Version != 0 && c.Kind != Condition_KIND_VERSION_EQUALS:
+		unusedField = "version"
+	case len(c.Value) > 0 && c.Kind != Condition_KIND_VALUE_EQUALS:
+		unusedField = "value"
+	default:
+		return validateNoUnknownField("Condition", c.unknownFields)
+	}
+	return fmt.Errorf("condition on key %.100q sets %s, which %v does not use", c.Key, unusedField, c.Kind)
 }
 
 func (m *Mutation) validate() error {
+	unusedField := ""
 	switch {
 	case m.Kind < Mutation_KIND_PUT || m.Kind > Mutation_KIND_SET_TTL:
 		return fmt.Errorf("mutation of key %.100q has unknown kind %v", m.Key, m.Kind)
@@ -99,8 +119,16 @@ func (m *Mutation) validate() error {
 		return fmt.Errorf("TTL is %d ms; the limit is %d ms", m.TtlMs, MaxTTL.Milliseconds())
 	case m.Min != nil && m.Max != nil && *m.Min > *m.Max:
 		return fmt.Errorf("increment has min %d above max %d", *m.Min, *m.Max)
+	case len(m.Value) > 0 && m.Kind != Mutation_KIND_PUT:
+		unusedField = "value"
+	case m.TtlMs != 0 && m.Kind == Mutation_KIND_DELETE:
+		unusedField = "ttl_ms"
+	case (m.Delta != 0 || m.Min != nil || m.Max != nil) && m.Kind != Mutation_KIND_INCREMENT:
+		unusedField = "delta, min or max"
+	default:
+		return validateNoUnknownField("Mutation", m.unknownFields)
 	}
-	return nil
+	return fmt.Errorf("mutation of key %.100q sets %s, which %v does not use", m.Key, unusedField, m.Kind)
 }
 
 func (r *BatchGetRequest) validate() error {
@@ -114,7 +142,7 @@ func (r *BatchGetRequest) validate() error {
 		}
 		size += len(key)
 	}
-	return validateSize(size)
+	return cmp.Or(validateSize(size), validateNoUnknownField("BatchGetRequest", r.unknownFields))
 }
 
 func (r *ScanRequest) validate() error {
@@ -127,7 +155,7 @@ func (r *ScanRequest) validate() error {
 	case r.Limit > MaxScanLimit:
 		return fmt.Errorf("scan limit is %d; the maximum is %d", r.Limit, MaxScanLimit)
 	}
-	return nil
+	return validateNoUnknownField("ScanRequest", r.unknownFields)
 }
 
 func (r *LoadRequest) validate() error {
@@ -142,13 +170,60 @@ func (r *LoadRequest) validate() error {
 		if index > 0 && bytes.Compare(r.Records[index-1].Key, record.Key) >= 0 {
 			return fmt.Errorf("load keys must ascend, but %.100q follows %.100q", record.Key, r.Records[index-1].Key)
 		}
-		if record.Version > MaxLoadedVersion || record.ExpiresAtMicros < 0 {
-			return fmt.Errorf("key %.100q has version %d or expiry %d out of range",
-				record.Key, record.Version, record.ExpiresAtMicros)
+		if record.ExpiresAtMicros < 0 || record.ExpiresAtMicros > MaxExpiryMicros {
+			return fmt.Errorf("key %.100q has expires_at_micros %d, out of range 0 to %d",
+				record.Key, record.ExpiresAtMicros, int64(MaxExpiryMicros))
+		}
+		if err := validateNoUnknownField("Record", record.unknownFields); err != nil {
+			return err
 		}
 		size += len(record.Key) + len(record.Value)
 	}
-	return validateSize(size)
+	return cmp.Or(validateSize(size), validateNoUnknownField("LoadRequest", r.unknownFields))
+}
+
+// GetMaxLoadedVersion returns the highest version that a load may give at the time
+// now. A loaded record gets a higher version than the given one, so under a fixed
+// limit it could not be loaded again. This one grows faster than a shard assigns
+// versions, and leaves room for a shard's counter for centuries.
+func GetMaxLoadedVersion(now time.Time) uint64 {
+	const versionsPerMicrosecond = 1024
+	return 1<<62 + versionsPerMicrosecond*uint64(max(now.UnixMicro(), 0))
+}
+
+// ValidateLoadedVersion checks version against GetMaxLoadedVersion.
+func ValidateLoadedVersion(version uint64, now time.Time) error {
+	if limit := GetMaxLoadedVersion(now); version > limit {
+		return fmt.Errorf("version is %d; the limit is %d", version, limit)
+	}
+	return nil
+}
+
+// ConvertExpiry returns the Record.ExpiresAtMicros of expiresAt, which is the zero Time if there is no TTL.
+func ConvertExpiry(expiresAt time.Time) (int64, error) {
+	switch {
+	case expiresAt.IsZero():
+		return 0, nil
+	case !expiresAt.Before(time.UnixMicro(MaxExpiryMicros + 1)):
+		return 0, fmt.Errorf("expiry time is in the year %d in UTC; the limit is 9999", expiresAt.UTC().Year())
+	case expiresAt.Before(time.UnixMicro(1)):
+		return 1, nil // Zero would mean that the record never expires.
+	}
+	return expiresAt.UnixMicro(), nil
+}
+
+// ValidateKnownFields refuses a request with a top-level field of a newer release, which this one would ignore.
+func ValidateKnownFields(request proto.Message) error {
+	message := request.ProtoReflect()
+	return validateNoUnknownField(string(message.Descriptor().Name()), message.GetUnknown())
+}
+
+func validateNoUnknownField(messageName string, unknownFields []byte) error {
+	if len(unknownFields) == 0 {
+		return nil
+	}
+	number, _, _ := protowire.ConsumeTag(unknownFields)
+	return fmt.Errorf("%s has field %d, which this release does not know", messageName, number)
 }
 
 // ValidateRecord checks the sizes of one key and its value.

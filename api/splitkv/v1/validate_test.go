@@ -64,6 +64,14 @@ var validationCases = map[string]struct {
 	"newer condition kind":     {addConditions(1, 99, "p#a"), "unknown kind 99"},
 	"newer mutation kind":      {editTxn(func(txn *TxnRequest) { txn.Mutations[0].Kind = 99 }), "unknown kind 99"},
 
+	"newer condition field": {editTxn(func(txn *TxnRequest) {
+		txn.Conditions = []*Condition{{Kind: Condition_KIND_PRESENT, Key: []byte("p#"), unknownFields: []byte{15 << 3, 1}}}
+	}), "Condition has field 15"},
+	"newer mutation field": {editTxn(func(txn *TxnRequest) {
+		txn.Mutations[0].unknownFields = []byte{15 << 3, 1}
+	}), "Mutation has field 15"},
+	"newer scan field": {&Request{Scan: &ScanRequest{unknownFields: []byte{15 << 3, 1}}}, "ScanRequest has field 15"},
+
 	"longest TTL": {editTxn(func(txn *TxnRequest) { txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) }), ""},
 	"TTL too long": {editTxn(func(txn *TxnRequest) {
 		txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) + 1
@@ -97,10 +105,11 @@ var validationCases = map[string]struct {
 	"reversed scan":          {&Request{Scan: &ScanRequest{Start: []byte("b"), End: []byte("a")}}, "is after end"},
 	"scan limit too high":    {&Request{Scan: &ScanRequest{Limit: MaxScanLimit + 1}}, "scan limit is 10001"},
 
-	"load across partitions": {newLoad(&Record{Key: []byte("a#")}, &Record{Key: []byte("b#"), Version: MaxLoadedVersion}), ""},
+	"load across partitions": {newLoad(&Record{Key: []byte("a#")}, &Record{Key: []byte("b#"), Version: 1 << 62}), ""},
 	"empty load":             {newLoad(), "load has no record"},
 	"repeated load key":      {newLoad(&Record{Key: []byte("a")}, &Record{Key: []byte("a")}), "must ascend"},
-	"load version too high":  {newLoad(&Record{Key: []byte("a"), Version: MaxLoadedVersion + 1}), "out of range"},
+	"latest load expiry":     {newLoad(&Record{Key: []byte("a"), ExpiresAtMicros: MaxExpiryMicros}), ""},
+	"load expiry too late":   {newLoad(&Record{Key: []byte("a"), ExpiresAtMicros: MaxExpiryMicros + 1}), "out of range"},
 	"negative load expiry":   {newLoad(&Record{Key: []byte("a"), ExpiresAtMicros: -1}), "out of range"},
 }
 

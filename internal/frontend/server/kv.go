@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -63,6 +64,7 @@ func (k *kvService) Increment(ctx context.Context, request *pb.IncrementRequest)
 
 // retryIdentity is the part that all write requests share.
 type retryIdentity interface {
+	proto.Message
 	GetIdempotencyKey() []byte
 	GetWriteId() *pb.WriteID
 }
@@ -71,6 +73,9 @@ type retryIdentity interface {
 func (k *kvService) writeKey(
 	ctx context.Context, mutation *pb.Mutation, condition *pb.Condition, identity retryIdentity,
 ) (*pb.WriteResponse, error) {
+	if err := convertInvalid(pb.ValidateKnownFields(identity)); err != nil {
+		return nil, err
+	}
 	txn := &pb.TxnRequest{
 		Mutations: []*pb.Mutation{mutation}, IdempotencyKey: identity.GetIdempotencyKey(),
 		WriteId: identity.GetWriteId(),
@@ -94,7 +99,7 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 	}
 	return &pb.WriteResponse{
 		Outcome: response.Outcome, Version: response.Version, Counters: response.Counters,
-		Current: response.Current, Failure: response.Failure,
+		Current: response.Current, Failure: response.Failure, Replayed: response.Replayed,
 	}, nil
 }
 
@@ -124,8 +129,10 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request) (*pb.Respo
 	}
 }
 
-func validate(request *pb.Request) error {
-	if err := request.Validate(); err != nil {
+func validate(request *pb.Request) error { return convertInvalid(request.Validate()) }
+
+func convertInvalid(err error) error {
+	if err != nil {
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	return nil

@@ -42,6 +42,9 @@ func (k *kvService) read(ctx context.Context, request *pb.Request) (*pb.Response
 }
 
 func (k *kvService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetResponse, error) {
+	if err := convertInvalid(pb.ValidateKnownFields(request)); err != nil {
+		return nil, err
+	}
 	response, err := k.read(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{request.Key}}})
 	if err != nil {
 		return nil, err

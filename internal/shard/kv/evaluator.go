@@ -204,6 +204,7 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 		if d.err != nil {
 			return d.err
 		}
+		response.Replayed = true
 		return first.fillResponse(response)
 	}
 	if e.evaluateTxn(write, response); response.Outcome == pb.Outcome_OUTCOME_REJECTED {
@@ -218,15 +219,21 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 }
 
 func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
-	records, effectBytes := load.Records, 0
+	records, effectBytes, highestVersion := load.Records, 0, uint64(0)
 	for index, loaded := range records {
 		effectBytes += maxEffectOverheadBytes + len(loaded.Key) + len(loaded.Value)
 		if !e.keyRange.Contains(loaded.Key) || effectBytes > maxLoadEffectBytes {
 			records = records[:index]
 			break
 		}
-		e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(loaded.Version))
+		highestVersion = max(highestVersion, loaded.Version)
 	}
+	if err := pb.ValidateLoadedVersion(highestVersion, e.ttlBase.Time()); err != nil {
+		response.Outcome = pb.Outcome_OUTCOME_REJECTED
+		response.Failure = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
+		return
+	}
+	e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(highestVersion))
 	version := e.assignVersion()
 	for _, loaded := range records {
 		e.putRecord(loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})

@@ -236,6 +236,7 @@ func TestIdempotencyKeyKeepsResultForItsWindow(t *testing.T) {
 	first := s.execute(txn)
 	s.now = s.now.Add(pb.IdempotencyWindow)
 	s.changeLeader()
+	first.Replayed = true
 	require.True(t, first.EqualVT(s.execute(txn)))
 	require.Equal(t, pb.Failure_REASON_INVALID, s.execute(other).Failure.GetReason())
 	s.now = s.now.Add(time.Second)

@@ -24,7 +24,7 @@ type result struct {
 }
 
 func newResult(response *pb.Response) result {
-	if response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 {
+	if response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 && !response.Replayed {
 		return result{version: ids.Version(response.Version)}
 	}
 	detail, _ := response.MarshalVT() // cannot fail

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"strconv"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 )
@@ -29,7 +30,8 @@ func (s *byteSize) equals(text string) bool {
 
 func (s *byteSize) Set(text string) error {
 	size, err := humanize.ParseBytes(text)
-	if err != nil || int64(size) < 0 {
+	// ParseBytes reads "1,5GB" as 15 GB, and rounds "0.5" down to zero, which means a default.
+	if err != nil || int64(size) < 0 || strings.Contains(text, ",") || size == 0 && strings.ContainsAny(text, "123456789") {
 		return fmt.Errorf("size is %q; expected one such as 512MiB", text)
 	}
 	*s = byteSize(size)

@@ -24,13 +24,14 @@ type writeOutput struct {
 	Version  uint64             `json:"version,omitzero"`
 	Counters []int64            `json:"counters,omitzero"`
 	Current  *recordjson.Record `json:"current,omitzero"`
+	Replayed bool               `json:"replayed,omitzero"`
 	Error    string             `json:"error,omitzero"`
 }
 
 // setWriteAction makes command run the transaction that buildOps returns.
 func (o *globalOptions) setWriteAction(command *cobra.Command, buildOps func(arguments []string) ([]client.Op, error)) {
 	idempotencyKey := command.Flags().String("idempotency-key", "",
-		"for 10 minutes, repeating the command with this key returns the first result")
+		"for 10 minutes, repeating the command with this key replays the first result, even a conflict; never base64")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		ops, err := buildOps(arguments)
 		if err != nil {
@@ -52,7 +53,7 @@ func (o *globalOptions) setWriteAction(command *cobra.Command, buildOps func(arg
 // printWrite prints any of the four outcomes as JSON, but only "applied" as
 // text, where the error says the rest.
 func (o *globalOptions) printWrite(command *cobra.Command, result client.Result, err error) error {
-	output := writeOutput{Outcome: "applied", Version: result.Version, Counters: result.Counters}
+	output := writeOutput{Outcome: "applied", Version: result.Version, Counters: result.Counters, Replayed: result.Replayed}
 	if err != nil {
 		outcome, _ := classifyOutcome(err)
 		if outcome == "" || o.output == outputText {
@@ -60,8 +61,11 @@ func (o *globalOptions) printWrite(command *cobra.Command, result client.Result,
 		}
 		output = writeOutput{Outcome: outcome, Error: err.Error()}
 		if conflict, ok := errors.AsType[*client.ConflictError](err); ok {
-			output.Current = new(recordjson.NewRecord(conflict.Current))
+			output.Current, output.Replayed = new(recordjson.NewRecord(conflict.Current)), conflict.Replayed
 		}
+	}
+	if result.Replayed && o.output == outputText {
+		fmt.Fprintln(command.ErrOrStderr(), "This result is replayed from the first use of the idempotency key; nothing was written now.")
 	}
 	return o.printResult(command, output, func(text io.Writer) {
 		if command.Name() != "incr" {
@@ -123,7 +127,7 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 	options.setKeyWriteAction(command, encoding, func(key string, rest []string, options []client.Option) (client.Op, error) {
 		options = appendIf(options, command.Flags().Changed("ttl"), client.WithTTL(*ttl))
 		switch {
-		case (len(rest) == 0) == (*valueFile == ""):
+		case (len(rest) > 0) == command.Flags().Changed("value-file"):
 			return client.Op{}, newUsageError("give either VALUE or --value-file")
 		case len(rest) == 0:
 			value, err := readInput(command, *valueFile, pb.MaxValueBytes)
@@ -183,7 +187,7 @@ func newTTLCommand(options *globalOptions) *cobra.Command {
 		Use:   "ttl KEY [DURATION]",
 		Short: "Replace or remove a record's TTL",
 		Example: `  splitkv ttl 'seat/e42/sec101#r7s12' 5m --if-value cart-9
-  splitkv ttl 'seat/e42/sec101#r7s12' --remove`,
+  splitkv ttl 'seat/e42/sec101#r7s12' --remove --if-value cart-9`,
 		Args: cobra.RangeArgs(1, 2),
 	}
 	remove := command.Flags().Bool("remove", false, "make the record permanent")
@@ -220,8 +224,8 @@ Each operation has "op" and "key", and may have the conditions "if_absent",
   check   conditions only
 
 For binary data, use "key_base64", "value_base64" and "if_value_base64".`,
-		Example: `  echo '[{"op": "put", "key": "seat/e42/sec101#r7s12", "value": "cart-9", "ttl": "10m", "if_absent": true},
-         {"op": "incr", "key": "seat/e42/sec101#held", "max": 400}]' | splitkv txn`,
+		Example: `  echo '[{"op": "put", "key": "seat/e42/sec101#r8s1", "value": "cart-9", "ttl": "10m", "if_absent": true},
+         {"op": "put", "key": "seat/e42/sec101#r8s2", "value": "cart-9", "ttl": "10m", "if_absent": true}]' | splitkv txn`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	options.setWriteAction(command, func(arguments []string) ([]client.Op, error) {

@@ -2,7 +2,7 @@
 //
 // Results go to standard output, as text or as JSON; progress and errors go to
 // standard error. Each class of failure has its own exit code (see exit.go).
-// Every flag can also be set by a SPLITKV_* variable, and the flag wins.
+// A SPLITKV_* variable can set a connection, output or node setting (see flags.go).
 package cli
 
 import (
@@ -11,16 +11,12 @@ import (
 	"io"
 	"os"
 	"os/signal"
-	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
-	"github.com/spf13/pflag"
 
 	"github.com/finchline/splitkv/internal/base/buildinfo"
 )
-
-const environmentPrefix = "SPLITKV_"
 
 // Run executes one command line and returns the process's exit code. SIGINT or
 // SIGTERM cancels the command's context; a second signal ends the process.
@@ -73,6 +69,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 		PersistentPreRunE: func(command *cobra.Command, _ []string) error {
+			warnAboutConnectionFlags(command)
 			if err := applyEnvironment(command); err != nil {
 				return err
 			}
@@ -84,6 +81,7 @@ func newRootCommand() *cobra.Command {
 	root.AddCommand(newClusterCommand(options), newNodeCommand(options), newShardCommand(options), newSplitCommand(options))
 	root.AddCommand(newCertCommand(options))
 	root.AddCommand(newBenchCommand(options), newDemoCommand(options))
+	walkCommands(root, makeFlagsStrict)
 	return root
 }
 
@@ -92,36 +90,4 @@ func walkCommands(command *cobra.Command, visit func(*cobra.Command)) {
 	for _, child := range command.Commands() {
 		walkCommands(child, visit)
 	}
-}
-
-// applyEnvironment fills the command's unset flags from SPLITKV_* variables,
-// and warns about a variable that matches no flag of any command.
-func applyEnvironment(command *cobra.Command) error {
-	for _, variable := range os.Environ() {
-		name, value, _ := strings.Cut(variable, "=")
-		suffix, ok := strings.CutPrefix(name, environmentPrefix)
-		if !ok {
-			continue
-		}
-		flagName := strings.ToLower(strings.ReplaceAll(suffix, "_", "-"))
-		flag := command.Flags().Lookup(flagName)
-		switch {
-		case flag == nil && !hasFlag(command.Root(), flagName):
-			fmt.Fprintf(command.ErrOrStderr(), "Warning: %s matches no flag and is ignored\n", name)
-		case flag != nil && !flag.Changed && !isBuiltIn(flag):
-			if err := command.Flags().Set(flagName, value); err != nil {
-				return fmt.Errorf("%s: %w", name, err)
-			}
-		}
-	}
-	return nil
-}
-
-// isBuiltIn reports whether flag is cobra's --help or --version.
-func isBuiltIn(flag *pflag.Flag) bool { return flag.Annotations[cobra.FlagSetByCobraAnnotation] != nil }
-
-func hasFlag(root *cobra.Command, name string) bool {
-	found := false
-	walkCommands(root, func(command *cobra.Command) { found = found || command.Flag(name) != nil })
-	return found
 }

@@ -63,7 +63,11 @@ func newShardListCommand(options *globalOptions) *cobra.Command {
 			if err := selector.encoding.decodeInPlace(&owned); err != nil {
 				return err
 			}
-			if owned != "" {
+			hasRange, hasOwner := len(span.Start)+len(span.End) > 0, command.Flags().Changed("owner-of")
+			if hasRange && hasOwner || len(arguments) > 0 && (hasRange || hasOwner) {
+				return newUsageError("give only one of SHARD_ID, --owner-of and a range")
+			}
+			if hasOwner {
 				span = keys.Range{Start: []byte(owned), End: keys.Successor([]byte(owned))}
 			}
 			getRank, ok := shardOrders[order]

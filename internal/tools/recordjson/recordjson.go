@@ -47,7 +47,8 @@ func NewRecord(record client.Record) Record {
 		encoded.Value, encoded.ValueBase64 = encodeBytes(string(record.Value))
 	}
 	if !record.ExpiresAt.IsZero() {
-		encoded.ExpiresAt = new(record.ExpiresAt.UTC())
+		// Release 7744f2b stored later times, which RFC 3339 cannot express.
+		encoded.ExpiresAt = new(time.UnixMicro(min(record.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)).UTC())
 	}
 	return encoded
 }
@@ -77,10 +78,16 @@ func ParseRecord(line []byte) (client.Record, error) {
 	}
 	record := client.Record{Key: string(key), Value: value, Version: encoded.Version}
 	if encoded.ExpiresAt != nil {
-		record.ExpiresAt = *encoded.ExpiresAt
+		if record.ExpiresAt = encoded.ExpiresAt.Truncate(time.Microsecond); record.ExpiresAt.IsZero() {
+			return client.Record{}, errors.New(`field "expires_at" is the zero time, which may mean either expired or ` +
+				`no TTL; omit it for a record without a TTL`)
+		}
+		if _, err := pb.ConvertExpiry(record.ExpiresAt); err != nil {
+			return client.Record{}, fmt.Errorf(`field "expires_at": %w`, err)
+		}
 	}
-	if record.Version > pb.MaxLoadedVersion {
-		return client.Record{}, fmt.Errorf("version is %d; the limit is %d", record.Version, uint64(pb.MaxLoadedVersion))
+	if err := pb.ValidateLoadedVersion(record.Version, time.Now()); err != nil {
+		return client.Record{}, err
 	}
 	return record, pb.ValidateRecord(key, value)
 }

@@ -2,6 +2,7 @@ package recordjson
 
 import (
 	"bytes"
+	"math"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 )
 
@@ -31,25 +33,35 @@ func TestRecordRoundTrip(t *testing.T) {
 		requireRoundTrip(t, client.Record{
 			Key: "k" + data.Draw(t, "key"), Value: []byte(data.Draw(t, "value")),
 			Version:   rapid.Uint64Range(1, 1<<62).Draw(t, "version"),
-			ExpiresAt: time.UnixMicro(rapid.Int64Range(1, 1e16).Draw(t, "expires_at")),
+			ExpiresAt: time.UnixMicro(rapid.Int64Range(1, pb.MaxExpiryMicros).Draw(t, "expires_at")),
 		})
 	})
 }
 
+func TestStoredExpiryAfterYear9999IsExported(t *testing.T) {
+	var line bytes.Buffer
+	_, err := WriteLine(&line, client.Record{Key: "a", Version: 1, ExpiresAt: time.UnixMicro(math.MaxInt64)})
+	require.NoError(t, err)
+	require.Contains(t, line.String(), "9999-12-31T23:59:59.999999Z")
+}
+
 func TestBadRecordNamesItsCause(t *testing.T) {
 	for line, expectedMessage := range map[string]string{
-		`{"key": "a"}`:                                          `exactly one of "value" and "value_base64"`,
-		`{"key": "a", "value": null}`:                           `exactly one of "value" and "value_base64"`,
-		`{"key": "a", "key_base64": "YQ==", "value": ""}`:       `exactly one of "key" and "key_base64"`,
-		`{"key": "", "value": ""}`:                              "key is empty",
-		`{"Key": "a", "value": ""}`:                             `unknown field "Key"`,
-		`{"key": "a", "value": 5}`:                              `field "value" must be a string`,
-		`{"key": "a", "value_base64": "*"}`:                     `field "value_base64": illegal base64`,
-		`{"key": "a", "value": "", "expires_at": "2030-01-02"}`: "RFC 3339",
-		`{"key": "a", "value": "", "version": -1}`:              "non-negative",
-		`{"key": "a", "value": "", "key": "b"}`:                 "duplicate",
-		`{"key": "a", "value": ""} {"key": "b", "value": ""}`:   "after top-level value",
-		"{\"key\": \"a\", \"value\": \"caf\xe9\"}":              "invalid UTF-8",
+		`{"key": "a"}`:                                                    `exactly one of "value" and "value_base64"`,
+		`{"key": "a", "value": null}`:                                     `exactly one of "value" and "value_base64"`,
+		`{"key": "a", "key_base64": "YQ==", "value": ""}`:                 `exactly one of "key" and "key_base64"`,
+		`{"key": "", "value": ""}`:                                        "key is empty",
+		`{"Key": "a", "value": ""}`:                                       `unknown field "Key"`,
+		`{"key": "a", "value": 5}`:                                        `field "value" must be a string`,
+		`{"key": "a", "value_base64": "*"}`:                               `field "value_base64": illegal base64`,
+		`{"key": "a", "value": "", "expires_at": "2030-01-02"}`:           "RFC 3339",
+		`{"key": "a", "value": "", "version": -1}`:                        "non-negative",
+		`{"key": "a", "value": "", "key": "b"}`:                           "duplicate",
+		`{"key": "a", "value": ""} {"key": "b", "value": ""}`:             "after top-level value",
+		"{\"key\": \"a\", \"value\": \"caf\xe9\"}":                        "invalid UTF-8",
+		`{"key":"a","value":"","expires_at":"9999-12-31T23:59:59-05:00"}`: "year 10000 in UTC",
+		`{"key":"a","value":"","expires_at":"0001-01-01T00:00:00Z"}`:      "is the zero time",
+		`{"key":"a","value":"","version":18446744073709551615}`:           "the limit is",
 		`["a", "b"]`: "expected a JSON object",
 		`{"key":"` + strings.Repeat("k", 4097) + `","value":""}`: "the limit is 4096",
 	} {
@@ -77,8 +89,8 @@ func TestBadTxnNamesItsCause(t *testing.T) {
 func FuzzParseRecord(f *testing.F) {
 	f.Add([]byte(`{"key_base64": "/w==", "value": "v", "version": 3, "expires_at": "2030-01-02T15:04:05.5+01:00"}`))
 	f.Fuzz(func(t *testing.T, line []byte) {
-		// A time zone's offset can move the first and last years out of RFC 3339's range.
-		if record, err := ParseRecord(line); err == nil && record.Version > 0 && record.ExpiresAt.UTC().Year()%10_000 > 0 {
+		// An expired record is never exported.
+		if record, err := ParseRecord(line); err == nil && record.Version > 0 && record.ExpiresAt.UTC().Year() > 0 {
 			requireRoundTrip(t, record)
 		}
 	})
