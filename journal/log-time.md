@@ -130,6 +130,28 @@ jump would only shorten the window, and cost every freeze a second round trip. T
 corrected clock as wrong until its next reply. A [later review](promise-audit.md#review-of-the-changes-since-3db0fe2)
 found three more gaps, which were closed.
 
+## Rounds replace samples
+
+The gap above, "no rule can close it", was a wrong guess. Two clocks that are wrong in turn look like two that
+are wrong together only if their readings are from different times. `TestClocksThatAreWrongInTurnExpireNothing`
+sets one clock after another an hour off, 10 ms apart, and the old code expired a hold of a minute at once.
+
+The leader now pings all voters together, and combines readings only within that *round*, by the plain order
+statistic. Each result is true by itself, so results can be intersected, each widened by 1% of its age. That
+replaced the exclusion of clocks, the search for jumps, the rules on which samples are comparable, and three ways
+of discarding samples. Rounds run only while a shard has requests, and shards with the same voters share them.
+
+| Option | Verdict |
+|---|---|
+| Within a round, leave out a clock that disagrees with a majority | Unsafe, by reasoning: with a freeze between two readings, the older correct one is left out. The intersection with older results keeps the bounds narrow instead |
+| Trust an old upper bound while the clocks that answered are steady | Unsafe if a freeze equals the error of a clock that is corrected meanwhile |
+| A confirmation replaces the shard's upper bound | Built first. With a fast clock and a slow voter, one write that needed a confirmation made the holds of all other writers expire 4 s late |
+| A confirmation's result belongs to the writes that waited for it | Built. No later reply can undo it, so no reply needs discarding |
+
+The cost: with one clock fast and another voter over 0.6 s away, a write without a clock counts its TTL from the
+fast one. With that voter nearer, each such write waits for it. A shard's first write after 3 s without requests
+takes one more round trip.
+
 ## Expiry does no work
 
 An index of expiries would add a row to every hold and a burst of deletions to

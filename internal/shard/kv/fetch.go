@@ -2,6 +2,7 @@ package kv
 
 import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
@@ -23,6 +24,8 @@ type RowSource interface {
 // Write is a write request with the stored rows that its evaluation reads.
 type Write struct {
 	Request *pb.Request
+	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
+	RequestTime ids.Timestamp
 	// rows holds one record for each condition, one for each mutation, and one
 	// for the idempotency key. Those that evaluation does not read stay zero.
 	rows []record

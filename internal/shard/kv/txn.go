@@ -23,6 +23,10 @@ type stagedRecord struct {
 	record
 }
 
+func (e *Evaluator) getTTLBase(write *Write) ids.Timestamp {
+	return max(e.ttlBase, write.RequestTime.Add(expiryGrace))
+}
+
 func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 	if write.isOversized {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, oversizedOperands
@@ -45,7 +49,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 	for index, mutation := range txn.Mutations {
 		next := record{version: version, value: mutation.Value}
 		if mutation.TtlMs > 0 {
-			next.expiry = e.ttlBase.Add(time.Duration(mutation.TtlMs) * time.Millisecond)
+			next.expiry = e.getTTLBase(write).Add(time.Duration(mutation.TtlMs) * time.Millisecond)
 		}
 		switch {
 		case mutation.Kind == pb.Mutation_KIND_DELETE:

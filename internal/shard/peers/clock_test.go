@@ -36,32 +36,22 @@ func newTestTracker(clock *manualClock, onChange func(ids.NodeID)) (*Tracker, *p
 
 func TestOneWrongClockCannotMoveTimeBounds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		drawDelay := func(label string) time.Duration {
-			return time.Duration(rapid.IntRange(0, 2000).Draw(t, label)) * time.Millisecond
-		}
-		skews := make([]time.Duration, 4)
-		skews[rapid.IntRange(1, 3).Draw(t, "wrong node")] = time.Duration(rapid.IntRange(-3600,
-			3600).Draw(t, "skew")) * time.Second
-		clock := &manualClock{skew: skews[1]}
-		tracker, shard := newTestTracker(clock, func(ids.NodeID) {})
-		_, _, ok := tracker.BoundTime(shard)
-		require.False(t, ok, "one clock is no majority")
-
-		for _, node := range rapid.SliceOfN(rapid.IntRange(2, 3), 1, 6).Draw(t, "replies") {
-			sent := clock.elapsed
-			clock.elapsed += drawDelay("outbound")
-			wall := trueEpoch.Add(clock.elapsed + skews[node])
-			clock.elapsed += drawDelay("inbound")
-			tracker.Receive(ids.NodeID(node), &peerpb.Ping{
-				IsReply: true, RequesterBootId: 1, SentNanos: int64(sent), WallMicros: int64(wall),
-			})
-
-			earliest, latest, ok := tracker.BoundTime(shard)
-			require.True(t, ok)
-			require.LessOrEqual(t, earliest, trueEpoch.Add(clock.elapsed))
-			require.GreaterOrEqual(t, latest, trueEpoch.Add(clock.elapsed))
+		n := newDelayedNetwork()
+		*n.getSkew(rapid.IntRange(1, 3).Draw(t, "wrong node")) = time.Duration(rapid.IntRange(-3600, 3600).Draw(t, "skew")) * time.Second
+		for range 6 {
+			node := rapid.IntRange(2, 3).Draw(t, "node")
+			n.requestDelays[node], n.replyDelays[node] = drawSteps(t, "request", 200), drawSteps(t, "reply", 200)
+			n.runAndCheckBounds(t, time.Second)
 		}
 	})
+}
+
+func TestOneClockIsNoMajority(t *testing.T) {
+	tracker, shard := newTestTracker(&manualClock{}, func(ids.NodeID) {})
+	for range 2 {
+		_, _, ok := tracker.BoundTime(shard)
+		require.False(t, ok)
+	}
 }
 
 func TestSilenceAndRestartAreReported(t *testing.T) {
@@ -79,58 +69,41 @@ func TestSilenceAndRestartAreReported(t *testing.T) {
 	require.Equal(t, []ids.NodeID{3, 2}, changes)
 }
 
-// startDisputedConfirmation samples two correct peers, steps node 2's clock
-// forward by an hour, and starts a confirmation that only node 2 has answered.
-// reply answers the confirmation's ping for a node.
-func startDisputedConfirmation(t *testing.T, clock *manualClock) (
-	tracker *Tracker, shard *pb.Shard, reply func(ids.NodeID, time.Duration), results *[]bool,
-) {
-	tracker, shard = newTestTracker(clock, func(ids.NodeID) {})
-	sent := clock.elapsed
-	reply = func(node ids.NodeID, skew time.Duration) {
-		tracker.Receive(node, &peerpb.Ping{
-			IsReply: true, RequesterBootId: 1, SentNanos: int64(sent), WallMicros: int64(trueEpoch.Add(clock.elapsed + skew)),
-		})
-	}
-	reply(2, 0)
-	reply(3, 0)
-	clock.elapsed += time.Second
-	sent, results = clock.elapsed, new([]bool)
-	tracker.ConfirmTime(shard, func(isConfirmed bool) { *results = append(*results, isConfirmed) })
-	reply(2, time.Hour)
-	require.Empty(t, *results)
-	return tracker, shard, reply, results
+// startDisputedConfirmation steps node 2's clock forward by an hour, and starts
+// a confirmation that node 3 answers after replyDelay.
+func startDisputedConfirmation(replyDelay time.Duration) (n *delayedNetwork, results *[]ids.Timestamp) {
+	n, results = newDelayedNetwork(), new([]ids.Timestamp)
+	n.runFor(refreshInterval / 2)
+	n.skews[2], n.replyDelays[3] = time.Hour, replyDelay
+	n.ConfirmTime(n.shard, func(confirmedTime ids.Timestamp) { *results = append(*results, confirmedTime) })
+	return n, results
 }
 
 func TestSlowVoterStillOutvotesAFastClock(t *testing.T) {
-	clock := &manualClock{}
-	tracker, shard, reply, results := startDisputedConfirmation(t, clock)
-	for range 15 {
-		clock.elapsed += 100 * time.Millisecond
-		tracker.RecordMessage(3)
-		tracker.Tick(100 * time.Millisecond)
-		_, latest, _ := tracker.BoundTime(shard)
-		require.Equal(t, clock.Now(), latest, "a TTL would count from node 2's clock")
+	n, results := startDisputedConfirmation(1500 * time.Millisecond)
+	for range 16 {
 		require.Empty(t, *results)
+		n.RecordMessage(3)
+		n.runFor(100 * time.Millisecond)
+		_, latest, _ := n.BoundTime(n.shard)
+		require.LessOrEqual(t, latest.Sub(n.getTrueTime()), ClockTolerance, "a TTL would count from node 2's clock")
 	}
-	reply(3, 0)
-	require.Equal(t, []bool{true}, *results)
-	_, latest, _ := tracker.BoundTime(shard)
-	require.Equal(t, clock.Now(), latest)
+	require.Len(t, *results, 1)
+	require.LessOrEqual(t, (*results)[0].Sub(n.getTrueTime()), ClockTolerance)
 }
 
 func TestUnansweredPingLeavesTheLaterClockAsUpperBound(t *testing.T) {
-	for isSilent, timeout := range map[bool]time.Duration{true: disagreementTimeout, false: silenceTimeout} {
-		clock := &manualClock{}
-		tracker, shard, _, results := startDisputedConfirmation(t, clock)
-		clock.elapsed += timeout
-		if !isSilent {
-			tracker.RecordMessage(3)
+	for isSilent, timeout := range map[bool]time.Duration{true: promptReplyTimeout, false: silenceTimeout} {
+		n, results := startDisputedConfirmation(time.Hour)
+		callTime := n.getTrueTime()
+		for range timeout/networkStep + 1 {
+			if !isSilent {
+				n.RecordMessage(3)
+			}
+			n.runFor(networkStep)
 		}
-		tracker.Tick(time.Millisecond)
-		require.Equal(t, []bool{true}, *results)
-		_, latest, _ := tracker.BoundTime(shard)
-		require.Equal(t, clock.Now().Add(time.Hour), latest)
+		require.Len(t, *results, 1)
+		require.GreaterOrEqual(t, (*results)[0], callTime.Add(time.Hour))
 	}
 }
 
@@ -140,7 +113,7 @@ func TestCombinedClocksAreBoundedByCorrectOnes(t *testing.T) {
 			return time.Duration(rapid.IntRange(low, high).Draw(t, label)) * time.Millisecond
 		}
 		voterCount := rapid.IntRange(1, 5).Draw(t, "voter count")
-		var clocks []voterClock
+		var clocks []timeBounds
 		for index := range voterCount {
 			maxOffset := 100
 			if index > voterCount/2 {
@@ -148,10 +121,16 @@ func TestCombinedClocksAreBoundedByCorrectOnes(t *testing.T) {
 			}
 			wall := trueEpoch.Add(drawMillis(-maxOffset, maxOffset, "offset"))
 			low, high := wall.Add(-drawMillis(0, 2000, "reply")), wall.Add(drawMillis(0, 2000, "request"))
-			clocks = append(clocks, voterClock{interval: interval{low, high}})
+			clocks = append(clocks, timeBounds{low, high})
 		}
 		knownCount := rapid.IntRange(voterCount/2+1, voterCount).Draw(t, "known count")
-		earliest, latest := combineClocks(rapid.Permutation(clocks).Draw(t, "order")[:knownCount], voterCount/2)
+		readings := map[ids.NodeID]timeBounds{}
+		for index, clock := range rapid.Permutation(clocks).Draw(t, "order")[:knownCount] {
+			readings[ids.NodeID(index)] = clock
+		}
+		result, ok := combineReadings(readings, voterCount)
+		require.True(t, ok)
+		earliest, latest := result.getAt(0)
 		require.LessOrEqual(t, earliest.Sub(trueEpoch), maxClockOffset/2)
 		require.LessOrEqual(t, trueEpoch.Sub(latest), maxClockOffset/2)
 	})

@@ -10,13 +10,14 @@ const baseRoundTripLifetime = 10 * time.Minute
 
 // roundTrips separates a peer's queueing delay from its distance, as LEDBAT does.
 type roundTrips struct {
-	base, baseExpiry time.Duration
+	last, base, baseExpiry time.Duration
 	// queueingDelay is a moving average of the round trips' excess over base.
 	queueingDelay time.Duration
 }
 
 func (r *roundTrips) observe(sent, received time.Duration) {
 	roundTrip := max(received-sent, 0)
+	r.last = roundTrip
 	if roundTrip <= r.base || received >= r.baseExpiry {
 		r.base, r.baseExpiry = roundTrip, received+baseRoundTripLifetime
 	}

@@ -6,7 +6,6 @@
 package peers
 
 import (
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -20,7 +19,7 @@ import (
 
 const (
 	pingInterval = time.Second
-	// retryInterval applies to a peer that is suspected, or whose clock is unknown.
+	// retryInterval applies to a peer that is suspected, or has never answered.
 	retryInterval = 100 * time.Millisecond
 	// silenceTimeout is counted in calls to Tick, so that a pause of this node
 	// does not make it suspect every other.
@@ -41,19 +40,16 @@ type Tracker struct {
 	Options
 	bootID     uint64
 	isDraining atomic.Bool
-
-	mu    sync.RWMutex
-	peers map[ids.NodeID]*peer
 	// clusterOffset is cluster time minus the monotonic clock, if known.
-	clusterOffset ids.Timestamp
-	lastPingTime  time.Duration
-	// localClock is sampled like a peer's, to find its jumps.
-	localClock peerClock
-	// lastJumpTime is when a clock was last found ahead of its sample.
-	lastJumpTime time.Duration
-	// The reply to a ping sent before oldestUsablePing could undo a confirmation.
-	oldestUsablePing time.Duration
-	confirmations    []confirmation
+	clusterOffset atomic.Int64
+
+	mu           sync.RWMutex
+	peers        map[ids.NodeID]*peer
+	lastPingTime time.Duration
+	voterSets    map[string]*voterSet
+	rounds       []*round // in order of their start
+	// afterUnlock holds the sends and callbacks that must not run under mu.
+	afterUnlock []func()
 }
 
 type peer struct {
@@ -61,9 +57,10 @@ type peer struct {
 	bootID         uint64
 	silence        time.Duration
 	sincePing      time.Duration
-	clock          peerClock
-	roundTrips     roundTrips
-	isDraining     bool
+	// clockOffset is the wall clock of the last reply minus the local monotonic clock, or zero.
+	clockOffset ids.Timestamp
+	roundTrips  roundTrips
+	isDraining  bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
@@ -72,22 +69,29 @@ type peer struct {
 
 func (p *peer) isLive() bool { return p.silence < silenceTimeout }
 
-// hasClockVote is false for a nil peer, and for a dead one: its machine may be back as another node.
-func (p *peer) hasClockVote(elapsed time.Duration) bool {
-	return p != nil && p.isLive() && p.clock.sample.isValid(elapsed)
-}
-
 // NewTracker returns a Tracker with no peers.
 func NewTracker(options Options) *Tracker {
-	t := &Tracker{Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer)}
-	t.localClock.baseline = t.Runtime.Now().Add(-t.Runtime.Elapsed())
-	return t
+	return &Tracker{
+		Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer), voterSets: make(map[string]*voterSet),
+	}
+}
+
+func (t *Tracker) runAfterUnlock(task func()) { t.afterUnlock = append(t.afterUnlock, task) }
+
+func (t *Tracker) unlock() {
+	tasks := t.afterUnlock
+	t.afterUnlock = nil
+	t.mu.Unlock()
+	for _, task := range tasks {
+		task()
+	}
 }
 
 // Replace tracks the nodes of next in place of those of previous. Either may be nil.
 func (t *Tracker) Replace(previous, next *pb.Shard) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
+	t.replaceVoterSetLocked(previous, next)
 	for _, replica := range next.GetReplicas() {
 		if replica.NodeID() == t.Self {
 			continue
@@ -140,7 +144,7 @@ func (t *Tracker) Tick(interval time.Duration) {
 	var due, suspected []ids.NodeID
 	elapsed := t.Runtime.Elapsed()
 	t.mu.Lock()
-	t.observeLocalClockLocked()
+	defer t.unlock()
 	for id, p := range t.peers {
 		wasLive := p.isLive()
 		p.silence += interval
@@ -148,30 +152,35 @@ func (t *Tracker) Tick(interval time.Duration) {
 		if wasLive && !p.isLive() {
 			suspected = append(suspected, id)
 		}
-		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && !p.hasClockVote(elapsed) {
+		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && (!p.isLive() || p.clockOffset == 0) {
 			p.sincePing = 0
 			due = append(due, id)
 		}
 	}
 	if len(due) > 0 {
-		t.updateClusterOffset(slices.Collect(maps.Values(t.peers)), elapsed)
+		t.updateClusterOffsetLocked(elapsed)
 	}
 	sent := t.stampPingLocked()
-	t.mu.Unlock()
-
 	slices.Sort(due)
 	slices.Sort(suspected)
 	for _, id := range due {
-		t.sendPing(id, sent)
+		t.sendPingLocked(id, sent)
 	}
 	for _, id := range suspected {
-		t.OnChange(id)
+		t.runAfterUnlock(func() { t.OnChange(id) })
 	}
-	t.finishConfirmations()
+	t.tickRoundsLocked(elapsed)
 }
 
-func (t *Tracker) sendPing(to ids.NodeID, sent time.Duration) {
-	t.Send(to, &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load()})
+// stampPingLocked returns the monotonic time, and never the same value twice.
+func (t *Tracker) stampPingLocked() time.Duration {
+	t.lastPingTime = max(t.lastPingTime+1, t.Runtime.Elapsed())
+	return t.lastPingTime
+}
+
+func (t *Tracker) sendPingLocked(to ids.NodeID, sent time.Duration) {
+	ping := &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load()}
+	t.runAfterUnlock(func() { t.Send(to, ping) })
 }
 
 // MarkDown suspects node at once, because a connection to it broke.
@@ -211,17 +220,15 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 			p.sincePing = pingInterval
 		}
 	case ping.RequesterBootId == t.bootID:
-		p.roundTrips.observe(time.Duration(ping.SentNanos), t.Runtime.Elapsed())
+		wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
+		p.roundTrips.observe(sent, received)
 		changed = !p.isLive() || p.bootID != ping.BootId
 		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
-		t.observeLocalClockLocked()
-		t.observeClockLocked(&p.clock, ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos))
+		p.clockOffset = wall.Add(-received)
+		t.addReadingLocked(from, sent, newReading(wall, sent, received))
 	}
 	t.mu.Unlock()
 	if changed {
 		t.OnChange(from)
-	}
-	if ping.IsReply {
-		t.finishConfirmations()
 	}
 }

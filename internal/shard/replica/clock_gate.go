@@ -38,6 +38,20 @@ type clockGate struct {
 	boundsTime       time.Duration
 }
 
+// confirmedCall is a write with the result of the confirmation that it waited for.
+type confirmedCall struct {
+	Call
+	confirmedTime ids.Timestamp
+}
+
+// getRequestTime returns the least time from which the TTLs of a write that has passed the gate may count.
+func getRequestTime(call Call) ids.Timestamp {
+	if confirmed, ok := call.(*confirmedCall); ok {
+		return confirmed.confirmedTime
+	}
+	return ids.Timestamp(call.Request().WriteID().GetSentMicros())
+}
+
 // holdWrite reports whether the gate has taken call, which is a write.
 func (g *clockGate) holdWrite(call Call) bool {
 	l, request := g.leader, call.Request()
@@ -66,7 +80,7 @@ func (g *clockGate) dependsOnTime(txn *pb.TxnRequest) bool {
 // observeClock takes the wall clock in a member's message, or zero if it has none.
 func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
 	if l := g.leader; wall != 0 && !g.hasDisagreement() {
-		g.hasNewDisagreement = l.shared.Peers.NeedsConfirmation(l.replica.applied.Shard, l.group.findNode(sender), wall)
+		g.hasNewDisagreement = l.shared.Peers.IsReadTimeBehind(l.replica.applied.Shard, l.group.findNode(sender), wall)
 	}
 }
 
@@ -90,7 +104,8 @@ func (g *clockGate) advance() {
 	l := g.leader
 	g.checking, g.isConfirming = g.waiting.popAll(), true
 	g.isCheckingDisagreement, g.hasNewDisagreement = g.hasNewDisagreement, false
-	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(isConfirmed bool) {
+	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(confirmedTime ids.Timestamp) {
+		isConfirmed := confirmedTime != 0
 		l.replica.post(func() {
 			calls := g.checking
 			g.checking, l.now = nil, l.shared.Runtime.Elapsed()
@@ -105,7 +120,7 @@ func (g *clockGate) advance() {
 				return
 			}
 			for _, call := range calls {
-				l.writes.admit(call)
+				l.writes.admit(&confirmedCall{call, confirmedTime})
 			}
 		})
 	})
@@ -117,3 +132,6 @@ func (g *clockGate) rerouteAll() {
 	reroute(g.waiting.popAll())
 	g.checking = nil
 }
+
+// prepareTime starts to read the voters' clocks, so that the first write of a new leader need not wait for them.
+func (r *Replica) prepareTime() { r.shared.Peers.BoundTime(r.applied.Shard) }

@@ -68,6 +68,7 @@ func newLeader(r *Replica) *leader {
 	r.logger.Debug("leading", "term", l.term)
 	r.quiescent.Store(false)
 	r.election.failedCount = 0
+	r.prepareTime()
 
 	a := r.applier
 	endsCutover := r.cutoverEntry.Index != 0 && r.applied.Entry == r.cutoverEntry

@@ -138,11 +138,7 @@ func (p *readPipeline) finishRound(confirmed bool) []Call {
 
 func (p *readPipeline) startReadyTasks() {
 	l := p.leader
-	now, _, isKnown := l.shared.Peers.BoundTime(l.replica.applied.Shard)
-	if !isKnown {
-		// One clock may make a read wait for an entry. Only a majority's can expire a record.
-		now = l.shared.Runtime.Now()
-	}
+	now := l.shared.Peers.GetReadTime(l.replica.applied.Shard)
 	for len(p.ready) > 0 && p.taskCount < maxReadTasks {
 		count := 0
 		for cost := 0; count < len(p.ready) && cost < readTaskCost; count++ {

@@ -125,7 +125,7 @@ func (w *writePipeline) startFetches() {
 		w.startFetch(f, func(source kv.RowSource, _ ids.Timestamp) error {
 			f.writes = make([]kv.Write, len(calls))
 			for index, call := range calls {
-				f.writes[index].Request = call.Request()
+				f.writes[index] = kv.Write{Request: call.Request(), RequestTime: getRequestTime(call)}
 			}
 			count, rowBytes, err := kv.Fetch(source, f.writes)
 			f.writes, f.rowBytes = f.writes[:count], rowBytes

@@ -61,7 +61,32 @@ func (n *delayedNetwork) runFor(duration time.Duration) {
 		n.clock.elapsed += networkStep
 		n.deliverNext()
 		n.Tick(networkStep)
+		n.BoundTime(n.shard)
 	}
+}
+
+// runAndCheckBounds is runFor for a node that is never frozen, and returns for how long the time was known.
+func (n *delayedNetwork) runAndCheckBounds(t require.TestingT, duration time.Duration) (knownDuration time.Duration) {
+	for range duration / networkStep {
+		n.runFor(networkStep)
+		if earliest, latest, ok := n.BoundTime(n.shard); ok {
+			require.LessOrEqual(t, earliest, n.getTrueTime())
+			require.GreaterOrEqual(t, latest, n.getTrueTime())
+			knownDuration += networkStep
+		}
+	}
+	return knownDuration
+}
+
+func (n *delayedNetwork) getSkew(node int) *time.Duration {
+	if node == 1 {
+		return &n.clock.skew
+	}
+	return &n.skews[node]
+}
+
+func drawSteps(t *rapid.T, label string, maxStepCount int) time.Duration {
+	return time.Duration(rapid.IntRange(0, maxStepCount).Draw(t, label)) * networkStep
 }
 
 // freeze stops node 1's clocks. The replies that arrive meanwhile see no time pass.
@@ -72,13 +97,24 @@ func (n *delayedNetwork) freeze(duration time.Duration) {
 }
 
 // confirmTime returns how long a confirmation took, and its result.
-func (n *delayedNetwork) confirmTime() (duration time.Duration, isConfirmed bool) {
+func (n *delayedNetwork) confirmTime(t require.TestingT) (duration time.Duration, confirmedTime ids.Timestamp) {
 	start, isDone := n.trueElapsed, false
-	n.ConfirmTime(n.shard, func(result bool) { isDone, isConfirmed = true, result })
+	n.startConfirmation(t, n.shard, func(result ids.Timestamp) { isDone, confirmedTime = true, result })
 	for !isDone {
 		n.runFor(networkStep)
 	}
-	return n.trueElapsed - start, isConfirmed
+	return n.trueElapsed - start, confirmedTime
+}
+
+// startConfirmation is ConfirmTime, and checks its result.
+func (n *delayedNetwork) startConfirmation(t require.TestingT, shard *pb.Shard, done func(ids.Timestamp)) {
+	callTime := n.getTrueTime()
+	n.ConfirmTime(shard, func(confirmedTime ids.Timestamp) {
+		if confirmedTime != 0 {
+			require.GreaterOrEqual(t, confirmedTime, callTime, "a TTL would start in the past")
+		}
+		done(confirmedTime)
+	})
 }
 
 func TestTimeBoundsHoldThroughFreezesStepsAndDelays(t *testing.T) {
@@ -95,13 +131,7 @@ func TestTimeBoundsHoldThroughFreezesStepsAndDelays(t *testing.T) {
 				node := rapid.IntRange(2, 3).Draw(t, "node")
 				n.requestDelays[node], n.replyDelays[node] = drawDuration("request"), drawDuration("reply")
 			},
-			"confirm": func(t *rapid.T) {
-				callTime := n.getTrueTime()
-				_, isConfirmed := n.confirmTime()
-				if _, latest, ok := n.BoundTime(n.shard); isConfirmed && ok {
-					require.LessOrEqual(t, callTime.Sub(latest), ClockTolerance)
-				}
-			},
+			"confirm": func(t *rapid.T) { n.confirmTime(t) },
 			"": func(t *rapid.T) {
 				earliest, _, _ := n.BoundTime(n.shard)
 				require.LessOrEqual(t, earliest, n.getTrueTime())
@@ -110,20 +140,32 @@ func TestTimeBoundsHoldThroughFreezesStepsAndDelays(t *testing.T) {
 	})
 }
 
-func TestDelayedVoterIsAwaitedOnlyRightAfterAStep(t *testing.T) {
-	n := newDelayedNetwork()
-	// Node 3 sends nothing but replies, and its round trip exceeds disagreementTimeout.
-	n.requestDelays[3], n.replyDelays[3] = 400*time.Millisecond, 400*time.Millisecond
-	n.runFor(2 * time.Second)
-	n.skews[2] = 4 * time.Second
-	for _, expected := range []time.Duration{820 * time.Millisecond, 2 * networkStep, 2 * networkStep} {
-		duration, isConfirmed := n.confirmTime()
-		require.True(t, isConfirmed)
-		require.Equal(t, expected, duration)
-		earliest, latest, _ := n.BoundTime(n.shard)
-		require.Equal(t, n.getTrueTime(), earliest)
-		require.LessOrEqual(t, latest.Sub(earliest), networkStep, "the bound includes more than an undelayed request")
+func TestFastClockDelaysConfirmationOnlyForAPromptVoter(t *testing.T) {
+	for delay, expected := range map[time.Duration]time.Duration{
+		200 * time.Millisecond: 420 * time.Millisecond, 400 * time.Millisecond: 2 * networkStep,
+	} {
+		n := newDelayedNetwork()
+		n.requestDelays[3], n.replyDelays[3] = delay, delay
 		n.runFor(2 * time.Second)
+		n.skews[2] = 4 * time.Second
+		for range 3 {
+			duration, confirmedTime := n.confirmTime(t)
+			require.NotZero(t, confirmedTime)
+			require.Equal(t, expected, duration)
+			n.runFor(2 * time.Second)
+			_, latest, _ := n.BoundTime(n.shard)
+			require.LessOrEqual(t, latest.Sub(n.getTrueTime()), maxClockOffset, "other writes would count from node 2's clock")
+		}
+	}
+}
+
+func TestBoundsWidenOnlyByDriftWhileAVoterIsSlowAndAClockWrong(t *testing.T) {
+	for _, skew := range []time.Duration{-time.Hour, time.Hour} {
+		n := newDelayedNetwork()
+		n.skews[2], n.requestDelays[3], n.replyDelays[3] = skew, time.Second, time.Second
+		require.Equal(t, 20*time.Second, n.runAndCheckBounds(t, 20*time.Second))
+		earliest, latest, _ := n.BoundTime(n.shard)
+		require.Less(t, latest.Sub(earliest), 300*time.Millisecond)
 	}
 }
 
@@ -138,10 +180,9 @@ func TestFreezeOfTwoVotersIsNotMistakenForAWrongLocalClock(t *testing.T) {
 	n.skews[2], n.clock.skew = -freezeDuration, freezeDuration
 
 	callTime := n.getTrueTime()
-	_, isConfirmed := n.confirmTime()
-	require.True(t, isConfirmed)
-	earliest, latest, _ := n.BoundTime(n.shard)
-	require.LessOrEqual(t, callTime.Sub(latest), ClockTolerance, "a TTL would start in the past")
+	_, confirmedTime := n.confirmTime(t)
+	require.NotZero(t, confirmedTime)
+	earliest, _, _ := n.BoundTime(n.shard)
 	require.LessOrEqual(t, callTime.Sub(earliest), ClockTolerance, "an expired record would be served")
 }
 
@@ -152,30 +193,8 @@ func TestFreezeShorterThanTheRoundTripIsNotHiddenByOlderSamples(t *testing.T) {
 	n.freeze(400 * time.Millisecond)
 	n.replyDelays[2], n.replyDelays[3] = 450*time.Millisecond, 450*time.Millisecond
 
-	_, isConfirmed := n.confirmTime()
-	require.True(t, isConfirmed)
-	_, latest, _ := n.BoundTime(n.shard)
-	require.GreaterOrEqual(t, latest, n.getTrueTime())
-}
-
-func TestReplyFromBeforeAFreezeDoesNotUndoAConfirmation(t *testing.T) {
-	// Node 3's last sample is still valid after the shorter silence.
-	for _, silence := range []time.Duration{silenceTimeout, sampleLifetime} {
-		n := newDelayedNetwork()
-		n.replyDelays[3] = time.Hour
-		n.runFor(silence + networkStep)
-		delayedReply := &peerpb.Ping{
-			IsReply: true, RequesterBootId: 1, SentNanos: int64(n.clock.elapsed), WallMicros: int64(n.getTrueTime()),
-		}
-		n.runFor(networkStep)
-		n.freeze(time.Minute)
-
-		_, isConfirmed := n.confirmTime()
-		require.True(t, isConfirmed)
-		n.Receive(3, delayedReply)
-		_, latest, _ := n.BoundTime(n.shard)
-		require.GreaterOrEqual(t, latest, n.getTrueTime(), "silence of %v", silence)
-	}
+	_, confirmedTime := n.confirmTime(t)
+	require.GreaterOrEqual(t, confirmedTime, n.getTrueTime())
 }
 
 // Node 2's clock is the only wrong one: node 1 corrects its wall clock after each freeze.
@@ -199,13 +218,7 @@ func TestTimeBoundsHoldThroughFreezesBesideAWrongClock(t *testing.T) {
 				node := rapid.IntRange(2, 3).Draw(t, "node")
 				n.requestDelays[node], n.replyDelays[node] = drawDuration("request"), drawDuration("reply")
 			},
-			"confirm": func(t *rapid.T) {
-				callTime := n.getTrueTime()
-				_, isConfirmed := n.confirmTime()
-				if _, latest, ok := n.BoundTime(n.shard); isConfirmed && ok {
-					require.LessOrEqual(t, callTime.Sub(latest), ClockTolerance)
-				}
-			},
+			"confirm": func(t *rapid.T) { n.confirmTime(t) },
 			"": func(t *rapid.T) {
 				earliest, _, _ := n.BoundTime(n.shard)
 				require.LessOrEqual(t, earliest, n.getTrueTime())
@@ -214,31 +227,62 @@ func TestTimeBoundsHoldThroughFreezesBesideAWrongClock(t *testing.T) {
 	})
 }
 
-// The wrong clock changes from one voter to another, at the shortest interval that the guarantee allows.
+// The wrong clock changes from one voter to another, only a round trip apart.
 func TestTimeBoundsHoldWhileTheWrongClockChanges(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		drawDuration := func(label string, maxStepCount int) time.Duration {
-			return time.Duration(rapid.IntRange(0, maxStepCount).Draw(t, label)) * networkStep
+		n, roundTrip := newDelayedNetwork(), time.Duration(0)
+		for node := 2; node <= 3; node++ {
+			n.requestDelays[node], n.replyDelays[node] = drawSteps(t, "request", 40), drawSteps(t, "reply", 40)
+			roundTrip = max(roundTrip, n.requestDelays[node]+n.replyDelays[node]+2*networkStep)
+		}
+		for _, node := range rapid.SliceOfN(rapid.IntRange(1, 3), 2, 8).Draw(t, "wrong clocks") {
+			*n.getSkew(node) = drawSteps(t, "forward", 200) - drawSteps(t, "back", 200)
+			n.runAndCheckBounds(t, drawSteps(t, "duration", 300))
+			*n.getSkew(node) = 0
+			require.Equal(t, roundTrip, n.runAndCheckBounds(t, roundTrip))
+		}
+	})
+}
+
+// addSecondShard tracks a shard of nodes 1, 2 and 4.
+func (n *delayedNetwork) addSecondShard() *pb.Shard {
+	shard := n.shard.CloneVT()
+	shard.Replicas[2].NodeId = 4
+	n.Replace(nil, shard)
+	n.runFor(2 * time.Second)
+	return shard
+}
+
+func TestTimeBoundsHoldThroughConcurrentConfirmations(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		drawDuration := func(label string) time.Duration {
+			return time.Duration(rapid.IntRange(0, 30).Draw(t, label)) * 10 * networkStep
 		}
 		n := newDelayedNetwork()
-		for node := 2; node <= 3; node++ {
-			n.requestDelays[node], n.replyDelays[node] = drawDuration("request", 40), drawDuration("reply", 40)
-		}
-		runAndCheck := func(duration time.Duration) {
-			for range duration / networkStep {
-				n.runFor(networkStep)
-				if earliest, latest, ok := n.BoundTime(n.shard); ok {
-					require.LessOrEqual(t, earliest, n.getTrueTime())
-					require.GreaterOrEqual(t, latest, n.getTrueTime())
-				}
+		shards := []*pb.Shard{n.shard, n.addSecondShard()}
+		checkBounds := func() {
+			for _, shard := range shards {
+				earliest, _, _ := n.BoundTime(shard)
+				require.LessOrEqual(t, earliest, n.getTrueTime())
 			}
 		}
-		skews := []*time.Duration{&n.clock.skew, &n.skews[2], &n.skews[3]}
-		for _, index := range rapid.SliceOfN(rapid.IntRange(0, 2), 2, 5).Draw(t, "wrong clocks") {
-			*skews[index] = drawDuration("forward", 200) - drawDuration("back", 200)
-			runAndCheck(drawDuration("duration", 300))
-			*skews[index] = 0
-			runAndCheck(sampleLifetime)
-		}
+		t.Repeat(map[string]func(*rapid.T){
+			"run": func(*rapid.T) {
+				for range drawDuration("duration") / networkStep {
+					n.runFor(networkStep)
+					checkBounds()
+				}
+			},
+			"freeze": func(*rapid.T) { n.freeze(drawDuration("duration")) },
+			"step":   func(*rapid.T) { n.clock.skew = drawDuration("forward") - drawDuration("back") },
+			"delay": func(t *rapid.T) {
+				node := rapid.IntRange(2, 4).Draw(t, "node")
+				n.requestDelays[node], n.replyDelays[node] = drawDuration("request"), drawDuration("reply")
+			},
+			"confirm": func(t *rapid.T) {
+				n.startConfirmation(t, rapid.SampledFrom(shards).Draw(t, "shard"), func(ids.Timestamp) {})
+			},
+			"": func(*rapid.T) { checkBounds() },
+		})
 	})
 }

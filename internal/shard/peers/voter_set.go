@@ -1,0 +1,143 @@
+package peers
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const (
+	// ClockTolerance is how far a clock may be ahead of its bounds without
+	// suggesting a freeze of this node. It is within the grace that each TTL gets.
+	ClockTolerance = 50 * time.Millisecond
+	// Bounds that are in use get a new round each refreshInterval, and are unknown boundsLifetime after the last.
+	refreshInterval = time.Second
+	boundsLifetime  = 3 * time.Second
+)
+
+// voterSet is what rounds have shown of the time, for all shards whose voters are on the same nodes.
+type voterSet struct {
+	nodes          []ids.NodeID
+	referenceCount int
+
+	bounds timeBounds
+	expiry time.Duration
+	// The starts of the last round, and of the last that changed bounds.
+	lastStart, lastUpdateStart time.Duration
+	// checkedClocks holds each voter's latest reading in a finished round.
+	checkedClocks map[ids.NodeID]timeBounds
+	waiters       []waiter
+}
+
+// appendVoterKey appends the key of shard's voterSet.
+func appendVoterKey(key []byte, shard *pb.Shard) []byte {
+	for _, node := range appendVoterNodes(make([]ids.NodeID, 0, 8), shard) {
+		key = binary.AppendUvarint(key, uint64(node))
+	}
+	return key
+}
+
+func appendVoterNodes(nodes []ids.NodeID, shard *pb.Shard) []ids.NodeID {
+	for _, member := range shard.GetReplicas() {
+		if member.IsVoter() {
+			nodes = append(nodes, member.NodeID())
+		}
+	}
+	slices.Sort(nodes)
+	return nodes
+}
+
+// findVoterSetLocked returns nil unless Replace has added a shard with shard's voters.
+func (t *Tracker) findVoterSetLocked(shard *pb.Shard) *voterSet {
+	return t.voterSets[string(appendVoterKey(make([]byte, 0, 32), shard))]
+}
+
+func (t *Tracker) replaceVoterSetLocked(previous, next *pb.Shard) {
+	if next != nil {
+		if t.findVoterSetLocked(next) == nil {
+			t.voterSets[string(appendVoterKey(nil, next))] = &voterSet{
+				nodes: appendVoterNodes(nil, next), checkedClocks: make(map[ids.NodeID]timeBounds),
+			}
+		}
+		t.findVoterSetLocked(next).referenceCount++
+	}
+	if set := t.findVoterSetLocked(previous); set != nil {
+		if set.referenceCount--; set.referenceCount == 0 {
+			delete(t.voterSets, string(appendVoterKey(nil, previous)))
+		}
+	}
+}
+
+func (s *voterSet) isKnown(elapsed time.Duration) bool { return s != nil && elapsed < s.expiry }
+
+// update takes the result of the round that began at start. The results of all
+// rounds are true, so it keeps their intersection, unless they contradict each other.
+func (s *voterSet) update(result timeBounds, start, elapsed time.Duration) {
+	intersection := timeBounds{max(s.bounds.low, result.low), min(s.bounds.high, result.high)}
+	switch earliest, latest := intersection.getAt(elapsed); {
+	case s.isKnown(elapsed) && earliest <= latest:
+		s.bounds = intersection
+	case start >= s.lastUpdateStart:
+		s.bounds = result
+	default:
+		return
+	}
+	s.expiry, s.lastUpdateStart = elapsed+boundsLifetime, max(s.lastUpdateStart, start)
+}
+
+// BoundTime returns a time that a correct clock among shard's voters has reached
+// and, unless this node has been frozen, one that a correct
+// clock has not passed. ok is false until a round has been answered; a call starts
+// the rounds that keep it true.
+func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok bool) {
+	elapsed := t.Runtime.Elapsed()
+	t.mu.Lock()
+	defer t.unlock()
+	set, interval := t.findVoterSetLocked(shard), roundRetryDelay
+	if ok = set.isKnown(elapsed); ok {
+		earliest, latest = set.bounds.getAt(elapsed)
+		interval = refreshInterval
+	}
+	if set != nil && (set.lastStart == 0 || elapsed-set.lastStart >= interval) {
+		t.startRoundLocked(set)
+	}
+	// The offset between correct clocks can put the low of one above the high of another.
+	return min(earliest, latest), max(earliest, latest), ok
+}
+
+// GetReadTime returns the time by which a read decides that a record may have
+// expired. That only makes it wait for an entry, so it may rest on one clock.
+func (t *Tracker) GetReadTime(shard *pb.Shard) ids.Timestamp {
+	if earliest, _, ok := t.BoundTime(shard); ok {
+		return earliest
+	}
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	now := t.Runtime.Now()
+	if set := t.findVoterSetLocked(shard); set != nil {
+		earliest, _ := set.bounds.getAt(t.Runtime.Elapsed())
+		now = max(now, earliest)
+	}
+	return now
+}
+
+// IsReadTimeBehind reports whether wall, which node's clock has read by now, may
+// be ahead of GetReadTime in a way that no round has checked. ConfirmTime checks it.
+func (t *Tracker) IsReadTimeBehind(shard *pb.Shard, node ids.NodeID, wall ids.Timestamp) bool {
+	elapsed := t.Runtime.Elapsed()
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	set := t.findVoterSetLocked(shard)
+	if set == nil || !slices.Contains(set.nodes, node) {
+		return false
+	}
+	if !set.isKnown(elapsed) {
+		return wall.Sub(t.Runtime.Now()) > ClockTolerance
+	}
+	earliest, _ := set.bounds.getAt(elapsed)
+	_, checked := set.checkedClocks[node].getAt(elapsed)
+	return wall.Sub(max(earliest, checked)) > ClockTolerance
+}

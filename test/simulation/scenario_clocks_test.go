@@ -1,0 +1,22 @@
+package simulation
+
+import (
+	"strconv"
+	"testing"
+	"time"
+)
+
+func TestClocksThatAreWrongInTurnExpireNothing(t *testing.T) {
+	runScenarios(t, map[string]time.Duration{"fast": time.Hour, "slow": -time.Hour}, func(s *scenario, offset time.Duration) {
+		s.StartWorkload()
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
+		for index, m := range []*Machine{s.follower, s.leader, s.other, s.follower, s.other, s.leader} {
+			m.SetClockOffset(offset)
+			s.executeOnce(s.leader, NewPut(leftKey, strconv.Itoa(index)))
+			s.RunFor(s.DrawDuration(0, 2*time.Second))
+			m.SetClockOffset(0)
+			s.RunFor(10 * maxLinkDelay) // longer than a round trip
+		}
+		s.requireValue(seatKey, "held")
+	})
+}
