@@ -1264,10 +1264,13 @@ func (x *TxnRequest) GetWriteId() *WriteID {
 
 // Failure explains a rejected or unknown outcome.
 type Failure struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reason        Failure_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=splitkv.v1.Failure_Reason" json:"reason,omitempty"`
-	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
-	RetryDelayMs  uint32                 `protobuf:"varint,3,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Reason       Failure_Reason         `protobuf:"varint,1,opt,name=reason,proto3,enum=splitkv.v1.Failure_Reason" json:"reason,omitempty"`
+	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	RetryDelayMs uint32                 `protobuf:"varint,3,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
+	// With REASON_OVERLOADED: the cause is recent and may pass, so keep retrying,
+	// with backoff, until the deadline. Without it, retry only a small share of requests.
+	Transient     bool `protobuf:"varint,4,opt,name=transient,proto3" json:"transient,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1321,6 +1324,13 @@ func (x *Failure) GetRetryDelayMs() uint32 {
 		return x.RetryDelayMs
 	}
 	return 0
+}
+
+func (x *Failure) GetTransient() bool {
+	if x != nil {
+		return x.Transient
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -1481,6 +1491,7 @@ type Request struct {
 	// The generation of the route that the caller used; zero if it keeps none.
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How much longer the caller waits for this attempt; zero if it does not say.
+	// A node refuses an attempt that it cannot start within three quarters of this.
 	RemainingMs   uint32 `protobuf:"varint,7,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1809,10 +1820,14 @@ func (x *Relay) GetWeight() uint32 {
 }
 
 type RequestBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Requests      []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Requests []*Request             `protobuf:"bytes,1,rep,name=requests,proto3" json:"requests,omitempty"`
+	// Optional: when the requests' remaining_ms began to count, so that the node can
+	// deduct their wait in buffers. It is the cluster_time_micros of the stream's last
+	// ResponseBatch, plus the time since the caller received that.
+	ClusterTimeMicros int64 `protobuf:"varint,2,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RequestBatch) Reset() {
@@ -1850,6 +1865,13 @@ func (x *RequestBatch) GetRequests() []*Request {
 		return x.Requests
 	}
 	return nil
+}
+
+func (x *RequestBatch) GetClusterTimeMicros() int64 {
+	if x != nil {
+		return x.ClusterTimeMicros
+	}
+	return 0
 }
 
 type ResponseBatch struct {
@@ -2340,11 +2362,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xb3\x02\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xd1\x02\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
-	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs\"\xb3\x01\n" +
+	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs\x12\x1c\n" +
+	"\ttransient\x18\x04 \x01(\bR\ttransient\"\xb3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -2393,9 +2416,10 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x05Relay\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
-	"\x06weight\x18\x03 \x01(\rR\x06weight\"?\n" +
+	"\x06weight\x18\x03 \x01(\rR\x06weight\"o\n" +
 	"\fRequestBatch\x12/\n" +
-	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\"s\n" +
+	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"s\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\x85\x02\n" +

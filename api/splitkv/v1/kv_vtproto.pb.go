@@ -421,6 +421,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.Reason = m.Reason
 	r.Message = m.Message
 	r.RetryDelayMs = m.RetryDelayMs
+	r.Transient = m.Transient
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -600,6 +601,7 @@ func (m *RequestBatch) CloneVT() *RequestBatch {
 		return (*RequestBatch)(nil)
 	}
 	r := new(RequestBatch)
+	r.ClusterTimeMicros = m.ClusterTimeMicros
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*Request, len(rhs))
 		for k, v := range rhs {
@@ -1230,6 +1232,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 	if this.RetryDelayMs != that.RetryDelayMs {
 		return false
 	}
+	if this.Transient != that.Transient {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1519,6 +1524,9 @@ func (this *RequestBatch) EqualVT(that *RequestBatch) bool {
 				return false
 			}
 		}
+	}
+	if this.ClusterTimeMicros != that.ClusterTimeMicros {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2600,6 +2608,16 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Transient {
+		i--
+		if m.Transient {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.RetryDelayMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
 		i--
@@ -3126,6 +3144,11 @@ func (m *RequestBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Requests) > 0 {
 		for iNdEx := len(m.Requests) - 1; iNdEx >= 0; iNdEx-- {
@@ -3835,6 +3858,9 @@ func (m *Failure) SizeVT() (n int) {
 	if m.RetryDelayMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
+	if m.Transient {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4035,6 +4061,9 @@ func (m *RequestBatch) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ClusterTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6433,6 +6462,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Transient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7791,6 +7840,25 @@ func (m *RequestBatch) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+			}
+			m.ClusterTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10855,6 +10923,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Transient", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Transient = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12214,6 +12302,25 @@ func (m *RequestBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+			}
+			m.ClusterTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -952,9 +952,11 @@ type Forward struct {
 	// Each request's ID is its position here.
 	Requests []*v1.Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Set in place of requests.
-	Command       *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Command *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
+	// As in RequestBatch, from the last ForwardReply of the receiver.
+	ClusterTimeMicros int64 `protobuf:"varint,5,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
@@ -1015,13 +1017,21 @@ func (x *Forward) GetCommand() *Command {
 	return nil
 }
 
+func (x *Forward) GetClusterTimeMicros() int64 {
+	if x != nil {
+		return x.ClusterTimeMicros
+	}
+	return 0
+}
+
 type ForwardReply struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Responses     []*v1.Response         `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
-	Result        *CommandResult         `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Responses         []*v1.Response         `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
+	Result            *CommandResult         `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	ClusterTimeMicros int64                  `protobuf:"varint,4,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ForwardReply) Reset() {
@@ -1073,6 +1083,13 @@ func (x *ForwardReply) GetResult() *CommandResult {
 		return x.Result
 	}
 	return nil
+}
+
+func (x *ForwardReply) GetClusterTimeMicros() int64 {
+	if x != nil {
+		return x.ClusterTimeMicros
+	}
+	return 0
 }
 
 // Command is an administrative request for a shard's leader.
@@ -1850,16 +1867,18 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06health\x18\b \x01(\v2\x1d.splitkv.peer.v1.HealthSampleR\x06health\"`\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x12(\n" +
-	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\x96\x01\n" +
+	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xc6\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
 	"\brequests\x18\x03 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x122\n" +
-	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\"\x8a\x01\n" +
+	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12.\n" +
+	"\x13cluster_time_micros\x18\x05 \x01(\x03R\x11clusterTimeMicros\"\xba\x01\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
-	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\"\xd3\x02\n" +
+	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12.\n" +
+	"\x13cluster_time_micros\x18\x04 \x01(\x03R\x11clusterTimeMicros\"\xd3\x02\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +

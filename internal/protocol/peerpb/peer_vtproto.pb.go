@@ -299,6 +299,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Id = m.Id
 	r.System = m.System
 	r.Command = m.Command.CloneVT()
+	r.ClusterTimeMicros = m.ClusterTimeMicros
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v1.Request, len(rhs))
 		for k, v := range rhs {
@@ -328,6 +329,7 @@ func (m *ForwardReply) CloneVT() *ForwardReply {
 	r := new(ForwardReply)
 	r.Id = m.Id
 	r.Result = m.Result.CloneVT()
+	r.ClusterTimeMicros = m.ClusterTimeMicros
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*v1.Response, len(rhs))
 		for k, v := range rhs {
@@ -1035,6 +1037,9 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	if !this.Command.EqualVT(that.Command) {
 		return false
 	}
+	if this.ClusterTimeMicros != that.ClusterTimeMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1076,6 +1081,9 @@ func (this *ForwardReply) EqualVT(that *ForwardReply) bool {
 		}
 	}
 	if !this.Result.EqualVT(that.Result) {
+		return false
+	}
+	if this.ClusterTimeMicros != that.ClusterTimeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2322,6 +2330,11 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Command != nil {
 		size, err := m.Command.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2403,6 +2416,11 @@ func (m *ForwardReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Result != nil {
 		size, err := m.Result.MarshalToSizedBufferVT(dAtA[:i])
@@ -3458,6 +3476,9 @@ func (m *Forward) SizeVT() (n int) {
 		l = m.Command.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ClusterTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3486,6 +3507,9 @@ func (m *ForwardReply) SizeVT() (n int) {
 	if m.Result != nil {
 		l = m.Result.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ClusterTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5853,6 +5877,25 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+			}
+			m.ClusterTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6001,6 +6044,25 @@ func (m *ForwardReply) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+			}
+			m.ClusterTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9537,6 +9599,25 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+			}
+			m.ClusterTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9685,6 +9766,25 @@ func (m *ForwardReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+			}
+			m.ClusterTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

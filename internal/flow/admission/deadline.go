@@ -1,0 +1,65 @@
+// Package admission decides which requests a busy node serves, and when.
+//
+// Its rules scale with the time that each caller is willing to wait:
+//
+//   - A request waits until only the last quarter of its timeout is left. Any stage
+//     then refuses it, so no work is done for a caller who has gone (Deadline).
+//   - A backlog costs only latency until it has stood, without draining, for longer
+//     than a request's timeout. It is then an overload, and the request is refused
+//     unless its wait would be short (Queue).
+//   - Shards share the node's cores by the time that their work takes (Scheduler).
+//
+// All times are readings of one monotonic clock. See journal/admission.md.
+package admission
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// MaxWait bounds the wait of any request in a node. Its client then tries again.
+	MaxWait = 3 * time.Second
+	// unstatedTimeout is assumed in an overload for a caller that states none. It is
+	// short, because a long queue would serve nothing to a caller with a short one.
+	unstatedTimeout = 200 * time.Millisecond
+)
+
+// Deadline is the time that a caller gives one attempt.
+type Deadline struct {
+	Arrival time.Duration
+	// Timeout counts from Arrival. It is zero if the caller did not state one.
+	Timeout time.Duration
+}
+
+// NewDeadline returns the Deadline of a request with the given remaining_ms.
+func NewDeadline(arrival time.Duration, remainingMs uint32) Deadline {
+	return Deadline{arrival, time.Duration(remainingMs) * time.Millisecond}
+}
+
+// GetExpiry returns the last time at which the request's execution may start.
+func (d Deadline) GetExpiry() time.Duration {
+	return d.Arrival + min(cmp.Or(d.Timeout-d.Timeout/4, MaxWait), MaxWait)
+}
+
+// GetRemainingMs returns the remaining_ms with which to send the request on.
+func (d Deadline) GetRemainingMs(now time.Duration) uint32 {
+	if d.Timeout == 0 {
+		return 0
+	}
+	return ToRemainingMs(d.Arrival + d.Timeout - now)
+}
+
+// ToRemainingMs converts a timeout to a remaining_ms, which is never zero.
+func ToRemainingMs(timeout time.Duration) uint32 {
+	// No rule depends on more than this, and it takes three bytes on the wire.
+	const maxRemaining = 30 * time.Minute
+	return uint32(max(min(timeout, maxRemaining)/time.Millisecond, 1))
+}
+
+// DeductTransit returns what is left of remainingMs after a wait outside the
+// node, and whether that wait has passed the request's expiry.
+func DeductTransit(remainingMs uint32, transit time.Duration) (_ uint32, isExpired bool) {
+	deadline := NewDeadline(0, remainingMs)
+	return deadline.GetRemainingMs(transit), remainingMs != 0 && transit > deadline.Timeout-deadline.Timeout/4
+}

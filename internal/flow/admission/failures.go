@@ -1,0 +1,29 @@
+package admission
+
+import pb "github.com/finchline/splitkv/api/splitkv/v1"
+
+// RetryDelayMs is the advised delay after a refusal.
+const RetryDelayMs = 50
+
+// The failures of refused requests. They must not be modified.
+var (
+	OverloadedFailure = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Message: "shard is overloaded", RetryDelayMs: RetryDelayMs,
+	}
+	FullFailure = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Message: "the node's memory for waiting requests is full",
+		RetryDelayMs: 4 * RetryDelayMs, Transient: true,
+	}
+	ExpiredFailure = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Message: "request waited too long to be served in time",
+		RetryDelayMs: RetryDelayMs, Transient: true,
+	}
+)
+
+// GetFailure returns the failure of a request that was not admitted.
+func (v Verdict) GetFailure() *pb.Failure {
+	if v == Full {
+		return FullFailure
+	}
+	return OverloadedFailure
+}

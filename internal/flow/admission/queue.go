@@ -1,0 +1,175 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/flow/budget"
+)
+
+// RequestOverheadBytes is the memory of a decoded request beside its keys and values.
+const RequestOverheadBytes = 640
+
+// maxIdleCapacity bounds the array that an empty Queue keeps.
+const maxIdleCapacity = 4096
+
+// Verdict is a Queue's answer to a new request.
+type Verdict int
+
+const (
+	// Admitted means that the request is in the queue.
+	Admitted Verdict = iota
+	// Full means that the queue has no memory left. A later attempt may well succeed.
+	Full
+	// Overloaded means that the backlog has outlasted the request's timeout.
+	Overloaded
+)
+
+// Item is a request that waits in a Queue.
+type Item interface {
+	GetDeadline() Deadline
+	// GetSize returns the bytes of its keys and values. They stand for its cost too.
+	GetSize() int
+}
+
+// Queue holds requests of similar cost in arrival order. Its owner calls Update
+// before each batch of Push calls, and after its last change to the queue. Only
+// Update touches shared state. A Queue is not safe for concurrent use.
+type Queue[T Item] struct {
+	entries   []entry[T]
+	byteCount int
+	// No entry expires before nextExpiry.
+	nextExpiry time.Duration
+	backlog    backlog
+
+	// As of the last Update.
+	account   *budget.Account
+	threshold Threshold
+	isFull    bool
+}
+
+type entry[T Item] struct {
+	item            T
+	arrival, expiry time.Duration
+	size            int
+}
+
+func newEntry[T Item](item T, deadline Deadline) entry[T] {
+	return entry[T]{item, deadline.Arrival, deadline.GetExpiry(), item.GetSize()}
+}
+
+// NewQueue returns an empty Queue whose memory comes from pool.
+func NewQueue[T Item](pool *budget.Pool) *Queue[T] { return &Queue[T]{account: pool.NewAccount()} }
+
+// Len returns the number of requests.
+func (q *Queue[T]) Len() int { return len(q.entries) }
+
+// GetDelay returns how long the oldest request has been in the node.
+func (q *Queue[T]) GetDelay(now time.Duration) time.Duration {
+	if len(q.entries) == 0 {
+		return 0
+	}
+	return now - q.entries[0].arrival
+}
+
+// Update charges the queue's memory, and returns the threshold of the following Push calls.
+func (q *Queue[T]) Update(now time.Duration) Threshold {
+	if change := q.byteCount - q.account.GetUsedBytes(); change != 0 {
+		q.account.Add(change)
+	}
+	q.isFull = !q.account.HasRoom(0)
+	q.threshold = q.backlog.update(q.byteCount, q.GetDelay(now), now)
+	return q.threshold
+}
+
+// Push appends item, unless it must be refused.
+func (q *Queue[T]) Push(item T) Verdict {
+	deadline := item.GetDeadline()
+	if q.threshold.refusesDeadline(deadline) {
+		q.RecordRefusal()
+		return Overloaded
+	}
+	if q.isFull {
+		return Full
+	}
+	q.entries = append(q.entries, q.countEntry(newEntry(item, deadline)))
+	return Admitted
+}
+
+// RecordRefusal notes that a request was refused by the queue's Threshold.
+func (q *Queue[T]) RecordRefusal() { q.backlog.refusingUntil = q.backlog.updateTime + refusalMemory }
+
+// IsOverloaded reports whether the queue has recently refused by its Threshold.
+func (q *Queue[T]) IsOverloaded() bool { return q.backlog.updateTime < q.backlog.refusingUntil }
+
+// Requeue returns items that Pop gave out, and that were not served, to the head.
+func (q *Queue[T]) Requeue(items []T) {
+	entries, previousBytes := make([]entry[T], len(items)), q.byteCount
+	for index, item := range items {
+		entries[index] = q.countEntry(newEntry(item, item.GetDeadline()))
+	}
+	q.entries = slices.Insert(q.entries, 0, entries...)
+	q.backlog.servedBytes = max(q.backlog.servedBytes-float64(q.byteCount-previousBytes), 0)
+}
+
+func (q *Queue[T]) countEntry(added entry[T]) entry[T] {
+	q.byteCount += added.size + RequestOverheadBytes
+	q.nextExpiry = min(q.nextExpiry, added.expiry)
+	return added
+}
+
+// Pop removes the oldest requests, until it has maxCount, or their size has reached
+// maxSize. It passes over those that have expired, and returns them apart.
+func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, size int, expired []T) {
+	items = make([]T, 0, min(maxCount, len(q.entries)))
+	count := 0
+	for ; count < len(q.entries) && len(items) < maxCount && size < maxSize; count++ {
+		next := &q.entries[count]
+		if q.byteCount -= next.size + RequestOverheadBytes; now > next.expiry {
+			expired = append(expired, next.item)
+		} else {
+			items, size = append(items, next.item), size+next.size
+		}
+	}
+	q.backlog.servedBytes += float64(size + len(items)*RequestOverheadBytes)
+	clear(q.entries[:count])
+	switch {
+	case count < len(q.entries):
+		q.entries = q.entries[count:]
+	case cap(q.entries) > maxIdleCapacity:
+		q.entries = nil
+	default:
+		q.entries = q.entries[:0]
+	}
+	return items, size, expired
+}
+
+// RemoveExpired removes the requests that have expired, wherever they are.
+func (q *Queue[T]) RemoveExpired(now time.Duration) (expired []T) {
+	if now <= q.nextExpiry {
+		return nil
+	}
+	q.nextExpiry = math.MaxInt64
+	q.entries = slices.DeleteFunc(q.entries, func(queued entry[T]) bool {
+		if now <= queued.expiry {
+			q.nextExpiry = min(q.nextExpiry, queued.expiry)
+			return false
+		}
+		q.byteCount -= queued.size + RequestOverheadBytes
+		expired = append(expired, queued.item)
+		return true
+	})
+	return expired
+}
+
+// RemoveAll empties the queue, and releases its memory.
+func (q *Queue[T]) RemoveAll() []T {
+	items := make([]T, len(q.entries))
+	for index := range q.entries {
+		items[index] = q.entries[index].item
+	}
+	q.entries, q.byteCount = nil, 0
+	q.account.Add(-q.account.GetUsedBytes())
+	return items
+}

@@ -1,0 +1,109 @@
+// Package budget divides a node's memory and file descriptors among their users.
+//
+// A limit for each connection or shard bounds nothing, because their number is
+// not bounded. So each kind of user gets one share for the whole node. Caches and
+// memory tables take theirs as a size. Connections and queues come and go, so each
+// has an Account in a Pool, which keeps part of the share free for the others.
+package budget
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/finchline/splitkv/internal/platform/diskio"
+)
+
+// MinMemoryBytes is the least memory in which the largest valid requests can be served.
+const MinMemoryBytes = 512 << 20
+
+// connectionBytes covers the buffers of an idle TLS connection, and its Accounts' allowances.
+const connectionBytes = 128 << 10
+
+// Limits are the resources of one process.
+type Limits struct {
+	MemoryBytes int64
+	// CoreCount is fractional under a CPU quota.
+	CoreCount float64
+	// OpenFileCount is zero if there is no limit.
+	OpenFileCount uint64
+	// CacheBytes and TableIndexBytes, if set, replace their default shares.
+	CacheBytes, TableIndexBytes int64
+}
+
+// Budget holds the shares of one node. Together they take two thirds of its memory. The
+// rest is for entries in flight, for splits and snapshots, and for garbage.
+type Budget struct {
+	Limits Limits
+
+	MemoryTableBytes, TableIndexBytes int64
+	RowCacheBytes, BlockCacheBytes    int64
+	// LogCacheBytes bounds the synced entries in memory, and UnsyncedLogBytes the others.
+	LogCacheBytes, UnsyncedLogBytes int64
+
+	// Requests covers a client's requests from their first byte to their responses,
+	// and Responses covers those until they are sent.
+	Requests, Responses *Pool
+	// Queues covers the requests that wait for a shard. It is smaller than Requests,
+	// so a stalled shard refuses its requests before connections stop reading for all shards.
+	Queues *Pool
+}
+
+// New divides limits. A share stops growing where more memory gains little.
+func New(limits Limits) *Budget {
+	getShare := func(percent, maxBytes int64) int64 { return min(limits.MemoryBytes/100*percent, maxBytes) }
+	cacheBytes := cmp.Or(limits.CacheBytes, getShare(8, 640<<20))
+	return &Budget{
+		Limits:           limits,
+		MemoryTableBytes: getShare(22, 4<<30),
+		TableIndexBytes:  cmp.Or(limits.TableIndexBytes, getShare(10, 2<<30)),
+		RowCacheBytes:    cacheBytes / 5 * 4,
+		BlockCacheBytes:  cacheBytes / 5,
+		LogCacheBytes:    getShare(3, 64<<20),
+		UnsyncedLogBytes: getShare(4, 256<<20),
+		Requests:         NewPool(getShare(12, 1<<30)),
+		Responses:        NewPool(getShare(7, 512<<20)),
+		Queues:           NewPool(getShare(8, 512<<20)),
+	}
+}
+
+// Validate returns why a node cannot run within the budget.
+func (b *Budget) Validate() error {
+	format := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
+	memoryBytes, cacheBytes := b.Limits.MemoryBytes, b.RowCacheBytes+b.BlockCacheBytes+b.TableIndexBytes
+	switch {
+	case memoryBytes < MinMemoryBytes:
+		return fmt.Errorf("the node has %s of memory; it needs at least %s", format(memoryBytes), format(MinMemoryBytes))
+	case cacheBytes > b.GetHeapLimitBytes()-b.getUncachedBytes():
+		return fmt.Errorf("the cache and the table index take %s together; with %s of memory, the limit is %s",
+			format(cacheBytes), format(memoryBytes), format(b.GetHeapLimitBytes()-b.getUncachedBytes()))
+	}
+	return nil
+}
+
+func (b *Budget) getUncachedBytes() int64 {
+	return b.MemoryTableBytes + b.LogCacheBytes + b.UnsyncedLogBytes + b.Requests.limitBytes + b.Responses.limitBytes
+}
+
+// GetHeapLimitBytes returns the memory within which the garbage collector keeps the
+// process. The rest is for its code, and for the kernel's socket buffers and dirty pages.
+func (b *Budget) GetHeapLimitBytes() int64 { return b.Limits.MemoryBytes / 5 * 4 }
+
+// GetTableFileLimit returns how many table files may be open.
+func (b *Budget) GetTableFileLimit() int { return b.getOpenFileLimit() / 4 }
+
+// GetConnectionLimit returns how many accepted connections fit beside replicaCount
+// replicas. A file that cannot be opened stops the node, so connections yield to files.
+func (b *Budget) GetConnectionLimit(replicaCount int) int {
+	fileLimit := b.getOpenFileLimit()
+	// The log, outgoing connections and HTTP connections.
+	reservedCount := 64 + fileLimit/16
+	freeCount := fileLimit - reservedCount - b.GetTableFileLimit() - replicaCount*diskio.OpenFilesPerReplica
+	return min(max(freeCount, fileLimit/16), int(b.Limits.MemoryBytes/connectionBytes))
+}
+
+func (b *Budget) getOpenFileLimit() int {
+	return int(min(cmp.Or(b.Limits.OpenFileCount, math.MaxInt32), math.MaxInt32))
+}

@@ -1,0 +1,79 @@
+package budget
+
+import (
+	"math"
+	"sync/atomic"
+)
+
+const (
+	// allowanceBytes is the unit in which an Account charges its Pool. An Account
+	// that holds less always has room, and never touches the shared counter.
+	allowanceBytes = 8 << 10
+	// An Account may hold freeMultiple times the free bytes of its Pool. So one alone
+	// gets three quarters, n large ones get equal parts, and 1/(3n+1) stays free.
+	freeMultiple = 3
+)
+
+// Pool is a share of memory that many Accounts use. It is safe for concurrent use.
+type Pool struct {
+	limitBytes int64
+	usedBytes  atomic.Int64
+}
+
+// NewPool returns an empty Pool.
+func NewPool(limitBytes int64) *Pool { return &Pool{limitBytes: limitBytes} }
+
+// GetUsage returns the bytes that Accounts hold, and the limit.
+func (p *Pool) GetUsage() (usedBytes, limitBytes int64) { return p.usedBytes.Load(), p.limitBytes }
+
+// IsScarce reports that over half of the pool is used.
+func (p *Pool) IsScarce() bool { return p.usedBytes.Load() > p.limitBytes/2 }
+
+// NewAccount returns an empty Account.
+func (p *Pool) NewAccount() *Account { return &Account{pool: p} }
+
+// Account counts the bytes of one user of a Pool. It is safe for concurrent use.
+// Users check for room before they take on work, and add its size once they know
+// it, so the pool can be exceeded by the work that runs concurrently.
+type Account struct {
+	pool      *Pool
+	usedBytes atomic.Int64 // negative once closed
+}
+
+// Add charges byteCount bytes, or releases them if it is negative.
+func (a *Account) Add(byteCount int) {
+	used := a.usedBytes.Add(int64(byteCount))
+	a.updatePool(used-int64(byteCount), used)
+}
+
+// Close releases all bytes. Later calls of Add have no effect.
+func (a *Account) Close() { a.updatePool(a.usedBytes.Swap(math.MinInt64/2), 0) }
+
+func (a *Account) updatePool(previous, next int64) {
+	if unitCount := max(next, 0)/allowanceBytes - max(previous, 0)/allowanceBytes; unitCount != 0 {
+		a.pool.usedBytes.Add(unitCount * allowanceBytes)
+	}
+}
+
+// GetUsedBytes returns the bytes that the account holds.
+func (a *Account) GetUsedBytes() int { return int(max(a.usedBytes.Load(), 0)) }
+
+// IsCharged reports whether the account holds bytes of its pool.
+func (a *Account) IsCharged() bool { return a.usedBytes.Load() >= allowanceBytes }
+
+// HasRoom reports whether byteCount more bytes are within the account's fair part
+// of the pool. A closed account has no room.
+func (a *Account) HasRoom(byteCount int) bool {
+	used := a.usedBytes.Load()
+	if used+int64(byteCount) < allowanceBytes {
+		return used >= 0
+	}
+	freeBytes := a.pool.limitBytes - a.pool.usedBytes.Load()
+	return int64(byteCount) <= freeBytes && used <= freeMultiple*freeBytes
+}
+
+// CanKeep reports whether the pool can hold byteCount more bytes at all. It is for
+// the result of work that began after HasRoom.
+func (a *Account) CanKeep(byteCount int) bool {
+	return a.usedBytes.Load()+int64(byteCount) < allowanceBytes || a.pool.usedBytes.Load() < a.pool.limitBytes
+}
