@@ -11,10 +11,16 @@ import (
 
 // A replica's catalog record moves through these states:
 //
+//	              +--> PENDING_FROZEN --+-------+
+//	              |                     v       v
 //	cutover -> PENDING -> ACTIVE -> FROZEN -> RETIRED
 //	snapshot ----------->  |  ^
 //	                       v  | snapshot
 //	               DAMAGED, REMOVED
+//
+// A restart opens only the ACTIVE and FROZEN stores. A frozen replica replays its
+// cutover, which starts its pending children, and those that are frozen do the
+// same. A lineage is so rebuilt oldest first.
 
 func isTombstone(record *statepb.Catalog) bool {
 	return record.State == statepb.Catalog_STATE_RETIRED || record.State == statepb.Catalog_STATE_REMOVED
@@ -32,7 +38,11 @@ func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cu
 	needed := make([]bool, len(children))
 	s.mu.Lock()
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(durable) }, func(batch *catalog.Batch) {
-		setState(batch, parent, statepb.Catalog_STATE_FROZEN)
+		if batch.Get(parent).IsPending() {
+			setState(batch, parent, statepb.Catalog_STATE_PENDING_FROZEN)
+		} else {
+			setState(batch, parent, statepb.Catalog_STATE_FROZEN)
+		}
 		parentRecord := batch.Get(parent)
 		for index, child := range children {
 			if batch.Get(child.ShardID()) == nil {
@@ -43,7 +53,7 @@ func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cu
 					Recovering: parentRecord.Recovering || uint64(cutover.Index) <= parentRecord.RecoveredThroughIndex,
 				}, cutover)
 			}
-			needed[index] = batch.Get(child.ShardID()).State == statepb.Catalog_STATE_PENDING && s.running[child.ShardID()] == nil
+			needed[index] = batch.Get(child.ShardID()).IsPending() && s.running[child.ShardID()] == nil
 		}
 	})
 	s.mu.Unlock()
@@ -58,7 +68,7 @@ func (s *replicaSet) StartChild(options replica.Options) {
 	shard := options.State.Shard.ShardID()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_PENDING {
+	if !s.shared.Catalog.Get(shard).IsPending() {
 		options.Store.Close(s.beginTaskLocked())
 		return
 	}
@@ -69,12 +79,12 @@ func (s *replicaSet) StartChild(options replica.Options) {
 	s.startLocked(options)
 }
 
-// Retire implements replica.LifeCycle.
+// Retire implements replica.LifeCycle. A frozen child stays pending until its own
+// children let it retire, so an ancestor outlasts its pending descendants at any depth.
 func (s *replicaSet) Retire(parent *replica.Replica) {
 	records := s.shared.Catalog
 	for _, shard := range records.Shards() {
-		if record := records.Get(shard); record.State == statepb.Catalog_STATE_PENDING &&
-			ids.ShardID(record.ParentId) == parent.ShardID() {
+		if record := records.Get(shard); record.IsPending() && ids.ShardID(record.ParentId) == parent.ShardID() {
 			return
 		}
 	}
@@ -134,7 +144,7 @@ func (s *replicaSet) removeCorruptReplica(shard ids.ShardID, state statepb.Catal
 }
 
 // abandonOrphanedChildren leaves to a snapshot each child that waits for a
-// parent that is gone.
+// parent that is gone. A child has a higher ID than its parent, so one pass reaches every depth.
 func (s *replicaSet) abandonOrphanedChildren() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -142,8 +152,8 @@ func (s *replicaSet) abandonOrphanedChildren() {
 	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 		for _, shard := range shards {
 			record := batch.Get(shard)
-			if record.State == statepb.Catalog_STATE_PENDING && s.running[shard] == nil && !s.changing[shard] &&
-				batch.Get(ids.ShardID(record.ParentId)).GetState() != statepb.Catalog_STATE_FROZEN {
+			if record.IsPending() && s.running[shard] == nil && !s.changing[shard] &&
+				!batch.Get(ids.ShardID(record.ParentId)).IsFrozen() {
 				setState(batch, shard, statepb.Catalog_STATE_DAMAGED)
 			}
 		}

@@ -79,8 +79,8 @@ func (s *replicaSet) listLocked() []*replica.Replica {
 }
 
 func (s *replicaSet) hasSplit(shard ids.ShardID) bool {
-	state := s.shared.Catalog.Get(shard).GetState()
-	return state == statepb.Catalog_STATE_FROZEN || state == statepb.Catalog_STATE_RETIRED
+	record := s.shared.Catalog.Get(shard)
+	return record.IsFrozen() || record.GetState() == statepb.Catalog_STATE_RETIRED
 }
 
 func (s *replicaSet) start(options replica.Options) {

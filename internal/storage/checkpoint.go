@@ -17,23 +17,25 @@ import (
 // so the index in a checkpoint's own state row proves which rows it holds.
 
 // Checkpoint hard-links the durable state into directory, which must not
-// exist, and passes its index to done on the I/O queue. Unless a flush fails,
-// that state includes every table that was sealed before the call.
+// exist, and passes its index to done on the I/O queue. Unless a flush fails or
+// the store is frozen, that state includes every table that was sealed before the call.
 func (s *Store) Checkpoint(directory string, done func(ids.Index, error)) {
 	s.mu.Lock()
-	sealedCount := len(s.sealed)
-	s.mu.Unlock()
-	s.postAfterFlushes(sealedCount, func() { done(s.WriteCheckpoint(directory)) })
-}
-
-// postAfterFlushes runs task on the I/O queue after the next flushCount
-// flushes. Each flush queues its successor, so one pass through the queue waits for one.
-func (s *Store) postAfterFlushes(flushCount int, task func()) {
-	if flushCount <= 1 {
-		s.PostIO(task)
+	defer s.mu.Unlock()
+	write := func() {
+		if s.isPending() {
+			done(0, errors.New("the store has not flushed the rows that it inherited"))
+		} else {
+			done(s.WriteCheckpoint(directory))
+		}
+	}
+	if len(s.sealed) == 0 || s.frozen {
+		s.postIOLocked(write)
 		return
 	}
-	s.PostIO(func() { s.postAfterFlushes(flushCount-1, task) })
+	newest := s.sealed[len(s.sealed)-1]
+	newest.waiters = append(newest.waiters, write)
+	s.startFlushLocked()
 }
 
 // WriteCheckpoint is the blocking form of Checkpoint, and waits for no flush.

@@ -51,6 +51,7 @@ type compactionDemand struct {
 	creditBytes   int64
 	isBusy        bool // the last flush is within idleTimeout
 	isPaused      bool
+	isFrozen      bool // the store's files are about to be deleted
 	deferralCount int
 }
 
@@ -61,7 +62,7 @@ func (d compactionDemand) getLimit(baseLimit int) int {
 	isDue := !d.isBusy || d.creditBytes > 0 || d.depth >= maxRestingDepth ||
 		d.levelZeroBytes >= maxLevelZeroRatio*d.lowerBytes || d.excessSeekCount >= maxExcessSeekCount
 	switch {
-	case d.isPaused:
+	case d.isPaused || d.isFrozen:
 		return 0
 	case d.depth >= urgentDepth:
 		return baseLimit + 1 + (d.depth-urgentDepth)/sublevelsPerCompaction

@@ -77,7 +77,7 @@ func TestLevelZeroRestsUntilScansPayForACompaction(t *testing.T) {
 	for index := ids.Index(1); index <= flushCount; index++ {
 		require.NoError(t, store.Apply(workload.AppendEffects(nil, 50), storage.Mark{Index: index}))
 		store.Seal(nil)
-		storagetest.WaitForCallback(store.PostIO)
+		require.Eventually(t, func() bool { return store.DurableIndex() == index }, time.Minute, time.Millisecond)
 	}
 	require.Equal(t, flushCount, store.ReadAmplification())
 

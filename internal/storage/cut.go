@@ -12,13 +12,17 @@ import (
 )
 
 // PostIO runs task on the store's I/O queue, where the durable state does not
-// change during a task. A split's child runs no task before its first flush
-// is durable. Tasks still run after Close.
+// change during a task. A flush uses the queue only to ingest its finished
+// files, so task does not wait for one to write them. Tasks still run after Close.
 func (s *Store) PostIO(task func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.inheriting != nil {
-		s.inheriting.deferredTasks = append(s.inheriting.deferredTasks, task)
+	s.postIOLocked(task)
+}
+
+func (s *Store) postIOLocked(task func()) {
+	if s.heldTasks != nil {
+		s.heldTasks = append(s.heldTasks, task)
 	} else {
 		s.queue.Post(task)
 	}
@@ -123,8 +127,8 @@ func (s *Store) IngestFlush(paths []string) error {
 		}
 		s.mu.Lock()
 		generation := s.files.generation
-		if !s.inherited {
-			s.durable, s.mark, generation = record, record.mark, s.engine.rowCache.NewGeneration()
+		if s.durable = record; !s.inherited {
+			s.mark, generation = record.mark, s.engine.rowCache.NewGeneration()
 			s.namespace = s.engine.rowCache.NewNamespace()
 		}
 		if s.onClosed == nil {

@@ -27,22 +27,19 @@ type Export struct {
 	record stateRecord
 	views  []memtable.View // newest first
 	spans  []keys.Span
-	// maxIngestCount is the store's ingestCount once all that was sealed before record is flushed.
-	maxIngestCount uint64
 }
 
 // Export captures the last applied mark and a copy of state. It belongs to the
-// writer. It returns nil if the store is frozen, or is a child before its first flush.
+// writer. It returns nil if the store is frozen.
 func (s *Store) Export(state []byte) *Export {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.frozen || s.inheriting != nil {
+	if s.frozen {
 		return nil
 	}
 	return &Export{
 		store: s, record: stateRecord{s.mark, bytes.Clone(state)}, spans: s.spans,
-		views:          s.appendViewsLocked(nil),
-		maxIngestCount: s.files.ingestCount + uint64(len(s.sealed)),
+		views: s.appendViewsLocked(nil),
 	}
 }
 
@@ -52,13 +49,11 @@ func (s *Store) Export(state []byte) *Export {
 // every row that differs between the checkpoint and the mark.
 func (e *Export) Write(directory string, memory vfs.FS) error {
 	s := e.store
-	if _, err := s.WriteCheckpoint(directory); err != nil {
+	index, err := s.WriteCheckpoint(directory)
+	if err != nil {
 		return err
 	}
-	s.mu.Lock()
-	isOvertaken := s.ingestCount > e.maxIngestCount
-	s.mu.Unlock()
-	if isOvertaken {
+	if index > e.record.mark.Index {
 		return errors.Join(ErrExportOvertaken, s.engine.fs.RemoveAll(directory))
 	}
 	tableCount := 0

@@ -3,6 +3,7 @@ package storage
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -43,52 +44,123 @@ type FlushObserver interface {
 }
 
 // SetFlushObserver replaces the observer, which may be nil. No table of an
-// observed flush crosses a bound of spans. It must run on the I/O queue.
+// observed flush crosses a bound of spans, so a running flush starts over. It
+// must run on the I/O queue.
 func (s *Store) SetFlushObserver(observer FlushObserver, spans []keys.Span) {
-	s.observer, s.observedSpans = observer, spans
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.observer, s.observedSpans = observer, spans; spans != nil {
+		s.cancelFlushLocked()
+	}
 }
 
-// flushOldest flushes sealed[0]. While sealed is not empty, exactly one call
-// is queued, running or awaiting a retry, unless the store is frozen.
-func (s *Store) flushOldest() {
-	s.mu.Lock()
-	// A frozen child still completes its first flush, which its parent awaits.
-	if s.frozen && s.inheriting == nil {
-		s.mu.Unlock()
-		return
-	}
-	tables, from, spans := s.sealed[0], s.durable.mark.Index, s.spans
-	s.mu.Unlock()
+var errFlushCanceled = errors.New("the flush was canceled")
 
+// flushAttempt is one attempt to flush the oldest sealed tables. It writes its
+// files on a task of its own, which on an overloaded disk takes many seconds,
+// and then ingests them on the I/O queue.
+type flushAttempt struct {
+	tables               *sealedTables
+	spans, observedSpans []keys.Span
+	isCanceled           atomic.Bool
+}
+
+// startFlushLocked flushes the oldest sealed tables, unless a flush is running.
+func (s *Store) startFlushLocked() {
+	if s.flush == nil && !s.frozen && len(s.sealed) > 0 {
+		attempt := &flushAttempt{tables: s.sealed[0], spans: s.spans, observedSpans: s.observedSpans}
+		s.flush = attempt
+		s.engine.options.Runtime.Go(func() { s.runFlush(attempt) })
+	}
+}
+
+func (s *Store) cancelFlushLocked() {
+	if s.flush != nil {
+		s.flush.isCanceled.Store(true)
+	}
+}
+
+func (s *Store) restartFlush() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.flush = nil
+	s.startFlushLocked()
+}
+
+func (s *Store) runFlush(attempt *flushAttempt) {
+	record := attempt.tables.record
+	if encode := attempt.tables.encodeState; encode != nil {
+		record.state = encode()
+	}
+	flush := Flush{To: record.mark.Index, AppliedBytes: attempt.tables.byteCount}
+	writeFiles := func() (err error) {
+		s.engine.options.Runtime.HitFailpoint("flush.write.before")
+		defer s.engine.options.Runtime.HitFailpoint("flush.write.after")
+		if flush.RowTables, err = s.writeRowTables(attempt); err == nil {
+			flush.StatePath, err = s.writeStateTable(record)
+		}
+		return err
+	}
+	ingestFiles := func() error {
+		flush.From = s.DurableIndex()
+		if err := s.ingestTables(flush); err != nil {
+			return err
+		}
+		if attempt.tables.encodeState != nil {
+			s.engine.options.Runtime.HitFailpoint("child.first-flush.after")
+		}
+		s.completeFlush(attempt.tables, record, s.refreshCache(attempt.tables, attempt.spans))
+		s.renewIndex()
+		return nil
+	}
+	if attempt.tables.encodeState != nil {
+		s.engine.options.Runtime.HitFailpoint("child.first-flush.before")
+	}
+	if s.runFlushStep(attempt, writeFiles) {
+		s.PostIO(func() { s.runFlushStep(attempt, ingestFiles) })
+	}
+}
+
+// runFlushStep reports whether step ran and succeeded. Otherwise it arranges the next attempt.
+func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 	err := s.withDB(func() error {
-		if err := s.ingestTables(tables, from, spans); err != nil {
+		err := errFlushCanceled
+		if !attempt.isCanceled.Load() {
+			err = step()
+		}
+		if err != nil {
 			s.flushProgressBytes.Store(0)
 			return errors.Join(err, s.removeTemporaryFiles())
 		}
-		s.completeFlush(tables, s.refreshCache(tables, spans))
-		s.renewIndex()
 		return nil
 	})
-	switch err = s.observeResult(&s.flushFailures, err); {
-	case err == nil:
-		s.flushRetryCount = 0
-	case errors.Is(err, ErrClosed) || s.engine.fs.halted.Load():
+	switch {
+	case err == nil || errors.Is(err, ErrClosed) || s.engine.fs.halted.Load():
+	case errors.Is(err, errFlushCanceled):
+		s.restartFlush()
 	default:
 		delay := minFlushRetryDelay << min(s.flushRetryCount, maxFlushRetryShift)
 		s.flushRetryCount++
-		s.engine.options.Logger.Warn("flush failed", "directory", s.directory, "retry_delay", delay, "error", err)
-		s.engine.options.Runtime.After(delay, func() { s.queue.Post(s.flushOldest) })
+		s.engine.options.Logger.Warn("flush failed", "directory", s.directory, "retry_delay", delay,
+			"error", s.observeResult(&s.flushFailures, err))
+		s.mu.Lock()
+		s.postWaitersLocked(s.sealed...)
+		s.mu.Unlock()
+		s.engine.options.Runtime.After(delay, s.restartFlush)
+	}
+	return err == nil
+}
+
+func (s *Store) postWaitersLocked(sealed ...*sealedTables) {
+	for _, tables := range sealed {
+		for _, waiter := range tables.waiters {
+			s.postIOLocked(waiter)
+		}
+		tables.waiters = nil
 	}
 }
 
-func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.Span) (err error) {
-	flush := Flush{From: from, To: tables.record.mark.Index, AppliedBytes: tables.byteCount}
-	if flush.RowTables, err = s.writeRowTables(tables, spans); err != nil {
-		return err
-	}
-	if flush.StatePath, err = s.writeStateTable(tables.record); err != nil {
-		return err
-	}
+func (s *Store) ingestTables(flush Flush) error {
 	paths := []string{flush.StatePath}
 	for _, table := range flush.RowTables {
 		paths = append(paths, table.Path)
@@ -98,15 +170,11 @@ func (s *Store) ingestTables(tables *sealedTables, from ids.Index, spans []keys.
 	if s.observer != nil {
 		s.observer.BeforeIngest(flush)
 	}
-	failpoint := "flush.ingest"
-	if tables.isInherited {
-		failpoint = "child.first-flush"
-	}
-	s.engine.options.Runtime.HitFailpoint(failpoint + ".before")
+	s.engine.options.Runtime.HitFailpoint("flush.ingest.before")
 	if err := s.ingest(paths); err != nil {
 		return err
 	}
-	s.engine.options.Runtime.HitFailpoint(failpoint + ".after")
+	s.engine.options.Runtime.HitFailpoint("flush.ingest.after")
 	s.updateDiskStats()
 	s.raiseDemand(func(d *compactionDemand) {
 		for _, table := range flush.RowTables {
@@ -146,9 +214,11 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 }
 
 // completeFlush replaces the flushed memory tables with the new files.
-func (s *Store) completeFlush(tables *sealedTables, generation rowcache.Generation) {
+func (s *Store) completeFlush(tables *sealedTables, record stateRecord, generation rowcache.Generation) {
+	s.flushRetryCount = 0
+	s.flushFailures.count.Store(0)
 	s.mu.Lock()
-	s.durable = tables.record
+	s.durable = record
 	if s.onClosed != nil {
 		s.mu.Unlock()
 		return
@@ -158,13 +228,12 @@ func (s *Store) completeFlush(tables *sealedTables, generation rowcache.Generati
 	s.addMemoryLocked(-tables.byteCount)
 	s.flushProgressBytes.Store(0)
 	s.shrinkExtension()
-	s.endInheritanceLocked()
-	if len(s.sealed) > 0 {
-		s.queue.Post(s.flushOldest)
-	}
+	s.postWaitersLocked(tables)
+	s.flush = nil
+	s.startFlushLocked()
 	onDurable := s.hooks.OnDurable
 	s.mu.Unlock()
 	if onDurable != nil {
-		onDurable(tables.record.mark)
+		onDurable(record.mark)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"strconv"
 
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
@@ -26,6 +25,7 @@ const progressStepCount = 256
 // rowTableWriter writes the rows of one flush.
 type rowTableWriter struct {
 	store      *Store
+	attempt    *flushAttempt
 	cursor     *memtable.Cursor
 	key, value []byte   // the next row to write
 	bounds     [][]byte // the previous flush's bounds that lie ahead
@@ -37,14 +37,14 @@ type rowTableWriter struct {
 	bytesPerStep              int64
 }
 
-func (s *Store) writeRowTables(tables *sealedTables, spans []keys.Span) ([]RowTable, error) {
-	keyCount := 0
+func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
+	tables, keyCount := attempt.tables, 0
 	for _, view := range tables.views {
 		keyCount += view.KeyCount()
 	}
-	w := rowTableWriter{store: s, bounds: s.flushBounds, rowsPerStep: keyCount/progressStepCount + 1}
+	w := rowTableWriter{store: s, attempt: attempt, bounds: s.flushBounds, rowsPerStep: keyCount/progressStepCount + 1}
 	w.bytesPerStep = tables.byteCount * int64(w.rowsPerStep) / int64(max(keyCount, 1))
-	for _, span := range clipSpans(spans, rowSpan) {
+	for _, span := range clipSpans(attempt.spans, rowSpan) {
 		w.cursor = memtable.NewCursor(tables.views, span.Start, span.End)
 		for w.key, w.value = w.cursor.Next(); w.key != nil; {
 			if err := w.writeTable(); err != nil {
@@ -77,6 +77,9 @@ func (w *rowTableWriter) writeTable() error {
 		if w.stepRowCount++; w.stepRowCount == w.rowsPerStep {
 			w.stepRowCount = 0
 			w.store.flushProgressBytes.Add(w.bytesPerStep)
+			if err == nil && w.attempt.isCanceled.Load() {
+				err = errFlushCanceled
+			}
 		}
 	}
 	err = errors.Join(err, writer.Close())
@@ -95,7 +98,7 @@ func (w *rowTableWriter) writeTable() error {
 // span. A file that crossed key spaces would overlap the rest of the first.
 func (w *rowTableWriter) findMandatoryEnd() []byte {
 	end := []byte{w.key[0] + 1}
-	for _, span := range w.store.observedSpans {
+	for _, span := range w.attempt.observedSpans {
 		for _, bound := range [][]byte{span.Start, span.End} {
 			if bytes.Compare(w.key, bound) < 0 && bytes.Compare(bound, end) < 0 {
 				end = bound

@@ -57,7 +57,7 @@ func TestFlushesCutFilesAtTheSameKeys(t *testing.T) {
 		for range 200 {
 			table.Put(fmt.Appendf(nil, "d%016x", scheduler.Rand().Uint64()), make([]byte, 100<<10))
 		}
-		tables, err := store.writeRowTables(&sealedTables{views: []memtable.View{table.Commit()}}, nil)
+		tables, err := store.writeRowTables(&flushAttempt{tables: &sealedTables{views: []memtable.View{table.Commit()}}})
 		require.NoError(t, err)
 		if flush > 0 {
 			require.Greater(t, len(tables), 2)

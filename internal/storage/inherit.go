@@ -1,85 +1,108 @@
 package storage
 
 import (
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
 )
 
-// firstFlushDelay, with as much jitter, keeps the children's first flushes out
-// of the moment in which their leaders work off the cutover's backlog.
+// firstFlushDelay, with as much jitter, keeps the children's first flushes and
+// compactions out of the moment in which their leaders work off the cutover's
+// backlog. A child that splits again meanwhile does neither.
 const firstFlushDelay = 200 * time.Millisecond
 
 // Handover is what a frozen parent holds in memory, for its children to inherit.
 type Handover struct {
-	parent    *Store
-	mark      Mark
-	views     []memtable.View // newest first
-	byteCount int64
-	namespace *rowcache.Namespace
+	parent *Store
+	// views, newest first, hold the changes after durableIndex through mark.
+	views        []memtable.View
+	durableIndex ids.Index
+	mark         Mark
+	// childBytes is each child's equal share of the size of views.
+	childBytes int64
+	namespace  *rowcache.Namespace
 }
 
-// inheritance is the state of a child whose first flush is not durable yet.
-type inheritance struct {
-	deferredTasks []func()
-}
-
-// Freeze ends the store's life as a writer, at the last applied mark. A running
-// flush completes, but no other starts, so a restart replays the log up to
-// that mark again. Snapshot and Checkpoint keep working until Close.
-func (s *Store) Freeze() *Handover {
+// Freeze ends the store's life as a writer, at the last applied mark. It cancels
+// a flush that has not begun to ingest, because childCount children write the
+// same rows. A restart therefore replays the log up to that mark again. Snapshot
+// and Checkpoint keep working until Close.
+func (s *Store) Freeze(childCount int) *Handover {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	handover := &Handover{
-		parent:    s,
-		mark:      s.mark,
-		views:     s.appendViewsLocked(nil),
-		byteCount: s.memoryBytes.Load(),
-		namespace: s.namespace,
+		parent:       s,
+		views:        slices.DeleteFunc(s.appendViewsLocked(nil), func(view memtable.View) bool { return view.KeyCount() == 0 }),
+		durableIndex: s.durable.mark.Index,
+		mark:         s.mark,
+		childBytes:   s.memoryBytes.Load() / int64(childCount),
+		namespace:    s.namespace,
 	}
 	s.freezeLocked()
 	return handover
 }
 
+// CanComplete reports whether the handover holds every change that the files of child lack.
+func (h *Handover) CanComplete(child *Store) bool { return child.DurableIndex() >= h.durableIndex }
+
 // Inherit makes s the owner of the parent's rows in spans, at the parent's
-// final mark, with no I/O. The files of s must hold those rows as of an index
-// at which the parent's files stood at or after Freeze. The first flush starts
-// shortly, after the parent's running flush, and makes the result of
-// encodeState durable.
+// final mark, with no I/O. handover.CanComplete(s) must hold. The first flush
+// makes those rows and the result of encodeState durable. Until then, s can
+// be written, read, cut, exported and frozen like any store.
 func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func() []byte) {
 	s.mu.Lock()
-	s.inherited, s.inheriting = true, &inheritance{}
+	s.inherited, s.heldTasks = true, []func(){}
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
-	tables := &sealedTables{
-		views:       handover.views,
-		record:      stateRecord{mark: handover.mark},
-		byteCount:   handover.byteCount / 2, // shared with the sibling
-		isInherited: true,
-	}
-	s.setSealedLocked([]*sealedTables{tables})
-	s.addMemoryLocked(tables.byteCount)
+	s.setSealedLocked([]*sealedTables{{
+		views: handover.views, record: stateRecord{mark: handover.mark}, byteCount: handover.childBytes, encodeState: encodeState,
+	}})
+	s.addMemoryLocked(handover.childBytes)
 	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).release()
 	s.mu.Unlock()
 
-	// The parent's running flush may still write to s and to the row cache.
+	// The parent's running ingestion may still write to s and to the row cache.
+	handover.parent.PostIO(s.postHeldTasks)
 	runtime := s.engine.options.Runtime
-	runtime.After(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), func() {
-		tables.record.state = encodeState() // only the flush reads it
-		handover.parent.PostIO(func() {
-			s.queue.Post(s.flushOldest)
-			s.PostIO(s.ResumeCompactions)
-		})
-	})
-}
-
-func (s *Store) endInheritanceLocked() {
-	if s.inheriting != nil {
-		for _, task := range s.inheriting.deferredTasks {
-			s.queue.Post(task)
-		}
-		s.inheriting = nil
+	if len(handover.views) >= maxSealedCount {
+		runtime.Go(s.startFirstFlush) // each generation adds a table that reads must probe
+	} else {
+		runtime.After(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), s.startFirstFlush)
 	}
 }
+
+// startFirstFlush yields to a compaction that is due. Each split in a series
+// would otherwise deepen level 0 and discard that compaction, until writes stop.
+// A Seal or a Checkpoint starts the flush regardless.
+func (s *Store) startFirstFlush() {
+	s.ResumeCompactions()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ReadAmplification() < maxRestingDepth {
+		s.startFlushLocked()
+	} else if s.isPendingLocked() && !s.frozen {
+		s.engine.options.Runtime.After(firstFlushDelay, s.startFirstFlush)
+	}
+}
+
+func (s *Store) postHeldTasks() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, task := range s.heldTasks {
+		s.queue.Post(task)
+	}
+	s.heldTasks = nil
+}
+
+// isPending reports whether the store's files still hold an ancestor's state.
+func (s *Store) isPending() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.isPendingLocked()
+}
+
+func (s *Store) isPendingLocked() bool { return len(s.sealed) > 0 && s.sealed[0].encodeState != nil }

@@ -62,10 +62,11 @@ type Store struct {
 	// Only the I/O queue's tasks use these fields.
 	queue             *env.Queue
 	observer          FlushObserver
-	observedSpans     []keys.Span
-	flushRetryCount   int
 	cancelIdleTimeout func()
-	flushBounds       [][]byte // in order; where the next flush prefers to end files
+
+	// Only the running flush uses these fields.
+	flushRetryCount int
+	flushBounds     [][]byte // in order; where the next flush prefers to end files
 
 	mu           sync.Mutex
 	mark         Mark
@@ -83,16 +84,23 @@ type Store struct {
 	corruption   error
 	onClosed     func() // set by Close
 	frozen       bool
-	inheriting   *inheritance // set from Inherit until the first flush is durable
 	inherited    bool
+	// heldTasks is not nil while a split's child waits for its parent's I/O queue.
+	heldTasks []func()
+	// flush is set while a flush is running or awaits a retry.
+	flush         *flushAttempt
+	observedSpans []keys.Span
 }
 
 // sealedTables is the input of one flush.
 type sealedTables struct {
-	views       []memtable.View // newest first
-	record      stateRecord
-	byteCount   int64
-	isInherited bool
+	views     []memtable.View // newest first
+	record    stateRecord
+	byteCount int64
+	// encodeState, set only for inherited tables, supplies the state of record.
+	encodeState func() []byte
+	// waiters go to the I/O queue once the tables are durable, a flush has failed, or the store is frozen.
+	waiters []func()
 }
 
 // SetHooks puts the store into service, and must be called once. It reports
@@ -101,7 +109,7 @@ type sealedTables struct {
 func (s *Store) SetHooks(hooks Hooks) {
 	s.mu.Lock()
 	s.hooks = hooks
-	hasFlushed, mark, corruption := s.inherited && s.inheriting == nil, s.durable.mark, s.corruption
+	hasFlushed, mark, corruption := s.inherited && !s.isPendingLocked(), s.durable.mark, s.corruption
 	s.mu.Unlock()
 	s.engine.options.Runtime.Go(s.renewIndex)
 	if hasFlushed && hooks.OnDurable != nil {
@@ -194,10 +202,7 @@ func (s *Store) Seal(state []byte) {
 		byteCount: s.active.ByteCount(),
 	}))
 	s.active, s.activeView = memtable.New(s.active.KeyCount()), memtable.View{}
-	// A longer list has a flush pending, which starts the next one.
-	if len(s.sealed) == 1 {
-		s.queue.Post(s.flushOldest)
-	}
+	s.startFlushLocked()
 }
 
 func (s *Store) setSealedLocked(sealed []*sealedTables) {
@@ -212,11 +217,14 @@ func (s *Store) appendViewsLocked(views []memtable.View) []memtable.View {
 	return append(append(views, s.activeView), s.sealedView...)
 }
 
-// freezeLocked stops flushes and cache fills, permanently.
+// freezeLocked stops flushes, compactions and cache fills, permanently.
 func (s *Store) freezeLocked() {
 	s.addMemoryLocked(-s.memoryBytes.Load())
 	s.frozen = true
 	s.cacheGate.Close()
+	s.cancelFlushLocked()
+	s.postWaitersLocked(s.sealed...)
+	s.compactions.updateDemand(func(d *compactionDemand) { d.isFrozen = true })
 }
 
 // Close discards what is not durable. done runs once running I/O has ended
@@ -238,7 +246,6 @@ func (s *Store) beginClose(done func()) *fileSet {
 	defer s.mu.Unlock()
 	s.freezeLocked()
 	s.onClosed = done
-	s.endInheritanceLocked()
 	return s.files
 }
 

@@ -98,6 +98,8 @@ func (s *scenario) splitOneTable() *pb.Split {
 		}
 		s.executeOnce(s.leader, rows)
 	}
+	// A copy cut begins with a flush.
+	s.executeCommandThrough(s.leader, s.newAbort(s.beginSlowCopy(1)))
 	split := s.completeSplit()
 	s.waitForParentDeletion(s.leader, s.follower, s.other)
 	s.transferLeader(split.LeftId, s.leader)

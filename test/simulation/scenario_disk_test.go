@@ -39,7 +39,7 @@ func (s *scenario) beginSlowCopy(bytesPerSecond uint64) *pb.Split {
 	command.GetSplit().CopyBytesPerSecond = bytesPerSecond
 	result, err := s.ExecuteCommand(command)
 	s.NoError(err)
-	for _, m := range s.Machines {
+	for _, m := range []*Machine{s.leader, s.follower, s.other} {
 		s.waitForFailpoint(m, "checkpoint.after")
 	}
 	return result.Split.Split

@@ -289,6 +289,8 @@ func TestFrozenParentDoesNotBlockNextSplit(t *testing.T) {
 func TestStartUpDeletesOnlyUnclaimedDirectories(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		split, release := s.prepareSplit()
+		s.putRows(32) // a flush puts the begin entry in the parent's files
+		s.RunFor(time.Second)
 		s.other.Kill()
 		orphans := []string{
 			scenarioLayout.Store(catalog.NameStore(99, 0)), scenarioLayout.Store(catalog.NameStore(ids.ShardID(s.parentID), 7)),

@@ -74,12 +74,11 @@ func TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow(t *testing.T) {
 	}))
 }
 
-func TestChildOnContendedDiskSendsItsMemoryTablesAfterItsFirstFlush(t *testing.T) {
+func TestChildOnContendedDiskSendsItsMemoryTablesBeforeItsFirstFlush(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.StartWorkload()
-		var releases []func()
 		for _, m := range []*Machine{s.leader, s.follower, s.other} {
-			releases = append(releases, m.Stall("child.first-flush.before"))
+			m.Stall("child.first-flush.before")
 		}
 		var last *peerpb.SnapshotOffer
 		s.Network.Drop(func(p *Packet) bool {
@@ -90,11 +89,6 @@ func TestChildOnContendedDiskSendsItsMemoryTablesAfterItsFirstFlush(t *testing.T
 		})
 		shardID := s.completeSplit().LeftId
 		s.transferLeader(shardID, s.leader)
-		s.executeCommandThrough(s.leader, s.newMove(shardID, s.other, s.spare))
-		s.RunFor(5 * time.Second)
-		for _, release := range releases {
-			release()
-		}
 		s.moveReplica(shardID, s.other, s.spare)
 		s.Contains(last.Files[len(last.Files)-1].Name, "unflushed-")
 	}, withNodeCount(4), withNodeOptions(func(o *node.Options) {

@@ -14,7 +14,7 @@ import (
 )
 
 // Runtime schedules tasks and supplies time and randomness. Its methods are
-// safe for concurrent use, and none runs a task before it returns.
+// safe for concurrent use, and Go and After never run a task before they return.
 type Runtime interface {
 	// Now reads the wall clock, which may be wrong and may jump.
 	Now() ids.Timestamp
@@ -24,6 +24,10 @@ type Runtime interface {
 	Go(task func())
 	// After runs task once delay has passed, unless cancel is called first.
 	After(delay time.Duration, task func()) (cancel func())
+	// RunParallel calls work for each index in [0, count), so that the calls'
+	// I/O overlaps, and returns an error of one of them once none is running.
+	// The calls must not wait for each other: a simulation runs them in turn.
+	RunParallel(count int, work func(index int) error) error
 	// Uint64 returns a random number, so a Runtime is a math/rand/v2 Source.
 	Uint64() uint64
 	// HitFailpoint marks a named failpoint beside a durable step. It does nothing

@@ -5,11 +5,17 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// maxIdleWorkers bounds the goroutines that System keeps between tasks.
-const maxIdleWorkers = 64
+const (
+	// maxIdleWorkers bounds the goroutines that System keeps between tasks.
+	maxIdleWorkers = 64
+	// maxParallelCalls bounds the goroutines of one RunParallel.
+	maxParallelCalls = 16
+)
 
 // System is the production Runtime. It reuses goroutines, because a new one
 // regrows its stack on every trip through Raft or Pebble.
@@ -55,6 +61,16 @@ func (s *System) Go(task func()) {
 	s.idle = s.idle[:last]
 	s.mu.Unlock()
 	worker <- task
+}
+
+// RunParallel implements Runtime.
+func (*System) RunParallel(count int, work func(index int) error) error {
+	var group errgroup.Group
+	group.SetLimit(maxParallelCalls)
+	for index := range count {
+		group.Go(func() error { return work(index) })
+	}
+	return group.Wait()
 }
 
 func (s *System) runWorker(task func()) {

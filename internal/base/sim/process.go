@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/env"
@@ -54,6 +55,14 @@ func (p *Process) Go(task func()) { p.After(0, task) }
 // After implements env.Runtime.
 func (p *Process) After(delay time.Duration, task func()) (cancel func()) {
 	return p.scheduler.schedule(delay+p.drawTaskDelay(), &event{process: p, task: task}).cancel
+}
+
+// RunParallel implements env.Runtime. The calls run in turn, in random order.
+func (p *Process) RunParallel(count int, work func(index int) error) (err error) {
+	for _, index := range p.scheduler.random.Perm(count) {
+		err = cmp.Or(err, work(index))
+	}
+	return err
 }
 
 // HitFailpoint implements env.Runtime.

@@ -41,6 +41,9 @@ const (
 	Catalog_STATE_REMOVED Catalog_State = 5
 	// The store is corrupt. Its files stay until a snapshot replaces them.
 	Catalog_STATE_DAMAGED Catalog_State = 6
+	// A pending child that has created children in turn. At start-up, it is built
+	// again like any pending child, and then replays its own cutover. Cluster version 2.
+	Catalog_STATE_PENDING_FROZEN Catalog_State = 7
 )
 
 // Enum value maps for Catalog_State.
@@ -53,15 +56,17 @@ var (
 		4: "STATE_RETIRED",
 		5: "STATE_REMOVED",
 		6: "STATE_DAMAGED",
+		7: "STATE_PENDING_FROZEN",
 	}
 	Catalog_State_value = map[string]int32{
-		"STATE_UNSPECIFIED": 0,
-		"STATE_ACTIVE":      1,
-		"STATE_PENDING":     2,
-		"STATE_FROZEN":      3,
-		"STATE_RETIRED":     4,
-		"STATE_REMOVED":     5,
-		"STATE_DAMAGED":     6,
+		"STATE_UNSPECIFIED":    0,
+		"STATE_ACTIVE":         1,
+		"STATE_PENDING":        2,
+		"STATE_FROZEN":         3,
+		"STATE_RETIRED":        4,
+		"STATE_REMOVED":        5,
+		"STATE_DAMAGED":        6,
+		"STATE_PENDING_FROZEN": 7,
 	}
 )
 
@@ -664,7 +669,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xfb\x03\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x95\x04\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -677,7 +682,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"recovering\x12&\n" +
 	"\x0fvote_floor_term\x18\a \x01(\x04R\rvoteFloorTerm\x126\n" +
 	"\x17recovered_through_index\x18\b \x01(\x04R\x15recoveredThroughIndex\x12'\n" +
-	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\x8e\x01\n" +
+	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\xa8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
@@ -685,7 +690,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\fSTATE_FROZEN\x10\x03\x12\x11\n" +
 	"\rSTATE_RETIRED\x10\x04\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
-	"\rSTATE_DAMAGED\x10\x06\"\xb1\x01\n" +
+	"\rSTATE_DAMAGED\x10\x06\x12\x18\n" +
+	"\x14STATE_PENDING_FROZEN\x10\a\"\xb1\x01\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +

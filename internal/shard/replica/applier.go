@@ -94,14 +94,12 @@ func (a *applier) markActive() {
 	}
 	a.shared.Runtime.HitFailpoint("child.mark_active.before")
 	a.shared.Catalog.Update(func() { a.shared.Runtime.HitFailpoint("child.mark_active.after") }, func(batch *catalog.Batch) {
-		if batch.Get(a.replica.shardID).State == statepb.Catalog_STATE_PENDING {
-			batch.Edit(a.replica.shardID, func(record *statepb.Catalog) { record.State = statepb.Catalog_STATE_ACTIVE })
-		}
+		batch.Edit(a.replica.shardID, (*statepb.Catalog).MarkDurable)
 	})
 }
 
 func (a *applier) isPending() bool {
-	return a.shared.Catalog.Get(a.replica.shardID).State == statepb.Catalog_STATE_PENDING
+	return a.shared.Catalog.Get(a.replica.shardID).IsPending()
 }
 
 // applyPending applies entries until none is left or the store must flush first.
@@ -152,8 +150,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		nextSplit = split.Transition(a.Shard, a.Split, control, id.Index, logTime)
 	}
 	if split.IsFrozen(a.Shard, nextSplit) {
-		// A restart rebuilds the children from the parent, so it must be durable itself.
-		if a.isPending() {
+		if a.mustFlushBeforeCutover() {
 			return errWait
 		}
 		a.frozenIndex.Store(uint64(id.Index))
@@ -271,7 +268,8 @@ func (a *applier) releaseStore(discardStaging bool) {
 	switch {
 	case store == nil:
 	case staging == nil:
-		a.release(store.Close)
+		// An aborted split's staging may still be on the I/O queue.
+		a.release(func(done func()) { store.PostIO(func() { store.Close(done) }) })
 	case discardStaging:
 		a.release(func(done func()) { staging.Discard(func() { store.Close(done) }) })
 	default:

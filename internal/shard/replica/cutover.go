@@ -18,7 +18,9 @@ func (a *applier) enterSplitState(control *statepb.Control) {
 	case pb.Split_STATE_RUNNING:
 		logger.Info("split began", "key", string(a.Split.Key), "cut", a.Split.Cut)
 		a.shared.Runtime.HitFailpoint("begin.apply.before")
-		a.seal()
+		if a.mustFlushBeforeCut() {
+			a.seal()
+		}
 		a.startStaging()
 		a.shared.Runtime.HitFailpoint("begin.apply.after")
 	case pb.Split_STATE_ABORTED:
@@ -26,16 +28,28 @@ func (a *applier) enterSplitState(control *statepb.Control) {
 		a.shared.Counters.AbortedSplits.Add(1)
 		a.shared.Runtime.HitFailpoint("abort.apply.before")
 		if a.staging != nil {
-			a.release(a.staging.Discard)
+			// Applying does not wait for the deletion: no later split has the same paths.
+			a.staging.Discard(func() {})
 			a.staging = nil
 		}
-		a.seal()
 		a.shared.Runtime.HitFailpoint("abort.apply.after")
 	case pb.Split_STATE_COMPLETED:
 		a.shared.Counters.CompletedSplits.Add(1)
 		a.cutOver(control.GetSplitCommit())
 		logger.Info("split cut over", "left", a.Split.LeftId, "right", a.Split.RightId)
 	}
+}
+
+// mustFlushBeforeCut reports whether the running split cuts files that include its begin entry.
+func (a *applier) mustFlushBeforeCut() bool {
+	return a.Split.Cut == pb.Cut_CUT_COPY || a.mustFlushBeforeCutover()
+}
+
+// mustFlushBeforeCutover reports whether the replica is a pending child, on a
+// disk that a release may open which rebuilds only one generation at a restart.
+func (a *applier) mustFlushBeforeCutover() bool {
+	return a.shared.Catalog.Get(a.replica.shardID).State == statepb.Catalog_STATE_PENDING &&
+		a.shared.Host.GetClusterVersion() < ids.ClusterVersion2
 }
 
 // startStaging starts or resumes the children of a running split. If a child
@@ -59,6 +73,7 @@ func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging
 		Copy:               a.Split.Cut == pb.Cut_CUT_COPY,
 		CopyBytesPerSecond: int64(a.Split.CopyBytesPerSecond),
 		BeginIndex:         ids.Index(a.Split.BeginIndex),
+		WaitsForFlush:      a.mustFlushBeforeCut(),
 		Deferred:           deferred,
 	}
 	for _, child := range children {

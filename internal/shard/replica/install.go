@@ -67,9 +67,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 	r.shared.Catalog.Update(func() { synced(); removeOldStore() }, func(batch *catalog.Batch) {
 		batch.Edit(r.shardID, func(record *statepb.Catalog) {
 			record.Directory = installation.Name
-			if record.State == statepb.Catalog_STATE_PENDING {
-				record.State = statepb.Catalog_STATE_ACTIVE
-			}
+			record.MarkDurable()
 		})
 		batch.Write(write)
 	})

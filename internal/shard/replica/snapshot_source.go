@@ -18,8 +18,6 @@ type snapshotSource struct {
 	applier    *applier
 	store      *storage.Store
 	startIndex ids.Index
-	// hasAwaitedFirstFlush is owned by the applier's queue.
-	hasAwaitedFirstFlush bool
 }
 
 func (r *Replica) newSnapshotSource() *snapshotSource {
@@ -45,13 +43,6 @@ func (s *snapshotSource) WriteCheckpoint(directory string, memory vfs.FS, done f
 		var export *storage.Export
 		if memory != nil && !a.isFrozen() && (s.store.Pressure() > 0 || a.shared.isDiskContended()) {
 			export = s.store.Export(a.encode(a.retries.Encode()))
-			// A child can export only after its first flush. A checkpoint would wait
-			// for all the later ones too, which an overloaded disk may never finish.
-			if export == nil && !s.hasAwaitedFirstFlush {
-				s.hasAwaitedFirstFlush = true
-				s.store.PostIO(func() { s.WriteCheckpoint(directory, memory, done) })
-				return
-			}
 		}
 		index := a.Entry.Index
 		if export == nil {

@@ -11,6 +11,7 @@ import (
 // start of the children. A link cut is then complete; a copy has its source.
 func (s *Staging) cut() (err error) {
 	s.manifest = manifest{Version: manifestVersion, BeginIndex: s.options.BeginIndex, IsCut: !s.options.Copy}
+	s.manifest.FileCounts = make([]int, len(s.options.Children))
 	if err := s.removeFiles(); err != nil {
 		return err
 	}
@@ -28,16 +29,19 @@ func (s *Staging) cut() (err error) {
 	return s.writeManifest()
 }
 
-func (s *Staging) linkChildren(isIncluded func(index int) bool) (err error) {
+func (s *Staging) linkChildren(isIncluded func(index int) bool) error {
 	s.children = make([]*storage.Store, len(s.options.Children))
-	for index, child := range s.options.Children {
+	return s.runForEachChild(func(index int, child Child) (err error) {
 		if isIncluded(index) {
-			if s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans()); err != nil {
-				return err
-			}
+			s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
 		}
-	}
-	return nil
+		return err
+	})
+}
+
+// runForEachChild overlaps the children's syncs, of which a cut needs about 15 for each.
+func (s *Staging) runForEachChild(work func(index int, child Child) error) error {
+	return s.options.Runtime.RunParallel(len(s.options.Children), func(index int) error { return work(index, s.options.Children[index]) })
 }
 
 // resume opens what an earlier process staged, and checks that the runs lead
@@ -46,8 +50,9 @@ func (s *Staging) resume() (err error) {
 	if s.manifest, err = s.readManifest(); err != nil {
 		return err
 	}
-	if s.manifest.BeginIndex != s.options.BeginIndex {
-		return fmt.Errorf("staging began at index %d, expected %d", s.manifest.BeginIndex, s.options.BeginIndex)
+	if s.manifest.BeginIndex != s.options.BeginIndex || len(s.manifest.FileCounts) != len(s.options.Children) {
+		return fmt.Errorf("staging began at index %d with %d children, expected index %d and %d children",
+			s.manifest.BeginIndex, len(s.manifest.FileCounts), s.options.BeginIndex, len(s.options.Children))
 	}
 	if !s.manifest.IsCut {
 		if s.source, err = s.options.Engine.OpenStaged(s.makeSourcePath()); err != nil {
@@ -55,12 +60,12 @@ func (s *Staging) resume() (err error) {
 		}
 		return s.loadBacklog(s.source)
 	}
-	for _, child := range s.options.Children {
-		store, err := s.options.Engine.OpenStaged(child.Directory)
-		if err != nil {
-			return err
-		}
-		s.children = append(s.children, store)
+	s.children = make([]*storage.Store, len(s.options.Children))
+	if err := s.runForEachChild(func(index int, child Child) (err error) {
+		s.children[index], err = s.options.Engine.OpenStaged(child.Directory)
+		return err
+	}); err != nil {
+		return err
 	}
 	return s.loadBacklog(s.children...)
 }

@@ -121,19 +121,18 @@ func (s *Staging) completeCopy() error {
 	if err := s.removeChildren(); err != nil {
 		return err
 	}
-	var paths []string
-	for childIndex, child := range s.options.Children {
-		paths = paths[:0]
+	s.children = make([]*storage.Store, len(s.options.Children))
+	if err := s.runForEachChild(func(childIndex int, child Child) (err error) {
+		var paths []string
 		for fileIndex := range s.manifest.FileCounts[childIndex] {
 			paths = append(paths, s.makeCopyPath(childIndex, fileIndex))
 		}
 		s.options.Runtime.HitFailpoint("copy.create.before")
-		store, err := s.options.Engine.Create(child.Directory, mark, state, paths)
-		if err != nil {
-			return err
-		}
-		s.children = append(s.children, store)
-		s.options.Runtime.HitFailpoint("copy.create.after")
+		defer s.options.Runtime.HitFailpoint("copy.create.after")
+		s.children[childIndex], err = s.options.Engine.Create(child.Directory, mark, state, paths)
+		return err
+	}); err != nil {
+		return err
 	}
 	s.manifest.IsCut = true
 	if err := s.writeManifest(); err != nil {

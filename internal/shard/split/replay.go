@@ -68,10 +68,11 @@ func (s *Staging) replayBacklog() error {
 func (s *Staging) replayOldestRun() error {
 	r := s.backlog[0]
 	directory := r.formatName()
-	for childIndex, child := range s.children {
+	if err := s.runForEachChild(func(childIndex int, _ Child) error {
+		child := s.children[childIndex]
 		index := child.DurableIndex()
 		if index >= r.to {
-			continue // replayed before a restart
+			return nil // replayed before a restart
 		}
 		if index != r.from {
 			return fmt.Errorf("child %d is at index %d, but the next run is %s", childIndex, index, directory)
@@ -85,6 +86,9 @@ func (s *Staging) replayOldestRun() error {
 			return fmt.Errorf("replay %s into child %d: %w", directory, childIndex, err)
 		}
 		s.options.Runtime.HitFailpoint("replay.ingest.after")
+		return nil
+	}); err != nil {
+		return err
 	}
 	s.backlog = s.backlog[1:]
 	s.ingestedBytes += r.appliedBytes

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -17,22 +18,29 @@ import (
 // directory appears atomically, before the parent ingests the flush.
 type run struct {
 	from, to     ids.Index
-	fileCounts   [2]int // per child, including its link to the state table
-	byteCount    int64  // on disk
-	appliedBytes int64  // before rows of the same key were coalesced
+	fileCounts   []int // per child, including its link to the state table
+	byteCount    int64 // on disk
+	appliedBytes int64 // before rows of the same key were coalesced
 }
 
-const (
-	runNameFormat    = "run-%d-%d-%d-%d-%d-%d"
-	temporaryRunName = "run" + temporarySuffix
-)
+const temporaryRunName = "run" + temporarySuffix
 
 func (r run) formatName() string {
-	return fmt.Sprintf(runNameFormat, r.from, r.to, r.fileCounts[0], r.fileCounts[1], r.byteCount, r.appliedBytes)
+	name := fmt.Appendf(nil, "run-%d-%d", r.from, r.to)
+	for _, fileCount := range r.fileCounts {
+		name = fmt.Appendf(name, "-%d", fileCount)
+	}
+	return fmt.Sprintf("%s-%d-%d", name, r.byteCount, r.appliedBytes)
 }
 
-func parseRunName(name string) (r run, ok bool) {
-	_, err := fmt.Sscanf(name, runNameFormat, &r.from, &r.to, &r.fileCounts[0], &r.fileCounts[1], &r.byteCount, &r.appliedBytes)
+func parseRunName(name string, childCount int) (r run, ok bool) {
+	r.fileCounts = make([]int, childCount)
+	fields := []any{&r.from, &r.to}
+	for index := range r.fileCounts {
+		fields = append(fields, &r.fileCounts[index])
+	}
+	fields = append(fields, &r.byteCount, &r.appliedBytes)
+	_, err := fmt.Sscanf(name, "run"+strings.Repeat("-%d", len(fields)), fields...)
 	return r, err == nil && name == r.formatName()
 }
 
@@ -84,7 +92,7 @@ func (s *Staging) linkRun(flush storage.Flush) error {
 	if err := s.options.FS.MkdirAll(s.makePath(temporaryRunName), 0o755); err != nil {
 		return err
 	}
-	r := run{from: flush.From, to: flush.To, appliedBytes: flush.AppliedBytes}
+	r := run{from: flush.From, to: flush.To, fileCounts: make([]int, len(s.options.Children)), appliedBytes: flush.AppliedBytes}
 	for childIndex, child := range s.options.Children {
 		paths := []string{flush.StatePath}
 		for _, table := range flush.RowTables {
@@ -142,7 +150,7 @@ func (s *Staging) loadBacklog(stores ...*storage.Store) error {
 	slices.Sort(names)
 	var runs []run
 	for _, name := range names {
-		r, isRun := parseRunName(name)
+		r, isRun := parseRunName(name, len(s.options.Children))
 		if isRun && oldestIndex < r.to && r.to <= parentIndex {
 			runs = append(runs, r)
 		} else if isRun || name == temporaryRunName {

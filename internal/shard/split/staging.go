@@ -32,15 +32,18 @@ type StagingOptions struct {
 	Parent  *storage.Store
 	// Directory is this split's scratch directory.
 	Directory string
-	// Children has two elements in key order, or one or two if Deferred.
+	// Children is in key order. If Deferred, it may omit children.
 	Children []Child
 	// Copy selects the cut that rewrites the rows, instead of linking files.
 	Copy bool
 	// CopyBytesPerSecond paces the copy. Zero selects a default.
 	CopyBytesPerSecond int64
-	// BeginIndex is the index of the split's first entry. The parent must have
-	// been sealed at or after it.
+	// BeginIndex is the index of the split's first entry.
 	BeginIndex ids.Index
+	// WaitsForFlush delays the cut until the parent is durable through BeginIndex,
+	// at or after which it must have been sealed. Otherwise the cut takes the files
+	// as they are, and the children get the rest as they get later changes.
+	WaitsForFlush bool
 	// Deferred builds nothing until Activate.
 	Deferred bool
 }
@@ -78,7 +81,7 @@ type Progress struct {
 // the runs. Once it is ready, each flush reaches the parent and the children
 // together, so the children lack only what the parent has in memory.
 //
-// All of its I/O runs on the parent's I/O queue, so no flush overlaps a step.
+// All of its I/O runs on the parent's I/O queue, so no ingestion overlaps a step.
 type Staging struct {
 	options StagingOptions
 
@@ -248,10 +251,10 @@ func (s *Staging) stopAndRemove() {
 	}
 }
 
-// begin resumes or cuts, once the parent's files include the split's first entry.
+// begin resumes or cuts.
 func (s *Staging) begin() error {
 	s.deferCompactions(true)
-	if s.options.Parent.DurableIndex() < s.options.BeginIndex {
+	if s.options.WaitsForFlush && s.options.Parent.DurableIndex() < s.options.BeginIndex {
 		s.postStepAfter(pollInterval, s.begin)
 		return nil
 	}

@@ -2,6 +2,7 @@ package split
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/storage"
@@ -25,8 +26,9 @@ func (s *Staging) Activate(states []StateEncoder, done func(children []*storage.
 	// memory between the check and Freeze.
 	s.mu.Lock()
 	s.activating = true
-	isReady := s.progress.Stage == StageReady && !s.ended
-	handover := s.options.Parent.Freeze()
+	handover := s.options.Parent.Freeze(len(states))
+	isReady := s.progress.Stage == StageReady && !s.ended &&
+		!slices.ContainsFunc(s.children, func(child *storage.Store) bool { return !handover.CanComplete(child) })
 	if !isReady {
 		s.options.Parent.PostIO(func() { s.activateByLink(handover, states, done) })
 		s.mu.Unlock()

@@ -63,7 +63,7 @@ func TestSplitsRaceReadersFlushesAndCompactions(t *testing.T) {
 			parent.Seal(nil)
 			staging := StartStaging(StagingOptions{
 				Engine: engine, FS: vfs.Default, Runtime: runtime, Parent: parent,
-				Directory: directory + "/scratch", Children: children, Copy: isCopy, BeginIndex: applied,
+				Directory: directory + "/scratch", Children: children, Copy: isCopy, WaitsForFlush: isCopy, BeginIndex: applied,
 			})
 			defer storagetest.WaitForCallback(staging.Close)
 			for end := applied + 80; applied < end; {

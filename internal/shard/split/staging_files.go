@@ -35,13 +35,13 @@ var errNoManifest = errors.New("no staging manifest")
 type manifest struct {
 	Version    int
 	BeginIndex ids.Index
-	// IsCut is true once both children's stores exist.
+	// IsCut is true once all children's stores exist.
 	IsCut bool
 	// A copy continues at NextKey, in the span with index SpanIndex among the
 	// children's spans. FileCounts[i] of child i's files are complete.
 	SpanIndex   int
 	NextKey     []byte
-	FileCounts  [2]int
+	FileCounts  []int
 	CopiedBytes int64
 }
 
@@ -117,13 +117,13 @@ func (s *Staging) removeFiles() error {
 	return errors.Join(s.removeChildren(), s.removeDurably(s.options.Directory))
 }
 
-func (s *Staging) removeChildren() (err error) {
-	for index, child := range s.options.Children {
-		if s.released == nil || !s.released[index] {
-			err = errors.Join(err, s.removeDurably(child.Directory))
+func (s *Staging) removeChildren() error {
+	return s.runForEachChild(func(index int, child Child) error {
+		if s.released != nil && s.released[index] {
+			return nil
 		}
-	}
-	return err
+		return s.removeDurably(child.Directory)
+	})
 }
 
 // measureRetainedBytes estimates the size of the cut's table files that the
@@ -154,6 +154,7 @@ func (s *Staging) measureRetainedBytes() (byteCount int64, err error) {
 			if shared[name] || !strings.HasSuffix(name, ".sst") {
 				continue
 			}
+			shared[name] = true // siblings that link the file do not count it again
 			// A compaction may delete the file meanwhile.
 			if info, err := s.options.FS.Stat(s.options.FS.PathJoin(directory, name)); err == nil {
 				byteCount += info.Size()

@@ -67,6 +67,7 @@ func (f *stagingFixture) restart(disk *sim.Disk) *stagingFixture {
 
 func (f *stagingFixture) start() {
 	f.options.Engine, f.options.FS, f.options.Runtime, f.options.Parent = f.Engine, f.Disk, f.Process, f.parent
+	f.options.WaitsForFlush = f.options.Copy
 	f.staging = StartStaging(f.options)
 }
 

@@ -297,14 +297,14 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 
 func FuzzDecodeStagingFiles(f *testing.F) {
 	f.Add(manifest{Version: manifestVersion, NextKey: []byte("key")}.encode())
-	f.Add([]byte(run{from: 1, to: 2, fileCounts: [2]int{3, 4}, byteCount: 5}.formatName()))
+	f.Add([]byte(run{from: 1, to: 2, fileCounts: []int{3, 4}, byteCount: 5}.formatName()))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if m, err := decodeManifest(encoded); err == nil {
 			decoded, err := decodeManifest(m.encode())
 			require.NoError(t, err)
 			require.Equal(t, m, decoded)
 		}
-		if r, ok := parseRunName(string(encoded)); ok {
+		if r, ok := parseRunName(string(encoded), 2); ok {
 			require.Equal(t, string(encoded), r.formatName())
 		}
 	})

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -32,6 +33,8 @@ func (r *manualRuntime) Now() ids.Timestamp     { return ids.Timestamp(0).Add(r.
 func (r *manualRuntime) Elapsed() time.Duration { return r.elapsed }
 func (r *manualRuntime) Go(task func())         { r.After(0, task) }
 func (r *manualRuntime) HitFailpoint(string)    {}
+
+func (r *manualRuntime) RunParallel(int, func(int) error) error { return errors.ErrUnsupported }
 
 func (r *manualRuntime) After(delay time.Duration, run func()) func() {
 	task := &manualTask{r.elapsed + delay, run}

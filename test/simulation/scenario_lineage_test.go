@@ -1,0 +1,117 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// stallFlushes keeps the flushes of every machine from writing their files, as an overloaded disk does.
+func (s *scenario) stallFlushes() (release func()) {
+	var releases []func()
+	for _, m := range s.Machines {
+		releases = append(releases, m.Stall("flush.write.before"))
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+}
+
+// splitRightChildren splits the parent, its right child and that one's right
+// child. Each generation takes a write that only its own log holds.
+func (s *scenario) splitRightChildren() (splits []*pb.Split) {
+	for _, key := range []string{"p04#", splitKey, "p10#"} {
+		s.put(rightKey+key, key)
+		splits = append(splits, s.Split(key, pb.Cut_CUT_LINK))
+		s.waitForChildren(splits[len(splits)-1])
+	}
+	return splits
+}
+
+func (s *scenario) requireWritesOfEachGeneration(splits []*pb.Split) {
+	for _, split := range splits {
+		s.requireValue(rightKey+string(split.Key), string(split.Key))
+	}
+}
+
+func TestLinkSplitsWaitForNoFlush(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.stallFlushes()
+		s.putRows(10)
+		s.waitForFailpoint(s.leader, "flush.write.before")
+		start := s.Elapsed()
+		splits := s.splitRightChildren()
+		s.Less(s.Elapsed()-start, 2*time.Second)
+		for _, m := range s.Machines {
+			s.requireVerified(m, splits[2])
+			s.Zero(s.failpointCounts[m]["flush.write.after"])
+		}
+		s.requireWritesOfEachGeneration(splits)
+	})
+}
+
+func TestRestartRebuildsUnflushedLineage(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.stallFlushes()
+		splits := s.splitRightChildren()
+		for range 2 {
+			s.RunFor(3 * shortRetireTimeout)
+			for _, m := range s.Machines {
+				s.Equal(statepb.Catalog_STATE_FROZEN, s.readCatalogState(m, s.parentID))
+				s.Equal(statepb.Catalog_STATE_PENDING_FROZEN, s.readCatalogState(m, splits[2].ParentId))
+			}
+			s.rebootAll()
+			s.startAll()
+			s.requireWritesOfEachGeneration(splits)
+		}
+		for _, m := range s.Machines {
+			s.Zero(s.countSnapshots(m))
+		}
+	}, withShortRetireTimeout, withShortLog)
+}
+
+func TestSnapshotsReplaceLineageWhoseAncestorIsLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		release := s.stallFlushes()
+		splits := s.splitRightChildren()
+		s.RunFor(time.Second)
+		s.removeStore(s.other, s.parentID)
+		s.Network.Isolate(s.other)
+		s.other.Start()
+		s.RunFor(time.Second)
+		s.Contains(s.findUnavailableReason(s.other, splits[2].RightId), "corrupt")
+		release()
+	})
+}
+
+func TestChildFlushesBeforeItsCutoverBelowVersion2(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		release := s.stallFlushes()
+		s.completeSplit()
+		second := s.Split("p12#", pb.Cut_CUT_LINK)
+		s.RunFor(5 * time.Second)
+		s.Equal(statepb.Catalog_STATE_PENDING, s.readCatalogState(s.leader, second.ParentId))
+		s.put(rightKey, "1")
+		release()
+		s.waitForChildren(second)
+	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion1 })
+}
+
+func TestAbortWaitsForNoDiskWrite(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putRows(32)
+		for _, m := range s.Machines {
+			m.Stall("copy.file.before")
+		}
+		split := s.beginSlowCopy(8 << 10)
+		_, err := s.leader.ExecuteCommand(s.newAbort(split))
+		s.NoError(err)
+		s.executeOnce(s.leader, NewPut(leftKey, "1"))
+		s.Equal("1", string(s.executeOnce(s.leader, NewGet(leftKey)).Records[0].Value))
+	})
+}
