@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
@@ -56,6 +57,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		id.SentMicros = call.sentMicros
 		setWriteID(request, id)
 	}
+	request.RemainingMs = admission.ToRemainingMs(call.deadline - now)
 	call.connection.enqueueRequest(request, now)
 	setWriteID(request, nil)
 	c.inFlight[call.attemptID] = call
@@ -131,7 +133,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 	defer c.unlock()
 	now := readClock()
 	c.recordContact(connection, batch, now)
-	connection.countResponses(len(batch.Responses), now)
+	connection.countResponses(batch, now)
 	needsRecheck := false
 	for _, response := range batch.Responses {
 		for _, route := range response.Routes {
@@ -157,6 +159,9 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 
 func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration) {
 	decision := call.retry.Decide(response, &c.budget, rand.Float64)
+	if !c.config.NaiveRetries {
+		decision = call.retry.FitDeadline(decision, call.deadline-call.start, call.deadline-now)
+	}
 	if decision.Result != nil {
 		c.finishCall(call, decision.Result)
 		return

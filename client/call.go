@@ -25,11 +25,11 @@ const (
 // call is one request, from Submit to its result. It is in flight on a
 // connection, waiting for a connection, or waiting out a retry delay.
 type call struct {
-	request   *pb.Request
-	done      func(*pb.Response)
-	byteCount int
-	deadline  time.Duration
-	retry     retry.State
+	request         *pb.Request
+	done            func(*pb.Response)
+	byteCount       int
+	start, deadline time.Duration
+	retry           retry.State
 
 	// The WriteID's fixed part, chosen at the first attempt.
 	sequence       uint64
@@ -78,8 +78,8 @@ func (l *callList) append(c *call) {
 // many requests in flight. It never blocks, and calls done exactly once, within
 // timeout, with the outcome of the whole request rather than of one attempt.
 //
-// The client owns request until then, and overwrites its ID, generation and
-// WriteID. done must not block; it may run before Submit returns. A read or load
+// The client owns request until then, and overwrites its ID, generation, remaining
+// time and WriteID. done must not block; it may run before Submit returns. A read or load
 // that spans shards is answered for a prefix only, as [pb.Request] describes.
 func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
 	c.startCall(request, timeout, done)
@@ -95,7 +95,7 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 	now := readClock()
 	call := &call{
 		request: request, done: done, byteCount: request.SizeVT(),
-		deadline: now + min(timeout, maxReadTimeout), scheduleIndex: unscheduled,
+		start: now, deadline: now + min(timeout, maxReadTimeout), scheduleIndex: unscheduled,
 	}
 	call.retry.IsWrite, call.retry.IsBulk = request.IsWrite(), request.Load != nil
 	if call.retry.IsWrite {

@@ -8,6 +8,8 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -25,8 +27,8 @@ const (
 	// maxInlineBytes fits the smallest send buffer of a socket. That buffer is
 	// empty once every request is answered, so such a write cannot block.
 	maxInlineBytes = 2 << 10
-	// requestsField is the number of RequestBatch.requests.
-	requestsField = 1
+	// Field numbers of RequestBatch.
+	requestsField, clusterTimeField = 1, 2
 )
 
 // sender batches a connection's requests, and has a goroutine only while it
@@ -40,6 +42,9 @@ type sender struct {
 
 	queue [][]byte // encoded RequestBatch messages
 	spare []byte   // the buffer of a sent batch
+	// The remaining times in the newest batch count from stampedAt, unless that is zero.
+	nodeClock admission.RemoteClock
+	stampedAt time.Duration
 	// queuedCount requests are in queue, and unansweredCount have left it.
 	queuedCount, unansweredCount int
 	sentAt, pingWrittenAt        time.Duration
@@ -53,11 +58,16 @@ type sender struct {
 
 func (s *sender) isFull() bool { return len(s.queue) >= maxQueuedBatchCount }
 
+// enqueueRequest needs a request that has its RemainingMs.
 func (s *sender) enqueueRequest(request *pb.Request, now time.Duration) {
 	size := request.SizeVT()
 	// A queued batch that is empty is a ping, and must stay empty.
 	if last := len(s.queue) - 1; last < 0 || len(s.queue[last]) == 0 || len(s.queue[last])+size > maxBatchBytes {
-		s.queue, s.spare = append(s.queue, s.spare), nil
+		s.beginBatch(now)
+	} else if age := now - s.stampedAt; s.stampedAt != 0 && age >= time.Millisecond {
+		size -= protowire.SizeVarint(uint64(request.RemainingMs))
+		request.RemainingMs += admission.ToRemainingMs(age)
+		size += protowire.SizeVarint(uint64(request.RemainingMs))
 	}
 	batch := &s.queue[len(s.queue)-1]
 	encoded := protowire.AppendVarint(protowire.AppendTag(*batch, requestsField, protowire.BytesType), uint64(size))
@@ -67,13 +77,26 @@ func (s *sender) enqueueRequest(request *pb.Request, now time.Duration) {
 	s.startSending(now)
 }
 
+// beginBatch gives the batch the node's time, so that the node can tell how long
+// it has waited here and in the sockets.
+func (s *sender) beginBatch(now time.Duration) {
+	batch := s.spare
+	s.stampedAt = 0
+	if nodeTime := s.nodeClock.Estimate(now); nodeTime != 0 {
+		batch = protowire.AppendVarint(protowire.AppendTag(batch, clusterTimeField, protowire.VarintType), uint64(nodeTime))
+		s.stampedAt = now
+	}
+	s.queue, s.spare = append(s.queue, batch), nil
+}
+
 func (s *sender) enqueuePing(now time.Duration) {
 	s.queue = append(s.queue, nil)
 	s.startSending(now)
 }
 
-func (s *sender) countResponses(count int, now time.Duration) {
-	s.unansweredCount -= count
+func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) {
+	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
+	s.unansweredCount -= len(batch.Responses)
 	s.startSending(now)
 }
 

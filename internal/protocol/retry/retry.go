@@ -21,6 +21,11 @@ const (
 	maxBackoff = 200 * time.Millisecond
 	// overBudgetBackoff paces the retries that an empty budget must not end.
 	overBudgetBackoff = 500 * time.Millisecond
+	// Behind a backlog, it doubles up to maxBacklogDoublings times, so that the
+	// retries of a long stall do not take the CPU that its backlog needs.
+	maxBacklogDoublings = 2
+	// A refused request is not sent again in the last quarter of its timeout, up to maxLastAttemptTime.
+	maxLastAttemptTime = 500 * time.Millisecond
 	// maxTimeoutDoublings caps an attempt's timeout at eight times the first.
 	maxTimeoutDoublings = 3
 )
@@ -37,7 +42,9 @@ type State struct {
 	inFlight     bool
 	inDoubt      bool
 	attemptCount int
-	lastFailure  *pb.Failure
+	// overBudgetCount counts the overload retries for which the budget was empty.
+	overBudgetCount int
+	lastFailure     *pb.Failure
 }
 
 // Decision is either a final Result or a retry after Delay.
@@ -89,11 +96,12 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 		return Decision{Result: s.newResult(response.Failure)}
 	case pb.Failure_REASON_OVERLOADED, pb.Failure_REASON_DISK_FULL:
 		if reason == pb.Failure_REASON_DISK_FULL || !s.IsBulk && !budget.Withdraw(CauseOverload) {
-			// A prompt refusal sheds the load, but only a write that is not in doubt can be refused.
-			if !s.inDoubt {
+			// A prompt refusal sheds lasting load, but only a write that is not in doubt can be refused.
+			if !s.inDoubt && !response.Failure.Transient {
 				return Decision{Result: s.newResult(response.Failure)}
 			}
-			backoff = overBudgetBackoff
+			backoff = overBudgetBackoff << min(s.overBudgetCount, maxBacklogDoublings)
+			s.overBudgetCount++
 		}
 	default:
 		// A failover must fail no request, so here the budget only sets the pace. The
@@ -107,6 +115,20 @@ func (s *State) Decide(response *pb.Response, budget *Budget, random func() floa
 		Delay:     minDelay + time.Duration(random()*float64(max(backoff, minDelay))),
 		AvoidNode: reason == pb.Failure_REASON_UNAVAILABLE,
 	}
+}
+
+// FitDeadline adjusts the retry of a request that a busy node has refused, given
+// its timeout and the time that remains of it. An attempt that is sent just before the
+// deadline cannot be answered in time, and would turn "rejected" into "unknown".
+func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration) Decision {
+	if decision.Result != nil || s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
+		return decision
+	}
+	decision.Delay = min(decision.Delay, remaining-min(timeout/4, maxLastAttemptTime))
+	if decision.Delay < s.lastFailure.RetryDelay() {
+		return Decision{Result: s.newResult(s.lastFailure)}
+	}
+	return decision
 }
 
 // Abort returns the result of a request that stops early, as at its deadline.

@@ -132,3 +132,19 @@ func TestWatermarkIsLowestUnfinishedSequence(t *testing.T) {
 		}
 	})
 }
+
+func TestTransientRefusalIsRetriedSlowlyUntilShortlyBeforeTheDeadline(t *testing.T) {
+	const timeout = 10 * time.Second
+	budget, state := newSpentBudget(idleBudget), State{IsWrite: true}
+	refusal := newRejection(pb.Failure_REASON_OVERLOADED)
+	refusal.Failure.Transient, refusal.Failure.RetryDelayMs = true, 50
+	var decision Decision
+	remaining := timeout
+	for ; decision.Result == nil; remaining -= decision.Delay {
+		state.BeginAttempt()
+		decision = state.FitDeadline(state.Decide(refusal, &budget, returnHalf), timeout, remaining)
+	}
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, decision.Result.Outcome)
+	require.Equal(t, maxLastAttemptTime, remaining)
+	require.Less(t, state.attemptCount, 15)
+}
