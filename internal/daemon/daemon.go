@@ -73,11 +73,6 @@ func Run(ctx context.Context, config Config) (err error) {
 	if err := d.checkCluster(ctx); err != nil {
 		return err
 	}
-	detector, err := diskio.OpenRollbackDetector(diskio.DefaultRollbackDetectorPath(config.DataDirectory))
-	if err != nil {
-		return err
-	}
-	defer detector.Close()
 	runtime := env.NewSystem()
 	defer runtime.Close()
 	usage := startUsageMonitor()
@@ -87,7 +82,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	})
 	defer d.transport.Close()
 
-	if d.node, err = node.Open(d.newNodeOptions(runtime, detector, usage)); err != nil {
+	if d.node, err = node.Open(d.newNodeOptions(runtime, usage)); err != nil {
 		return err
 	}
 	return errors.Join(d.serve(ctx), waitForCallback(d.node.Close))
@@ -115,12 +110,27 @@ func (d *daemon) dial(address string) (*grpc.ClientConn, error) {
 	return rpc.Dial(address, d.credentials.ClientTLS())
 }
 
-func (d *daemon) newNodeOptions(runtime env.Runtime, detector diskio.RollbackDetector, usage *usageMonitor) node.Options {
+// openRollbackDetector does without the machine's detector if that cannot be used, which is safe.
+func (d *daemon) openRollbackDetector(logID uint64) (diskio.RollbackDetector, error) {
+	detector, err := diskio.OpenRollbackDetector(logID, d.config.DataDirectory)
+	if err != nil && !errors.Is(err, diskio.ErrDetectorInUse) {
+		d.config.Logger.Warn("cannot open the rollback detector; each restart will be handled like a reboot", "error", err)
+		return &diskio.MemoryRollbackDetector{}, nil
+	}
+	return detector, err
+}
+
+func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.Options {
 	config := d.config
 	fs := diskio.NewScheduler(diskio.ReclaimGradually(vfs.Default), config.DiskBytesPerSecond)
+	prober := &bootstrap.Prober{Dial: d.dial}
 	return node.Options{
 		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
-		Network: d.transport, RollbackDetector: detector,
+		Network: d.transport, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
+		ProbeJoinAddress: func(address string) (*pb.Node, bool) {
+			clusterID, _ := d.node.Identity()
+			return prober.Probe(clusterID, address)
+		},
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetResourceSignals: func() signals.Resources {
 			return signals.Resources{

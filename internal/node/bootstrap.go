@@ -62,6 +62,8 @@ func (n *Node) createBootstrapStores(
 			name := catalog.NameStore(shard.ShardID(), 0)
 			records = append(records, &statepb.Catalog{
 				State: statepb.Catalog_STATE_ACTIVE, ReplicaId: member.ReplicaId, Directory: name, Shard: shard,
+				// A directory from an earlier process may be a copy of one that has founded and voted since.
+				Recovering: !n.isNewDirectory,
 			})
 		}
 	}

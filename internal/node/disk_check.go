@@ -2,10 +2,76 @@ package node
 
 import (
 	"errors"
+	"io/fs"
+	"sync"
+	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
+
+// An old copy of a disk has forgotten votes and acknowledgements, and looks
+// healthy. So a disk is checked against three things that are not on it:
+//
+//   - The machine's rollback detector knows how far the last copy that ran on
+//     this machine got. Unless it confirms the disk, a new epoch begins, in
+//     which every replica first recovers.
+//   - Other nodes know the highest epoch of any copy, wherever it ran (peer_epochs.go).
+//   - A replica that lists no other voter has nobody to recover from, and asks
+//     every node of which there is any sign (other_members.go).
+
+// diskEpoch orders the histories of a node's disk. It grows by a random step,
+// so that two copies of one disk do not reach the same value.
+type diskEpoch uint64
+
+const maxEpochStep = 1 << 32
+
+// diskCheck holds the node's own epoch.
+type diskCheck struct {
+	// announcedEpoch is what messages carry. It follows epoch once no replica
+	// can send anything that it decided in an earlier one.
+	announcedEpoch atomic.Uint64
+
+	mu       sync.Mutex
+	epoch    diskEpoch
+	detector diskio.RollbackDetector // nil before the log is open and after it has closed
+}
+
+func (c *diskCheck) storePosition(position raftlog.Position) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.detector != nil {
+		c.detector.Store(uint64(c.epoch), uint64(position))
+	}
+}
+
+func (c *diskCheck) storePeer(peer ids.NodeID) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.detector != nil {
+		c.detector.StorePeer(peer)
+	}
+}
+
+func (c *diskCheck) close() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	detector := c.detector
+	c.detector = nil
+	return detector.Close()
+}
+
+// isNewDirectory reports whether no process has used the data directory.
+func isNewDirectory(files vfs.FS, layout catalog.Layout) bool {
+	_, lockErr := files.Stat(layout.LockFile())
+	_, logErr := files.Stat(layout.Log())
+	return errors.Is(lockErr, fs.ErrNotExist) && errors.Is(logErr, fs.ErrNotExist)
+}
 
 // checkUninitialized refuses stores that have lost their log, and would
 // otherwise be deleted as garbage. An interrupted Initialize leaves a log.
@@ -17,26 +83,81 @@ func (n *Node) checkUninitialized() error {
 	return errors.New("it holds stores but no log; restore the log, or start with an empty directory")
 }
 
-// checkDisk starts a new epoch, in which every replica is recovering, unless
-// the rollback detector confirms that the log holds all that the node has acknowledged.
-// The record precedes every later vote and acknowledgement in the log.
-func (n *Node) checkDisk(isDiskCurrent bool) {
+// checkDisk starts a new epoch, unless the rollback detector confirms that the
+// log holds all that the node has acknowledged on this machine.
+func (n *Node) checkDisk() error {
+	detector, err := n.options.OpenRollbackDetector(n.shared.Log.ID())
+	if err != nil {
+		return err
+	}
 	records := n.shared.Catalog
-	if isDiskCurrent {
-		n.diskEpoch.Store(records.Identity().DiskEpoch)
-		return
+	epoch, position, isKnown := detector.Load()
+	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition())
+	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs)
+	n.detectorPeer = detector.LoadPeer()
+
+	c := &n.diskCheck
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.detector, c.epoch = detector, diskEpoch(records.Identity().DiskEpoch)
+	if !isDiskCurrent {
+		if len(records.Shards()) > 0 {
+			n.options.Logger.Warn("the machine restarted or the disk is an old copy; replicas will consult their peers before they vote")
+		}
+		n.beginEpochLocked(c.epoch)
 	}
-	epoch, shards := n.options.Runtime.Uint64(), records.Shards()
-	n.diskEpoch.Store(epoch)
-	if len(shards) > 0 {
-		n.options.Logger.Warn("the machine restarted or the disk is an old copy; replicas will consult their peers before they vote")
-	}
-	records.Update(nil, func(batch *catalog.Batch) {
-		batch.EditIdentity(func(identity *statepb.Identity) { identity.DiskEpoch = epoch })
+	c.announcedEpoch.Store(uint64(c.epoch))
+	return nil
+}
+
+// beginEpochLocked starts an epoch above floor, in which every replica is recovering.
+// The record precedes every later vote and acknowledgement in the log.
+func (n *Node) beginEpochLocked(floor diskEpoch) {
+	epoch, shards := floor+1+diskEpoch(n.options.Runtime.Uint64()%maxEpochStep), n.shared.Catalog.Shards()
+	n.diskCheck.epoch = epoch
+	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		batch.EditIdentity(func(identity *statepb.Identity) { identity.DiskEpoch = uint64(epoch) })
 		for _, shard := range shards {
 			if !isTombstone(batch.Get(shard)) {
 				batch.Edit(shard, func(record *statepb.Catalog) { record.Recovering = true })
 			}
 		}
+	})
+}
+
+// handleNewerEpoch acts on peer's report that a copy of this disk has reached epoch.
+func (n *Node) handleNewerEpoch(peer ids.NodeID, epoch diskEpoch) {
+	c := &n.diskCheck
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if epoch <= c.epoch || uint64(c.epoch) != c.announcedEpoch.Load() {
+		return
+	}
+	n.options.Logger.Error("a newer copy of this data directory has run elsewhere, or still runs; "+
+		"replicas will consult their peers before they vote", "reported_by_node", peer)
+	n.beginEpochLocked(epoch)
+	next := uint64(c.epoch)
+	// The first round stops the replicas' decisions. The sync then releases the
+	// messages that wait for the log, and the second round follows their sending.
+	n.recoverReplicas(func() {
+		n.shared.Log.Append(func() { n.recoverReplicas(func() { c.announcedEpoch.Store(next) }) })
+	})
+}
+
+// recoverReplicas restarts the recovery of every running replica, and then calls done.
+func (n *Node) recoverReplicas(done func()) {
+	n.options.Runtime.Go(func() {
+		replicas := n.replicas.list()
+		var remainingCount atomic.Int64
+		remainingCount.Store(int64(len(replicas)) + 1)
+		finishOne := func() {
+			if remainingCount.Add(-1) == 0 {
+				done()
+			}
+		}
+		for _, r := range replicas {
+			r.RestartRecovery(finishOne)
+		}
+		finishOne()
 	})
 }

@@ -20,7 +20,11 @@ import (
 type replicaHost struct{ *Node }
 
 func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
-	h.options.Network.Send(to, &peerpb.Message{Replica: message})
+	h.sendWithEpoch(to, &peerpb.Message{Replica: message})
+}
+
+func (h replicaHost) SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange) {
+	h.sendWithEpoch(to, &peerpb.Message{DescriptorQuery: query})
 }
 
 func (h replicaHost) GetResourceSignals() signals.Resources {
@@ -103,6 +107,8 @@ func (h directoryHost) ListPeerSilences() []peers.Silence { return h.shared.Peer
 
 func (h directoryHost) SaveState(state []byte) {
 	h.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-		batch.EditIdentity(func(identity *statepb.Identity) { identity.DirectoryState = state })
+		batch.EditIdentity(func(identity *statepb.Identity) {
+			identity.DirectoryState, identity.PeerEpochs = state, h.peerEpochs.encode()
+		})
 	})
 }

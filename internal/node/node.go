@@ -46,12 +46,17 @@ type Network interface {
 
 // Options configures a Node.
 type Options struct {
-	FS               vfs.FS
-	Directory        string
-	Runtime          env.Runtime
-	Logger           *slog.Logger
-	Network          Network
-	RollbackDetector diskio.RollbackDetector
+	FS        vfs.FS
+	Directory string
+	Runtime   env.Runtime
+	Logger    *slog.Logger
+	Network   Network
+	// OpenRollbackDetector returns the machine's detector for the log with logID. The node closes it.
+	OpenRollbackDetector func(logID uint64) (diskio.RollbackDetector, error)
+	// JoinAddresses, if any, need ProbeJoinAddress. That reports whether an address has
+	// answered, and which member of the cluster it is, if any. It must not block.
+	JoinAddresses    []string
+	ProbeJoinAddress func(address string) (member *pb.Node, hasAnswered bool)
 
 	Address, Machine, Zone string
 	// GetResourceSignals supplies every signal but DiskFreeBytes, which the node measures.
@@ -76,8 +81,13 @@ type Node struct {
 	lock    io.Closer
 	shared  *replica.Shared
 	routes  *routing.Table
-	// diskEpoch is what the rollback detector stores beside the log's position.
-	diskEpoch atomic.Uint64
+
+	diskCheck  diskCheck
+	peerEpochs *peerEpochs
+	// detectorPeer is a node that the rollback detector named at the start, or zero.
+	detectorPeer ids.NodeID
+	// isNewDirectory means that this process created the data directory, so no copy of it has run.
+	isNewDirectory bool
 	// diskVersion is the durable format version of the node's identity.
 	diskVersion atomic.Uint32
 	// preparedStores are open from Initialize or PrepareStores until Start.
@@ -96,6 +106,7 @@ func Open(options Options) (_ *Node, err error) {
 	options.MaxClusterVersion = cmp.Or(options.MaxClusterVersion, ids.MaxClusterVersion)
 	layout := catalog.Layout(options.Directory)
 	n := &Node{options: options, routes: routing.NewTable(), preparedStores: make(map[ids.ShardID]replica.Options)}
+	n.isNewDirectory = isNewDirectory(options.FS, layout)
 	if err := createDirectories(options.FS, layout); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
 	}
@@ -118,9 +129,7 @@ func Open(options Options) (_ *Node, err error) {
 	logOptions.Runtime = options.Runtime
 	logOptions.Logger = options.Logger
 	logOptions.OnFailure = options.OnFailure
-	logOptions.OnSynced = func(position raftlog.Position) { options.RollbackDetector.Store(n.diskEpoch.Load(), uint64(position)) }
-	// The rollback detector is read first, because opening the log may sync it.
-	epoch, position, hasRollbackDetector := options.RollbackDetector.Load()
+	logOptions.OnSynced = n.diskCheck.storePosition
 	if n.shared.Log, err = raftlog.Open(logOptions); errors.Is(err, raftlog.ErrCorrupt) {
 		return nil, fmt.Errorf("%w; move the directory aside, start the node with an empty directory and --join, "+
 			"and keep the old one until its replicas have been rebuilt from their peers", err)
@@ -130,11 +139,13 @@ func Open(options Options) (_ *Node, err error) {
 	if n.shared.Catalog, err = catalog.Load(n.shared.Log, options.MaxClusterVersion); err == nil {
 		err = n.checkUninitialized()
 	}
+	if err == nil {
+		err = n.checkDisk()
+	}
 	if err != nil {
 		n.shared.Log.Close(func(error) {})
 		return nil, err
 	}
-	n.checkDisk(hasRollbackDetector && epoch == n.shared.Catalog.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()))
 
 	storageOptions := options.Storage
 	storageOptions.FS, storageOptions.Runtime, storageOptions.Logger = options.FS, options.Runtime, options.Logger
@@ -180,6 +191,7 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 	n.shared.Peers.RecordMessage(from)
 	for _, message := range messages {
 		switch {
+		case !n.checkPeerEpoch(from, message):
 		case message.Replica != nil:
 			n.replicas.deliver(from, message.Replica)
 		case message.Forward != nil:
@@ -192,6 +204,14 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 			n.shared.Snapshots.Receive(from, message.Snapshot)
 		case message.Directory != nil:
 			n.directory.Receive(from, message.Directory)
+		case message.NewerDiskEpoch != 0:
+			n.handleNewerEpoch(from, diskEpoch(message.NewerDiskEpoch))
+		case message.DescriptorQuery != nil:
+			n.answerDescriptorQuery(from, message.DescriptorQuery)
+		case message.DescriptorReply != nil:
+			if r := n.replicas.get(ids.ShardID(message.DescriptorReply.ShardId)); r != nil {
+				r.ReceiveDescriptor(from, message.DescriptorReply)
+			}
 		}
 	}
 }
@@ -272,7 +292,7 @@ func (n *Node) Close(done func(error)) {
 	closeStorage := func() {
 		n.shared.Log.Close(func(err error) {
 			n.shared.Engine.Close()
-			done(errors.Join(err, n.lock.Close()))
+			done(errors.Join(err, n.diskCheck.close(), n.lock.Close()))
 		})
 	}
 	if n.housekeeper == nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -32,7 +33,11 @@ func createDirectories(fs vfs.FS, layout catalog.Layout) error {
 			return err
 		}
 	}
-	return errors.Join(diskio.SyncDirectory(fs, string(layout)), diskio.SyncDirectory(fs, fs.PathDir(string(layout))))
+	// A parent that the node may not read is the administrator's, who then made the directory.
+	if err := diskio.SyncDirectory(fs, fs.PathDir(string(layout))); err != nil && !errors.Is(err, os.ErrPermission) {
+		return err
+	}
+	return diskio.SyncDirectory(fs, string(layout))
 }
 
 // PrepareStores shortens the Start that must follow it, by opening the stores
@@ -84,7 +89,7 @@ func (n *Node) Start() (err error) {
 	shared.LifeCycle = n.replicas
 	shared.Peers = peers.NewTracker(peers.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange,
-		Send: func(to ids.NodeID, ping *peerpb.Ping) { options.Network.Send(to, &peerpb.Message{Ping: ping}) },
+		Send: func(to ids.NodeID, ping *peerpb.Ping) { n.sendWithEpoch(to, &peerpb.Message{Ping: ping}) },
 	})
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
@@ -121,6 +126,7 @@ func (n *Node) Start() (err error) {
 		}
 		return err
 	}
+	n.checkSoleVoters(opened)
 	for _, options := range opened {
 		n.replicas.start(options)
 	}

@@ -104,9 +104,10 @@ func startNodeAt(t *testing.T, directory string, now time.Time) *node.Node {
 	t.Cleanup(system.Close)
 	opened, err := node.Open(node.Options{
 		FS: vfs.Default, Directory: directory, Runtime: stoppedClock{system, ids.Timestamp(now.UnixMicro())},
-		Logger: slog.New(slog.DiscardHandler), Network: noNetwork{}, RollbackDetector: &diskio.MemoryRollbackDetector{},
-		GetResourceSignals: func() signals.Resources { return signals.Resources{} },
-		OnFailure:          func(err error) { t.Errorf("node failed: %v", err) },
+		Logger: slog.New(slog.DiscardHandler), Network: noNetwork{},
+		OpenRollbackDetector: func(uint64) (diskio.RollbackDetector, error) { return &diskio.MemoryRollbackDetector{}, nil },
+		GetResourceSignals:   func() signals.Resources { return signals.Resources{} },
+		OnFailure:            func(err error) { t.Errorf("node failed: %v", err) },
 	})
 	require.NoError(t, err)
 	t.Cleanup(func() {

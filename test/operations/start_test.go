@@ -48,7 +48,7 @@ func stopGracefully(t *testing.T, command *exec.Cmd) {
 // newNodeDirectory returns a data directory whose rollback detector is deleted with it.
 func newNodeDirectory(t *testing.T, parent, name string) string {
 	directory := filepath.Join(parent, name)
-	t.Cleanup(func() { _ = os.Remove(diskio.DefaultRollbackDetectorPath(directory)) })
+	t.Cleanup(func() { diskio.RemoveRollbackDetectors(directory) })
 	return directory
 }
 

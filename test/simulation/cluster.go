@@ -60,6 +60,7 @@ type Cluster struct {
 
 	t        testing.TB
 	options  Options
+	plan     *directory.Plan
 	monitor  *monitor
 	triggers []*trigger
 	hasEnded bool
@@ -94,11 +95,11 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 		m.MaxClusterVersion = cmp.Or(options.InitialVersion, m.MaxClusterVersion)
 		founders = append(founders, m.describe())
 	}
-	plan, err := directory.NewPlan(founders, options.SplitKeys)
+	var err error
+	c.plan, err = directory.NewPlan(founders, options.SplitKeys)
 	c.requireNoError(err, "plan cluster")
 	for index, m := range c.Machines {
-		i := m.openNode()
-		i.node.Initialize(clusterID, ids.NodeID(index+1), plan, directory.EncodeInitialState(plan), nil, i.startAfterInitialize)
+		m.found(ids.NodeID(index + 1))
 	}
 	c.WaitUntil("all nodes run", func() bool { return len(c.listRunningMachines()) == len(c.Machines) })
 	c.SetAutomation(options.Automation)

@@ -38,6 +38,8 @@ type Machine struct {
 	CPUUtilization float64
 	// MaxClusterVersion is that of the release which the next start runs.
 	MaxClusterVersion ids.ClusterVersion
+	// JoinAddresses are those of the next start. An empty disk joins without them.
+	JoinAddresses []string
 
 	cluster     *Cluster
 	running     *incarnation // nil while the machine is down
@@ -49,6 +51,8 @@ type Machine struct {
 	syncsUntilFailure int
 	isLogCorrupt      bool
 	isDiskFull        bool
+	// foundingDisk is a copy of a founder's disk from just before it was initialized.
+	foundingDisk *sim.Disk
 }
 
 // IsRunning reports whether the machine has a started node, which may be paused.
@@ -73,6 +77,13 @@ func (m *Machine) Start() {
 	}
 }
 
+// found starts a process that initializes the disk by the cluster's plan.
+func (m *Machine) found(id ids.NodeID) {
+	i, plan := m.openNode(), m.cluster.plan
+	m.foundingDisk = m.Disk.Clone()
+	i.node.Initialize(clusterID, id, plan, nil, nil, i.startAfterInitialize)
+}
+
 func (m *Machine) openNode() *incarnation {
 	c := m.cluster
 	c.Logf("%s: start", m.Name)
@@ -83,7 +94,9 @@ func (m *Machine) openNode() *incarnation {
 	m.Disk.OnSync, m.Disk.OnFull = i.beforeSync, func(path string) { i.exitIfManifest(path, syscall.ENOSPC) }
 
 	options := c.newNodeOptions(m)
-	options.FS, options.Runtime, options.RollbackDetector = m.Disk, i.process, m.detector
+	options.FS, options.Runtime = m.Disk, i.process
+	options.OpenRollbackDetector = func(uint64) (diskio.RollbackDetector, error) { return m.detector, nil }
+	options.JoinAddresses, options.ProbeJoinAddress = m.JoinAddresses, m.probeAddress
 	options.Network, options.OnFailure = i, i.fail
 	var err error
 	if i.node, err = node.Open(options); errors.Is(err, raftlog.ErrCorrupt) && m.isLogCorrupt {
@@ -96,6 +109,15 @@ func (m *Machine) openNode() *incarnation {
 		return nil
 	}
 	return i
+}
+
+func (m *Machine) probeAddress(address string) (member *pb.Node, hasAnswered bool) {
+	for _, target := range m.cluster.listRunningMachines() {
+		if target.Name == address && !m.cluster.Network.getLink(m, target).isBlocked {
+			return &pb.Node{Id: uint64(target.ID), Address: address}, true
+		}
+	}
+	return nil, false
 }
 
 func (m *Machine) describe() *pb.Node {
@@ -150,6 +172,19 @@ func (m *Machine) RestoreDisk(backup *sim.Disk) {
 	backup.SetFreeBytes(sim.DiskBytes)
 }
 
+// Migrate kills the process, and gives its address to another machine with a copy of its disk.
+// The returned function does the reverse, except that the first machine's disk and memory are unchanged.
+func (m *Machine) Migrate() (returnToOriginal func()) {
+	m.Kill()
+	m.cluster.Logf("%s: migrate", m.Name)
+	disk, detector := m.Disk.Clone(), m.detector
+	m.detector = &diskio.MemoryRollbackDetector{}
+	return func() {
+		m.RestoreDisk(disk)
+		m.detector = detector
+	}
+}
+
 // WipeDisk kills the process and empties the disk, so that its node ID is permanently lost.
 func (m *Machine) WipeDisk() {
 	m.RestoreDisk(sim.NewDisk())
@@ -158,6 +193,7 @@ func (m *Machine) WipeDisk() {
 
 func cloneRollbackDetector(detector *diskio.MemoryRollbackDetector) *diskio.MemoryRollbackDetector {
 	clone := &diskio.MemoryRollbackDetector{}
+	clone.StorePeer(detector.LoadPeer())
 	if epoch, position, ok := detector.Load(); ok {
 		clone.Store(epoch, position)
 	}

@@ -108,12 +108,17 @@ func newScenario(t *testing.T, seed uint64, scenarioOptions []scenarioOption) *s
 		}
 		s.failpointCounts[m][failpoint]++
 	})
-	s.put(leftKey, "0")
-	s.put(rightKey, "0")
+	if len(s.Machines) > 1 { // The monitor sees only the entries that cross the network.
+		s.put(leftKey, "0")
+		s.put(rightKey, "0")
+	}
 	s.RunFor(200 * time.Millisecond)
 
 	followers := s.ListFollowers(splitKey)
-	s.parentID, s.leader, s.follower, s.other = s.FindRoute(splitKey).Shard.Id, s.FindLeader(splitKey), followers[0], followers[1]
+	s.parentID, s.leader = s.FindRoute(splitKey).Shard.Id, s.FindLeader(splitKey)
+	if len(followers) > 1 {
+		s.follower, s.other = followers[0], followers[1]
+	}
 	for _, m := range s.Machines {
 		if m != s.leader && !slices.Contains(followers, m) {
 			s.spare = m

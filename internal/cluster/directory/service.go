@@ -181,6 +181,9 @@ func (s *Service) Receive(from ids.NodeID, payload []byte) {
 // GetAddress returns the node's newest known address, or "" if there is none.
 func (s *Service) GetAddress(id ids.NodeID) string { return s.cache.addresses.get(id) }
 
+// ListRegisteredNodes returns the registry as this node knows it, without removed nodes.
+func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.listNodes() }
+
 // LearnAddress records the address that a node gave in a connection handshake.
 func (s *Service) LearnAddress(id ids.NodeID, address string) { s.cache.addresses.learn(id, address) }
 

@@ -2,26 +2,46 @@ package diskio
 
 import (
 	"sync"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// MemoryRollbackDetector is a RollbackDetector for simulations. Its zero value is the state
-// after a reboot.
+// MemoryRollbackDetector is a RollbackDetector for simulations, and for a
+// machine on which no file can hold one. Its zero value is the state after a reboot.
 type MemoryRollbackDetector struct {
 	mu              sync.Mutex
 	epoch, position uint64
+	peer            ids.NodeID
 	isStored        bool
 }
 
 // Load implements RollbackDetector.
-func (w *MemoryRollbackDetector) Load() (epoch, position uint64, ok bool) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	return w.epoch, w.position, w.isStored
+func (d *MemoryRollbackDetector) Load() (epoch, position uint64, ok bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.epoch, d.position, d.isStored
 }
 
 // Store implements RollbackDetector.
-func (w *MemoryRollbackDetector) Store(epoch, position uint64) {
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	w.epoch, w.position, w.isStored = epoch, position, true
+func (d *MemoryRollbackDetector) Store(epoch, position uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.epoch, d.position, d.isStored = epoch, position, true
 }
+
+// LoadPeer implements RollbackDetector.
+func (d *MemoryRollbackDetector) LoadPeer() ids.NodeID {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.peer
+}
+
+// StorePeer implements RollbackDetector.
+func (d *MemoryRollbackDetector) StorePeer(peer ids.NodeID) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.peer = peer
+}
+
+// Close implements RollbackDetector.
+func (*MemoryRollbackDetector) Close() error { return nil }

@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"sync/atomic"
@@ -12,6 +14,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // RollbackDetector remembers, outside the data directory, how far the node's log was
@@ -22,17 +26,28 @@ type RollbackDetector interface {
 	Load() (epoch, position uint64, ok bool)
 	// Store replaces the values. Calls must not overlap.
 	Store(epoch, position uint64)
+	// LoadPeer returns another node that the node has heard from, or zero.
+	LoadPeer() ids.NodeID
+	// StorePeer replaces the result of LoadPeer.
+	StorePeer(ids.NodeID)
+	// Close ends the use of the detector, and keeps its values.
+	Close() error
 }
+
+// ErrDetectorInUse means that a process runs on another copy of the data directory.
+var ErrDetectorInUse = errors.New("another process on this machine runs the same node, on a copy of the directory")
 
 // detectorFormat is hashed into the stamp, so a file of any other format, older
 // or newer, reads as unknown, which is always safe.
-const detectorFormat = "splitkv witness 1\x00"
+const detectorFormat = "splitkv rollback detector 2\x00"
 
-// detectorRecord is the content of a rollback detector file, in native byte order.
+// detectorRecord starts a rollback detector file, in native byte order. The
+// absolute path of the data directory that used it last follows.
 type detectorRecord struct {
 	stamp    atomic.Uint64 // equals FileRollbackDetector.stamp while epoch and position belong together
 	epoch    atomic.Uint64
 	position atomic.Uint64
+	peer     atomic.Uint64
 }
 
 const detectorBytes = int(unsafe.Sizeof(detectorRecord{}))
@@ -40,86 +55,153 @@ const detectorBytes = int(unsafe.Sizeof(detectorRecord{}))
 // FileRollbackDetector is a RollbackDetector in a memory-mapped file. It survives the death of
 // the process. It is never synced, so it reads as unknown after a reboot.
 type FileRollbackDetector struct {
+	file    *os.File // locked
 	mapping []byte
 	record  *detectorRecord
 	stamp   uint64 // identifies the format and the current boot; never 0
 }
 
-// DefaultRollbackDetectorPath returns a rollback detector path that is unique to the current user
-// and to dataDirectory.
-func DefaultRollbackDetectorPath(dataDirectory string) string {
-	// Without a working directory, a relative dataDirectory cannot be opened either.
-	if absolute, err := filepath.Abs(dataDirectory); err == nil {
-		dataDirectory = absolute
-	}
-	digest := sha256.Sum256([]byte(dataDirectory))
-	return filepath.Join(getRollbackDetectorDirectory(), fmt.Sprintf("splitkv-%d-%x.witness", os.Getuid(), digest[:12]))
+func formatDetectorPath(name string) string {
+	return filepath.Join(getRollbackDetectorDirectory(), fmt.Sprintf("splitkv-%d-%s.witness", os.Getuid(), name))
 }
 
-// OpenRollbackDetector opens or creates the rollback detector file at path.
-func OpenRollbackDetector(path string) (*FileRollbackDetector, error) {
+// OpenRollbackDetector opens or creates the rollback detector that all copies
+// of the log with logID share, whatever their paths.
+func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDetector, err error) {
+	if dataDirectory, err = filepath.Abs(dataDirectory); err != nil {
+		return nil, err
+	}
 	bootID, err := readBootID()
 	if err != nil {
-		return nil, fmt.Errorf("open rollback detector %s: read boot ID: %w", path, err)
+		return nil, fmt.Errorf("read boot ID: %w", err)
 	}
-	mapping, err := mapRollbackDetectorFile(path)
+	file, err := lockDetectorFile(formatDetectorPath(fmt.Sprintf("%016x", logID)), os.O_CREATE)
 	if err != nil {
-		return nil, fmt.Errorf("open rollback detector %s: %w", path, err)
+		return nil, err
+	}
+	RemoveRollbackDetectors(dataDirectory)
+	mapping, err := mapDetectorFile(file.Name(), dataDirectory)
+	if err != nil {
+		return nil, errors.Join(err, os.Remove(file.Name()), file.Close())
 	}
 	digest := sha256.Sum256(append([]byte(detectorFormat), bootID...))
-	return &FileRollbackDetector{
-		mapping: mapping,
-		record:  (*detectorRecord)(unsafe.Pointer(&mapping[0])),
-		stamp:   binary.LittleEndian.Uint64(digest[:]) | 1,
-	}, nil
+	d := &FileRollbackDetector{
+		file: file, mapping: mapping,
+		record: (*detectorRecord)(unsafe.Pointer(&mapping[0])),
+		stamp:  binary.LittleEndian.Uint64(digest[:]) | 1,
+	}
+	if _, _, ok := d.Load(); !ok {
+		d.StorePeer(0)
+	}
+	return d, nil
 }
 
-func mapRollbackDetectorFile(path string) (mapping []byte, err error) {
-	// The directory is shared by all users, hence O_NOFOLLOW and the owner check.
-	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|unix.O_NOFOLLOW, 0o600)
+// openDetectorFile refuses links and the files of other users, because all users share the directory.
+func openDetectorFile(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|unix.O_NOFOLLOW|flags, 0o600)
 	if err != nil {
 		return nil, err
 	}
-	defer func() { err = errors.Join(err, file.Close()) }()
 	info, err := file.Stat()
 	if err != nil {
-		return nil, err
+		return nil, errors.Join(err, file.Close())
 	}
 	if owner := info.Sys().(*syscall.Stat_t).Uid; int(owner) != os.Geteuid() {
-		return nil, fmt.Errorf("file belongs to user %d, expected user %d", owner, os.Geteuid())
+		return nil, errors.Join(fmt.Errorf("%s belongs to user %d, expected user %d", path, owner, os.Geteuid()), file.Close())
 	}
-	if info.Size() < int64(detectorBytes) {
-		// A write allocates the page. A hole could raise SIGBUS on a full file system.
-		if _, err := file.Write(make([]byte, detectorBytes)); err != nil {
-			return nil, err
-		}
+	return file, nil
+}
+
+func lockDetectorFile(path string, flags int) (*os.File, error) {
+	file, err := openDetectorFile(path, flags)
+	if err != nil {
+		return nil, err
+	}
+	if err = unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); err == nil {
+		return file, nil
+	} else if errors.Is(err, unix.EWOULDBLOCK) {
+		err = ErrDetectorInUse
+	}
+	return nil, errors.Join(err, file.Close())
+}
+
+// mapDetectorFile opens the file again, because a mapping keeps the lock of its
+// descriptor, and can outlast a killed process for a moment.
+func mapDetectorFile(path, dataDirectory string) ([]byte, error) {
+	file, err := openDetectorFile(path, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	// The write allocates the record's page. A hole could raise SIGBUS on a full file system.
+	if _, err := file.WriteAt([]byte(dataDirectory), int64(detectorBytes)); err != nil {
+		return nil, err
+	}
+	if err := file.Truncate(int64(detectorBytes + len(dataDirectory))); err != nil {
+		return nil, err
 	}
 	return unix.Mmap(int(file.Fd()), 0, detectorBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
+// RemoveRollbackDetectors deletes the unused detectors of dataDirectory, and of
+// directories that no longer exist. A node without its detector starts as after a reboot.
+func RemoveRollbackDetectors(dataDirectory string) {
+	// Each failure below leaves a file of one page until the next reboot.
+	dataDirectory, _ = filepath.Abs(dataDirectory)
+	digest := sha256.Sum256([]byte(dataDirectory)) // names a file of format 1
+	_ = os.Remove(formatDetectorPath(fmt.Sprintf("%x", digest[:12])))
+	paths, _ := filepath.Glob(formatDetectorPath("*"))
+	for _, path := range paths {
+		directory := readDetectorDirectory(path)
+		if _, err := os.Stat(directory); directory == "" || directory != dataDirectory && !errors.Is(err, fs.ErrNotExist) {
+			continue
+		}
+		if file, err := lockDetectorFile(path, 0); err == nil {
+			_ = errors.Join(os.Remove(path), file.Close())
+		}
+	}
+}
+
+// readDetectorDirectory returns the data directory that the file at path names, or "".
+func readDetectorDirectory(path string) string {
+	file, err := openDetectorFile(path, 0)
+	if err != nil {
+		return ""
+	}
+	defer file.Close()
+	content, _ := io.ReadAll(file)
+	return string(content[min(detectorBytes, len(content)):])
+}
+
 // Load implements RollbackDetector.
-func (w *FileRollbackDetector) Load() (epoch, position uint64, ok bool) {
-	if w.record.stamp.Load() != w.stamp {
+func (d *FileRollbackDetector) Load() (epoch, position uint64, ok bool) {
+	if d.record.stamp.Load() != d.stamp {
 		return 0, 0, false
 	}
-	return w.record.epoch.Load(), w.record.position.Load(), true
+	return d.record.epoch.Load(), d.record.position.Load(), true
 }
 
 // Store implements RollbackDetector. If the process dies inside it, the file holds the
 // old values, the new values or unknown, never a mixture.
-func (w *FileRollbackDetector) Store(epoch, position uint64) {
-	if storedEpoch, _, ok := w.Load(); ok && storedEpoch == epoch {
-		w.record.position.Store(position)
+func (d *FileRollbackDetector) Store(epoch, position uint64) {
+	if storedEpoch, _, ok := d.Load(); ok && storedEpoch == epoch {
+		d.record.position.Store(position)
 		return
 	}
-	w.record.stamp.Store(0)
-	w.record.epoch.Store(epoch)
-	w.record.position.Store(position)
-	w.record.stamp.Store(w.stamp)
+	d.record.stamp.Store(0)
+	d.record.epoch.Store(epoch)
+	d.record.position.Store(position)
+	d.record.stamp.Store(d.stamp)
 }
 
-// Close unmaps the file and keeps it. No method may be called afterwards.
-func (w *FileRollbackDetector) Close() error {
-	w.record = nil
-	return unix.Munmap(w.mapping)
+// LoadPeer implements RollbackDetector.
+func (d *FileRollbackDetector) LoadPeer() ids.NodeID { return ids.NodeID(d.record.peer.Load()) }
+
+// StorePeer implements RollbackDetector.
+func (d *FileRollbackDetector) StorePeer(peer ids.NodeID) { d.record.peer.Store(uint64(peer)) }
+
+// Close implements RollbackDetector. No method may be called afterwards.
+func (d *FileRollbackDetector) Close() error {
+	d.record = nil
+	return errors.Join(unix.Munmap(d.mapping), d.file.Close())
 }

@@ -72,15 +72,21 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9, 0}
 }
 
-// Message is one-way. Exactly one field is set.
+// Message is one-way. Besides disk_epoch, exactly one field is set.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the sender's disk, on the messages that an old copy of it must not send.
+	DiskEpoch uint64 `protobuf:"fixed64,12,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// Control lane.
 	Replica *ReplicaMessage `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Ping    *Ping           `protobuf:"bytes,2,opt,name=ping,proto3" json:"ping,omitempty"`
+	// The sender refused a message, because another copy of the receiver's disk has reached this epoch.
+	NewerDiskEpoch  uint64              `protobuf:"fixed64,13,opt,name=newer_disk_epoch,json=newerDiskEpoch,proto3" json:"newer_disk_epoch,omitempty"`
+	DescriptorQuery *DescriptorExchange `protobuf:"bytes,14,opt,name=descriptor_query,json=descriptorQuery,proto3" json:"descriptor_query,omitempty"`
+	DescriptorReply *DescriptorExchange `protobuf:"bytes,15,opt,name=descriptor_reply,json=descriptorReply,proto3" json:"descriptor_reply,omitempty"`
 	// Request lane: never duplicated.
 	Forward      *Forward      `protobuf:"bytes,3,opt,name=forward,proto3" json:"forward,omitempty"`
 	ForwardReply *ForwardReply `protobuf:"bytes,4,opt,name=forward_reply,json=forwardReply,proto3" json:"forward_reply,omitempty"`
@@ -122,6 +128,13 @@ func (*Message) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{0}
 }
 
+func (x *Message) GetDiskEpoch() uint64 {
+	if x != nil {
+		return x.DiskEpoch
+	}
+	return 0
+}
+
 func (x *Message) GetReplica() *ReplicaMessage {
 	if x != nil {
 		return x.Replica
@@ -132,6 +145,27 @@ func (x *Message) GetReplica() *ReplicaMessage {
 func (x *Message) GetPing() *Ping {
 	if x != nil {
 		return x.Ping
+	}
+	return nil
+}
+
+func (x *Message) GetNewerDiskEpoch() uint64 {
+	if x != nil {
+		return x.NewerDiskEpoch
+	}
+	return 0
+}
+
+func (x *Message) GetDescriptorQuery() *DescriptorExchange {
+	if x != nil {
+		return x.DescriptorQuery
+	}
+	return nil
+}
+
+func (x *Message) GetDescriptorReply() *DescriptorExchange {
+	if x != nil {
+		return x.DescriptorReply
 	}
 	return nil
 }
@@ -739,6 +773,68 @@ func (x *RecoveryReply) GetDamaged() bool {
 	return false
 }
 
+// DescriptorExchange serves a recovering replica that lists no other voter.
+type DescriptorExchange struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Nonce   uint64                 `protobuf:"varint,2,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// The newest descriptor that the sender knows for any of the shard's keys.
+	Shard         *v1.Shard `protobuf:"bytes,3,opt,name=shard,proto3" json:"shard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DescriptorExchange) Reset() {
+	*x = DescriptorExchange{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DescriptorExchange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DescriptorExchange) ProtoMessage() {}
+
+func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
+func (*DescriptorExchange) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DescriptorExchange) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *DescriptorExchange) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+func (x *DescriptorExchange) GetShard() *v1.Shard {
+	if x != nil {
+		return x.Shard
+	}
+	return nil
+}
+
 // Absence says that the addressed replica does not run on the node.
 type Absence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -749,7 +845,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +857,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +870,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -806,7 +902,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -818,7 +914,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -831,7 +927,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -901,7 +997,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1009,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1022,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -961,7 +1057,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -973,7 +1069,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -986,7 +1082,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -1036,7 +1132,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1048,7 +1144,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1061,7 +1157,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -1111,7 +1207,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1219,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1232,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -1255,7 +1351,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1267,7 +1363,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1280,7 +1376,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -1297,7 +1393,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1405,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,7 +1418,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -1359,7 +1455,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1371,7 +1467,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1480,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1434,7 +1530,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1446,7 +1542,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1459,7 +1555,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -1534,7 +1630,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1546,7 +1642,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1559,7 +1655,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -1635,7 +1731,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1743,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1756,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -1689,7 +1785,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1797,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1810,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -1748,7 +1844,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1856,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1869,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -1787,10 +1883,15 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xc3\x02\n" +
-	"\aMessage\x129\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xac\x04\n" +
+	"\aMessage\x12\x1d\n" +
+	"\n" +
+	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x129\n" +
 	"\areplica\x18\x01 \x01(\v2\x1f.splitkv.peer.v1.ReplicaMessageR\areplica\x12)\n" +
-	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x122\n" +
+	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +
+	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +
+	"\x10descriptor_query\x18\x0e \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorQuery\x12N\n" +
+	"\x10descriptor_reply\x18\x0f \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorReply\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +
@@ -1846,7 +1947,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12'\n" +
 	"\x05shard\x18\x05 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12)\n" +
 	"\x10confirmed_leader\x18\x06 \x01(\bR\x0fconfirmedLeader\x12\x18\n" +
-	"\adamaged\x18\a \x01(\bR\adamaged\"\x8c\x01\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\"n\n" +
+	"\x12DescriptorExchange\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
+	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12'\n" +
+	"\x05shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\x8c\x01\n" +
 	"\aAbsence\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.splitkv.peer.v1.Absence.ReasonR\x06reason\"H\n" +
 	"\x06Reason\x12\x16\n" +
@@ -1945,7 +2050,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(*Message)(nil),               // 1: splitkv.peer.v1.Message
@@ -1956,65 +2061,69 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*SplitReport)(nil),           // 6: splitkv.peer.v1.SplitReport
 	(*RecoveryQuery)(nil),         // 7: splitkv.peer.v1.RecoveryQuery
 	(*RecoveryReply)(nil),         // 8: splitkv.peer.v1.RecoveryReply
-	(*Absence)(nil),               // 9: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 10: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 11: splitkv.peer.v1.HealthSample
-	(*Forward)(nil),               // 12: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 13: splitkv.peer.v1.ForwardReply
-	(*Command)(nil),               // 14: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 15: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 16: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 17: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 18: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 19: splitkv.peer.v1.SnapshotOffer
-	(*SnapshotFile)(nil),          // 20: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 21: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 22: splitkv.peer.v1.SnapshotEnd
-	(*v1.SplitProgress)(nil),      // 23: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 24: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 25: splitkv.v1.Request
-	(*v1.Response)(nil),           // 26: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 27: splitkv.v1.SplitShardRequest
-	(*v1.ShardStatus)(nil),        // 28: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 29: splitkv.v1.SplitShardResponse
+	(*DescriptorExchange)(nil),    // 9: splitkv.peer.v1.DescriptorExchange
+	(*Absence)(nil),               // 10: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 11: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 12: splitkv.peer.v1.HealthSample
+	(*Forward)(nil),               // 13: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 14: splitkv.peer.v1.ForwardReply
+	(*Command)(nil),               // 15: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 16: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 17: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 18: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 19: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 20: splitkv.peer.v1.SnapshotOffer
+	(*SnapshotFile)(nil),          // 21: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 22: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 23: splitkv.peer.v1.SnapshotEnd
+	(*v1.SplitProgress)(nil),      // 24: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 25: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 26: splitkv.v1.Request
+	(*v1.Response)(nil),           // 27: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 28: splitkv.v1.SplitShardRequest
+	(*v1.ShardStatus)(nil),        // 29: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 30: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	10, // 1: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	12, // 2: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	13, // 3: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	18, // 4: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	1,  // 5: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	4,  // 6: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	6,  // 7: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	7,  // 8: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	8,  // 9: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	9,  // 10: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	5,  // 11: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	23, // 12: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	24, // 13: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	0,  // 14: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	11, // 15: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	25, // 16: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	14, // 17: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	26, // 18: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	17, // 19: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	15, // 20: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	27, // 21: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	16, // 22: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	28, // 23: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	29, // 24: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	19, // 25: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	21, // 26: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	21, // 27: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	22, // 28: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	24, // 29: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	20, // 30: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	11, // 1: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	9,  // 2: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	9,  // 3: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	13, // 4: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	14, // 5: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	19, // 6: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	1,  // 7: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	4,  // 8: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	6,  // 9: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	7,  // 10: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	8,  // 11: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	10, // 12: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	5,  // 13: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	24, // 14: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	25, // 15: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	25, // 16: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 17: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	12, // 18: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	26, // 19: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	15, // 20: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	27, // 21: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	18, // 22: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	16, // 23: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	28, // 24: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	17, // 25: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	29, // 26: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	30, // 27: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	20, // 28: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	22, // 29: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	22, // 30: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	23, // 31: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	25, // 32: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	21, // 33: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	34, // [34:34] is the sub-list for method output_type
+	34, // [34:34] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2022,7 +2131,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[14].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -2036,7 +2145,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   22,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

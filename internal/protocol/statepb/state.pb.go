@@ -563,12 +563,14 @@ type Identity struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	NodeId        uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Changes whenever the rollback detector does not confirm that the disk is current.
+	// Grows whenever the disk may be an old copy.
 	DiskEpoch uint64 `protobuf:"varint,4,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// What the directory service needs to start while the system shard is down.
 	DirectoryState []byte `protobuf:"bytes,5,opt,name=directory_state,json=directoryState,proto3" json:"directory_state,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The highest disk_epoch that each other node has announced.
+	PeerEpochs    []*PeerEpoch `protobuf:"bytes,6,rep,name=peer_epochs,json=peerEpochs,proto3" json:"peer_epochs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -636,6 +638,65 @@ func (x *Identity) GetDirectoryState() []byte {
 	return nil
 }
 
+func (x *Identity) GetPeerEpochs() []*PeerEpoch {
+	if x != nil {
+		return x.PeerEpochs
+	}
+	return nil
+}
+
+type PeerEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskEpoch     uint64                 `protobuf:"fixed64,2,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerEpoch) Reset() {
+	*x = PeerEpoch{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerEpoch) ProtoMessage() {}
+
+func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
+func (*PeerEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PeerEpoch) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PeerEpoch) GetDiskEpoch() uint64 {
+	if x != nil {
+		return x.DiskEpoch
+	}
+	return 0
+}
+
 var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_statepb_state_proto_rawDesc = "" +
@@ -691,7 +752,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rSTATE_RETIRED\x10\x04\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x06\x12\x18\n" +
-	"\x14STATE_PENDING_FROZEN\x10\a\"\xb1\x01\n" +
+	"\x14STATE_PENDING_FROZEN\x10\a\"\xef\x01\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -699,7 +760,13 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\x04 \x01(\x04R\tdiskEpoch\x12'\n" +
-	"\x0fdirectory_state\x18\x05 \x01(\fR\x0edirectoryStateB8Z6github.com/finchline/splitkv/internal/protocol/statepbb\x06proto3"
+	"\x0fdirectory_state\x18\x05 \x01(\fR\x0edirectoryState\x12<\n" +
+	"\vpeer_epochs\x18\x06 \x03(\v2\x1b.splitkv.state.v1.PeerEpochR\n" +
+	"peerEpochs\"C\n" +
+	"\tPeerEpoch\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpochB8Z6github.com/finchline/splitkv/internal/protocol/statepbb\x06proto3"
 
 var (
 	file_internal_protocol_statepb_state_proto_rawDescOnce sync.Once
@@ -714,7 +781,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(Catalog_State)(0),  // 0: splitkv.state.v1.Catalog.State
 	(*Applied)(nil),     // 1: splitkv.state.v1.Applied
@@ -723,23 +790,25 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*SplitAbort)(nil),  // 4: splitkv.state.v1.SplitAbort
 	(*Catalog)(nil),     // 5: splitkv.state.v1.Catalog
 	(*Identity)(nil),    // 6: splitkv.state.v1.Identity
-	(*v1.Shard)(nil),    // 7: splitkv.v1.Shard
-	(*v1.Split)(nil),    // 8: splitkv.v1.Split
+	(*PeerEpoch)(nil),   // 7: splitkv.state.v1.PeerEpoch
+	(*v1.Shard)(nil),    // 8: splitkv.v1.Shard
+	(*v1.Split)(nil),    // 9: splitkv.v1.Split
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	7, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	8, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	8, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	8, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	9, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	9, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
 	3, // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
 	4, // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	7, // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	8, // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
 	0, // 6: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	7, // 7: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	8, // 7: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	7, // 8: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -760,7 +829,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -39,6 +39,11 @@ type Shared struct {
 type Host interface {
 	// Send may lose message.
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
+	// SendDescriptorQuery may lose query. A reply goes to Replica.ReceiveDescriptor.
+	SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange)
+	// ListOtherNodes returns the cluster's other nodes of which the node has any
+	// sign, on its disk or outside it, and the join addresses that have not answered.
+	ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string)
 	GetResourceSignals() signals.Resources
 	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
 	GetClusterVersion() ids.ClusterVersion

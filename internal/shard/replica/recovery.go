@@ -11,6 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -21,7 +22,7 @@ const recoveryQueryTicks = 4
 //
 // Another voter has recorded each vote or append that the replica acknowledged. So it first
 // takes no part in Raft, and learns the highest term and last entry from every
-// other voter, or from a leader that commits a new entry without it. It then
+// other voter, or from a majority whose leader commits a new entry without it. It then
 // follows the leader, but votes as if its log ended at that entry, and never in
 // that term. Recovery ends when its log has reached the entry.
 //
@@ -35,6 +36,10 @@ type recovery struct {
 
 	nonce   uint64
 	replies map[ids.ReplicaID]*peerpb.RecoveryReply
+	// confirmedLeader has committed an entry since the first query.
+	confirmedLeader ids.ReplicaID
+	// descriptors holds the replies of nodes to a sole voter.
+	descriptors map[ids.NodeID]*pb.Shard
 	// shard is the newest descriptor seen; the replica's own may be old too.
 	shard *pb.Shard
 	ticks int
@@ -49,10 +54,35 @@ func (c *recovery) start(record *statepb.Catalog) {
 	c.voteFloorTerm = ids.Term(record.VoteFloorTerm)
 	if record.Recovering {
 		c.nonce, c.shard, c.floor = c.replica.shared.Runtime.Uint64(), c.replica.applied.Shard, nil
-		c.replies = make(map[ids.ReplicaID]*peerpb.RecoveryReply)
+		c.replies, c.confirmedLeader = make(map[ids.ReplicaID]*peerpb.RecoveryReply), 0
+		c.descriptors = make(map[ids.NodeID]*pb.Shard)
 		c.evaluate()
 		c.query()
 	}
+}
+
+// restart begins a recovery of a running replica.
+func (c *recovery) restart() {
+	r := c.replica
+	r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		batch.Edit(r.shardID, func(record *statepb.Catalog) { record.Recovering = true })
+	})
+	c.start(r.shared.Catalog.Get(r.shardID))
+}
+
+// RestartRecovery ends the replica's leadership or candidacy, and makes it
+// recover. done follows every message that its Raft queue had been given to send.
+func (r *Replica) RestartRecovery(done func()) {
+	r.post(func() {
+		r.advance()
+		if raft := r.group.raft; raft.IsCandidate() || raft.IsPreCandidate() || r.group.isLeader() {
+			raft.RaiseTerm(raft.GetLatestTerm() + 1)
+		}
+		r.wake()
+		r.recovery.restart()
+		r.advance()
+	})
+	r.queue.Post(done)
 }
 
 func (c *recovery) tick() {
@@ -67,16 +97,21 @@ func (c *recovery) tick() {
 // it makes a leader probe a match index that may be stale, and without a leader
 // it finds out if the floor's only holder has lost it.
 func (c *recovery) query() {
-	g := c.replica.group
+	g, hasFloor := c.replica.group, c.floor != nil || c.hasConfirmedLeader()
 	for _, member := range c.shard.Replicas {
 		g.nodes[member.ReplicaID()] = member.NodeID()
 	}
 	for _, id := range slices.Sorted(maps.Keys(g.nodes)) {
 		if id != c.replica.id && (c.floor == nil || g.leaderID == 0 || id == g.leaderID) {
-			g.send(id, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce, HasFloor: c.floor != nil}})
+			g.send(id, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: c.nonce, HasFloor: hasFloor}})
 		}
 	}
+	if c.floor == nil && IsSoleVoter(c.shard, c.replica.id) {
+		c.queryDescriptors()
+	}
 }
+
+func (c *recovery) hasConfirmedLeader() bool { return c.shard.FindReplica(c.confirmedLeader).IsVoter() }
 
 // answer replies to another replica's query.
 func (c *recovery) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
@@ -113,33 +148,55 @@ func (c *recovery) receive(sender ids.ReplicaID, reply *peerpb.RecoveryReply) {
 		return
 	}
 	c.replies[sender] = reply
-	if reply.Shard.GetGeneration() > c.shard.Generation {
-		c.shard = reply.Shard
+	if reply.ConfirmedLeader {
+		c.confirmedLeader = sender
 	}
-	if reply.ConfirmedLeader && c.floor == nil {
-		c.setFloor()
-	} else {
-		c.evaluate()
+	c.adoptDescriptor(reply.Shard)
+	c.evaluate()
+}
+
+func (c *recovery) adoptDescriptor(shard *pb.Shard) {
+	if shard.GetId() == c.shard.Id && shard.Generation > c.shard.Generation {
+		c.shard = shard
 	}
 }
 
 func (c *recovery) evaluate() {
-	if applied := c.replica.applied.Shard; applied.Generation > c.shard.Generation {
-		c.shard = applied
+	c.adoptDescriptor(c.replica.applied.Shard)
+	if obstacle := c.findObstacle(); obstacle == "" {
+		c.setFloor()
+	} else if c.floor == nil {
+		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and %s", c.replica.shared.NodeID, obstacle)
 	}
+}
+
+// findObstacle returns why the replies do not suffice for setFloor, or "".
+func (c *recovery) findObstacle() string {
+	// A voter that has replied knows the disk's epoch, and refuses older copies.
+	// A majority must, or such a copy could form one with those that do not.
+	hasReplied := func(member *pb.Replica) bool { return c.replies[member.ReplicaID()] != nil }
+	if c.floor == nil && c.hasConfirmedLeader() && raftgroup.HasQuorum(c.shard, hasReplied) {
+		return ""
+	}
+	// A sole voter's learners may have been promoted in the forgotten past.
+	isSoleVoter := IsSoleVoter(c.shard, c.replica.id)
 	var missing []ids.NodeID
 	for _, member := range c.shard.Replicas {
-		if member.IsVoter() && member.ReplicaID() != c.replica.id && c.replies[member.ReplicaID()] == nil {
+		if (member.IsVoter() || isSoleVoter) && member.ReplicaID() != c.replica.id && !hasReplied(member) {
 			missing = append(missing, member.NodeID())
 		}
 	}
-	if len(missing) == 0 {
-		c.setFloor()
-	} else if c.floor == nil {
-		c.reason = fmt.Sprintf("the disk of node %d may be out of date, and nodes %v have not answered; "+
-			"if they are permanently lost, run 'splitkv node confirm-disk'",
-			c.replica.shared.NodeID, missing)
+	switch {
+	case len(missing) > 0:
+		return describeSilence(fmt.Sprint("nodes ", missing))
+	case isSoleVoter:
+		return c.findSoleVoterObstacle()
 	}
+	return ""
+}
+
+func describeSilence(subject string) string {
+	return subject + " have not answered; if they are permanently lost, run 'splitkv node confirm-disk'"
 }
 
 // setFloor can only lower a known floor. A voter may have reported entries that
@@ -200,10 +257,7 @@ func (c *recovery) permit(message *raftpb.Message) bool {
 	}
 	if messageType == raftpb.MsgHeartbeat && !c.isActive() && c.isAheadOfLog(message) {
 		r.logger.Warn("leader has an acknowledgement that the local log lacks; recovering", "commit", message.GetCommit())
-		r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-			batch.Edit(r.shardID, func(record *statepb.Catalog) { record.Recovering = true })
-		})
-		c.start(r.shared.Catalog.Get(r.shardID))
+		c.restart()
 	}
 	if !c.isActive() {
 		return true

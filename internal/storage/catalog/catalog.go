@@ -99,6 +99,9 @@ type Batch struct {
 // Get is Catalog.Get, and sees the batch's own changes.
 func (b *Batch) Get(shard ids.ShardID) *statepb.Catalog { return b.catalog.records[shard] }
 
+// GetIdentity is Catalog.Identity, and sees the batch's own changes.
+func (b *Batch) GetIdentity() *statepb.Identity { return b.catalog.identity }
+
 // Edit changes shard's record, which starts empty if there is none.
 func (b *Batch) Edit(shard ids.ShardID, edit func(*statepb.Catalog)) {
 	record := b.Get(shard).CloneVT()

@@ -101,6 +101,7 @@ type record struct {
 // Log is a node's Raft log. Its methods are safe for concurrent use.
 type Log struct {
 	options  Options
+	id       uint64
 	segments *segmentSet
 	writer   *writer
 	stats    syncStats
@@ -272,6 +273,9 @@ func (l *Log) ListBlockers(keepBytes int64) []Blocker {
 	}
 	return blockers
 }
+
+// ID returns the random number that the log and all its copies share.
+func (l *Log) ID() uint64 { return l.id }
 
 // SyncedPosition returns the position of the last durable record.
 func (l *Log) SyncedPosition() Position { return Position(l.syncedPosition.Load()) }

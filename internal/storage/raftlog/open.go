@@ -45,6 +45,7 @@ func (r *recovery) recoverLog() error {
 	if err != nil {
 		return err
 	}
+	l.id = logID
 	// A process that was killed may have left file names that are not durable.
 	if err := diskio.SyncDirectory(s.fs, l.options.Directory); err != nil {
 		return err

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"os/exec"
 	"strings"
@@ -131,9 +130,10 @@ func (c *Cluster) Wipe(index int) error {
 
 // RemoveRollbackDetector makes a stopped node's next start look like one after a reboot.
 func (c *Cluster) RemoveRollbackDetector(index int) error {
-	if err := os.Remove(diskio.DefaultRollbackDetectorPath(c.NodeDirectory(index))); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	if !c.getMember(index).process.hasExited() {
+		return fmt.Errorf("node %d runs, and uses its rollback detector", index)
 	}
+	diskio.RemoveRollbackDetectors(c.NodeDirectory(index))
 	return nil
 }
 

@@ -1,0 +1,82 @@
+package node
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// ListOtherNodes implements replica.Host.
+func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string) {
+	nodes = append(nodes, h.detectorPeer)
+	for _, entry := range h.peerEpochs.encode() {
+		nodes = append(nodes, ids.NodeID(entry.NodeId))
+	}
+	for _, registered := range h.directory.ListRegisteredNodes() {
+		nodes = append(nodes, ids.NodeID(registered.Id))
+	}
+	for _, address := range h.listUnregisteredJoinAddresses() {
+		if member, hasAnswered := h.options.ProbeJoinAddress(address); !hasAnswered {
+			silentAddresses = append(silentAddresses, address)
+		} else if member != nil {
+			nodes = append(nodes, ids.NodeID(member.Id))
+			h.directory.LearnAddress(ids.NodeID(member.Id), member.Address)
+		}
+	}
+	slices.Sort(nodes)
+	return slices.DeleteFunc(slices.Compact(nodes), func(id ids.NodeID) bool { return id == 0 || id == h.shared.NodeID }), silentAddresses
+}
+
+func (n *Node) listUnregisteredJoinAddresses() []string {
+	registry := n.directory.ListRegisteredNodes()
+	return slices.DeleteFunc(slices.Clone(n.options.JoinAddresses), func(address string) bool {
+		return address == n.options.Address ||
+			slices.ContainsFunc(registry, func(registered *pb.Node) bool { return registered.Address == address })
+	})
+}
+
+// checkSoleVoters makes the replicas that list no other voter recover, if the
+// join addresses suggest members that the disk has never heard of. No peer's
+// epoch protects such a replica, because it needs no peer for a majority.
+func (n *Node) checkSoleVoters(opened []replica.Options) {
+	if len(n.listUnregisteredJoinAddresses()) == 0 {
+		return
+	}
+	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		for _, options := range opened {
+			if record := batch.Get(options.State.Shard.ShardID()); replica.IsSoleVoter(record.Shard, ids.ReplicaID(record.ReplicaId)) {
+				batch.Edit(record.Shard.ShardID(), func(record *statepb.Catalog) { record.Recovering = true })
+			}
+		}
+	})
+}
+
+// answerDescriptorQuery sends the newest descriptor that the node knows for any key of the query's shard.
+func (n *Node) answerDescriptorQuery(from ids.NodeID, query *peerpb.DescriptorExchange) {
+	var known []*pb.Shard
+	for _, route := range append(n.routes.List(query.Shard.Range()), n.routes.Get(ids.SystemShard)) {
+		known = append(known, route.GetShard())
+	}
+	for _, shard := range n.shared.Catalog.Shards() {
+		known = append(known, n.shared.Catalog.Get(shard).Shard)
+	}
+	newest, isSystem := query.Shard, query.Shard.ShardID() == ids.SystemShard
+	for _, shard := range known {
+		if shard.GetGeneration() > newest.GetGeneration() && (shard.ShardID() == ids.SystemShard) == isSystem &&
+			shard.Range().Overlaps(query.Shard.Range()) && hasMemberBesides(shard, from) {
+			newest = shard
+		}
+	}
+	n.sendWithEpoch(from, &peerpb.Message{
+		DescriptorReply: &peerpb.DescriptorExchange{ShardId: query.ShardId, Nonce: query.Nonce, Shard: newest},
+	})
+}
+
+func hasMemberBesides(shard *pb.Shard, node ids.NodeID) bool {
+	return slices.ContainsFunc(shard.Replicas, func(member *pb.Replica) bool { return member.NodeID() != node })
+}

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// peerEpochs holds the highest disk epoch that each other node has announced.
+//
+// A disk that starts on another machine begins a higher epoch, and its replicas
+// recover. Each needs replies from a majority of the other voters, and a node
+// replies only once the epoch is durable here. So every majority that an older
+// copy could join has a node that refuses its messages.
+type peerEpochs struct {
+	mu               sync.RWMutex
+	highest, durable map[ids.NodeID]diskEpoch
+}
+
+func newPeerEpochs(stored []*statepb.PeerEpoch) *peerEpochs {
+	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch)}
+	p.markDurable(stored)
+	p.highest = maps.Clone(p.durable)
+	return p
+}
+
+// observe records epoch, and returns the highest that peer had announced before, or zero.
+func (p *peerEpochs) observe(peer ids.NodeID, epoch diskEpoch) diskEpoch {
+	p.mu.RLock()
+	previous := p.highest[peer]
+	p.mu.RUnlock()
+	if epoch > previous {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		previous = p.highest[peer]
+		p.highest[peer] = max(previous, epoch)
+	}
+	return previous
+}
+
+func (p *peerEpochs) isDurable(peer ids.NodeID, epoch diskEpoch) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.durable[peer] >= epoch
+}
+
+func (p *peerEpochs) markDurable(stored []*statepb.PeerEpoch) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, entry := range stored {
+		p.durable[ids.NodeID(entry.NodeId)] = diskEpoch(entry.DiskEpoch)
+	}
+}
+
+// encode returns the highest epochs, in the order of their nodes.
+func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	for _, peer := range slices.Sorted(maps.Keys(p.highest)) {
+		entries = append(entries, &statepb.PeerEpoch{NodeId: uint64(peer), DiskEpoch: uint64(p.highest[peer])})
+	}
+	return entries
+}
+
+// sendWithEpoch sends a message that the receiver must refuse from an old copy of the disk.
+func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
+	message.DiskEpoch = n.diskCheck.announcedEpoch.Load()
+	n.options.Network.Send(to, message)
+}
+
+// checkPeerEpoch reports whether message may be handled now. It refuses that of
+// an old copy, and passes a recovery query to Receive again once its epoch is durable.
+func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
+	epoch := diskEpoch(message.DiskEpoch)
+	if epoch == 0 {
+		return true
+	}
+	switch previous := n.peerEpochs.observe(from, epoch); {
+	case previous > epoch:
+		n.options.Network.Send(from, &peerpb.Message{NewerDiskEpoch: uint64(previous)})
+		return false
+	case previous < epoch:
+		n.diskCheck.storePeer(from)
+	}
+	if message.Replica.GetRecoveryQuery() == nil || n.peerEpochs.isDurable(from, epoch) {
+		return true
+	}
+	var entries []*statepb.PeerEpoch
+	n.shared.Catalog.Update(func() {
+		n.peerEpochs.markDurable(entries)
+		n.options.Runtime.Go(func() { n.Receive(from, []*peerpb.Message{message}) })
+	}, func(batch *catalog.Batch) {
+		// All of a node's replicas ask at once, and the identity can be large.
+		if entries = n.peerEpochs.encode(); !slices.EqualFunc(entries, batch.GetIdentity().PeerEpochs, (*statepb.PeerEpoch).EqualVT) {
+			batch.EditIdentity(func(identity *statepb.Identity) { identity.PeerEpochs = entries })
+		}
+	})
+	return false
+}
