@@ -16,6 +16,31 @@ every replica as recovering is the first of that epoch, so it precedes every vot
 Every reboot thus looks like an old disk. The cost is one round trip when the other
 voters are up, and a wait when one of them is down.
 
+### The witness vouched for the wrong disk
+
+The file was named after the directory's path, so it said "this is the last disk that ran
+*here*", which we read as "the last that ran". Run a copy at another path or on another machine,
+return to the original, and the file confirms it: a seat was held twice. Two more starts were
+never checked at all. A founder's replicas began with nothing to recover, even from a copy made
+during `cluster init`, and a replica whose own disk listed no other voter asked nobody.
+
+| Option | Verdict |
+|---|---|
+| Recover after every start | Safe and small, but one process restart while another node is down would stop the shard |
+| Compare the inode, birth time or mount ID | Misses a block-level copy, and an original that was never touched |
+| Name the file after the log's random ID | Built. Covers every path on one machine, and its lock stops a second process on a copy |
+| Peers keep each node's highest epoch | Built. It is the only record that spans machines |
+
+Epochs had to become ordered for that: each is the last plus a random step. The record is useless
+unless the right peers hold it, so a node answers a recovery query only once the epoch is durable,
+and a confirmed leader alone no longer suffices; a majority of the other voters must have answered.
+That costs a replica that reaches the leader but not the third voter its vote. The epochs are kept
+in the identity, which can be 3 MiB, so only a recovery query forces a write.
+
+For the sole voter, "wait for the operator whenever other nodes exist" was simpler, but a power loss
+while a cluster grows would then need a command. It asks the other nodes for a newer descriptor
+instead. A single node that is plainly restored from a copy still serves: nobody holds anything newer.
+
 ## Recovering
 
 The replica asks for a term and a last entry, from every other voter or from a

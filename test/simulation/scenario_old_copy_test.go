@@ -52,11 +52,7 @@ func TestMigratedDiskAcknowledgesNothingUntilMajorityKnowsItsEpoch(t *testing.T)
 	})
 }
 
-// growFromOneNode returns a copy of the first disk from when its node was alone.
-func (s *scenario) growFromOneNode() (backup *sim.Disk, returnToOriginal func()) {
-	returnToOriginal = s.leader.Migrate()
-	backup = s.leader.Disk.Clone()
-	s.leader.Start()
+func (s *scenario) growFromOneNode() {
 	s.follower, s.other = s.AddMachine(), s.AddMachine()
 	s.follower.Start()
 	s.other.Start()
@@ -71,13 +67,15 @@ func (s *scenario) growFromOneNode() (backup *sim.Disk, returnToOriginal func())
 	})
 	s.SetAutomation(false)
 	s.put(leftKey, "1")
-	return backup, returnToOriginal
 }
 
 func TestOneNodeCopyOfGrownClusterDoesNotLeadAlone(t *testing.T) {
 	variants := nameVariants("detector knows a peer", "reboot with join addresses", "original machine with join addresses", "shard has split")
 	runScenarios(t, variants, func(s *scenario, variant string) {
-		backup, returnToOriginal := s.growFromOneNode()
+		returnToOriginal := s.leader.Migrate()
+		backup := s.leader.Disk.Clone()
+		s.leader.Start()
+		s.growFromOneNode()
 		if variant == "shard has split" {
 			s.completeSplit()
 			s.RunFor(5 * time.Second)
@@ -121,7 +119,7 @@ func TestSoleVoterServesOnceOtherNodesKnowNoNewerDescriptor(t *testing.T) {
 		s.Contains(s.findUnavailableReason(s.leader, s.parentID), "--join addresses [unknown]")
 		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() })
 		s.Len(s.waitForResponse(read).Records, 1)
-		s.leader.JoinAddresses = nil
+		s.growFromOneNode()
 	}, withNodeCount(1))
 }
 
