@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/node"
 )
 
