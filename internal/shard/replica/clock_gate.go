@@ -74,7 +74,7 @@ func (g *clockGate) dependsOnTime(txn *pb.TxnRequest) bool {
 	}
 	g.hasSeenTTL = g.hasSeenTTL || setsTTL
 	l := g.leader
-	return setsTTL || readsRecord && (g.hasSeenTTL || l.evaluator == nil || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
+	return setsTTL || readsRecord && (g.hasSeenTTL || !l.writes.IsStarted() || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
 }
 
 // observeClock takes the wall clock in a member's message, or zero if it has none.

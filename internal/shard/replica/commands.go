@@ -26,7 +26,7 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	}
 	r.postToLeader(func(l *leader) {
 		// Until it has an evaluator, a leader's applied state may be far behind its log.
-		if l.evaluator == nil || r.isProvisional() {
+		if !l.writes.IsStarted() || r.isProvisional() {
 			finish(errNotLeader)
 			return
 		}

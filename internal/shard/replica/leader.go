@@ -25,8 +25,6 @@ type leader struct {
 	// now is the monotonic time of the current batch of tasks.
 	now time.Duration
 
-	// evaluator is nil until every entry of earlier terms has been applied.
-	evaluator *kv.Evaluator
 	holds     holdSet
 	closed    bool
 	idleTicks int
@@ -83,7 +81,7 @@ func newLeader(r *Replica) *leader {
 		a.queue.Post(func() {
 			base := kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
 			r.post(func() {
-				l.evaluator = kv.NewEvaluator(l.term, base)
+				l.writes.Start(l.term, base)
 				l.holds.set(holdEarlierTerms, false)
 			})
 		})
@@ -132,15 +130,14 @@ func (l *leader) canPropose() bool {
 // beginEntry starts the next entry. ok is false while the time is unknown.
 func (l *leader) beginEntry() (ok bool) {
 	earliest, latest, ok := l.shared.Peers.BoundTime(l.replica.applied.Shard)
-	l.evaluator.SetClusterVersion(l.shared.Host.GetClusterVersion())
-	l.evaluator.BeginEntry(l.group.lastIndex+1, kv.TimeBounds{Earliest: earliest, Latest: latest})
+	l.writes.BeginEntry(l.group.lastIndex+1, l.shared.Host.GetClusterVersion(), kv.TimeBounds{Earliest: earliest, Latest: latest})
 	return ok
 }
 
 // propose logs the entry that beginEntry started, and returns zero if Raft dropped it.
 func (l *leader) propose(command []byte, change *raftpb.ConfChangeV2) ids.Index {
 	l.idleTicks = 0
-	index, err := l.group.propose(l.evaluator.FinishEntry(command), change)
+	index, err := l.group.propose(l.writes.FinishEntry(command), change)
 	if err != nil {
 		l.replica.logger.Warn("discarding pending evaluations", "error", err)
 		l.holds.set(holdInvalid, true)
@@ -197,9 +194,7 @@ func (l *leader) tick() {
 	l.load.tick()
 	if l.idleTicks++; l.idleTicks >= quiesceTicks && l.isIdle() {
 		l.load.reset()
-		if l.evaluator != nil {
-			l.evaluator.Trim()
-		}
+		l.writes.Trim()
 		l.replica.quiescent.Store(true)
 		l.group.raft.SendHeartbeats()
 	}

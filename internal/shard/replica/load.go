@@ -70,7 +70,7 @@ func (m *loadMonitor) tick() {
 	l.replica.publishStatus()
 
 	isDiskContended := l.shared.isDiskContended()
-	l.writes.pacer.isDiskContended = isDiskContended
+	l.writes.SetDiskContended(isDiskContended)
 	if l.replica.applied.Shard.IsMoving() {
 		m.nextSplitTime = l.now + moveCooldown
 		// The move will end the disk's overload, and refusals would not shorten it. See journal/relief.md.

@@ -81,7 +81,7 @@ func (p *readPipeline) advance() {
 	if applied.isFrozen() {
 		p.removeCalls(reroute)
 	}
-	if l.evaluator == nil {
+	if !l.writes.IsStarted() {
 		p.queue.ignoreDelay(l.now)
 		return
 	}
@@ -96,7 +96,7 @@ func (p *readPipeline) advance() {
 		p.startReadyTasks()
 	}
 	if len(p.queue.calls)+len(p.barriers) > 0 && p.hasRoomForRound() {
-		if delay := l.writes.pacer.getRoundDelay(l.now); delay > 0 {
+		if delay := l.writes.GetReadDelay(l.now); delay > 0 {
 			l.writes.wakeAfter(delay)
 		} else {
 			p.startRound()
@@ -171,7 +171,7 @@ func (p *readPipeline) startTask(calls []Call, now ids.Timestamp) {
 				reroute(due)
 			} else if len(due) > 0 {
 				p.due = append(p.due, dueReads{minIndex: l.group.lastIndex + 1, time: l.now, calls: due})
-				l.writes.needsEntry = true
+				l.writes.RequestEntry()
 			}
 		})
 	})

@@ -16,7 +16,7 @@ const (
 	sweepBytesPerSecond = 1 << 20
 )
 
-// sweeper reclaims the space of expired rows. Expiry itself needs no work, so
+// sweeper reclaims the space of.Expired rows. Expiry itself needs no work, so
 // no index is kept and a mass expiry costs nothing. The deletions go through
 // the log, so replicas stay identical.
 type sweeper struct {
@@ -38,7 +38,7 @@ func (s *sweeper) maintain() {
 	}
 	s.spans, s.sweptTime, s.lastStart = applied.Shard.Range().Spans(), applied.LogTime, now
 	// On an idle shard, only an entry advances log time.
-	l.writes.needsEntry = true
+	l.writes.RequestEntry()
 	s.scheduleStep()
 }
 
@@ -58,9 +58,9 @@ func (s *sweeper) step() {
 		return
 	}
 	f, span := &fetch{}, s.spans[0]
-	l.writes.startFetch(f, func(source kv.RowSource, logTime ids.Timestamp) (err error) {
+	l.writes.startFetch(f, 0, func(source kv.RowSource, logTime ids.Timestamp) (err error) {
 		var rest *keys.Span
-		f.expired, rest, err = kv.FindExpired(source, span, logTime, sweepStepBytes)
+		f.Expired, rest, err = kv.FindExpired(source, span, logTime, sweepStepBytes)
 		l.replica.post(func() {
 			if rest != nil {
 				s.spans[0] = *rest

@@ -92,7 +92,7 @@ func (t *leaderTransfer) advance() {
 		return
 	}
 	l.holds.set(holdTransfer, l.holds.contains(holdTransfer) || t.isEligible(t.target))
-	if l.holds.contains(holdTransfer) && len(l.writes.proposals) == 0 {
+	if l.holds.contains(holdTransfer) && !l.writes.HasProposals() {
 		t.isRequested = true
 		l.group.raft.TransferLeader(t.target)
 	}

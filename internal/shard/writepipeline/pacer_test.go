@@ -1,4 +1,4 @@
-package replica
+package writepipeline
 
 import (
 	"testing"
@@ -23,7 +23,7 @@ func TestPacingDelayEndsWithThePressureThatSetIt(t *testing.T) {
 	pacer.setPressure(0.9, now)
 	require.Equal(t, delayedTime, pacer.getDueTime(maxEntryBytes), "a rise and a fall cancel")
 	pacer.setPressure(0, now)
-	require.Less(t, pacer.getDueTime(maxEntryBytes), now+pacingInterval)
+	require.Less(t, pacer.getDueTime(maxEntryBytes), now+PacingInterval)
 }
 
 func TestReadRoundsWaitOnlyWithinTheSpacingOfEntries(t *testing.T) {

@@ -1,4 +1,4 @@
-package replica
+package writepipeline
 
 import "time"
 
@@ -17,7 +17,8 @@ const (
 	minDenseEntryBytes = 64 << 10
 
 	unpacedBytesPerSecond = 512 << 20
-	pacingInterval        = 2 * time.Millisecond
+	// PacingInterval is the longest time after which a leader asks again whether an entry is due.
+	PacingInterval = 2 * time.Millisecond
 )
 
 // entryPacer spaces a leader's entries, and slows them under pressure: a number
@@ -66,7 +67,7 @@ func (p *entryPacer) getRoundDelay(now time.Duration) time.Duration {
 func (p *entryPacer) isFlowing(now time.Duration) bool { return now < p.entryTime+flowTimeout }
 
 func (p *entryPacer) getEntryLimit() int {
-	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*pacingInterval.Seconds()))
+	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*PacingInterval.Seconds()))
 }
 
 func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
@@ -74,6 +75,6 @@ func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
 	if p.pressure > 0 {
 		p.pacedRate = p.getBytesPerSecond()
 		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)
-		p.pacedTime = max(p.pacedTime, now-pacingInterval) + delay
+		p.pacedTime = max(p.pacedTime, now-PacingInterval) + delay
 	}
 }

@@ -1,0 +1,122 @@
+package writepipeline
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/kv"
+)
+
+const (
+	// MaxFetchCalls bounds the writes of one fetch.
+	MaxFetchCalls = 128
+	// MaxFetchBytes bounds their estimated size.
+	MaxFetchBytes = eagerEntryBytes
+
+	// A second fetch starts only for minParallelFetchCalls, so that light load
+	// shares one, or after slowFetchDuration, so that a slow one delays no other write.
+	minParallelFetchCalls = 16
+	slowFetchDuration     = time.Millisecond / 2
+	maxRunningFetches     = 16
+	// maxUnevaluatedCalls and maxUnevaluatedBytes bound what has left the admission queue.
+	maxUnevaluatedCalls = 4096
+	maxUnevaluatedBytes = 8 << 20
+)
+
+// Fetch is one task's reading of rows.
+type Fetch[C any] struct {
+	Calls []C
+	// Arrival is when the oldest call was admitted.
+	Arrival time.Duration
+
+	// The task sets these: the writes of a prefix of Calls and the size of their
+	// rows, or the store keys of the expired rows that a sweep found.
+	Writes   []kv.Write
+	RowBytes int
+	Expired  [][]byte
+
+	// startIndex was applied before the fetch started. The evaluator keeps every
+	// later effect until the fetch has been evaluated.
+	startIndex ids.Index
+	startTime  time.Duration
+	// size estimates the calls' share of an entry.
+	size   int
+	isDone bool
+}
+
+// ShouldStartFetch reports whether to fetch for the waitingCount admitted
+// writes, the oldest of which has waited for waitDuration.
+func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Duration) bool {
+	if p.unevaluatedCalls >= maxUnevaluatedCalls || p.unevaluatedBytes >= maxUnevaluatedBytes {
+		return false
+	}
+	return p.runningCount == 0 ||
+		p.runningCount < maxRunningFetches && (waitingCount >= minParallelFetchCalls || waitDuration > slowFetchDuration)
+}
+
+// BeginFetch registers f, whose task must read a state that includes applied.
+// size estimates what the calls add to an entry. FinishFetch or CancelFetch must follow.
+func (p *Pipeline[C]) BeginFetch(f *Fetch[C], size int, applied ids.Index, now time.Duration) {
+	f.size, f.startIndex, f.startTime = size, applied, now
+	p.fetches = append(p.fetches, f)
+	p.runningCount++
+	p.unevaluatedCalls += len(f.Calls)
+	p.unevaluatedBytes += size
+}
+
+// FinishFetch makes f ready for evaluation, and returns the calls that it had no room for.
+func (p *Pipeline[C]) FinishFetch(f *Fetch[C]) (unfetched []C) {
+	if len(f.Writes)+len(f.Expired) == 0 {
+		return p.CancelFetch(f)
+	}
+	p.markDone(f)
+	if unfetched = f.Calls[len(f.Writes):]; len(unfetched) > 0 {
+		size := f.size * len(unfetched) / len(f.Calls)
+		f.Calls, f.size = f.Calls[:len(f.Writes):len(f.Writes)], f.size-size
+		p.unevaluatedCalls -= len(unfetched)
+		p.unevaluatedBytes -= size
+	}
+	return unfetched
+}
+
+// CancelFetch removes f, whose task has ended, and returns its calls.
+func (p *Pipeline[C]) CancelFetch(f *Fetch[C]) []C {
+	p.markDone(f)
+	return p.removeFetch(f)
+}
+
+// RemoveFetched removes the finished fetches that started before cutoff, and returns their calls.
+func (p *Pipeline[C]) RemoveFetched(cutoff time.Duration) (calls []C) {
+	fetched, _ := p.listFetched(math.MaxInt)
+	for _, f := range fetched {
+		if f.startTime < cutoff {
+			calls = append(calls, p.removeFetch(f)...)
+		}
+	}
+	return calls
+}
+
+func (p *Pipeline[C]) markDone(f *Fetch[C]) {
+	f.isDone = true
+	p.runningCount--
+	p.unevaluatedBytes += f.RowBytes
+}
+
+func (p *Pipeline[C]) removeFetch(f *Fetch[C]) []C {
+	p.fetches = slices.DeleteFunc(p.fetches, func(other *Fetch[C]) bool { return other == f })
+	p.unevaluatedCalls -= len(f.Calls)
+	p.unevaluatedBytes -= f.size + f.RowBytes
+	return f.Calls
+}
+
+func (p *Pipeline[C]) listFetched(maxBytes int) (fetched []*Fetch[C], callCount int) {
+	size := 0
+	for _, f := range p.fetches {
+		if f.isDone && size < maxBytes {
+			fetched, callCount, size = append(fetched, f), callCount+len(f.Calls), size+f.size
+		}
+	}
+	return fetched, callCount
+}

@@ -1,0 +1,182 @@
+// Package writepipeline takes one leader's admitted writes to their responses.
+//
+//	fetch rows (parallel) -> evaluate (ordered) -> propose -> commit -> respond
+//
+// A Pipeline decides when a fetch starts and when an entry is due, and evaluates
+// the entry. It starts no task, reads no clock and answers no caller: its owner
+// does that with what it returns. The type parameter C is the owner's handle for
+// a caller.
+package writepipeline
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/kv"
+)
+
+const (
+	// An entry ends with the write that takes its evaluated size to maxEntryBytes.
+	maxEntryBytes = 512 << 10
+	// While minPipelineDepth entries await commit, writes gather into the next
+	// one, until it has eagerEntryBytes.
+	minPipelineDepth = 2
+	maxPipelineDepth = 16
+	eagerEntryBytes  = 128 << 10
+)
+
+// Pipeline is not safe for concurrent use. Like its evaluator, it must be
+// discarded when the term ends or a proposal is dropped. The zero value is
+// empty, and evaluates nothing before Start.
+type Pipeline[C any] struct {
+	evaluator *kv.Evaluator
+	// fetches are running or unevaluated, in order of their start.
+	fetches          []*Fetch[C]
+	runningCount     int
+	unevaluatedCalls int
+	unevaluatedBytes int
+	proposals        []*Proposal[C] // in log order
+	needsEntry       bool
+	pacer            entryPacer
+}
+
+// Proposal is the writes of one entry. Conflicts are among them: the entry's
+// commit confirms both the leadership and the effects that they saw.
+type Proposal[C any] struct {
+	Calls []C
+	// Responses has one element for each of Calls.
+	Responses  []pb.Response
+	EntryBytes int
+	// Arrival is when the oldest call was admitted, and Time when it was evaluated.
+	Arrival, Time time.Duration
+	index         ids.Index
+}
+
+// Start begins evaluation. base must include every entry of earlier terms.
+func (p *Pipeline[C]) Start(term ids.Term, base kv.Base) { p.evaluator = kv.NewEvaluator(term, base) }
+
+// IsStarted reports whether Start has been called.
+func (p *Pipeline[C]) IsStarted() bool { return p.evaluator != nil }
+
+// RequestEntry makes an entry due, even an empty one, to raise log time.
+func (p *Pipeline[C]) RequestEntry() { p.needsEntry = true }
+
+// SetPressure slows entries. pressure says, from 0 to 1, how far storage or a split has fallen behind.
+func (p *Pipeline[C]) SetPressure(pressure float64, now time.Duration) {
+	p.pacer.setPressure(pressure, now)
+}
+
+// SetDiskContended makes entries save bytes rather than time.
+func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.pacer.isDiskContended = isContended }
+
+// IsEntryDue reports whether to propose now. If only time is lacking, it also
+// returns the delay after which to ask again.
+func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Duration) {
+	hasWork, size := p.needsEntry, 0
+	for _, f := range p.fetches {
+		if f.isDone {
+			hasWork, size = true, size+f.size
+		}
+	}
+	if !hasWork || len(p.proposals) >= maxPipelineDepth || len(p.proposals) >= minPipelineDepth && size < eagerEntryBytes {
+		return false, 0
+	}
+	if due := p.pacer.getDueTime(size); now < due {
+		return false, min(due-now, PacingInterval)
+	}
+	if p.pacer.pressure >= 1 {
+		return false, PacingInterval
+	}
+	return true, 0
+}
+
+// BeginEntry starts the entry that will have the given index.
+func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, now kv.TimeBounds) {
+	p.evaluator.SetClusterVersion(version)
+	p.evaluator.BeginEntry(index, now)
+}
+
+// EvaluateFetched adds fetched writes to the entry. An error means that a stored
+// result is corrupt; the entry must then not be proposed.
+func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
+	fetched, callCount := p.listFetched(p.pacer.getEntryLimit())
+	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Responses: make([]pb.Response, callCount)}
+	for _, f := range fetched {
+		next.Arrival = min(next.Arrival, f.Arrival)
+		count := 0
+		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < maxEntryBytes; count++ {
+			err = p.evaluator.Evaluate(&f.Writes[count], &next.Responses[len(next.Calls)+count])
+		}
+		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
+		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {
+			break
+		}
+		p.evaluator.Purge(f.Expired)
+		p.removeFetch(f)
+	}
+	next.Responses = next.Responses[:len(next.Calls)]
+	return next, err
+}
+
+// FinishEntry returns the entry's encoding, as kv.Evaluator.FinishEntry does.
+func (p *Pipeline[C]) FinishEntry(control []byte) []byte { return p.evaluator.FinishEntry(control) }
+
+// AddProposal records that the entry of next was logged at index.
+func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
+	next.index, next.EntryBytes = index, p.evaluator.EntryBytes()
+	p.proposals, p.needsEntry = append(p.proposals, next), false
+	p.pacer.countEntry(len(next.Calls), next.EntryBytes, next.Time)
+}
+
+// PopCommitted removes the oldest proposal if commit covers it, and else returns nil.
+// Its responses need not wait for the apply: an entry of the leader's own term that
+// precedes any cutover cannot fail to apply.
+func (p *Pipeline[C]) PopCommitted(commit ids.Index) *Proposal[C] {
+	if len(p.proposals) == 0 || p.proposals[0].index > commit {
+		return nil
+	}
+	first := p.proposals[0]
+	p.proposals = slices.Delete(p.proposals, 0, 1)
+	return first
+}
+
+// AbandonProposed removes the calls that were evaluated before cutoff. Their outcome is unknown.
+func (p *Pipeline[C]) AbandonProposed(cutoff time.Duration) (calls []C) {
+	for _, proposal := range p.proposals {
+		if proposal.Time < cutoff {
+			calls, proposal.Calls = append(calls, proposal.Calls...), nil
+		}
+	}
+	return calls
+}
+
+// ReleaseApplied forgets the effects that the store has, and that every unevaluated fetch has seen there.
+func (p *Pipeline[C]) ReleaseApplied(applied ids.Index) {
+	if len(p.fetches) > 0 {
+		applied = p.fetches[0].startIndex
+	}
+	p.evaluator.Release(applied)
+}
+
+// Trim frees the buffers that a burst of writes has grown.
+func (p *Pipeline[C]) Trim() {
+	if p.IsStarted() {
+		p.evaluator.Trim()
+	}
+}
+
+// GetReadDelay returns how long a round of reads should wait, so that its heartbeats share the frames of an entry.
+func (p *Pipeline[C]) GetReadDelay(now time.Duration) time.Duration {
+	return p.pacer.getRoundDelay(now)
+}
+
+// IsFlowing reports whether the last entry is as recent as those of a busy leader.
+func (p *Pipeline[C]) IsFlowing(now time.Duration) bool { return p.pacer.isFlowing(now) }
+
+// HasFetches reports whether a fetch is running or unevaluated.
+func (p *Pipeline[C]) HasFetches() bool { return len(p.fetches) > 0 }
+
+// HasProposals reports whether an entry of writes awaits its commit.
+func (p *Pipeline[C]) HasProposals() bool { return len(p.proposals) > 0 }
