@@ -5,7 +5,7 @@
 //
 //	go run . --cores-per-node 8
 //
-// It is a module of its own, so that etcd is no dependency of splitkv.
+// It is a module of its own, so that no other store is a dependency of splitkv.
 package main
 
 import (
@@ -25,11 +25,10 @@ import (
 	"github.com/spf13/pflag"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/bench/peers/internal/servers"
 	"github.com/finchline/splitkv/internal/tools/bench"
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
-
-const memberCount = 3
 
 type comparison struct {
 	options               bench.Options
@@ -51,7 +50,7 @@ func (eventPrinter) ObserveSecond(bench.Second, *pb.GetSplitResponse) {}
 
 func main() {
 	c := comparison{options: bench.NewOptions()}
-	c.options.Observer, c.options.Local.NodeCount = eventPrinter{}, memberCount
+	c.options.Observer, c.options.Local.NodeCount = eventPrinter{}, servers.Count
 	pflag.IntVar(&c.options.Local.CoresPerNode, "cores-per-node", 4, "cores of each server; the driver gets the rest")
 	pflag.StringVar(&c.options.Mix, "mix", "single-key", "a mix without TTLs and increments, which etcd lacks")
 	pflag.IntVar(&c.options.ConnectionCount, "connections", c.options.ConnectionCount, "client connections")
