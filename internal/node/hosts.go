@@ -12,7 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/replica"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -38,8 +38,9 @@ func (h replicaHost) Fail(err error) { h.options.OnFailure(err) }
 func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
 	storeCount := addedCount + h.shared.Snapshots.GetIncomingCount()
 	for _, r := range h.replicas.list() {
-		if storeCount++; split.IsRunning(r.View().Split) {
-			storeCount += 2 // the staging children
+		storeCount++
+		if record := r.View().Split; reshard.IsRunning(record) {
+			storeCount += len(record.ListChildIDs()) // the staging children
 		}
 	}
 	// The reserve is for stores that the node cannot refuse: the children of
@@ -52,9 +53,9 @@ func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
 }
 
 func (h replicaHost) AllocateSplit(
-	parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error),
+	parent ids.ShardID, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error),
 ) {
-	h.directory.AllocateSplit(parent, automatic, done)
+	h.directory.AllocateSplit(parent, childCount, automatic, done)
 }
 
 func (h replicaHost) RecordVerification(id uint64, verification *pb.Verification) {

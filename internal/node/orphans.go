@@ -6,7 +6,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/replica"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -22,10 +22,10 @@ func (n *Node) removeOrphans(opened []replica.Options) error {
 	}
 	for _, options := range opened {
 		record := options.State.Split
-		children := []ids.ShardID{ids.ShardID(record.GetLeftId()), ids.ShardID(record.GetRightId())}
+		children := record.ListChildIDs()
 		hasRecord := func(child ids.ShardID) bool { return records.Get(child) != nil }
 		// Once a child has a record, the parent resumes no staging.
-		if split.IsRunning(record) && !slices.ContainsFunc(children, hasRecord) {
+		if reshard.IsRunning(record) && !slices.ContainsFunc(children, hasRecord) {
 			claimed[layout.Split(ids.SplitID(record.Id))] = true
 			for _, child := range children {
 				claimed[layout.Store(catalog.NameStore(child, 0))] = true

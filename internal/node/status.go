@@ -6,7 +6,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
@@ -40,7 +40,7 @@ func (n *Node) Stats() Stats {
 		if !view.IsFrozen && (view.Leader == 0 || view.IsLeader && !n.hasLiveMajority(view.Shard)) {
 			stats.LeaderlessCount++
 		}
-		if split.IsRunning(view.Split) {
+		if reshard.IsRunning(view.Split) {
 			stats.SplittingCount++
 		}
 	}

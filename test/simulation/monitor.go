@@ -167,8 +167,9 @@ func (m *monitor) checkOwners(summary logSummary, final map[string]*pb.Record) {
 	parents := map[ids.ShardID]ids.ShardID{}
 	for _, split := range summary.splits {
 		if split.State == pb.Split_STATE_COMPLETED {
-			parents[ids.ShardID(split.LeftId)], parents[ids.ShardID(split.RightId)] = ids.ShardID(split.ParentId),
-				ids.ShardID(split.ParentId)
+			for _, child := range split.ListChildIDs() {
+				parents[child] = ids.ShardID(split.ParentId)
+			}
 		}
 	}
 	var markers []*pb.Record

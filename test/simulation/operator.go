@@ -14,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 const commandTimeout = 10 * time.Second
@@ -193,11 +194,21 @@ func (c *Cluster) splitAtRandom(gateway *Machine) {
 	request.Verify = c.drawChance(0.7)
 	if c.drawChance(0.2) {
 		request.Key = nil
+	} else if c.drawChance(0.4) {
+		request.Key, request.Keys = nil, c.drawSplitKeys(c.FindRoute(string(request.Key)).GetShard().Range())
 	}
 	if cut == pb.Cut_CUT_COPY && c.drawChance(0.5) {
 		request.CopyBytesPerSecond = 4 << 10
 	}
 	gateway.SendCommand(command, func(result *peerpb.CommandResult) {
+		// The next split may find a child that has not flushed.
+		if result.Code == 0 && c.drawChance(0.3) {
+			c.After(c.DrawDuration(100*time.Millisecond, 400*time.Millisecond), func() {
+				if !c.isHealed {
+					c.splitAtRandom(gateway)
+				}
+			})
+		}
 		if result.Code != 0 || !c.drawChance(0.25) {
 			return
 		}
@@ -209,4 +220,15 @@ func (c *Cluster) splitAtRandom(gateway *Machine) {
 			gateway.SendCommand(abort, func(*peerpb.CommandResult) {})
 		})
 	})
+}
+
+// drawSplitKeys returns a random subset of the workload's partitions that are strictly inside parent.
+func (c *Cluster) drawSplitKeys(parent keys.Range) (splitKeys [][]byte) {
+	probability := c.Rand().Float64() / 2
+	for index := range partitionCount {
+		if key := []byte(formatPartition(index)); reshard.CheckKeys(parent, key) == nil && c.drawChance(probability) {
+			splitKeys = append(splitKeys, key)
+		}
+	}
+	return splitKeys
 }

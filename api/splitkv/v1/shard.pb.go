@@ -80,7 +80,7 @@ const (
 	SplitPhase_SPLIT_PHASE_READY       SplitPhase = 3
 	// The replica dropped its staging stores and will cut at cutover.
 	SplitPhase_SPLIT_PHASE_DROPPED SplitPhase = 4
-	// The replica has durably created both children.
+	// The replica has durably created the children.
 	SplitPhase_SPLIT_PHASE_CUT_OVER SplitPhase = 5
 )
 
@@ -185,13 +185,14 @@ func (Split_State) EnumDescriptor() ([]byte, []int) {
 
 // Split is the replicated record of one attempt to split a shard.
 type Split struct {
-	state            protoimpl.MessageState `protogen:"open.v1"`
-	Id               uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	ParentId         uint64                 `protobuf:"varint,2,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	ParentGeneration uint64                 `protobuf:"varint,3,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
-	LeftId           uint64                 `protobuf:"varint,4,opt,name=left_id,json=leftId,proto3" json:"left_id,omitempty"`
-	RightId          uint64                 `protobuf:"varint,5,opt,name=right_id,json=rightId,proto3" json:"right_id,omitempty"`
-	// The first key of the right child.
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The parent whose log decides the outcome.
+	ParentId         uint64 `protobuf:"varint,2,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	ParentGeneration uint64 `protobuf:"varint,3,opt,name=parent_generation,json=parentGeneration,proto3" json:"parent_generation,omitempty"`
+	// The first two children, and the first key of the second.
+	LeftId    uint64 `protobuf:"varint,4,opt,name=left_id,json=leftId,proto3" json:"left_id,omitempty"`
+	RightId   uint64 `protobuf:"varint,5,opt,name=right_id,json=rightId,proto3" json:"right_id,omitempty"`
 	Key       []byte `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Cut       Cut    `protobuf:"varint,7,opt,name=cut,proto3,enum=splitkv.v1.Cut" json:"cut,omitempty"`
 	Verify    bool   `protobuf:"varint,8,opt,name=verify,proto3" json:"verify,omitempty"`
@@ -205,7 +206,11 @@ type Split struct {
 	BeginTimeMicros    int64       `protobuf:"varint,15,opt,name=begin_time_micros,json=beginTimeMicros,proto3" json:"begin_time_micros,omitempty"`
 	EndTimeMicros      int64       `protobuf:"varint,16,opt,name=end_time_micros,json=endTimeMicros,proto3" json:"end_time_micros,omitempty"`
 	// The nodes that held the parent, and so hold the children at first.
-	NodeIds       []uint64 `protobuf:"varint,17,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	NodeIds []uint64 `protobuf:"varint,17,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
+	// The children replace the parents. Both are in key order, and a split has one
+	// parent. Both are empty in a split that began below cluster version 2.
+	Parents       []*Split_Parent `protobuf:"bytes,18,rep,name=parents,proto3" json:"parents,omitempty"`
+	Children      []*Split_Child  `protobuf:"bytes,19,rep,name=children,proto3" json:"children,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +360,20 @@ func (x *Split) GetEndTimeMicros() int64 {
 func (x *Split) GetNodeIds() []uint64 {
 	if x != nil {
 		return x.NodeIds
+	}
+	return nil
+}
+
+func (x *Split) GetParents() []*Split_Parent {
+	if x != nil {
+		return x.Parents
+	}
+	return nil
+}
+
+func (x *Split) GetChildren() []*Split_Child {
+	if x != nil {
+		return x.Children
 	}
 	return nil
 }
@@ -842,14 +861,20 @@ func (x *ShardStatus) GetMoving() bool {
 type SplitShardRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	ShardId uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	// Empty selects the median of recent load, or of size on an idle shard.
+	// The same as keys with one element.
 	Key                []byte `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
 	Cut                Cut    `protobuf:"varint,3,opt,name=cut,proto3,enum=splitkv.v1.Cut" json:"cut,omitempty"`
 	DryRun             bool   `protobuf:"varint,4,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	Verify             bool   `protobuf:"varint,5,opt,name=verify,proto3" json:"verify,omitempty"`
 	CopyBytesPerSecond uint64 `protobuf:"varint,6,opt,name=copy_bytes_per_second,json=copyBytesPerSecond,proto3" json:"copy_bytes_per_second,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The first key of each child but the first, in ascending order. Without keys, the
+	// leader chooses them by recent load, or by size on an idle shard.
+	Keys [][]byte `protobuf:"bytes,7,rep,name=keys,proto3" json:"keys,omitempty"`
+	// The most children that the leader may choose keys for, from 2 to 64; zero means 2.
+	// At most one of key, keys and part_count is set. More than two children need cluster version 2.
+	PartCount     uint32 `protobuf:"varint,8,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SplitShardRequest) Reset() {
@@ -924,12 +949,28 @@ func (x *SplitShardRequest) GetCopyBytesPerSecond() uint64 {
 	return 0
 }
 
+func (x *SplitShardRequest) GetKeys() [][]byte {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *SplitShardRequest) GetPartCount() uint32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
 type SplitShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In a dry run, the IDs are zero.
 	Split *Split `protobuf:"bytes,1,opt,name=split,proto3" json:"split,omitempty"`
-	// The fraction of recent requests that the left child would have served.
+	// The fraction of recent requests that the first child would have served.
 	LeftLoadShare *float64 `protobuf:"fixed64,2,opt,name=left_load_share,json=leftLoadShare,proto3,oneof" json:"left_load_share,omitempty"`
+	// The same for each child. Empty on an idle shard.
+	LoadShares    []float64 `protobuf:"fixed64,3,rep,packed,name=load_shares,json=loadShares,proto3" json:"load_shares,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -976,6 +1017,13 @@ func (x *SplitShardResponse) GetLeftLoadShare() float64 {
 		return *x.LeftLoadShare
 	}
 	return 0
+}
+
+func (x *SplitShardResponse) GetLoadShares() []float64 {
+	if x != nil {
+		return x.LoadShares
+	}
+	return nil
 }
 
 // Verification is one replica's result of a split comparison or a shard checksum.
@@ -1065,12 +1113,117 @@ func (x *Verification) GetError() string {
 	return ""
 }
 
+type Split_Parent struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split_Parent) Reset() {
+	*x = Split_Parent{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split_Parent) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split_Parent) ProtoMessage() {}
+
+func (x *Split_Parent) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split_Parent.ProtoReflect.Descriptor instead.
+func (*Split_Parent) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{0, 0}
+}
+
+func (x *Split_Parent) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Split_Parent) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+type Split_Child struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	// The child's first key. It ends where the next child starts.
+	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Split_Child) Reset() {
+	*x = Split_Child{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Split_Child) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Split_Child) ProtoMessage() {}
+
+func (x *Split_Child) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Split_Child.ProtoReflect.Descriptor instead.
+func (*Split_Child) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{0, 1}
+}
+
+func (x *Split_Child) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Split_Child) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
 var File_api_splitkv_v1_shard_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/shard.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\x8d\x05\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xdf\x06\n" +
 	"\x05Split\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x04R\bparentId\x12+\n" +
@@ -1090,7 +1243,17 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\tend_index\x18\x0e \x01(\x04R\bendIndex\x12*\n" +
 	"\x11begin_time_micros\x18\x0f \x01(\x03R\x0fbeginTimeMicros\x12&\n" +
 	"\x0fend_time_micros\x18\x10 \x01(\x03R\rendTimeMicros\x12\x19\n" +
-	"\bnode_ids\x18\x11 \x03(\x04R\anodeIds\"Y\n" +
+	"\bnode_ids\x18\x11 \x03(\x04R\anodeIds\x122\n" +
+	"\aparents\x18\x12 \x03(\v2\x18.splitkv.v1.Split.ParentR\aparents\x123\n" +
+	"\bchildren\x18\x13 \x03(\v2\x17.splitkv.v1.Split.ChildR\bchildren\x1a8\n" +
+	"\x06Parent\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\n" +
+	"generation\x1a-\n" +
+	"\x05Child\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +
@@ -1140,17 +1303,22 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x0esplit_progress\x18\x06 \x03(\v2\x19.splitkv.v1.SplitProgressR\rsplitProgress\x122\n" +
 	"\x15split_declined_reason\x18\a \x01(\tR\x13splitDeclinedReason\x12-\n" +
 	"\x12unavailable_reason\x18\b \x01(\tR\x11unavailableReason\x12\x16\n" +
-	"\x06moving\x18\t \x01(\bR\x06moving\"\xc7\x01\n" +
+	"\x06moving\x18\t \x01(\bR\x06moving\"\xfa\x01\n" +
 	"\x11SplitShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +
 	"\x03cut\x18\x03 \x01(\x0e2\x0f.splitkv.v1.CutR\x03cut\x12\x17\n" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12\x16\n" +
 	"\x06verify\x18\x05 \x01(\bR\x06verify\x121\n" +
-	"\x15copy_bytes_per_second\x18\x06 \x01(\x04R\x12copyBytesPerSecond\"~\n" +
+	"\x15copy_bytes_per_second\x18\x06 \x01(\x04R\x12copyBytesPerSecond\x12\x12\n" +
+	"\x04keys\x18\a \x03(\fR\x04keys\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\b \x01(\rR\tpartCount\"\x9f\x01\n" +
 	"\x12SplitShardResponse\x12'\n" +
 	"\x05split\x18\x01 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12+\n" +
-	"\x0fleft_load_share\x18\x02 \x01(\x01H\x00R\rleftLoadShare\x88\x01\x01B\x12\n" +
+	"\x0fleft_load_share\x18\x02 \x01(\x01H\x00R\rleftLoadShare\x88\x01\x01\x12\x1f\n" +
+	"\vload_shares\x18\x03 \x03(\x01R\n" +
+	"loadSharesB\x12\n" +
 	"\x10_left_load_share\"\xa4\x01\n" +
 	"\fVerification\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
@@ -1185,7 +1353,7 @@ func file_api_splitkv_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(Cut)(0),                   // 0: splitkv.v1.Cut
 	(SplitPhase)(0),            // 1: splitkv.v1.SplitPhase
@@ -1199,25 +1367,29 @@ var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(*SplitShardRequest)(nil),  // 9: splitkv.v1.SplitShardRequest
 	(*SplitShardResponse)(nil), // 10: splitkv.v1.SplitShardResponse
 	(*Verification)(nil),       // 11: splitkv.v1.Verification
-	(*Route)(nil),              // 12: splitkv.v1.Route
+	(*Split_Parent)(nil),       // 12: splitkv.v1.Split.Parent
+	(*Split_Child)(nil),        // 13: splitkv.v1.Split.Child
+	(*Route)(nil),              // 14: splitkv.v1.Route
 }
 var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Split.cut:type_name -> splitkv.v1.Cut
 	2,  // 1: splitkv.v1.Split.state:type_name -> splitkv.v1.Split.State
-	1,  // 2: splitkv.v1.SplitProgress.phase:type_name -> splitkv.v1.SplitPhase
-	5,  // 3: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
-	12, // 4: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
-	6,  // 5: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
-	7,  // 6: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
-	3,  // 7: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
-	4,  // 8: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
-	0,  // 9: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
-	3,  // 10: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	12, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
+	13, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
+	1,  // 4: splitkv.v1.SplitProgress.phase:type_name -> splitkv.v1.SplitPhase
+	5,  // 5: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
+	14, // 6: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
+	6,  // 7: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
+	7,  // 8: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
+	3,  // 9: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
+	4,  // 10: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
+	0,  // 11: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
+	3,  // 12: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_shard_proto_init() }
@@ -1234,7 +1406,7 @@ func file_api_splitkv_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_shard_proto_rawDesc), len(file_api_splitkv_v1_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

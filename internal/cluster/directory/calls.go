@@ -76,7 +76,7 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		}
 		return &directorypb.Answer{Node: &pb.NodeStatus{Node: l.registry.join(request.Join.Node, request.Join.Token, now).Node}}
 	case *directorypb.Call_AllocateSplit:
-		return l.allocateSplit(ids.ShardID(request.AllocateSplit.GetParentId()), request.AllocateSplit.GetAutomatic(), now)
+		return l.allocateSplit(request.AllocateSplit, now)
 	case *directorypb.Call_SetNodeState:
 		return l.setNodeState(ids.NodeID(request.SetNodeState.GetNodeId()), request.SetNodeState.GetState(), now)
 	case *directorypb.Call_SetAutomation:
@@ -100,14 +100,15 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 	}
 }
 
-func (l *leader) allocateSplit(parent ids.ShardID, automatic bool, now time.Duration) *directorypb.Answer {
+func (l *leader) allocateSplit(request *directorypb.AllocateSplit, now time.Duration) *directorypb.Answer {
+	parent, childCount, automatic := ids.ShardID(request.GetParentId()), max(int(request.GetChildCount()), 2), request.GetAutomatic()
 	switch limit := l.service.options.Config.MaxAutomaticSplits; {
 	case automatic && l.settings.AutomationFrozen:
 		return newRefusal(codes.FailedPrecondition, "automation is frozen")
 	case automatic && l.splits.countAutomatic(parent, now) >= limit:
 		return newRefusal(codes.ResourceExhausted, "the cluster is at its limit of %d running automatic splits", limit)
 	default:
-		return &directorypb.Answer{Split: l.splits.allocate(parent, automatic, now)}
+		return &directorypb.Answer{Split: l.splits.allocate(parent, childCount, automatic, now)}
 	}
 }
 

@@ -29,17 +29,17 @@ func (s *Service) Join(node *pb.Node, token uint64, done func(id ids.NodeID, sta
 	})
 }
 
-// AllocateSplit reserves the IDs of a split of parent and of its children. It
-// refuses an automatic split while automation is frozen (FailedPrecondition)
-// or Config.MaxAutomaticSplits are running (ResourceExhausted).
+// AllocateSplit reserves the IDs of a split of parent and of its children, which
+// are consecutive. It refuses an automatic split while automation is frozen
+// (FailedPrecondition) or Config.MaxAutomaticSplits are running (ResourceExhausted).
 func (s *Service) AllocateSplit(
-	parent ids.ShardID, automatic bool, done func(split ids.SplitID, left, right ids.ShardID, err error),
+	parent ids.ShardID, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error),
 ) {
-	request := &directorypb.AllocateSplit{ParentId: uint64(parent), Automatic: automatic}
+	request := &directorypb.AllocateSplit{ParentId: uint64(parent), ChildCount: uint32(childCount), Automatic: automatic}
 	call := &directorypb.Call{Request: &directorypb.Call_AllocateSplit{AllocateSplit: request}}
 	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) {
 		split := answer.GetSplit()
-		done(ids.SplitID(split.GetId()), ids.ShardID(split.GetLeftId()), ids.ShardID(split.GetRightId()), err)
+		done(ids.SplitID(split.GetId()), ids.ShardID(split.GetLeftId()), err)
 	})
 }
 

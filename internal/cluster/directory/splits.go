@@ -30,14 +30,15 @@ type splitState struct {
 }
 
 // allocate returns a new split, whose IDs are valid once the store has synced.
-func (h *splitHistory) allocate(parent ids.ShardID, automatic bool, now time.Duration) *pb.Split {
+// Its children's IDs are consecutive.
+func (h *splitHistory) allocate(parent ids.ShardID, childCount int, automatic bool, now time.Duration) *pb.Split {
 	head := h.store.head
 	head.LastSplitId++
-	head.LastShardId += 2
 	split := &pb.Split{
-		Id: head.LastSplitId, ParentId: uint64(parent), LeftId: head.LastShardId - 1, RightId: head.LastShardId,
+		Id: head.LastSplitId, ParentId: uint64(parent), LeftId: head.LastShardId + 1, RightId: head.LastShardId + 2,
 		Automatic: automatic,
 	}
+	head.LastShardId += uint64(childCount)
 	*h.records.getOrCreate(ids.SplitID(split.Id)) = splitState{split: split, beginDeadline: now + beginTimeout}
 	h.store.putSplit(split)
 

@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 const (
@@ -61,6 +62,13 @@ func hasEnded(split *pb.Split) bool {
 
 // SplitShard implements pb.AdminServer.
 func (s *Service) SplitShard(ctx context.Context, request *pb.SplitShardRequest) (*pb.SplitShardResponse, error) {
+	// A leader that runs an older release would ignore the fields that it does not know.
+	if started := s.node.Load(); started != nil {
+		if err := reshard.CheckRequest(request, started.GetClusterVersion()); err != nil {
+			return nil, err
+		}
+	}
+	request.SetKeys(request.ListKeys())
 	result, err := s.execute(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Split{Split: request}})
 	if err != nil {
 		return nil, err
@@ -173,7 +181,7 @@ func (s *Service) inspectSplit(ctx context.Context, split *pb.Split) (*pb.GetSpl
 	}
 	response.ChildrenServing = true
 	routes := s.node.Load().Routes()
-	for _, childID := range []ids.ShardID{ids.ShardID(split.LeftId), ids.ShardID(split.RightId)} {
+	for _, childID := range split.ListChildIDs() {
 		// A child of a superseded parent that has no route of its own has split in turn.
 		if routes.Get(ids.ShardID(split.ParentId)) == nil && routes.Get(childID) == nil {
 			continue
@@ -218,7 +226,7 @@ func (s *Service) AbortSplit(ctx context.Context, request *pb.AbortSplitRequest)
 		return response, nil
 	case pb.Split_STATE_COMPLETED:
 		return nil, status.Errorf(codes.FailedPrecondition,
-			"split %d has completed, into shards %d and %d, and cannot be aborted", split.Id, split.LeftId, split.RightId)
+			"split %d has completed, into shards %v, and cannot be aborted", split.Id, split.ListChildIDs())
 	default:
 		return nil, cmp.Or(abortErr, status.Errorf(codes.Unavailable, "the abort of split %d has not taken effect yet", split.Id))
 	}

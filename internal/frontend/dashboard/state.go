@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 const (
@@ -62,15 +63,15 @@ type hotPartition struct {
 }
 
 type split struct {
-	ID          uint64     `json:"id"`
-	ParentID    uint64     `json:"parentID"`
-	ChildIDs    [2]uint64  `json:"childIDs"`
-	Key         string     `json:"key"`
-	Cut         string     `json:"cut"`
-	State       string     `json:"state"`
-	AbortReason string     `json:"abortReason"`
-	Seconds     float64    `json:"seconds"`
-	Replicas    []progress `json:"replicas"`
+	ID          uint64        `json:"id"`
+	ParentID    uint64        `json:"parentID"`
+	ChildIDs    []ids.ShardID `json:"childIDs"`
+	Key         string        `json:"key"`
+	Cut         string        `json:"cut"`
+	State       string        `json:"state"`
+	AbortReason string        `json:"abortReason"`
+	Seconds     float64       `json:"seconds"`
+	Replicas    []progress    `json:"replicas"`
 }
 
 type progress struct {
@@ -160,7 +161,7 @@ func (s *state) addShard(status *pb.ShardStatus) {
 
 func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 	s := split{
-		ID: record.Id, ParentID: record.ParentId, ChildIDs: [2]uint64{record.LeftId, record.RightId}, Key: quoteKey(record.Key),
+		ID: record.Id, ParentID: record.ParentId, ChildIDs: record.ListChildIDs(), Key: quoteKey(record.Key),
 		Cut: formatEnum(cmp.Or(record.Cut, pb.Cut_CUT_LINK), "CUT_"), State: formatEnum(record.State, "STATE_"),
 		AbortReason: record.AbortReason,
 	}

@@ -131,13 +131,12 @@ func (g *Gateway) attachRoutes(route *pb.Route, calls []replica.Call) {
 	}
 }
 
-// listRoutes returns route and, if a split created its shard, the sibling's route.
+// listRoutes returns route and, if a split created its shard, the siblings' routes.
 func (g *Gateway) listRoutes(route *pb.Route) []*pb.Route {
 	routes := []*pb.Route{g.WithAddresses(route)}
 	if local := g.GetReplica(route.Shard.ShardID()); local != nil {
-		record := local.View().Split
-		for _, id := range []uint64{record.GetLeftId(), record.GetRightId()} {
-			if sibling := g.Routes.Get(ids.ShardID(id)); sibling != nil && id != route.Shard.Id {
+		for _, id := range local.View().Split.ListChildIDs() {
+			if sibling := g.Routes.Get(id); sibling != nil && id != route.Shard.ShardID() {
 				routes = append(routes, g.WithAddresses(sibling))
 			}
 		}

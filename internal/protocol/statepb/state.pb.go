@@ -329,12 +329,15 @@ func (*Control_ChecksumId) isControl_Command() {}
 func (*Control_Membership) isControl_Command() {}
 
 type SplitCommit struct {
-	state                protoimpl.MessageState `protogen:"open.v1"`
-	SplitId              uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
-	LeftLeaderReplicaId  uint64                 `protobuf:"varint,2,opt,name=left_leader_replica_id,json=leftLeaderReplicaId,proto3" json:"left_leader_replica_id,omitempty"`
-	RightLeaderReplicaId uint64                 `protobuf:"varint,3,opt,name=right_leader_replica_id,json=rightLeaderReplicaId,proto3" json:"right_leader_replica_id,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	SplitId uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
+	// The children's first leaders, if the split's record has no list of children.
+	LeftLeaderReplicaId  uint64 `protobuf:"varint,2,opt,name=left_leader_replica_id,json=leftLeaderReplicaId,proto3" json:"left_leader_replica_id,omitempty"`
+	RightLeaderReplicaId uint64 `protobuf:"varint,3,opt,name=right_leader_replica_id,json=rightLeaderReplicaId,proto3" json:"right_leader_replica_id,omitempty"`
+	// Otherwise, the first leader of each child in that list.
+	LeaderReplicaIds []uint64 `protobuf:"varint,4,rep,packed,name=leader_replica_ids,json=leaderReplicaIds,proto3" json:"leader_replica_ids,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SplitCommit) Reset() {
@@ -386,6 +389,13 @@ func (x *SplitCommit) GetRightLeaderReplicaId() uint64 {
 		return x.RightLeaderReplicaId
 	}
 	return 0
+}
+
+func (x *SplitCommit) GetLeaderReplicaIds() []uint64 {
+	if x != nil {
+		return x.LeaderReplicaIds
+	}
+	return nil
 }
 
 type SplitAbort struct {
@@ -722,11 +732,12 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x11.splitkv.v1.ShardH\x00R\n" +
 	"membershipB\t\n" +
-	"\acommand\"\x94\x01\n" +
+	"\acommand\"\xc2\x01\n" +
 	"\vSplitCommit\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
 	"\x16left_leader_replica_id\x18\x02 \x01(\x04R\x13leftLeaderReplicaId\x125\n" +
-	"\x17right_leader_replica_id\x18\x03 \x01(\x04R\x14rightLeaderReplicaId\"?\n" +
+	"\x17right_leader_replica_id\x18\x03 \x01(\x04R\x14rightLeaderReplicaId\x12,\n" +
+	"\x12leader_replica_ids\x18\x04 \x03(\x04R\x10leaderReplicaIds\"?\n" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +

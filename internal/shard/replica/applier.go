@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -147,9 +148,9 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	logTime := max(a.LogTime, entry.LogTime)
 	nextSplit := a.Split
 	if control != nil {
-		nextSplit = split.Transition(a.Shard, a.Split, control, id.Index, logTime)
+		nextSplit = reshard.Transition(a.Shard, a.Split, control, id.Index, logTime)
 	}
-	if split.IsFrozen(a.Shard, nextSplit) {
+	if reshard.IsFrozen(a.Shard, nextSplit) {
 		if a.mustFlushBeforeCutover() {
 			return errWait
 		}
@@ -169,7 +170,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	case nextSplit != a.Split:
 		a.Split = nextSplit
 		a.enterSplitState(control)
-	case next != nil && change != nil && next.Generation == a.Shard.Generation+1 && !split.IsRunning(a.Split):
+	case next != nil && change != nil && next.Generation == a.Shard.Generation+1 && !reshard.IsRunning(a.Split):
 		a.Shard = next
 		a.changes = append(a.changes, change)
 	case control.GetChecksumId() != 0:

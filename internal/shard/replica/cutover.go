@@ -6,6 +6,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -16,7 +17,7 @@ func (a *applier) enterSplitState(control *statepb.Control) {
 	logger := a.replica.logger.With("split", a.Split.Id, "index", a.Entry.Index)
 	switch a.Split.State {
 	case pb.Split_STATE_RUNNING:
-		logger.Info("split began", "key", string(a.Split.Key), "cut", a.Split.Cut)
+		logger.Info("split began", "key", string(a.Split.Key), "children", a.Split.ListChildIDs(), "cut", a.Split.Cut)
 		a.shared.Runtime.HitFailpoint("begin.apply.before")
 		if a.mustFlushBeforeCut() {
 			a.seal()
@@ -36,7 +37,7 @@ func (a *applier) enterSplitState(control *statepb.Control) {
 	case pb.Split_STATE_COMPLETED:
 		a.shared.Counters.CompletedSplits.Add(1)
 		a.cutOver(control.GetSplitCommit())
-		logger.Info("split cut over", "left", a.Split.LeftId, "right", a.Split.RightId)
+		logger.Info("split cut over", "children", a.Split.ListChildIDs())
 	}
 }
 
@@ -56,10 +57,10 @@ func (a *applier) mustFlushBeforeCutover() bool {
 // has a record already, the replica is replaying a split that has committed,
 // and the child's directory may be in use.
 func (a *applier) startStaging() {
-	if !split.IsRunning(a.Split) {
+	if !reshard.IsRunning(a.Split) {
 		return
 	}
-	children := split.DescribeChildren(a.Shard, a.Split)
+	children := reshard.DescribeChildren(a.Split, a.Shard)
 	if !slices.ContainsFunc(children, func(child *pb.Shard) bool { return a.shared.Catalog.Get(child.ShardID()) != nil }) {
 		a.staging = a.newStaging(children, false)
 	}
@@ -91,11 +92,7 @@ func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging
 // parent.
 func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	r := a.replica
-	children := split.DescribeChildren(a.Shard, a.Split)
-	firstLeaders := map[uint64]ids.ReplicaID{
-		a.Split.LeftId:  ids.ReplicaID(commit.LeftLeaderReplicaId),
-		a.Split.RightId: ids.ReplicaID(commit.RightLeaderReplicaId),
-	}
+	children := reshard.DescribeChildren(a.Split, a.Shard)
 	a.shared.Runtime.HitFailpoint("cutover.record.before")
 	needed := a.shared.LifeCycle.CreateChildren(r.shardID, children, a.Entry, func() {
 		a.shared.Runtime.HitFailpoint("cutover.record.after")
@@ -136,7 +133,8 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 		for index, store := range stores {
 			if store != nil {
 				a.shared.LifeCycle.StartChild(Options{
-					Store: store, State: states[index], FirstLeader: firstLeaders[states[index].Shard.Id],
+					Store: store, State: states[index],
+					FirstLeader: reshard.GetFirstLeader(commit, slices.Index(children, states[index].Shard)),
 					IsAppointed: r.group.canAcceptAppointment(ids.Index(record.EndIndex)),
 				})
 			}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 // TickInterval is the period of Replica.Tick. Timeouts count ticks, so a
@@ -157,7 +157,7 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 		e.failedCount = 0
 		e.setTimeout(electionTicks + rankTicks*e.getRank(ids.ReplicaID(message.GetFrom())))
 		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex
-		if quiesce && isCurrent && !r.recovery.isActive() && !split.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
+		if quiesce && isCurrent && !r.recovery.isActive() && !reshard.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
 			r.quiescent.Store(true)
 			return
 		}

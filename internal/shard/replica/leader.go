@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 )
 
@@ -203,7 +204,7 @@ func (l *leader) tick() {
 func (l *leader) isIdle() bool {
 	applied := &l.replica.applied
 	return applied.Entry.Index == l.group.lastIndex && len(l.controls) == 0 &&
-		!split.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
+		!reshard.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
 		l.clockGate.isEmpty() && l.writes.isEmpty() && l.reads.isEmpty() &&
 		l.transfer.target == 0 && l.followers.areSettled()
 }

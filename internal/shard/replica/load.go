@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 )
 
@@ -104,7 +105,7 @@ func (m *loadMonitor) startSplit() {
 	applied := &l.replica.applied
 	now := l.shared.Runtime.Elapsed()
 	sinceLastSplit := l.shared.Peers.ClusterTime().Sub(ids.Timestamp(applied.Split.GetEndTimeMicros()))
-	if now < m.nextSplitTime || sinceLastSplit < splitCooldown || split.CheckBegin(applied.Shard, applied.Split) != nil {
+	if now < m.nextSplitTime || sinceLastSplit < splitCooldown || reshard.CheckBegin(applied.Shard, applied.Split) != nil {
 		return
 	}
 	m.nextSplitTime = now + declineCooldown

@@ -13,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 // learnerTimeout is how long a move waits for a learner whose node is down.
@@ -42,7 +42,7 @@ func (m *mover) start(move *peerpb.Move, done func(error)) {
 		refuse("shard %d is in joint consensus, so its move can only complete", shard.Id)
 	case move.Cancel, learner != nil && learner.NodeID() == to && learner.ReplacesReplicaId == from.GetReplicaId():
 		done(nil)
-	case split.IsRunning(applied.Split):
+	case reshard.IsRunning(applied.Split):
 		refuse("shard %d is in split %d", shard.Id, applied.Split.Id)
 	case shard.IsMoving():
 		refuse("shard %d is already moving a replica", shard.Id)

@@ -22,7 +22,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -204,7 +204,7 @@ func (r *Replica) tick() {
 	r.reporter.tick()
 	r.seeder.tick()
 	r.deferral.update(&r.applied)
-	if split.IsRunning(r.applied.Split) { // It may be appointed to lead a child.
+	if reshard.IsRunning(r.applied.Split) { // It may be appointed to lead a child.
 		r.prepareTime()
 	}
 	if r.leader != nil {

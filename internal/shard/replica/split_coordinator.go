@@ -2,7 +2,7 @@ package replica
 
 import (
 	"cmp"
-	"errors"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -11,34 +11,23 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 // lostMemberTimeout is how long a split waits for a silent member that it needs for a majority.
 const lostMemberTimeout = 30 * time.Second
 
-// splitCoordinator is the leader's part in a split. It keeps nothing that a new
-// leader needs: the split is in the log, and the members report again.
+// splitCoordinator is the leader's part in a split. It proposes the entries that package reshard decides on.
 type splitCoordinator struct {
 	leader *leader
 	// isStarting is set from a request until its begin entry has been applied.
 	isStarting bool
 	pressure   float64
-
-	splitID       uint64
-	reports       map[ids.ReplicaID]splitReport
-	start         time.Duration
-	majoritySince time.Duration
+	reports    reshard.Coordinator
 }
 
-type splitReport struct {
-	*pb.SplitProgress
-	time time.Duration
-}
-
-// begin chooses the key, allocates the IDs, and logs the begin entry.
+// begin chooses the keys, allocates the IDs, and logs the begin entry.
 func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, done func(*pb.SplitShardResponse, error)) {
 	l := c.leader
 	if err := c.checkBegin(request); err != nil {
@@ -50,26 +39,32 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 		c.isStarting = false
 		done(response, err)
 	}
-	c.chooseKey(request.Key, automatic, func(key []byte, err error) {
+	c.chooseKeys(request, automatic, func(splitKeys [][]byte, err error) {
+		if err == nil {
+			err = c.checkKeys(splitKeys)
+		}
 		if err != nil {
 			finish(nil, err)
 			return
 		}
-		response := &pb.SplitShardResponse{Split: c.describeSplit(request, key, automatic)}
-		if share, ok := l.load.sampler.GetLeftShare(key); ok {
-			response.LeftLoadShare = &share
+		record := reshard.NewRecord(l.replica.applied.Shard, splitKeys, l.shared.Host.GetClusterVersion())
+		record.Cut, record.CopyBytesPerSecond = cmp.Or(request.Cut, pb.Cut_CUT_LINK), request.CopyBytesPerSecond
+		record.Verify, record.Automatic = request.Verify, automatic
+		response := &pb.SplitShardResponse{Split: record, LoadShares: c.getLoadShares(splitKeys)}
+		if response.LoadShares != nil {
+			response.LeftLoadShare = &response.LoadShares[0]
 		}
 		if request.DryRun {
 			finish(response, nil)
 			return
 		}
-		l.shared.Host.AllocateSplit(l.replica.shardID, automatic, func(id ids.SplitID, left, right ids.ShardID, err error) {
+		l.shared.Host.AllocateSplit(l.replica.shardID, len(splitKeys)+1, automatic, func(id ids.SplitID, firstChild ids.ShardID, err error) {
 			l.replica.queue.Post(func() {
 				if l.closed || err != nil {
 					finish(nil, cmp.Or(err, errNotLeader))
 					return
 				}
-				response.Split.Id, response.Split.LeftId, response.Split.RightId = uint64(id), uint64(left), uint64(right)
+				reshard.AssignIDs(record, id, firstChild)
 				c.logBegin(response, finish)
 			})
 		})
@@ -79,12 +74,10 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	l := c.leader
 	applied := &l.replica.applied
-	if len(request.Key) > 0 {
-		if err := split.CheckKey(applied.Shard.Range(), request.Key); err != nil {
-			return status.Error(codes.InvalidArgument, err.Error())
-		}
+	if err := cmp.Or(reshard.CheckRequest(request, l.shared.Host.GetClusterVersion()), c.checkKeys(request.ListKeys())); err != nil {
+		return err
 	}
-	if err := split.CheckBegin(applied.Shard, applied.Split); err != nil {
+	if err := reshard.CheckBegin(applied.Shard, applied.Split); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if c.isStarting {
@@ -100,8 +93,7 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 		return status.Errorf(codes.FailedPrecondition, "only %d of shard %d's %d replicas are live",
 			liveCount, applied.Shard.Id, len(applied.Shard.Replicas))
 	}
-	const childCount = 2
-	if err := l.shared.Host.CheckOpenFileLimit(childCount); err != nil {
+	if err := l.shared.Host.CheckOpenFileLimit(request.CountChildren()); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	needed := l.shared.Config.DiskReserveBytes
@@ -115,46 +107,11 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	return nil
 }
 
-// chooseKey runs done on the Raft queue.
-func (c *splitCoordinator) chooseKey(given []byte, automatic bool, done func([]byte, error)) {
-	if len(given) > 0 {
-		done(given, nil)
-		return
+func (c *splitCoordinator) checkKeys(splitKeys [][]byte) error {
+	if err := reshard.CheckKeys(c.leader.replica.applied.Shard.Range(), splitKeys...); err != nil {
+		return status.Error(codes.InvalidArgument, err.Error())
 	}
-	l := c.leader
-	applied := l.replica.applied
-	key, err := l.load.sampler.ChooseKey()
-	if err == nil && automatic {
-		err = l.load.sampler.CheckStable(key)
-	}
-	if isOversized := applied.store.DiskBytes() > l.shared.Config.AutoSplitBytes; !isOversized && !errors.Is(err, split.ErrIdle) {
-		if err != nil {
-			err = status.Error(codes.FailedPrecondition, err.Error())
-		}
-		done(key, err)
-		return
-	}
-	l.shared.Runtime.Go(func() {
-		middle, err := applied.store.MiddleKey()
-		key := keys.Partition(middle)
-		if err == nil && split.CheckKey(applied.Shard.Range(), key) != nil {
-			err = status.Errorf(codes.FailedPrecondition, "shard %d has too little load and data to choose a split key; give one",
-				applied.Shard.Id)
-		}
-		l.replica.queue.Post(func() { done(key, err) })
-	})
-}
-
-func (c *splitCoordinator) describeSplit(request *pb.SplitShardRequest, key []byte, automatic bool) *pb.Split {
-	shard := c.leader.replica.applied.Shard
-	record := &pb.Split{
-		ParentId: shard.Id, ParentGeneration: shard.Generation, Key: slices.Clone(key), Cut: cmp.Or(request.Cut, pb.Cut_CUT_LINK),
-		Verify: request.Verify, Automatic: automatic, CopyBytesPerSecond: request.CopyBytesPerSecond,
-	}
-	for _, member := range shard.Replicas {
-		record.NodeIds = append(record.NodeIds, member.NodeId)
-	}
-	return record
+	return nil
 }
 
 func (c *splitCoordinator) logBegin(response *pb.SplitShardResponse, done func(*pb.SplitShardResponse, error)) {
@@ -193,32 +150,25 @@ func (c *splitCoordinator) abort(id uint64, reason string, done func(error)) {
 
 func (c *splitCoordinator) receive(sender ids.ReplicaID, progress *pb.SplitProgress) {
 	l := c.leader
-	if id := l.replica.applied.Split.Id; id != c.splitID {
-		c.splitID, c.reports, c.start, c.majoritySince = id, make(map[ids.ReplicaID]splitReport), l.now, 0
-	}
-	c.reports[sender] = splitReport{progress, l.now}
+	c.reports.Receive(ids.SplitID(l.replica.applied.Split.GetId()), sender, progress, l.now)
 }
 
 // getProgress returns the member's recent report on the running split, or nil.
 func (c *splitCoordinator) getProgress(id ids.ReplicaID) *pb.SplitProgress {
-	report := c.reports[id]
-	if c.splitID != c.leader.replica.applied.Split.Id || c.leader.now-report.time > responsiveTimeout {
-		return nil
-	}
-	return report.SplitProgress
+	return c.reports.GetProgress(ids.SplitID(c.leader.replica.applied.Split.Id), id, c.leader.now-responsiveTimeout)
 }
 
 func (c *splitCoordinator) tick() {
 	l := c.leader
 	applied := &l.replica.applied
-	if !split.IsRunning(applied.Split) {
+	if !reshard.IsRunning(applied.Split) {
 		c.pressure = 0
 		return
 	}
-	var members []split.Member
+	var members []reshard.Member
 	var ready []ids.ReplicaID
 	for _, replica := range applied.Shard.Replicas {
-		member := split.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.isCurrent(replica.ReplicaID())}
+		member := reshard.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.isCurrent(replica.ReplicaID())}
 		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
 			member.Progress = &pb.SplitProgress{} // alive, but it has not applied the begin entry
 		}
@@ -229,48 +179,33 @@ func (c *splitCoordinator) tick() {
 			ready = append(ready, replica.ReplicaID())
 		}
 	}
-	if c.majoritySince == 0 {
-		c.majoritySince = l.now
-	}
-	decision := split.Decide(members, l.now-c.start, l.now-c.majoritySince)
-	if c.pressure = decision.Pressure; !decision.HasMajority {
-		c.majoritySince = 0
-	}
+	decision := c.reports.Decide(members, l.now)
+	c.pressure = decision.Pressure
 	switch {
 	case len(l.controls) > 0 || !l.canPropose():
 	case decision.AbortReason != "":
 		c.abort(applied.Split.Id, decision.AbortReason, func(error) {})
 	case decision.Commit:
 		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
-		l.submitControl(&statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: c.chooseLeaders(ready)}},
-			nil, func(bool) {})
+		l.submitControl(reshard.NewCommit(applied.Split, c.chooseLeaders(ready)), nil, func(bool) {})
 	}
 }
 
-// chooseLeaders keeps the busier child on this node, where the clients are
-// connected, and gives the other to a different ready member that is not slow.
-func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) *statepb.SplitCommit {
+// chooseLeaders keeps the busiest child on this node, where the clients are
+// connected, and spreads the others over the ready members that are not slow.
+func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID {
 	l := c.leader
-	record := l.replica.applied.Split
-	first := ready[0]
-	if slices.Contains(ready, l.replica.id) {
-		first = l.replica.id
-	}
-	second := first
-	others := slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first })
-	if others = l.followers.excludeSlowFollowers(others); len(others) > 0 {
-		second = others[l.shared.Runtime.Uint64()%uint64(len(others))]
-	}
-	if share, ok := l.load.sampler.GetLeftShare(record.Key); ok && share < 0.5 {
-		first, second = second, first
-	}
-	return &statepb.SplitCommit{SplitId: record.Id, LeftLeaderReplicaId: uint64(first), RightLeaderReplicaId: uint64(second)}
+	first := ready[max(slices.Index(ready, l.replica.id), 0)]
+	others := l.followers.excludeSlowFollowers(slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first }))
+	rand.New(l.shared.Runtime).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
+	splitKeys := l.replica.applied.Split.ListKeys()
+	return reshard.AssignLeaders(len(splitKeys)+1, c.getLoadShares(splitKeys), slices.Insert(others, 0, first))
 }
 
 // describe returns the members' progress, the leader's first.
 func (c *splitCoordinator) describe() (reports []*pb.SplitProgress) {
 	r := c.leader.replica
-	if !split.IsRunning(r.applied.Split) {
+	if !reshard.IsRunning(r.applied.Split) {
 		return nil
 	}
 	for _, member := range r.applied.Shard.Replicas {

@@ -7,6 +7,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 )
 
@@ -34,7 +35,7 @@ func (s *splitReporter) tick() {
 		r.shared.LifeCycle.Retire(r)
 	case s.hasChildren && r.applied.isFrozen(): // the record can be durable before the applier reports its batch
 		s.tickFrozen()
-	case split.IsRunning(r.applied.Split):
+	case reshard.IsRunning(r.applied.Split):
 		progress := s.measure()
 		if r.leader != nil {
 			r.leader.coordinator.receive(r.id, progress)

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -26,7 +27,7 @@ type Applied struct {
 	Split *pb.Split
 }
 
-func (a *Applied) isFrozen() bool { return split.IsFrozen(a.Shard, a.Split) }
+func (a *Applied) isFrozen() bool { return reshard.IsFrozen(a.Shard, a.Split) }
 
 // State is what a store keeps beside its rows.
 type State struct {

@@ -6,8 +6,16 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
-// meterWindow is long enough to span several flushes of a busy shard.
-const meterWindow = 5 * time.Second
+const (
+	// meterWindow is long enough to span several flushes of a busy shard.
+	meterWindow = 5 * time.Second
+	// maxPressure leaves some writes flowing: a split slows a shard, never stops it.
+	maxPressure = 0.8
+	// A backlog that has not shrunk for stallTolerance raises the pressure to
+	// its maximum over stallRamp.
+	stallTolerance = 5 * time.Second
+	stallRamp      = 20 * time.Second
+)
 
 // Meter turns successive readings of one Staging into a report with rates.
 type Meter struct {

@@ -20,14 +20,6 @@ func parseID(name, text string) (uint64, error) {
 // quoteKey escapes a key, so that no byte of it can control a terminal or break a table.
 func quoteKey(key []byte) string { return strconv.Quote(string(key)) }
 
-func joinIDs(ids ...uint64) string {
-	texts := make([]string, len(ids))
-	for index, id := range ids {
-		texts[index] = strconv.FormatUint(id, 10)
-	}
-	return strings.Join(texts, ",")
-}
-
 // formatEnum turns a protobuf enum value such as STATE_RUNNING into "running".
 func formatEnum(value fmt.Stringer) string {
 	_, name, _ := strings.Cut(value.String(), "_")

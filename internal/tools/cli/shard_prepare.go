@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -107,11 +108,21 @@ func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCoun
 		}
 		splitKeys = append(splitKeys, chosen...)
 	}
-	for index, key := range splitKeys {
-		p.progress.print(fmt.Sprintf("splitting at %s (%d of %d)", quoteKey(key), index+1, len(splitKeys)))
-		if err := p.splitAt(ctx, key); err != nil {
-			return fmt.Errorf("split at %s: %w", quoteKey(key), err)
+	version, err := getClusterVersion(ctx, p.admin)
+	if err != nil {
+		return err
+	}
+	slices.SortFunc(splitKeys, bytes.Compare)
+	for splitKeys = slices.CompactFunc(splitKeys, bytes.Equal); len(splitKeys) > 0; {
+		p.progress.print(fmt.Sprintf("splitting at %s; %d keys left", quoteKey(splitKeys[0]), len(splitKeys)))
+		boundaries, err := p.splitFirstOwner(ctx, splitKeys, pb.GetMaxSplitChildren(version))
+		if err != nil {
+			return fmt.Errorf("split at %s: %w", quoteKey(splitKeys[0]), err)
 		}
+		splitKeys = slices.DeleteFunc(splitKeys, func(key []byte) bool {
+			_, isBoundary := slices.BinarySearchFunc(boundaries, key, bytes.Compare)
+			return isBoundary
+		})
 	}
 	return adminclient.Poll(ctx, func() (bool, error) {
 		response, err := p.admin.Scatter(ctx, &pb.ScatterRequest{Start: p.span.Start, End: p.span.End})
@@ -155,15 +166,20 @@ func (p *rangePreparation) chooseKeys(ctx context.Context, partCount int) ([][]b
 	return generated, nil
 }
 
-// splitAt makes key the start of a shard.
-func (p *rangePreparation) splitAt(ctx context.Context, key []byte) error {
-	deadline := time.Now().Add(busyTimeout)
-	return adminclient.Poll(ctx, func() (bool, error) {
+// splitFirstOwner splits the shard that owns the first of the ascending splitKeys,
+// and returns those of them that it has found or made to be the start of a shard.
+func (p *rangePreparation) splitFirstOwner(ctx context.Context, splitKeys [][]byte, maxChildCount int) (boundaries [][]byte, err error) {
+	key, deadline := splitKeys[0], time.Now().Add(busyTimeout)
+	err = adminclient.Poll(ctx, func() (bool, error) {
 		owner, err := getShard(ctx, p.admin, &pb.ListShardsRequest{Start: key, End: keys.Successor(key)})
-		if err != nil || bytes.Equal(owner.Route.Shard.Start, key) {
+		if boundaries = [][]byte{key}; err != nil || bytes.Equal(owner.Route.Shard.Start, key) {
 			return true, err
 		}
-		begun, err := p.admin.SplitShard(ctx, &pb.SplitShardRequest{ShardId: owner.Route.Shard.Id, Key: key})
+		ownedCount := sort.Search(len(splitKeys), func(index int) bool { return !owner.Route.Shard.Range().Contains(splitKeys[index]) })
+		boundaries = selectRoundKeys(splitKeys[:ownedCount], maxChildCount)
+		request := &pb.SplitShardRequest{ShardId: owner.Route.Shard.Id}
+		request.SetKeys(boundaries)
+		begun, err := p.admin.SplitShard(ctx, request)
 		if code := status.Code(err); (code == codes.FailedPrecondition || code == codes.NotFound) && time.Now().Before(deadline) {
 			p.progress.print(fmt.Sprintf("waiting to split at %s: %s", quoteKey(key), describeError(err)))
 			return false, nil
@@ -176,6 +192,23 @@ func (p *rangePreparation) splitAt(ctx context.Context, key []byte) error {
 		}
 		return true, checkSplitOutcome(outcome)
 	})
+	return boundaries, err
+}
+
+// selectRoundKeys returns all of splitKeys if one split can take them. Otherwise it
+// returns evenly spaced ones, as few as let each child take the rest in one more split.
+func selectRoundKeys(splitKeys [][]byte, maxChildCount int) (selected [][]byte) {
+	longest := slices.MaxFunc(splitKeys, func(a, b []byte) int { return len(a) - len(b) })
+	maxChildCount = min(maxChildCount, pb.MaxSplitKeyBytes/len(longest)+1)
+	partCount := len(splitKeys) + 1
+	childCount := partCount
+	if partCount > maxChildCount {
+		childCount = min((partCount+maxChildCount-1)/maxChildCount, maxChildCount)
+	}
+	for child := 1; child < childCount; child++ {
+		selected = append(selected, splitKeys[child*partCount/childCount-1])
+	}
+	return selected
 }
 
 // partitionSample keeps the partition of every 2^strideLog-th row of an ordered scan.

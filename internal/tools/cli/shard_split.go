@@ -1,41 +1,56 @@
 package cli
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
 func newShardSplitCommand(options *globalOptions) *cobra.Command {
 	var (
 		request  pb.SplitShardRequest
-		key, cut string
+		keyTexts []string
+		cut      string
 		copyRate byteSize
 		detach   bool
 		encoding *argumentEncoding
 	)
 	command := &cobra.Command{
 		Use:   "split SHARD_ID",
-		Short: "Split a shard in two while it serves",
-		Long: `Split a shard in two while it serves, and show progress until both children do.
+		Short: "Split a shard while it serves",
+		Long: `Split a shard while it serves, and show progress until its children do. One split
+makes up to 64 children, with one cut and one pause.
 
-Without --at, the key is the median of recent load, or of size on an idle shard.
+Without --at, the keys divide recent load evenly, or the size of an idle shard.
 Ctrl-C stops the progress display, not the split; "split abort" does that.`,
+		Example: `  splitkv shard split 7 --parts 16
+  splitkv shard split 7 --at seat/e42/ --at seat/e43/`,
 		Args: cobra.ExactArgs(1),
 		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) (err error) {
-			if err := encoding.decodeInPlace(&key); err != nil {
-				return err
-			}
-			request.ShardId, request.Key, request.CopyBytesPerSecond = shardID, []byte(key), uint64(copyRate)
+			request.ShardId, request.CopyBytesPerSecond = shardID, uint64(copyRate)
 			if request.Cut, err = parseCut(cut, copyRate); err != nil {
 				return err
 			}
-			if key == "" && command.Flags().Changed("at") {
-				return newUsageError("--at is empty")
+			if command.Flags().Changed("parts") && (request.PartCount < 2 || request.PartCount > pb.MaxSplitChildren) {
+				return newUsageError("--parts is %d; expected 2 to %d", request.PartCount, pb.MaxSplitChildren)
+			}
+			if err := setSplitKeys(&request, keyTexts, encoding); err != nil {
+				return err
+			}
+			// A node that runs an older release would ignore the keys, and split elsewhere.
+			if request.CountChildren() > 2 {
+				version, err := getClusterVersion(command.Context(), admin)
+				if err := cmp.Or(err, reshard.CheckRequest(&request, version)); err != nil {
+					return err
+				}
 			}
 			response, err := admin.SplitShard(command.Context(), &request)
 			if err != nil {
@@ -50,10 +65,12 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 		}),
 	}
 	flags := command.Flags()
-	flags.StringVar(&key, "at", "", "first key of the right child; must not be inside a partition")
+	flags.StringArrayVar(&keyTexts, "at", nil, "first key of a child, not inside a partition; repeat it for more children")
+	flags.Uint32Var(&request.PartCount, "parts", 0, "number of children, from 2 (the default) to 64; fewer if the partitions allow no more")
+	command.MarkFlagsMutuallyExclusive("at", "parts")
 	flags.StringVar(&cut, "cut", "link", "link shares the parent's files; copy rewrites its rows")
 	flags.Var(&copyRate, "copy-rate", "bytes per second of a copy cut on each replica")
-	flags.BoolVar(&request.DryRun, "dry-run", false, "run the checks and show the key, but change nothing")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "run the checks and show the keys, but change nothing")
 	flags.BoolVar(&request.Verify, "verify", false, "compare the children with the parent, row by row, on every replica")
 	flags.BoolVar(&detach, "detach", false, "return once the split has begun")
 	encoding = addEncodingFlag(command)
@@ -61,16 +78,44 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 	return command
 }
 
+func setSplitKeys(request *pb.SplitShardRequest, texts []string, encoding *argumentEncoding) error {
+	for index := range texts {
+		if err := encoding.decodeInPlace(&texts[index]); err != nil {
+			return err
+		}
+		if texts[index] == "" {
+			return newUsageError("--at is empty")
+		}
+	}
+	splitKeys, err := parseSplitKeys(texts)
+	request.SetKeys(splitKeys)
+	return err
+}
+
+func getClusterVersion(ctx context.Context, admin *adminclient.Client) (ids.ClusterVersion, error) {
+	cluster, err := admin.GetCluster(ctx, &pb.GetClusterRequest{})
+	return ids.DecodeClusterVersion(cluster.GetClusterVersion()), err
+}
+
 func printSplitPlan(output io.Writer, response *pb.SplitShardResponse, isDryRun bool) {
 	split := response.Split
 	if isDryRun {
 		fmt.Fprintf(output, "Shard %d would split at %s (%s cut). Nothing changed.\n",
-			split.ParentId, quoteKey(split.Key), formatCut(split.Cut))
+			split.ParentId, describeSplitKeys(split), formatCut(split.Cut))
 	} else {
 		fmt.Fprintf(output, "Split %d of shard %d began at %s. Follow it with: splitkv split status %[1]d --wait\n",
-			split.Id, split.ParentId, quoteKey(split.Key))
+			split.Id, split.ParentId, describeSplitKeys(split))
 	}
-	if share := response.LeftLoadShare; share != nil {
+	if len(split.Children) > 2 {
+		printRow(output, "CHILD START", "RECENT LOAD")
+		for index, child := range split.Children {
+			share := "-"
+			if index < len(response.LoadShares) {
+				share = formatPercent(response.LoadShares[index])
+			}
+			printRow(output, quoteKey(child.Start), share)
+		}
+	} else if share := response.LeftLoadShare; share != nil {
 		fmt.Fprintf(output, "Recent load divides %s left, %s right.\n", formatPercent(*share), formatPercent(1-*share))
 	}
 }

@@ -98,7 +98,7 @@ func newSplitListCommand(options *globalOptions) *cobra.Command {
 						origin = "automatic"
 					}
 					printRow(output, split.Id, formatEnum(split.State), split.ParentId,
-						joinIDs(split.LeftId, split.RightId), quoteKey(split.Key),
+						describeChildIDs(split, ","), describeSplitKeys(split),
 						formatCut(split.Cut), origin, ids.Timestamp(split.BeginTimeMicros).Time().Format(time.RFC3339),
 						formatSplitDuration(split), split.AbortReason)
 				}
@@ -167,10 +167,10 @@ func printSplit(command *cobra.Command, options *globalOptions, response *pb.Get
 	return options.printResult(command, response, func(output io.Writer) {
 		split := response.Split
 		fmt.Fprintf(output, "Split %d of shard %d at %s (%s cut) ",
-			split.Id, split.ParentId, quoteKey(split.Key), formatCut(split.Cut))
+			split.Id, split.ParentId, describeSplitKeys(split), formatCut(split.Cut))
 		switch split.State {
 		case pb.Split_STATE_COMPLETED:
-			fmt.Fprintf(output, "completed in %s: shards %d and %d\n", formatSplitDuration(split), split.LeftId, split.RightId)
+			fmt.Fprintf(output, "completed in %s: shards %s\n", formatSplitDuration(split), describeChildIDs(split, " and "))
 		case pb.Split_STATE_ABORTED:
 			fmt.Fprintf(output, "aborted: %s\n", split.AbortReason)
 		default:
@@ -188,6 +188,23 @@ func printSplit(command *cobra.Command, options *globalOptions, response *pb.Get
 		}
 		printVerifications(output, response.Verifications)
 	})
+}
+
+func describeSplitKeys(split *pb.Split) string {
+	splitKeys := split.ListKeys()
+	if len(splitKeys) == 1 {
+		return quoteKey(splitKeys[0])
+	}
+	return fmt.Sprintf("%d keys from %s to %s", len(splitKeys), quoteKey(splitKeys[0]), quoteKey(splitKeys[len(splitKeys)-1]))
+}
+
+// describeChildIDs joins two IDs with separator. More are consecutive, and show as a range.
+func describeChildIDs(split *pb.Split, separator string) string {
+	childIDs := split.ListChildIDs()
+	if len(childIDs) > 2 {
+		separator = " to "
+	}
+	return fmt.Sprintf("%d%s%d", childIDs[0], separator, childIDs[len(childIDs)-1])
 }
 
 func formatPhase(progress *pb.SplitProgress) string {

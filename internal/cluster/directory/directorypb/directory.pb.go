@@ -1223,9 +1223,11 @@ func (x *Join) GetToken() uint64 {
 }
 
 type AllocateSplit struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ParentId      uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
-	Automatic     bool                   `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ParentId  uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
+	Automatic bool                   `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
+	// Zero means 2.
+	ChildCount    uint32 `protobuf:"varint,3,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1272,6 +1274,13 @@ func (x *AllocateSplit) GetAutomatic() bool {
 		return x.Automatic
 	}
 	return false
+}
+
+func (x *AllocateSplit) GetChildCount() uint32 {
+	if x != nil {
+		return x.ChildCount
+	}
+	return 0
 }
 
 type Answer struct {
@@ -1471,10 +1480,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\arequest\"B\n" +
 	"\x04Join\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"J\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"k\n" +
 	"\rAllocateSplit\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x1c\n" +
-	"\tautomatic\x18\x02 \x01(\bR\tautomatic\"\xa5\x02\n" +
+	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
+	"\vchild_count\x18\x03 \x01(\rR\n" +
+	"childCount\"\xa5\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

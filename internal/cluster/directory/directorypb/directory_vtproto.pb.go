@@ -541,6 +541,7 @@ func (m *AllocateSplit) CloneVT() *AllocateSplit {
 	r := new(AllocateSplit)
 	r.ParentId = m.ParentId
 	r.Automatic = m.Automatic
+	r.ChildCount = m.ChildCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1421,6 +1422,9 @@ func (this *AllocateSplit) EqualVT(that *AllocateSplit) bool {
 		return false
 	}
 	if this.Automatic != that.Automatic {
+		return false
+	}
+	if this.ChildCount != that.ChildCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2810,6 +2814,11 @@ func (m *AllocateSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChildCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildCount))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Automatic {
 		i--
 		if m.Automatic {
@@ -3540,6 +3549,9 @@ func (m *AllocateSplit) SizeVT() (n int) {
 	}
 	if m.Automatic {
 		n += 2
+	}
+	if m.ChildCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChildCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6390,6 +6402,25 @@ func (m *AllocateSplit) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Automatic = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildCount", wireType)
+			}
+			m.ChildCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9497,6 +9528,25 @@ func (m *AllocateSplit) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Automatic = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChildCount", wireType)
+			}
+			m.ChildCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

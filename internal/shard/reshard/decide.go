@@ -1,4 +1,4 @@
-package split
+package reshard
 
 import (
 	"slices"
@@ -7,17 +7,9 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
-const (
-	// With a majority ready, the leader waits for a live replica that is not,
-	// for minStragglerWait or a tenth of the split's age, whichever is longer.
-	minStragglerWait = 2 * time.Second
-	// maxPressure leaves some writes flowing: a split slows a shard, never stops it.
-	maxPressure = 0.8
-	// A backlog that has not shrunk for stallTolerance raises the pressure to
-	// its maximum over stallRamp.
-	stallTolerance = 5 * time.Second
-	stallRamp      = 20 * time.Second
-)
+// With a majority ready, the leader waits for a live replica that is not,
+// for minStragglerWait or a tenth of the split's age, whichever is longer.
+const minStragglerWait = 2 * time.Second
 
 // Member is what the leader knows of one replica of a running split.
 type Member struct {
@@ -44,9 +36,9 @@ type Decision struct {
 	Pressure float64
 }
 
-// Decide returns the next step of a split that began age ago, and whose
+// decide returns the next step of a split that began age ago, and whose
 // majority has been ready for majorityAge.
-func Decide(members []Member, age, majorityAge time.Duration) Decision {
+func decide(members []Member, age, majorityAge time.Duration) Decision {
 	majority := len(members)/2 + 1
 	var readyCount, droppedCount, lostCount, stragglerCount int
 	var dropReason string

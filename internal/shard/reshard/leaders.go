@@ -1,0 +1,55 @@
+package reshard
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// idleChildShare is the load that a child without requests counts as, so that those spread too.
+const idleChildShare = 0.001
+
+// AssignLeaders spreads childCount children over candidates, so that each leads
+// about the same share of the load. The first candidate gets the busiest child.
+// shares has each child's fraction of recent requests, or is nil.
+func AssignLeaders(childCount int, shares []float64, candidates []ids.ReplicaID) []ids.ReplicaID {
+	if shares == nil {
+		shares = make([]float64, childCount)
+	}
+	order := make([]int, childCount)
+	for index := range order {
+		order[index] = index
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(shares[b], shares[a]) })
+	leaders, loads := make([]ids.ReplicaID, childCount), make([]float64, len(candidates))
+	for _, child := range order {
+		candidate := slices.Index(loads, slices.Min(loads))
+		leaders[child] = candidates[candidate]
+		loads[candidate] += shares[child] + idleChildShare
+	}
+	return leaders
+}
+
+// NewCommit returns the entry that commits record, and names each child's first leader.
+func NewCommit(record *pb.Split, leaders []ids.ReplicaID) *statepb.Control {
+	commit := &statepb.SplitCommit{SplitId: record.Id}
+	if len(record.Children) == 0 {
+		commit.LeftLeaderReplicaId, commit.RightLeaderReplicaId = uint64(leaders[0]), uint64(leaders[1])
+	}
+	for index := range record.Children {
+		commit.LeaderReplicaIds = append(commit.LeaderReplicaIds, uint64(leaders[index]))
+	}
+	return &statepb.Control{Command: &statepb.Control_SplitCommit{SplitCommit: commit}}
+}
+
+// GetFirstLeader returns the leader that commit names for the child with the given position in key order.
+func GetFirstLeader(commit *statepb.SplitCommit, childIndex int) ids.ReplicaID {
+	leaders := commit.LeaderReplicaIds
+	if len(leaders) == 0 {
+		leaders = []uint64{commit.LeftLeaderReplicaId, commit.RightLeaderReplicaId}
+	}
+	return ids.ReplicaID(leaders[childIndex])
+}
