@@ -50,6 +50,8 @@ type Base struct {
 type Evaluator struct {
 	keyRange keys.Range
 	retries  *RetryTable
+	// maxRetryBytes is zero if retries has no limit.
+	maxRetryBytes int
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 
@@ -169,6 +171,8 @@ func (e *Evaluator) refuseWriteID(id *pb.WriteID, acknowledged bool, response *p
 			Reason:  pb.Failure_REASON_INVALID,
 			Message: fmt.Sprintf("write deadline is more than %v ahead of cluster time", pb.MaxWriteDeadline),
 		}
+	case !e.retries.hasRoom(id, e.maxRetryBytes):
+		response.Failure = retryTableFull
 	default:
 		return false
 	}

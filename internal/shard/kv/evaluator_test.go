@@ -366,32 +366,51 @@ func TestClonedRetryTableIsIndependent(t *testing.T) {
 	}
 }
 
-// TestRetryTableClonesMatchDeepCopies changes a family of clones, each beside a copy that shares nothing.
+// TestRetryTableClonesMatchDeepCopies changes a family of clones, each beside a copy that shares
+// nothing and never expires a result.
 func TestRetryTableClonesMatchDeepCopies(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		type pair struct{ table, expected *RetryTable }
+		type pair struct {
+			table, expected *RetryTable
+			applied         map[*pb.WriteID]bool
+		}
 		copyTable := func(table *RetryTable) *RetryTable {
 			copied, err := DecodeRetryTable(table.Encode())
 			require.NoError(t, err)
-			copied.nextPrune = table.nextPrune
 			return copied
 		}
-		pairs := []pair{{copyTable(&RetryTable{}), copyTable(&RetryTable{})}}
+		pairs := []pair{{&RetryTable{}, &RetryTable{}, map[*pb.WriteID]bool{}}}
 		var logTime ids.Timestamp
+		var writes []*pb.WriteID
 		for sequence := range uint64(60) {
 			chosen := rapid.SampledFrom(pairs).Draw(t, "pair")
 			if rapid.IntRange(0, 4).Draw(t, "action") == 0 {
-				pairs = append(pairs, pair{chosen.table.Clone(), copyTable(chosen.expected)})
+				pairs = append(pairs, pair{chosen.table.Clone(), copyTable(chosen.expected), maps.Clone(chosen.applied)})
 				continue
 			}
 			logTime = logTime.Add(time.Duration(rapid.IntRange(0, 1000).Draw(t, "milliseconds")) * time.Millisecond)
-			results := appendResult(nil, clientID{low: rapid.Uint64Range(0, 3).Draw(t, "client")},
-				rapid.Uint64Range(0, sequence).Draw(t, "watermark"),
-				storedResult{sequence + 1, logTime.Add(3 * time.Second), result{version: ids.Version(sequence + 1)}})
+			id := &pb.WriteID{
+				ClientLow: rapid.Uint64Range(0, 3).Draw(t, "client"), Sequence: sequence + 1,
+				DeadlineMicros: int64(logTime.Add(time.Duration(rapid.IntRange(0, 25).Draw(t, "timeout")) * time.Second)),
+			}
+			writes, chosen.applied[id] = append(writes, id), true
+			results := appendResult(nil, clientID{low: id.ClientLow}, rapid.Uint64Range(0, sequence).Draw(t, "watermark"),
+				storedResult{id.Sequence, ids.Timestamp(id.DeadlineMicros), result{version: ids.Version(sequence + 1)}})
 			require.NoError(t, chosen.table.Apply(results, logTime))
-			require.NoError(t, chosen.expected.Apply(results, logTime))
+			require.NoError(t, chosen.expected.Apply(results, 0))
 			for _, p := range pairs {
-				require.Equal(t, p.expected.Encode(), p.table.Encode())
+				restarted := copyTable(p.table)
+				for _, write := range writes {
+					if !p.applied[write] || ids.Timestamp(write.DeadlineMicros) < logTime {
+						continue
+					}
+					expected, isAcknowledged := p.expected.find(write)
+					require.NotEqual(t, expected != nil, isAcknowledged)
+					for _, table := range []*RetryTable{p.table, restarted} {
+						stored, acknowledged := table.find(write)
+						require.True(t, acknowledged == isAcknowledged && (acknowledged || stored.version == expected.version))
+					}
+				}
 			}
 		}
 	})

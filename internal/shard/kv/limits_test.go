@@ -4,11 +4,13 @@ import (
 	"fmt"
 	"math"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
@@ -77,4 +79,46 @@ func TestLoadOfTinyRecordsEndsAtItsEvaluatedSize(t *testing.T) {
 	response := s.evaluate(&Write{Request: &pb.Request{Load: &pb.LoadRequest{Records: records}}})
 	require.Positive(t, response.LoadedCount)
 	require.LessOrEqual(t, len(s.log[0]), MaxWriteBytes)
+}
+
+func TestFullRetryTableRefusesTheWritesThatFillIt(t *testing.T) {
+	const maxBytes = 256 << 10
+	for name, setIdentity := range map[string]func(id *pb.WriteID, number uint64){
+		"new clients":  func(id *pb.WriteID, number uint64) { id.ClientLow, id.Sequence = number, 1 },
+		"no watermark": func(id *pb.WriteID, number uint64) { id.ClientLow, id.Sequence = 1, number },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newTestShard(t)
+			s.evaluator.SetRetryLimit(maxBytes)
+			increment := func(id *pb.WriteID, timeout time.Duration) *pb.Failure {
+				txn := newIncrement("n", 1)
+				txn.WriteId, id.DeadlineMicros = id, int64(s.now.Add(timeout))
+				return s.execute(txn).Failure
+			}
+			filler := &pb.WriteID{}
+			for number := uint64(1); number < 5000; number++ {
+				setIdentity(filler, number)
+				increment(filler, 100*time.Second)
+				require.Nil(t, increment(&pb.WriteID{ClientHigh: 1, Sequence: number, Watermark: number}, 100*time.Second))
+			}
+			require.Equal(t, retryTableFull, increment(filler, 100*time.Second))
+			require.Less(t, s.evaluator.retries.byteCount, maxBytes)
+			require.Nil(t, increment(&pb.WriteID{ClientHigh: 2, Sequence: 1}, 15*time.Second))
+
+			s.now = s.now.Add(101 * time.Second)
+			require.Nil(t, increment(filler, 100*time.Second))
+			require.Less(t, s.evaluator.retries.byteCount, 1<<10)
+		})
+	}
+}
+
+func TestCloneOfRetryTableCopiesOnlyChangedSessions(t *testing.T) {
+	table, logTime := &RetryTable{}, ids.Timestamp(1e15)
+	stored := storedResult{sequence: 1, deadline: logTime.Add(100 * time.Second)}
+	for client := range uint64(10_000) {
+		table.add(clientID{low: client}, 1, stored)
+	}
+	require.Less(t, testing.AllocsPerRun(1, func() {
+		require.NoError(t, table.Clone().Apply(appendResult(nil, clientID{low: 1}, 1, stored), logTime.Add(time.Minute)))
+	}), 20.0)
 }

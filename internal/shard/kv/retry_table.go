@@ -2,9 +2,7 @@ package kv
 
 import (
 	"bytes"
-	"cmp"
 	"encoding/binary"
-	"maps"
 	"slices"
 	"time"
 
@@ -12,8 +10,8 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// pruneInterval is the log time between two passes over the whole table.
-const pruneInterval = 5 * time.Second
+// generationInterval is the log time for which one generation takes changes.
+const generationInterval = 10 * time.Second
 
 type clientID struct{ high, low uint64 }
 
@@ -59,40 +57,28 @@ type storedResult struct {
 	result
 }
 
-type session struct {
-	watermark uint64
-	// deadline is the latest of the client's results, including discarded ones.
-	// The watermark must stay until then, to refuse their delayed attempts.
-	deadline ids.Timestamp
-	results  []storedResult // ascending by sequence
-}
-
-func (s *session) search(sequence uint64) (int, bool) {
-	if count := len(s.results); count == 0 || s.results[count-1].sequence < sequence {
-		return count, false
-	}
-	return slices.BinarySearchFunc(s.results, sequence, func(r storedResult, sequence uint64) int {
-		return cmp.Compare(r.sequence, sequence)
-	})
-}
-
 // RetryTable holds the result of each write that its client may still retry.
-// It is replicated state, and both children of a split inherit all of it.
+// It is replicated state, and every child of a split inherits all of it.
 //
 // A result leaves once the client acknowledges it or log time passes its
 // deadline. Either way later attempts are refused, so no write runs twice.
+//
+// Only Encode takes time in proportion to the number of clients. A session moves
+// to the newest generation when it changes, and a generation is dropped whole.
 // A RetryTable is not safe for concurrent use.
 type RetryTable struct {
-	sessions map[clientID]*session
-	// shared holds, newest first, immutable sessions that clones may read too. A
-	// session is copied to sessions when it changes, or at the next prune.
-	shared    []map[clientID]*session
-	nextPrune ids.Timestamp
+	// generations are ordered oldest first. A client's newest session is the valid one.
+	generations []*generation
+	// The first inheritedCount of them came from the table of which this is a clone.
+	inheritedCount int
+	logTime        ids.Timestamp
+	// The sums over generations.
+	byteCount, sessionCount int
 }
 
 // DecodeRetryTable is the inverse of Encode. Empty data is the empty table.
 func DecodeRetryTable(data []byte) (*RetryTable, error) {
-	table := &RetryTable{sessions: make(map[clientID]*session)}
+	table := &RetryTable{}
 	return table, table.Apply(data, 0)
 }
 
@@ -112,30 +98,16 @@ func (t *RetryTable) Apply(results []byte, logTime ids.Timestamp) error {
 }
 
 // Encode returns results that rebuild the table when applied to an empty one.
-// Equal tables have equal encodings, so that a simulation repeats exactly.
 func (t *RetryTable) Encode() []byte {
-	const typicalSessionBytes = 80
-	clients := slices.AppendSeq(make([]clientID, 0, len(t.sessions)), maps.Keys(t.sessions))
-	for _, layer := range t.shared {
-		clients = slices.AppendSeq(clients, maps.Keys(layer))
-	}
-	slices.SortFunc(clients, func(a, b clientID) int {
-		if a.high != b.high {
-			return cmp.Compare(a.high, b.high)
-		}
-		return cmp.Compare(a.low, b.low)
-	})
-	clients = slices.Compact(clients)
-	data := make([]byte, 0, typicalSessionBytes*len(clients))
-	for _, client := range clients {
-		s := t.getSession(client)
-		// Sequence 0 is no write. It carries the session's watermark and deadline.
-		data = appendResult(data, client, s.watermark, storedResult{deadline: s.deadline})
-		for _, stored := range s.results {
-			data = appendResult(data, client, s.watermark, stored)
+	parts := make([][]byte, len(t.generations))
+	for index, g := range t.generations {
+		if g.isShared() {
+			parts[index] = g.getSharedEncoding()
+		} else {
+			parts[index] = g.encode()
 		}
 	}
-	return data
+	return slices.Concat(parts...)
 }
 
 func appendResult(buffer []byte, client clientID, watermark uint64, stored storedResult) []byte {
@@ -150,55 +122,75 @@ func appendResult(buffer []byte, client clientID, watermark uint64, stored store
 // Clone returns an independent table. It runs inside a cutover's pause and an
 // election's, so it copies no session: both tables copy on write.
 func (t *RetryTable) Clone() *RetryTable {
-	if len(t.sessions) > 0 {
-		t.shared = append([]map[clientID]*session{t.sessions}, t.shared...)
-		t.sessions = make(map[clientID]*session)
+	for _, g := range t.generations {
+		g.share()
 	}
-	return &RetryTable{sessions: make(map[clientID]*session), shared: t.shared, nextPrune: t.nextPrune}
+	clone := *t
+	clone.generations, clone.inheritedCount = slices.Clone(t.generations), len(t.generations)
+	return &clone
 }
 
-// getSession returns nil for an unknown client. The caller must not change the session.
-func (t *RetryTable) getSession(client clientID) *session {
-	s := t.sessions[client]
-	for index := 0; s == nil && index < len(t.shared); index++ {
-		s = t.shared[index][client]
+// GetSize estimates the table's memory, and the part that it has not inherited.
+func (t *RetryTable) GetSize() (totalBytes, ownBytes int) {
+	for _, g := range t.generations[t.inheritedCount:] {
+		ownBytes += g.byteCount
 	}
-	return s
+	return t.byteCount, ownBytes
 }
 
-func (t *RetryTable) getMutableSession(client clientID) *session {
-	s := t.sessions[client]
-	if s == nil {
-		s = &session{}
-		if shared := t.getSession(client); shared != nil {
-			*s = session{shared.watermark, shared.deadline, slices.Clone(shared.results)}
+// findSession returns nil for an unknown client. The caller must not change the session.
+func (t *RetryTable) findSession(client clientID) (*session, *generation) {
+	for _, g := range slices.Backward(t.generations) {
+		if s := g.sessions[client]; s != nil {
+			return s, g
 		}
-		t.sessions[client] = s
 	}
-	return s
+	return nil, nil
+}
+
+// getMutableSession returns the client's session in the newest generation.
+func (t *RetryTable) getMutableSession(client clientID) (*session, *generation) {
+	last := len(t.generations) - 1
+	if last < 0 || t.generations[last].isShared() || t.generations[last].endTime <= t.logTime {
+		t.generations, last = append(t.generations, newGeneration(t.logTime.Add(generationInterval))), last+1
+	}
+	newest := t.generations[last]
+	s, holder := t.findSession(client)
+	switch {
+	case holder == newest:
+		return s, newest
+	case s == nil:
+		s = &session{}
+	case holder.isShared():
+		s = &session{watermark: s.watermark, deadline: s.deadline, results: slices.Clone(s.results)}
+	default:
+		delete(holder.sessions, client)
+		t.countChange(holder, -s.byteCount, -1)
+	}
+	s.removeExpired(t.logTime)
+	newest.sessions[client] = s
+	t.countChange(newest, s.byteCount, 1)
+	return s, newest
+}
+
+func (t *RetryTable) countChange(g *generation, byteCount, sessionCount int) {
+	g.byteCount += byteCount
+	t.byteCount += byteCount
+	t.sessionCount += sessionCount
 }
 
 func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult) {
-	s := t.getMutableSession(client)
-	s.deadline = max(s.deadline, stored.deadline)
-	if watermark > s.watermark {
-		s.watermark = watermark
-		// Moving the rest keeps the capacity, but is worth it only while they are few.
-		if acknowledged, _ := s.search(watermark); len(s.results)-acknowledged <= max(acknowledged, 64) {
-			s.results = slices.Delete(s.results, 0, acknowledged)
-		} else {
-			s.results = s.results[acknowledged:]
-		}
-	}
-	if index, exists := s.search(stored.sequence); !exists && stored.sequence != 0 {
-		s.results = slices.Insert(s.results, index, stored)
-	}
+	s, g := t.getMutableSession(client)
+	previousBytes := s.byteCount
+	s.add(watermark, stored)
+	g.deadline = max(g.deadline, s.deadline)
+	t.countChange(g, s.byteCount-previousBytes, 0)
 }
 
 // find returns the write's result if the table has it, and whether the client
 // has acknowledged the write.
 func (t *RetryTable) find(id *pb.WriteID) (stored *result, acknowledged bool) {
-	s := t.getSession(clientID{id.ClientHigh, id.ClientLow})
+	s, _ := t.findSession(clientID{id.ClientHigh, id.ClientLow})
 	if s == nil {
 		return nil, false
 	}
@@ -209,21 +201,13 @@ func (t *RetryTable) find(id *pb.WriteID) (stored *result, acknowledged bool) {
 }
 
 func (t *RetryTable) prune(logTime ids.Timestamp) {
-	if logTime < t.nextPrune {
-		return
-	}
-	t.nextPrune = logTime.Add(pruneInterval)
-	for _, layer := range t.shared {
-		for client := range layer {
-			t.getMutableSession(client)
+	t.logTime = logTime
+	for index, g := range slices.Backward(t.generations) {
+		if g.deadline < logTime || len(g.sessions) == 0 {
+			t.byteCount, t.sessionCount = t.byteCount-g.byteCount, t.sessionCount-len(g.sessions)
+			if t.generations = slices.Delete(t.generations, index, index+1); index < t.inheritedCount {
+				t.inheritedCount--
+			}
 		}
-	}
-	t.shared = nil
-	for client, s := range t.sessions {
-		if s.deadline < logTime {
-			delete(t.sessions, client)
-			continue
-		}
-		s.results = slices.DeleteFunc(s.results, func(r storedResult) bool { return r.deadline < logTime })
 	}
 }
