@@ -78,6 +78,7 @@ func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, e
 }
 
 // scan calls visit for each row of span in order, until visit returns false.
+// It may also pass deletions, with a nil value.
 func (f *fileSet) scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
 	f.store.countScan()
 	if index := f.getIndex(); index != nil {

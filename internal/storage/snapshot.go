@@ -11,6 +11,10 @@ import (
 
 // Snapshot is the state of a store at one mark. One task at a time may use it.
 type Snapshot struct {
+	// VisitsDeletions makes Scan also pass, with an empty value, the deleted rows
+	// that it steps over, so that its caller can bound the work.
+	VisitsDeletions bool
+
 	mark      Mark
 	views     []memtable.View // newest first
 	files     *fileSet
@@ -80,14 +84,14 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 			if order > 0 {
 				break
 			}
-			hasLimit, more = order == 0, len(memoryValue) == 0 || visit(memoryKey, memoryValue)
+			hasLimit, more = order == 0, len(memoryValue) == 0 && !s.VisitsDeletions || visit(memoryKey, memoryValue)
 			memoryKey, memoryValue = cursor.Next()
 		}
 		return hasLimit
 	}
 	if err := s.files.scan(span, func(key, value []byte) bool {
 		if isReplaced := visitMemoryRows(key); more && !isReplaced {
-			more = visit(key, value)
+			more = len(value) == 0 && !s.VisitsDeletions || visit(key, value)
 		}
 		return more
 	}); err != nil {

@@ -108,7 +108,9 @@ func TestIndexMatchesPebble(t *testing.T) {
 				}
 				limit := rapid.IntRange(1, len(allKeys)).Draw(t, "limit")
 				_, ok := index.Scan(start, end, func(key, value []byte) bool {
-					rows = append(rows, string(key)+"="+string(value))
+					if value != nil {
+						rows = append(rows, string(key)+"="+string(value))
+					}
 					return len(rows) < limit
 				})
 				require.True(t, ok)

@@ -47,8 +47,8 @@ func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err
 }
 
 // Scan calls visit for each row in [start, end) in order, until visit returns
-// false. The slices are valid only during the call. If ok is false, the caller
-// must ask Pebble for the rows from resumeKey on.
+// false. A deletion has a nil value. The slices are valid only during the call. If
+// ok is false, the caller must ask Pebble for the rows from resumeKey on.
 func (x *Index) Scan(start, end []byte, visit func(key, value []byte) (more bool)) (resumeKey []byte, ok bool) {
 	m := merger{index: x, cursors: make([]*tableCursor, 0, 32)}
 	for index, from := x.findInterval(start), start; bytes.Compare(from, end) < 0; index++ {
@@ -103,7 +103,7 @@ func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key
 			if err != nil {
 				return false, false
 			}
-			if value != nil && !visit(cursor.key, value) {
+			if !visit(cursor.key, value) {
 				return false, true
 			}
 			m.lastKey = append(m.lastKey[:0], cursor.key...)
