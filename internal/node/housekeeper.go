@@ -46,6 +46,7 @@ func (h *housekeeper) start() {
 	h.repeat(diskCheckInterval, func() {
 		h.measureDisk()
 		h.releaseLog()
+		h.node.captures.archive.RemoveExpired()
 		h.node.replicas.expireParked()
 	})
 	h.repeat(staleCheckInterval, h.removeStaleReplicas)

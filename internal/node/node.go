@@ -99,6 +99,7 @@ type Node struct {
 	directory     *directory.Service
 	housekeeper   *housekeeper
 	verifications verifications
+	captures      captureService
 }
 
 // Open locks the data directory, creating it if needed, and reads the log.
@@ -202,6 +203,8 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 			n.shared.Peers.Receive(from, message.Ping)
 		case message.Snapshot != nil:
 			n.shared.Snapshots.Receive(from, message.Snapshot)
+		case message.Capture != nil:
+			n.receiveCaptureMessage(from, message.Capture)
 		case message.Directory != nil:
 			n.directory.Receive(from, message.Directory)
 		case message.NewerDiskEpoch != 0:
@@ -302,5 +305,5 @@ func (n *Node) Close(done func(error)) {
 	n.housekeeper.isStopped.Store(true)
 	n.directory.Close()
 	n.gateway.Close()
-	n.shared.Snapshots.Close(func() { n.replicas.close(closeStorage) })
+	n.captures.archive.Close(func() { n.shared.Snapshots.Close(func() { n.replicas.close(closeStorage) }) })
 }

@@ -116,6 +116,9 @@ func (n *Node) Start() (err error) {
 	}
 
 	n.housekeeper = newHousekeeper(n)
+	if err := n.startCaptureService(); err != nil {
+		return err
+	}
 	opened, err := n.openStores()
 	if err == nil {
 		err = n.removeOrphans(opened)

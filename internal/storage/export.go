@@ -79,7 +79,11 @@ func (e *Export) Write(directory string, memory vfs.FS) error {
 
 // OpenExport is like Open, but first ingests the files of an Export's memory tables, if directory has any.
 func (e *Engine) OpenExport(directory string) (*Store, error) {
-	return e.openStore(directory, openMode{}, func(s *Store) error {
+	return e.openExport(directory, openMode{})
+}
+
+func (e *Engine) openExport(directory string, mode openMode) (*Store, error) {
+	return e.openStore(directory, mode, func(s *Store) error {
 		names, err := e.fs.List(directory)
 		if err != nil {
 			return err

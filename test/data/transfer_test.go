@@ -113,17 +113,17 @@ func TestRestoreIntoClusterOfAnotherSize(t *testing.T) {
 
 // gatedSource stops a backup before its first ReadShard, and again at the first message.
 type gatedSource struct {
-	backup.ClusterSource
+	*backup.ClusterSource
 	listed, mayRead, reading, mayFinish chan struct{}
 	signalListed, signalReading         func()
 }
 
 func (s *gatedSource) ReadShard(
-	ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error,
+	ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,
 ) error {
 	s.signalListed()
 	<-s.mayRead
-	return s.ClusterSource.ReadShard(ctx, address, start, func(message *pb.ReadShardResponse) error {
+	return s.ClusterSource.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
 		s.signalReading()
 		<-s.mayFinish
 		return visit(message)
@@ -136,7 +136,7 @@ func newGatedSource(cluster *localcluster.Cluster) *gatedSource {
 		mayFinish: make(chan struct{}),
 	}
 	s.signalListed, s.signalReading = sync.OnceFunc(func() { close(s.listed) }), sync.OnceFunc(func() { close(s.reading) })
-	s.ClusterSource = backup.ClusterSource{Admin: cluster.Admin(), Dial: func(addresses ...string) (*adminclient.Client, error) {
+	s.ClusterSource = &backup.ClusterSource{Admin: cluster.Admin(), Dial: func(addresses ...string) (*adminclient.Client, error) {
 		return adminclient.New(adminclient.Options{Endpoints: addresses})
 	}}
 	return s
@@ -152,7 +152,7 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 	source, directory := newGatedSource(cluster), t.TempDir()
 	group, ctx := errgroup.WithContext(harness.NewContext(t))
 	group.Go(func() error {
-		_, err := backup.Create(ctx, source, directory, false, new(backup.Progress))
+		_, err := backup.Create(ctx, source, directory, backup.CreateOptions{}, new(backup.Progress))
 		return err
 	})
 	waitForSignal := func(signal chan struct{}) {

@@ -28,6 +28,7 @@ type Report struct {
 	CompletedSplitCount, AbortedSplitCount int
 	// VerificationCount is the number of replicas that compared children with their parent.
 	VerificationCount int
+	BackupCount       int
 }
 
 // Check ends the workload and all faults, and fails the test unless the cluster
@@ -55,6 +56,7 @@ func (c *Cluster) Check() Report {
 	final := c.readAllRecords()
 	summary := c.monitor.summarizeLogs()
 	c.History.checkMarkers(final)
+	c.checkBackups(final)
 	c.History.checkLinearizability(final)
 	c.monitor.checkOwners(summary, final)
 	c.RunFor(0)
@@ -67,7 +69,7 @@ func (c *Cluster) Check() Report {
 			report.AbortedSplitCount++
 		}
 	}
-	report.VerificationCount = len(c.verified)
+	report.VerificationCount, report.BackupCount = len(c.verified), len(c.backups)
 	return report
 }
 

@@ -72,6 +72,7 @@ type Cluster struct {
 	openRequestCount      int
 	hasLostStore          bool
 	splitIDs              []uint64 // of the splits that commands began
+	backups               []*Backup
 	verified              map[verificationKey]bool
 }
 

@@ -81,6 +81,7 @@ func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	c := NewCluster(t, drawOptions(seed))
 	c.StartWorkload()
 	c.scheduleUpgrades(faultDuration)
+	c.startBackups(2 * time.Second)
 	c.startOperator(1500 * time.Millisecond)
 	c.startTransientFaults(time.Second << c.Rand().IntN(3))
 	switch c.Rand().IntN(6) {

@@ -1686,16 +1686,231 @@ func (x *ConfirmDiskResponse) GetReplicaCount() uint32 {
 	return 0
 }
 
-type ReadShardRequest struct {
+type CaptureClusterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Start         []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureClusterRequest) Reset() {
+	*x = CaptureClusterRequest{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureClusterRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureClusterRequest) ProtoMessage() {}
+
+func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureClusterRequest.ProtoReflect.Descriptor instead.
+func (*CaptureClusterRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
+}
+
+type CaptureClusterResponse struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CaptureId uint64                 `protobuf:"varint,1,opt,name=capture_id,json=captureId,proto3" json:"capture_id,omitempty"`
+	// In key order. Each route's leader holds the shard's state at applied_index.
+	Shards       []*ShardStatus `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	AttemptCount uint32         `protobuf:"varint,3,opt,name=attempt_count,json=attemptCount,proto3" json:"attempt_count,omitempty"`
+	// The longest pause of a shard's writes in the last attempt, and its limit.
+	PauseSeconds      float64 `protobuf:"fixed64,4,opt,name=pause_seconds,json=pauseSeconds,proto3" json:"pause_seconds,omitempty"`
+	PauseLimitSeconds float64 `protobuf:"fixed64,5,opt,name=pause_limit_seconds,json=pauseLimitSeconds,proto3" json:"pause_limit_seconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *CaptureClusterResponse) Reset() {
+	*x = CaptureClusterResponse{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureClusterResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureClusterResponse) ProtoMessage() {}
+
+func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureClusterResponse.ProtoReflect.Descriptor instead.
+func (*CaptureClusterResponse) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *CaptureClusterResponse) GetCaptureId() uint64 {
+	if x != nil {
+		return x.CaptureId
+	}
+	return 0
+}
+
+func (x *CaptureClusterResponse) GetShards() []*ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *CaptureClusterResponse) GetAttemptCount() uint32 {
+	if x != nil {
+		return x.AttemptCount
+	}
+	return 0
+}
+
+func (x *CaptureClusterResponse) GetPauseSeconds() float64 {
+	if x != nil {
+		return x.PauseSeconds
+	}
+	return 0
+}
+
+func (x *CaptureClusterResponse) GetPauseLimitSeconds() float64 {
+	if x != nil {
+		return x.PauseLimitSeconds
+	}
+	return 0
+}
+
+type RetainCaptureRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CaptureId uint64                 `protobuf:"varint,1,opt,name=capture_id,json=captureId,proto3" json:"capture_id,omitempty"`
+	// Delete the capture instead.
+	Discard       bool `protobuf:"varint,2,opt,name=discard,proto3" json:"discard,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainCaptureRequest) Reset() {
+	*x = RetainCaptureRequest{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainCaptureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainCaptureRequest) ProtoMessage() {}
+
+func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainCaptureRequest.ProtoReflect.Descriptor instead.
+func (*RetainCaptureRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RetainCaptureRequest) GetCaptureId() uint64 {
+	if x != nil {
+		return x.CaptureId
+	}
+	return 0
+}
+
+func (x *RetainCaptureRequest) GetDiscard() bool {
+	if x != nil {
+		return x.Discard
+	}
+	return false
+}
+
+type RetainCaptureResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The size of the capture's files, which the live stores may share.
+	ByteCount     uint64 `protobuf:"varint,1,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetainCaptureResponse) Reset() {
+	*x = RetainCaptureResponse{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetainCaptureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetainCaptureResponse) ProtoMessage() {}
+
+func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetainCaptureResponse.ProtoReflect.Descriptor instead.
+func (*RetainCaptureResponse) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *RetainCaptureResponse) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+type ReadShardRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// If set, shard_id is read from this capture.
+	CaptureId     uint64 `protobuf:"varint,2,opt,name=capture_id,json=captureId,proto3" json:"capture_id,omitempty"`
+	ShardId       uint64 `protobuf:"varint,3,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1922,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1935,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ReadShardRequest) GetStart() []byte {
@@ -1730,21 +1945,37 @@ func (x *ReadShardRequest) GetStart() []byte {
 	return nil
 }
 
+func (x *ReadShardRequest) GetCaptureId() uint64 {
+	if x != nil {
+		return x.CaptureId
+	}
+	return 0
+}
+
+func (x *ReadShardRequest) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
 type ReadShardResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In the first message.
 	Shard *Shard `protobuf:"bytes,1,opt,name=shard,proto3" json:"shard,omitempty"`
 	Index uint64 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// In the first message: no record of the shard has had a higher version.
-	LastVersion   uint64    `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	Records       []*Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastVersion uint64    `protobuf:"varint,3,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	Records     []*Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
+	// They follow the last record.
+	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,5,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReadShardResponse) Reset() {
 	*x = ReadShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1756,7 +1987,7 @@ func (x *ReadShardResponse) String() string {
 func (*ReadShardResponse) ProtoMessage() {}
 
 func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1769,7 +2000,7 @@ func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardResponse.ProtoReflect.Descriptor instead.
 func (*ReadShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ReadShardResponse) GetShard() *Shard {
@@ -1796,6 +2027,13 @@ func (x *ReadShardResponse) GetLastVersion() uint64 {
 func (x *ReadShardResponse) GetRecords() []*Record {
 	if x != nil {
 		return x.Records
+	}
+	return nil
+}
+
+func (x *ReadShardResponse) GetIdempotencyResults() []*IdempotencyResult {
+	if x != nil {
+		return x.IdempotencyResults
 	}
 	return nil
 }
@@ -1922,14 +2160,34 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\rpending_count\x18\x01 \x01(\rR\fpendingCount\"\x14\n" +
 	"\x12ConfirmDiskRequest\":\n" +
 	"\x13ConfirmDiskResponse\x12#\n" +
-	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"(\n" +
+	"\rreplica_count\x18\x01 \x01(\rR\freplicaCount\"\x17\n" +
+	"\x15CaptureClusterRequest\"\xe2\x01\n" +
+	"\x16CaptureClusterResponse\x12\x1d\n" +
+	"\n" +
+	"capture_id\x18\x01 \x01(\x04R\tcaptureId\x12/\n" +
+	"\x06shards\x18\x02 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12#\n" +
+	"\rattempt_count\x18\x03 \x01(\rR\fattemptCount\x12#\n" +
+	"\rpause_seconds\x18\x04 \x01(\x01R\fpauseSeconds\x12.\n" +
+	"\x13pause_limit_seconds\x18\x05 \x01(\x01R\x11pauseLimitSeconds\"O\n" +
+	"\x14RetainCaptureRequest\x12\x1d\n" +
+	"\n" +
+	"capture_id\x18\x01 \x01(\x04R\tcaptureId\x12\x18\n" +
+	"\adiscard\x18\x02 \x01(\bR\adiscard\"6\n" +
+	"\x15RetainCaptureResponse\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"b\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
-	"\x05start\x18\x01 \x01(\fR\x05start\"\xa3\x01\n" +
+	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
+	"\n" +
+	"capture_id\x18\x02 \x01(\x04R\tcaptureId\x12\x19\n" +
+	"\bshard_id\x18\x03 \x01(\x04R\ashardId\"\xf3\x01\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12,\n" +
-	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords2\xcc\t\n" +
+	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12N\n" +
+	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults2\xfb\n" +
+	"\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -1951,7 +2209,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vVerifyShard\x12\x1e.splitkv.v1.VerifyShardRequest\x1a\x1f.splitkv.v1.VerifyShardResponse\x12B\n" +
 	"\aScatter\x12\x1a.splitkv.v1.ScatterRequest\x1a\x1b.splitkv.v1.ScatterResponse\x12N\n" +
 	"\vConfirmDisk\x12\x1e.splitkv.v1.ConfirmDiskRequest\x1a\x1f.splitkv.v1.ConfirmDiskResponse\x12J\n" +
-	"\tReadShard\x12\x1c.splitkv.v1.ReadShardRequest\x1a\x1d.splitkv.v1.ReadShardResponse0\x01B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"\tReadShard\x12\x1c.splitkv.v1.ReadShardRequest\x1a\x1d.splitkv.v1.ReadShardResponse0\x01\x12W\n" +
+	"\x0eCaptureCluster\x12!.splitkv.v1.CaptureClusterRequest\x1a\".splitkv.v1.CaptureClusterResponse\x12T\n" +
+	"\rRetainCapture\x12 .splitkv.v1.RetainCaptureRequest\x1a!.splitkv.v1.RetainCaptureResponseB7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_admin_proto_rawDescOnce sync.Once
@@ -1966,47 +2226,52 @@ func file_api_splitkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
+var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_api_splitkv_v1_admin_proto_goTypes = []any{
-	(Node_State)(0),               // 0: splitkv.v1.Node.State
-	(*Node)(nil),                  // 1: splitkv.v1.Node
-	(*NodeLoad)(nil),              // 2: splitkv.v1.NodeLoad
-	(*NodeStatus)(nil),            // 3: splitkv.v1.NodeStatus
-	(*InitClusterRequest)(nil),    // 4: splitkv.v1.InitClusterRequest
-	(*InitClusterResponse)(nil),   // 5: splitkv.v1.InitClusterResponse
-	(*GetClusterRequest)(nil),     // 6: splitkv.v1.GetClusterRequest
-	(*GetClusterResponse)(nil),    // 7: splitkv.v1.GetClusterResponse
-	(*GetNodeRequest)(nil),        // 8: splitkv.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),       // 9: splitkv.v1.GetNodeResponse
-	(*SetNodeStateRequest)(nil),   // 10: splitkv.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),  // 11: splitkv.v1.SetNodeStateResponse
-	(*SetAutomationRequest)(nil),  // 12: splitkv.v1.SetAutomationRequest
-	(*SetAutomationResponse)(nil), // 13: splitkv.v1.SetAutomationResponse
-	(*ListShardsRequest)(nil),     // 14: splitkv.v1.ListShardsRequest
-	(*ListShardsResponse)(nil),    // 15: splitkv.v1.ListShardsResponse
-	(*GetSplitRequest)(nil),       // 16: splitkv.v1.GetSplitRequest
-	(*GetSplitResponse)(nil),      // 17: splitkv.v1.GetSplitResponse
-	(*ListSplitsRequest)(nil),     // 18: splitkv.v1.ListSplitsRequest
-	(*ListSplitsResponse)(nil),    // 19: splitkv.v1.ListSplitsResponse
-	(*AbortSplitRequest)(nil),     // 20: splitkv.v1.AbortSplitRequest
-	(*MoveShardRequest)(nil),      // 21: splitkv.v1.MoveShardRequest
-	(*TransferLeaderRequest)(nil), // 22: splitkv.v1.TransferLeaderRequest
-	(*VerifyShardRequest)(nil),    // 23: splitkv.v1.VerifyShardRequest
-	(*VerifyShardResponse)(nil),   // 24: splitkv.v1.VerifyShardResponse
-	(*ScatterRequest)(nil),        // 25: splitkv.v1.ScatterRequest
-	(*ScatterResponse)(nil),       // 26: splitkv.v1.ScatterResponse
-	(*ConfirmDiskRequest)(nil),    // 27: splitkv.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),   // 28: splitkv.v1.ConfirmDiskResponse
-	(*ReadShardRequest)(nil),      // 29: splitkv.v1.ReadShardRequest
-	(*ReadShardResponse)(nil),     // 30: splitkv.v1.ReadShardResponse
-	(*ShardStatus)(nil),           // 31: splitkv.v1.ShardStatus
-	(*Verification)(nil),          // 32: splitkv.v1.Verification
-	(*Split)(nil),                 // 33: splitkv.v1.Split
-	(*SplitProgress)(nil),         // 34: splitkv.v1.SplitProgress
-	(*Shard)(nil),                 // 35: splitkv.v1.Shard
-	(*Record)(nil),                // 36: splitkv.v1.Record
-	(*SplitShardRequest)(nil),     // 37: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil),    // 38: splitkv.v1.SplitShardResponse
+	(Node_State)(0),                // 0: splitkv.v1.Node.State
+	(*Node)(nil),                   // 1: splitkv.v1.Node
+	(*NodeLoad)(nil),               // 2: splitkv.v1.NodeLoad
+	(*NodeStatus)(nil),             // 3: splitkv.v1.NodeStatus
+	(*InitClusterRequest)(nil),     // 4: splitkv.v1.InitClusterRequest
+	(*InitClusterResponse)(nil),    // 5: splitkv.v1.InitClusterResponse
+	(*GetClusterRequest)(nil),      // 6: splitkv.v1.GetClusterRequest
+	(*GetClusterResponse)(nil),     // 7: splitkv.v1.GetClusterResponse
+	(*GetNodeRequest)(nil),         // 8: splitkv.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),        // 9: splitkv.v1.GetNodeResponse
+	(*SetNodeStateRequest)(nil),    // 10: splitkv.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 11: splitkv.v1.SetNodeStateResponse
+	(*SetAutomationRequest)(nil),   // 12: splitkv.v1.SetAutomationRequest
+	(*SetAutomationResponse)(nil),  // 13: splitkv.v1.SetAutomationResponse
+	(*ListShardsRequest)(nil),      // 14: splitkv.v1.ListShardsRequest
+	(*ListShardsResponse)(nil),     // 15: splitkv.v1.ListShardsResponse
+	(*GetSplitRequest)(nil),        // 16: splitkv.v1.GetSplitRequest
+	(*GetSplitResponse)(nil),       // 17: splitkv.v1.GetSplitResponse
+	(*ListSplitsRequest)(nil),      // 18: splitkv.v1.ListSplitsRequest
+	(*ListSplitsResponse)(nil),     // 19: splitkv.v1.ListSplitsResponse
+	(*AbortSplitRequest)(nil),      // 20: splitkv.v1.AbortSplitRequest
+	(*MoveShardRequest)(nil),       // 21: splitkv.v1.MoveShardRequest
+	(*TransferLeaderRequest)(nil),  // 22: splitkv.v1.TransferLeaderRequest
+	(*VerifyShardRequest)(nil),     // 23: splitkv.v1.VerifyShardRequest
+	(*VerifyShardResponse)(nil),    // 24: splitkv.v1.VerifyShardResponse
+	(*ScatterRequest)(nil),         // 25: splitkv.v1.ScatterRequest
+	(*ScatterResponse)(nil),        // 26: splitkv.v1.ScatterResponse
+	(*ConfirmDiskRequest)(nil),     // 27: splitkv.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),    // 28: splitkv.v1.ConfirmDiskResponse
+	(*CaptureClusterRequest)(nil),  // 29: splitkv.v1.CaptureClusterRequest
+	(*CaptureClusterResponse)(nil), // 30: splitkv.v1.CaptureClusterResponse
+	(*RetainCaptureRequest)(nil),   // 31: splitkv.v1.RetainCaptureRequest
+	(*RetainCaptureResponse)(nil),  // 32: splitkv.v1.RetainCaptureResponse
+	(*ReadShardRequest)(nil),       // 33: splitkv.v1.ReadShardRequest
+	(*ReadShardResponse)(nil),      // 34: splitkv.v1.ReadShardResponse
+	(*ShardStatus)(nil),            // 35: splitkv.v1.ShardStatus
+	(*Verification)(nil),           // 36: splitkv.v1.Verification
+	(*Split)(nil),                  // 37: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 38: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 39: splitkv.v1.Shard
+	(*Record)(nil),                 // 40: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 41: splitkv.v1.IdempotencyResult
+	(*SplitShardRequest)(nil),      // 42: splitkv.v1.SplitShardRequest
+	(*SplitShardResponse)(nil),     // 43: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -2014,58 +2279,64 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	2,  // 2: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
 	1,  // 3: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 4: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	31, // 5: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	35, // 5: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
 	1,  // 6: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
 	2,  // 7: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	31, // 8: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	32, // 9: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	35, // 8: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	36, // 9: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
 	0,  // 10: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
 	3,  // 11: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	31, // 12: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	33, // 13: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	34, // 14: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	32, // 15: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	33, // 16: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	32, // 17: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	35, // 18: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	36, // 19: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	4,  // 20: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 21: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 22: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	10, // 23: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	12, // 24: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	14, // 25: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	37, // 26: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	16, // 27: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	18, // 28: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	20, // 29: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	21, // 30: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	22, // 31: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	23, // 32: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	25, // 33: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	27, // 34: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	29, // 35: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	5,  // 36: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 37: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 38: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 39: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 40: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 41: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	38, // 42: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 43: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 44: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	17, // 45: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	31, // 46: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	31, // 47: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	24, // 48: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	26, // 49: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	28, // 50: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	30, // 51: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	36, // [36:52] is the sub-list for method output_type
-	20, // [20:36] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	35, // 12: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	37, // 13: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	38, // 14: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	36, // 15: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	37, // 16: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	36, // 17: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	35, // 18: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	39, // 19: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	40, // 20: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	41, // 21: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	4,  // 22: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 23: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 24: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	10, // 25: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	12, // 26: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	14, // 27: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	42, // 28: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	16, // 29: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	18, // 30: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	20, // 31: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	21, // 32: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	22, // 33: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	23, // 34: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	25, // 35: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	27, // 36: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	33, // 37: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	29, // 38: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	31, // 39: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 40: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 41: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 42: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	11, // 43: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	13, // 44: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	15, // 45: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	43, // 46: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	17, // 47: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 48: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	17, // 49: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	35, // 50: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	35, // 51: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	24, // 52: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	26, // 53: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	28, // 54: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	34, // 55: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	30, // 56: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	32, // 57: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	40, // [40:58] is the sub-list for method output_type
+	22, // [22:40] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }
@@ -2081,7 +2352,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_admin_proto_rawDesc), len(file_api_splitkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   30,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

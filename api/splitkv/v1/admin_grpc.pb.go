@@ -35,6 +35,8 @@ const (
 	Admin_Scatter_FullMethodName        = "/splitkv.v1.Admin/Scatter"
 	Admin_ConfirmDisk_FullMethodName    = "/splitkv.v1.Admin/ConfirmDisk"
 	Admin_ReadShard_FullMethodName      = "/splitkv.v1.Admin/ReadShard"
+	Admin_CaptureCluster_FullMethodName = "/splitkv.v1.Admin/CaptureCluster"
+	Admin_RetainCapture_FullMethodName  = "/splitkv.v1.Admin/RetainCapture"
 )
 
 // AdminClient is the client API for Admin service.
@@ -65,8 +67,13 @@ type AdminClient interface {
 	// hearing from every other voter. It can lose writes if the disk is old.
 	ConfirmDisk(ctx context.Context, in *ConfirmDiskRequest, opts ...grpc.CallOption) (*ConfirmDiskResponse, error)
 	// ReadShard streams one snapshot of the shard that owns start, from start
-	// on. The receiving node must lead that shard.
+	// on. The receiving node must lead that shard, or hold its capture.
 	ReadShard(ctx context.Context, in *ReadShardRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ReadShardResponse], error)
+	// CaptureCluster makes the leaders of all user shards keep states that existed
+	// together. They delete them after a minute, unless RetainCapture follows.
+	CaptureCluster(ctx context.Context, in *CaptureClusterRequest, opts ...grpc.CallOption) (*CaptureClusterResponse, error)
+	// RetainCapture keeps the receiving node's part of a capture for another hour.
+	RetainCapture(ctx context.Context, in *RetainCaptureRequest, opts ...grpc.CallOption) (*RetainCaptureResponse, error)
 }
 
 type adminClient struct {
@@ -246,6 +253,26 @@ func (c *adminClient) ReadShard(ctx context.Context, in *ReadShardRequest, opts 
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ReadShardClient = grpc.ServerStreamingClient[ReadShardResponse]
 
+func (c *adminClient) CaptureCluster(ctx context.Context, in *CaptureClusterRequest, opts ...grpc.CallOption) (*CaptureClusterResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CaptureClusterResponse)
+	err := c.cc.Invoke(ctx, Admin_CaptureCluster_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) RetainCapture(ctx context.Context, in *RetainCaptureRequest, opts ...grpc.CallOption) (*RetainCaptureResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RetainCaptureResponse)
+	err := c.cc.Invoke(ctx, Admin_RetainCapture_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // AdminServer is the server API for Admin service.
 // All implementations must embed UnimplementedAdminServer
 // for forward compatibility.
@@ -274,8 +301,13 @@ type AdminServer interface {
 	// hearing from every other voter. It can lose writes if the disk is old.
 	ConfirmDisk(context.Context, *ConfirmDiskRequest) (*ConfirmDiskResponse, error)
 	// ReadShard streams one snapshot of the shard that owns start, from start
-	// on. The receiving node must lead that shard.
+	// on. The receiving node must lead that shard, or hold its capture.
 	ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error
+	// CaptureCluster makes the leaders of all user shards keep states that existed
+	// together. They delete them after a minute, unless RetainCapture follows.
+	CaptureCluster(context.Context, *CaptureClusterRequest) (*CaptureClusterResponse, error)
+	// RetainCapture keeps the receiving node's part of a capture for another hour.
+	RetainCapture(context.Context, *RetainCaptureRequest) (*RetainCaptureResponse, error)
 	mustEmbedUnimplementedAdminServer()
 }
 
@@ -333,6 +365,12 @@ func (UnimplementedAdminServer) ConfirmDisk(context.Context, *ConfirmDiskRequest
 }
 func (UnimplementedAdminServer) ReadShard(*ReadShardRequest, grpc.ServerStreamingServer[ReadShardResponse]) error {
 	return status.Error(codes.Unimplemented, "method ReadShard not implemented")
+}
+func (UnimplementedAdminServer) CaptureCluster(context.Context, *CaptureClusterRequest) (*CaptureClusterResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CaptureCluster not implemented")
+}
+func (UnimplementedAdminServer) RetainCapture(context.Context, *RetainCaptureRequest) (*RetainCaptureResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RetainCapture not implemented")
 }
 func (UnimplementedAdminServer) mustEmbedUnimplementedAdminServer() {}
 func (UnimplementedAdminServer) testEmbeddedByValue()               {}
@@ -636,6 +674,42 @@ func _Admin_ReadShard_Handler(srv interface{}, stream grpc.ServerStream) error {
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type Admin_ReadShardServer = grpc.ServerStreamingServer[ReadShardResponse]
 
+func _Admin_CaptureCluster_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CaptureClusterRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).CaptureCluster(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_CaptureCluster_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).CaptureCluster(ctx, req.(*CaptureClusterRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_RetainCapture_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RetainCaptureRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).RetainCapture(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_RetainCapture_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).RetainCapture(ctx, req.(*RetainCaptureRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Admin_ServiceDesc is the grpc.ServiceDesc for Admin service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -702,6 +776,14 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ConfirmDisk",
 			Handler:    _Admin_ConfirmDisk_Handler,
+		},
+		{
+			MethodName: "CaptureCluster",
+			Handler:    _Admin_CaptureCluster_Handler,
+		},
+		{
+			MethodName: "RetainCapture",
+			Handler:    _Admin_RetainCapture_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

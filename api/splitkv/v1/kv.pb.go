@@ -312,7 +312,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24, 0}
 }
 
 type Record struct {
@@ -1425,11 +1425,13 @@ func (x *WriteResponse) GetReplayed() bool {
 // LoadRequest writes records unconditionally, across partitions, for bulk
 // import. Keys ascend. Versions are assigned anew, above each given version.
 type LoadRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Records       []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	WriteId       *WriteID               `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	WriteId *WriteID               `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// Set by a restore, in place of records. They ascend by partition, then by key.
+	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,10,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -1476,6 +1478,83 @@ func (x *LoadRequest) GetWriteId() *WriteID {
 	return nil
 }
 
+func (x *LoadRequest) GetIdempotencyResults() []*IdempotencyResult {
+	if x != nil {
+		return x.IdempotencyResults
+	}
+	return nil
+}
+
+// IdempotencyResult carries the stored result of an idempotency key through a backup.
+type IdempotencyResult struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Partition      []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
+	IdempotencyKey []byte                 `protobuf:"bytes,2,opt,name=idempotency_key,json=idempotencyKey,proto3" json:"idempotency_key,omitempty"`
+	// Opaque to clients.
+	Result          []byte `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	ExpiresAtMicros int64  `protobuf:"varint,4,opt,name=expires_at_micros,json=expiresAtMicros,proto3" json:"expires_at_micros,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *IdempotencyResult) Reset() {
+	*x = IdempotencyResult{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdempotencyResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdempotencyResult) ProtoMessage() {}
+
+func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
+func (*IdempotencyResult) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *IdempotencyResult) GetPartition() []byte {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *IdempotencyResult) GetIdempotencyKey() []byte {
+	if x != nil {
+		return x.IdempotencyKey
+	}
+	return nil
+}
+
+func (x *IdempotencyResult) GetResult() []byte {
+	if x != nil {
+		return x.Result
+	}
+	return nil
+}
+
+func (x *IdempotencyResult) GetExpiresAtMicros() int64 {
+	if x != nil {
+		return x.ExpiresAtMicros
+	}
+	return 0
+}
+
 // Request is served by the shard that owns its first key. That shard handles
 // the longest prefix of a read or load that it owns and that fits one
 // response; the caller sends the rest again.
@@ -1499,7 +1578,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1511,7 +1590,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1524,7 +1603,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1601,7 +1680,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1613,7 +1692,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1626,7 +1705,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1723,7 +1802,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1735,7 +1814,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1748,7 +1827,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -1770,7 +1849,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1782,7 +1861,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1795,7 +1874,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -1832,7 +1911,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1844,7 +1923,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1857,7 +1936,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -1885,7 +1964,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1976,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1989,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -1940,7 +2019,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2031,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +2044,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -2013,7 +2092,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2025,7 +2104,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2038,7 +2117,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2097,7 +2176,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2188,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2201,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -2165,7 +2244,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2177,7 +2256,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2190,7 +2269,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -2224,7 +2303,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2236,7 +2315,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2249,7 +2328,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2382,10 +2461,17 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\bcounters\x18\x03 \x03(\x12R\bcounters\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"k\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xbb\x01\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
-	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\x8f\x02\n" +
+	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12N\n" +
+	"\x13idempotency_results\x18\n" +
+	" \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\"\x9e\x01\n" +
+	"\x11IdempotencyResult\x12\x1c\n" +
+	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
+	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
+	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\x8f\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
@@ -2487,7 +2573,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(Outcome)(0),              // 0: splitkv.v1.Outcome
 	(Condition_Kind)(0),       // 1: splitkv.v1.Condition.Kind
@@ -2511,17 +2597,18 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*Failure)(nil),           // 19: splitkv.v1.Failure
 	(*WriteResponse)(nil),     // 20: splitkv.v1.WriteResponse
 	(*LoadRequest)(nil),       // 21: splitkv.v1.LoadRequest
-	(*Request)(nil),           // 22: splitkv.v1.Request
-	(*Response)(nil),          // 23: splitkv.v1.Response
-	(*RelayAdvice)(nil),       // 24: splitkv.v1.RelayAdvice
-	(*Relay)(nil),             // 25: splitkv.v1.Relay
-	(*RequestBatch)(nil),      // 26: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 27: splitkv.v1.ResponseBatch
-	(*Replica)(nil),           // 28: splitkv.v1.Replica
-	(*Shard)(nil),             // 29: splitkv.v1.Shard
-	(*Route)(nil),             // 30: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),  // 31: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil), // 32: splitkv.v1.GetRoutesResponse
+	(*IdempotencyResult)(nil), // 22: splitkv.v1.IdempotencyResult
+	(*Request)(nil),           // 23: splitkv.v1.Request
+	(*Response)(nil),          // 24: splitkv.v1.Response
+	(*RelayAdvice)(nil),       // 25: splitkv.v1.RelayAdvice
+	(*Relay)(nil),             // 26: splitkv.v1.Relay
+	(*RequestBatch)(nil),      // 27: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 28: splitkv.v1.ResponseBatch
+	(*Replica)(nil),           // 29: splitkv.v1.Replica
+	(*Shard)(nil),             // 30: splitkv.v1.Shard
+	(*Route)(nil),             // 31: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),  // 32: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil), // 33: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -2543,46 +2630,47 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	19, // 16: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
 	5,  // 17: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
 	14, // 18: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	18, // 19: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	8,  // 20: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	10, // 21: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	21, // 22: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	0,  // 23: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	5,  // 24: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	19, // 25: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	5,  // 26: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	30, // 27: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	24, // 28: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	25, // 29: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	22, // 30: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	23, // 31: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	4,  // 32: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	28, // 33: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	29, // 34: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	30, // 35: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	6,  // 36: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	8,  // 37: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	10, // 38: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	15, // 39: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	16, // 40: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	17, // 41: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	18, // 42: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	31, // 43: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	26, // 44: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	7,  // 45: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	9,  // 46: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	11, // 47: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	20, // 48: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	20, // 49: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	20, // 50: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	20, // 51: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	32, // 52: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	27, // 53: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	45, // [45:54] is the sub-list for method output_type
-	36, // [36:45] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	22, // 19: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	18, // 20: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	8,  // 21: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	10, // 22: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	21, // 23: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	0,  // 24: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	5,  // 25: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	19, // 26: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	5,  // 27: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	31, // 28: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	25, // 29: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	26, // 30: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	23, // 31: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	24, // 32: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	4,  // 33: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	29, // 34: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	30, // 35: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	31, // 36: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	6,  // 37: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	8,  // 38: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	10, // 39: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	15, // 40: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	16, // 41: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	17, // 42: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	18, // 43: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	32, // 44: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	27, // 45: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	7,  // 46: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	9,  // 47: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	11, // 48: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	20, // 49: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	20, // 50: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	20, // 51: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	20, // 52: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	33, // 53: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	28, // 54: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	46, // [46:55] is the sub-list for method output_type
+	37, // [37:46] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -2598,7 +2686,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

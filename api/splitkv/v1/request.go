@@ -9,6 +9,8 @@ func (r *Request) FirstKey() []byte {
 		return r.Txn.Mutations[0].Key
 	case r.Get != nil:
 		return r.Get.Keys[0]
+	case len(r.Load.GetIdempotencyResults()) > 0:
+		return r.Load.IdempotencyResults[0].Partition
 	case r.Load != nil:
 		return r.Load.Records[0].Key
 	default:

@@ -159,6 +159,11 @@ func (r *ScanRequest) validate() error {
 }
 
 func (r *LoadRequest) validate() error {
+	if len(r.IdempotencyResults) > 0 && len(r.Records) > 0 {
+		return errors.New("load has both records and idempotency results")
+	} else if len(r.IdempotencyResults) > 0 {
+		return ValidateIdempotencyResults(r.IdempotencyResults)
+	}
 	if len(r.Records) == 0 {
 		return errors.New("load has no record")
 	}

@@ -39,6 +39,12 @@ func AppendIdempotencyKey(buffer, partition, idempotencyKey []byte) []byte {
 	return append(append(buffer, 0x00, 0x01), idempotencyKey...)
 }
 
+// DecodeIdempotencyKey is the inverse of AppendIdempotencyKey. The results are copies.
+func DecodeIdempotencyKey(storeKey []byte) (partition, idempotencyKey []byte) {
+	escaped, idempotencyKey, _ := bytes.Cut(storeKey[1:], []byte{0x00, 0x01})
+	return bytes.ReplaceAll(escaped, []byte{0x00, 0xff}, []byte{0x00}), bytes.Clone(idempotencyKey)
+}
+
 // appendEscaped preserves order while reserving 0x00 0x01 as a terminator.
 func appendEscaped(buffer, key []byte) []byte {
 	for _, b := range key {
@@ -59,15 +65,16 @@ func (r Range) RecordSpan() Span {
 	return span
 }
 
+// IdempotencySpan returns the store keys of the idempotency results in r, whose
+// bounds must be partition boundaries.
+func (r Range) IdempotencySpan() Span {
+	span := Span{Start: appendEscaped([]byte{idempotencyPrefix}, r.Start), End: []byte{idempotencyPrefix + 1}}
+	if len(r.End) > 0 {
+		span.End = appendEscaped([]byte{idempotencyPrefix}, r.End)
+	}
+	return span
+}
+
 // Spans returns, in order, all store keys that belong to r, whose bounds must
 // be partition boundaries.
-func (r Range) Spans() []Span {
-	idempotency := Span{
-		Start: appendEscaped([]byte{idempotencyPrefix}, r.Start),
-		End:   []byte{idempotencyPrefix + 1},
-	}
-	if len(r.End) > 0 {
-		idempotency.End = appendEscaped([]byte{idempotencyPrefix}, r.End)
-	}
-	return []Span{r.RecordSpan(), idempotency}
-}
+func (r Range) Spans() []Span { return []Span{r.RecordSpan(), r.IdempotencySpan()} }

@@ -75,6 +75,66 @@ func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9, 0}
 }
 
+// In the order of an attempt.
+type CaptureMessage_Step int32
+
+const (
+	CaptureMessage_STEP_UNSPECIFIED CaptureMessage_Step = 0
+	CaptureMessage_STEP_SURVEY      CaptureMessage_Step = 1
+	CaptureMessage_STEP_PAUSE       CaptureMessage_Step = 2
+	CaptureMessage_STEP_RELEASE     CaptureMessage_Step = 3
+	CaptureMessage_STEP_SAVE        CaptureMessage_Step = 4
+	// Ends a failed attempt, and has no reply.
+	CaptureMessage_STEP_DISCARD CaptureMessage_Step = 5
+)
+
+// Enum value maps for CaptureMessage_Step.
+var (
+	CaptureMessage_Step_name = map[int32]string{
+		0: "STEP_UNSPECIFIED",
+		1: "STEP_SURVEY",
+		2: "STEP_PAUSE",
+		3: "STEP_RELEASE",
+		4: "STEP_SAVE",
+		5: "STEP_DISCARD",
+	}
+	CaptureMessage_Step_value = map[string]int32{
+		"STEP_UNSPECIFIED": 0,
+		"STEP_SURVEY":      1,
+		"STEP_PAUSE":       2,
+		"STEP_RELEASE":     3,
+		"STEP_SAVE":        4,
+		"STEP_DISCARD":     5,
+	}
+)
+
+func (x CaptureMessage_Step) Enum() *CaptureMessage_Step {
+	p := new(CaptureMessage_Step)
+	*p = x
+	return p
+}
+
+func (x CaptureMessage_Step) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CaptureMessage_Step) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_peerpb_peer_proto_enumTypes[1].Descriptor()
+}
+
+func (CaptureMessage_Step) Type() protoreflect.EnumType {
+	return &file_internal_protocol_peerpb_peer_proto_enumTypes[1]
+}
+
+func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CaptureMessage_Step.Descriptor instead.
+func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23, 0}
+}
+
 // Message is one-way. Besides disk_epoch, exactly one field is set.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -87,6 +147,7 @@ type Message struct {
 	NewerDiskEpoch  uint64              `protobuf:"fixed64,13,opt,name=newer_disk_epoch,json=newerDiskEpoch,proto3" json:"newer_disk_epoch,omitempty"`
 	DescriptorQuery *DescriptorExchange `protobuf:"bytes,14,opt,name=descriptor_query,json=descriptorQuery,proto3" json:"descriptor_query,omitempty"`
 	DescriptorReply *DescriptorExchange `protobuf:"bytes,15,opt,name=descriptor_reply,json=descriptorReply,proto3" json:"descriptor_reply,omitempty"`
+	Capture         *CaptureMessage     `protobuf:"bytes,20,opt,name=capture,proto3" json:"capture,omitempty"`
 	// Request lane: never duplicated.
 	Forward      *Forward      `protobuf:"bytes,3,opt,name=forward,proto3" json:"forward,omitempty"`
 	ForwardReply *ForwardReply `protobuf:"bytes,4,opt,name=forward_reply,json=forwardReply,proto3" json:"forward_reply,omitempty"`
@@ -166,6 +227,13 @@ func (x *Message) GetDescriptorQuery() *DescriptorExchange {
 func (x *Message) GetDescriptorReply() *DescriptorExchange {
 	if x != nil {
 		return x.DescriptorReply
+	}
+	return nil
+}
+
+func (x *Message) GetCapture() *CaptureMessage {
+	if x != nil {
+		return x.Capture
 	}
 	return nil
 }
@@ -1879,11 +1947,116 @@ func (x *SnapshotEnd) GetError() string {
 	return ""
 }
 
+// CaptureMessage is a step of one attempt to capture the cluster, or the reply to it.
+type CaptureMessage struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	CaptureId uint64                 `protobuf:"varint,1,opt,name=capture_id,json=captureId,proto3" json:"capture_id,omitempty"`
+	Step      CaptureMessage_Step    `protobuf:"varint,2,opt,name=step,proto3,enum=splitkv.peer.v1.CaptureMessage_Step" json:"step,omitempty"`
+	IsReply   bool                   `protobuf:"varint,3,opt,name=is_reply,json=isReply,proto3" json:"is_reply,omitempty"`
+	// In a request.
+	ShardIds []uint64 `protobuf:"varint,4,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	// In a request, the limit of the pause; in a reply, the longest pause.
+	PauseMicros uint32 `protobuf:"varint,5,opt,name=pause_micros,json=pauseMicros,proto3" json:"pause_micros,omitempty"`
+	// In a reply: the shards that the node leads, or that have finished the step.
+	Shards []*v1.ShardStatus `protobuf:"bytes,6,rep,name=shards,proto3" json:"shards,omitempty"`
+	Error  string            `protobuf:"bytes,7,opt,name=error,proto3" json:"error,omitempty"`
+	// A pause reached its limit.
+	HasExpired    bool `protobuf:"varint,8,opt,name=has_expired,json=hasExpired,proto3" json:"has_expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CaptureMessage) Reset() {
+	*x = CaptureMessage{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CaptureMessage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CaptureMessage) ProtoMessage() {}
+
+func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
+func (*CaptureMessage) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *CaptureMessage) GetCaptureId() uint64 {
+	if x != nil {
+		return x.CaptureId
+	}
+	return 0
+}
+
+func (x *CaptureMessage) GetStep() CaptureMessage_Step {
+	if x != nil {
+		return x.Step
+	}
+	return CaptureMessage_STEP_UNSPECIFIED
+}
+
+func (x *CaptureMessage) GetIsReply() bool {
+	if x != nil {
+		return x.IsReply
+	}
+	return false
+}
+
+func (x *CaptureMessage) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *CaptureMessage) GetPauseMicros() uint32 {
+	if x != nil {
+		return x.PauseMicros
+	}
+	return 0
+}
+
+func (x *CaptureMessage) GetShards() []*v1.ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
+func (x *CaptureMessage) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
+func (x *CaptureMessage) GetHasExpired() bool {
+	if x != nil {
+		return x.HasExpired
+	}
+	return false
+}
+
 var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xac\x04\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xe7\x04\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x129\n" +
@@ -1891,7 +2064,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +
 	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +
 	"\x10descriptor_query\x18\x0e \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorQuery\x12N\n" +
-	"\x10descriptor_reply\x18\x0f \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorReply\x122\n" +
+	"\x10descriptor_reply\x18\x0f \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorReply\x129\n" +
+	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +
@@ -2035,7 +2209,26 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04data\x18\x02 \x01(\fR\x04data\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\"#\n" +
 	"\vSnapshotEnd\x12\x14\n" +
-	"\x05error\x18\x01 \x01(\tR\x05errorB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\x05error\x18\x01 \x01(\tR\x05error\"\x9e\x03\n" +
+	"\x0eCaptureMessage\x12\x1d\n" +
+	"\n" +
+	"capture_id\x18\x01 \x01(\x04R\tcaptureId\x128\n" +
+	"\x04step\x18\x02 \x01(\x0e2$.splitkv.peer.v1.CaptureMessage.StepR\x04step\x12\x19\n" +
+	"\bis_reply\x18\x03 \x01(\bR\aisReply\x12\x1b\n" +
+	"\tshard_ids\x18\x04 \x03(\x04R\bshardIds\x12!\n" +
+	"\fpause_micros\x18\x05 \x01(\rR\vpauseMicros\x12/\n" +
+	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12\x14\n" +
+	"\x05error\x18\a \x01(\tR\x05error\x12\x1f\n" +
+	"\vhas_expired\x18\b \x01(\bR\n" +
+	"hasExpired\"p\n" +
+	"\x04Step\x12\x14\n" +
+	"\x10STEP_UNSPECIFIED\x10\x00\x12\x0f\n" +
+	"\vSTEP_SURVEY\x10\x01\x12\x0e\n" +
+	"\n" +
+	"STEP_PAUSE\x10\x02\x12\x10\n" +
+	"\fSTEP_RELEASE\x10\x03\x12\r\n" +
+	"\tSTEP_SAVE\x10\x04\x12\x10\n" +
+	"\fSTEP_DISCARD\x10\x05B7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_peer_proto_rawDescOnce sync.Once
@@ -2049,81 +2242,86 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_peerpb_peer_proto_rawDescData
 }
 
-var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
-	(*Message)(nil),               // 1: splitkv.peer.v1.Message
-	(*MessageBatch)(nil),          // 2: splitkv.peer.v1.MessageBatch
-	(*ReplicaMessage)(nil),        // 3: splitkv.peer.v1.ReplicaMessage
-	(*Raft)(nil),                  // 4: splitkv.peer.v1.Raft
-	(*Entry)(nil),                 // 5: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 6: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 7: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 8: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 9: splitkv.peer.v1.DescriptorExchange
-	(*Absence)(nil),               // 10: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 11: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 12: splitkv.peer.v1.HealthSample
-	(*Forward)(nil),               // 13: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 14: splitkv.peer.v1.ForwardReply
-	(*Command)(nil),               // 15: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 16: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 17: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 18: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 19: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 20: splitkv.peer.v1.SnapshotOffer
-	(*SnapshotFile)(nil),          // 21: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 22: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 23: splitkv.peer.v1.SnapshotEnd
-	(*v1.SplitProgress)(nil),      // 24: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 25: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 26: splitkv.v1.Request
-	(*v1.Response)(nil),           // 27: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 28: splitkv.v1.SplitShardRequest
-	(*v1.ShardStatus)(nil),        // 29: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 30: splitkv.v1.SplitShardResponse
+	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
+	(*Message)(nil),               // 2: splitkv.peer.v1.Message
+	(*MessageBatch)(nil),          // 3: splitkv.peer.v1.MessageBatch
+	(*ReplicaMessage)(nil),        // 4: splitkv.peer.v1.ReplicaMessage
+	(*Raft)(nil),                  // 5: splitkv.peer.v1.Raft
+	(*Entry)(nil),                 // 6: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 7: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 8: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 9: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 10: splitkv.peer.v1.DescriptorExchange
+	(*Absence)(nil),               // 11: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 12: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 13: splitkv.peer.v1.HealthSample
+	(*Forward)(nil),               // 14: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 15: splitkv.peer.v1.ForwardReply
+	(*Command)(nil),               // 16: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 17: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 18: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 19: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 20: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 21: splitkv.peer.v1.SnapshotOffer
+	(*SnapshotFile)(nil),          // 22: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 23: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 24: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 25: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 26: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 27: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 28: splitkv.v1.Request
+	(*v1.Response)(nil),           // 29: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 30: splitkv.v1.SplitShardRequest
+	(*v1.ShardStatus)(nil),        // 31: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 32: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	3,  // 0: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	11, // 1: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	9,  // 2: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	9,  // 3: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	13, // 4: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	14, // 5: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	19, // 6: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	1,  // 7: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	4,  // 8: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	6,  // 9: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	7,  // 10: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	8,  // 11: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	10, // 12: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	5,  // 13: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	24, // 14: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	25, // 15: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	25, // 16: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 17: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	12, // 18: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	26, // 19: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	15, // 20: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	27, // 21: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	18, // 22: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	16, // 23: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	28, // 24: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	17, // 25: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	29, // 26: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	30, // 27: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	20, // 28: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	22, // 29: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	22, // 30: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	23, // 31: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	25, // 32: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	21, // 33: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	4,  // 0: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
+	12, // 1: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	10, // 2: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	10, // 3: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	25, // 4: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	14, // 5: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	15, // 6: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	20, // 7: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	2,  // 8: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	5,  // 9: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	7,  // 10: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	8,  // 11: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	9,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	11, // 13: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	6,  // 14: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	26, // 15: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	27, // 16: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	27, // 17: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 18: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	13, // 19: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	28, // 20: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	16, // 21: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	29, // 22: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	19, // 23: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	17, // 24: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	30, // 25: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	18, // 26: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	31, // 27: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	32, // 28: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	21, // 29: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	23, // 30: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	23, // 31: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	24, // 32: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	27, // 33: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	22, // 34: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 35: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	31, // 36: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2144,8 +2342,8 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   23,
+			NumEnums:      2,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -36,7 +36,7 @@ const (
 
 func getLaneKind(message *peerpb.Message) laneKind {
 	switch {
-	case message.Replica != nil || message.Ping != nil:
+	case message.Replica != nil || message.Ping != nil || message.Capture != nil:
 		return controlLane
 	case message.Forward != nil || message.ForwardReply != nil:
 		return requestLane

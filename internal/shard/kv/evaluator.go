@@ -134,6 +134,8 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		}
 	}
 	switch txn := write.Request.Txn; {
+	case len(write.Request.Load.GetIdempotencyResults()) > 0:
+		e.loadIdempotencyResults(write.Request.Load.IdempotencyResults, response)
 	case txn == nil:
 		e.evaluateLoad(write.Request.Load, response)
 	case len(txn.IdempotencyKey) == 0:
@@ -189,7 +191,7 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	txn := write.Request.Txn
 	content, _ := (&pb.TxnRequest{Conditions: txn.Conditions, Mutations: txn.Mutations}).MarshalVT() // cannot fail
 	digest := sha256.Sum256(content)
-	fingerprint := digest[:16:16]
+	fingerprint := digest[:fingerprintBytes:fingerprintBytes]
 	storeKey := appendIdempotencyKey(nil, txn)
 	_, _, fetched := write.splitRows()
 

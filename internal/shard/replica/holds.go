@@ -12,6 +12,8 @@ const (
 	holdCutover
 	// holdTransfer lets the proposed entries commit before leadership moves.
 	holdTransfer
+	// holdFence lasts while a Fence is active.
+	holdFence
 )
 
 // holdSet is the set of reasons that currently stop a leader's proposals.

@@ -45,6 +45,9 @@ func estimateEntryBytes(request *pb.Request) int {
 	for _, condition := range request.Txn.GetConditions() {
 		size += len(condition.Value)
 	}
+	for _, result := range request.Load.GetIdempotencyResults() {
+		size += rowBytes + result.SizeVT()
+	}
 	for _, record := range request.Load.GetRecords() {
 		size += rowBytes + len(record.Key) + len(record.Value)
 	}

@@ -26,6 +26,9 @@ func (l Layout) Splits() string { return filepath.Join(string(l), "splits") }
 // Snapshots holds a checkpoint for each outgoing snapshot.
 func (l Layout) Snapshots() string { return filepath.Join(string(l), "snapshots") }
 
+// Captures holds the captured shards of each running backup.
+func (l Layout) Captures() string { return filepath.Join(string(l), "captures") }
+
 // Store returns the path of the store with the given name.
 func (l Layout) Store(name string) string { return filepath.Join(l.Stores(), name) }
 

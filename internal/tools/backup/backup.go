@@ -1,10 +1,8 @@
 // Package backup moves data into and out of a running cluster.
 //
 // A backup is a directory of pieces, each one snapshot of one shard, and a
-// manifest. Shards split and leaders move while it runs, so a backup does not
-// follow a list of shards. It follows keys: it asks for the shard that owns a
-// key, and continues where that shard says it ends. The pieces therefore tile
-// the key space, and no partition spans two of them.
+// manifest. The pieces tile the key space. By default they all come from one
+// capture of the cluster, which the nodes keep while shards split and move.
 //
 // Import and export exchange JSON Lines with other programs. Both stream in
 // bounded memory and can resume.
@@ -17,9 +15,11 @@ import (
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
@@ -29,6 +29,7 @@ import (
 type Store interface {
 	Load(ctx context.Context, records []client.Record) error
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
+	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }
 
 // Progress counts an operation's finished work. It may be read meanwhile.

@@ -32,7 +32,7 @@ func newFilledCluster(t testing.TB, random *rand.Rand, recordCount int) *fakeClu
 
 func createBackup(t testing.TB, source Source) (string, *Manifest) {
 	directory := filepath.Join(t.TempDir(), "backup")
-	manifest, err := Create(t.Context(), source, directory, false, new(Progress))
+	manifest, err := Create(t.Context(), source, directory, CreateOptions{}, new(Progress))
 	require.NoError(t, err)
 	return directory, manifest
 }
@@ -55,7 +55,7 @@ func TestRestoreMatchesSourceThatSplitsAndBreaksStreams(t *testing.T) {
 		}
 		var progress Progress
 		directory := t.TempDir()
-		manifest, err := Create(t.Context(), source, directory, false, &progress)
+		manifest, err := Create(t.Context(), source, directory, CreateOptions{PerShard: true}, &progress)
 		require.NoError(t, err)
 		require.Greater(t, len(manifest.Pieces), 3)
 		require.EqualValues(t, len(source.records), progress.RecordCount.Load())
@@ -110,28 +110,34 @@ func TestManifestChecks(t *testing.T) {
 
 	_, err = decodeManifest(bytes.Replace(data, []byte(`"last_version": 0`), []byte(`"last_version": 1`), 1))
 	require.ErrorIs(t, err, ErrCorrupt)
-	_, err = decodeManifest([]byte(`{"pieces": "another type", "format_version": 2}`))
-	require.ErrorContains(t, err, "backup has format version 2")
+	_, err = decodeManifest([]byte(`{"pieces": "another type", "format_version": 3}`))
+	require.ErrorContains(t, err, "backup has format version 3")
 	for index := range manifest.Pieces {
 		incomplete := Manifest{Pieces: slices.Delete(slices.Clone(manifest.Pieces), index, index+1)}
 		require.ErrorContains(t, incomplete.checkTiling(), "do not tile")
 	}
 
-	_, err = Create(t.Context(), source, directory, false, new(Progress))
+	_, err = Create(t.Context(), source, directory, CreateOptions{}, new(Progress))
 	require.ErrorIs(t, err, os.ErrExist)
 	_, err = Verify(t.Context(), t.TempDir(), new(Progress))
 	require.ErrorContains(t, err, "holds no finished backup")
 }
 
 func FuzzReadPiece(f *testing.F) {
-	block, err := encodeBlock([]*pb.Record{{Key: []byte("b"), Value: []byte("v"), Version: 1}, {Key: []byte("c")}})
+	block, err := encodeBlock(&pb.LoadRequest{
+		Records:            []*pb.Record{{Key: []byte("b"), Value: []byte("v"), Version: 1}, {Key: []byte("c")}},
+		IdempotencyResults: []*pb.IdempotencyResult{{Partition: []byte("b"), IdempotencyKey: []byte("k"), ExpiresAtMicros: 1}},
+	})
 	require.NoError(f, err)
 	f.Add(block)
 	f.Fuzz(func(t *testing.T, data []byte) {
 		piece := &Piece{Start: []byte("a"), End: []byte("z")}
 		var lastKey []byte
-		err := readPiece(bytes.NewReader(data), piece, func(records []*pb.Record, _ int) error {
-			for _, record := range records {
+		err := readPiece(bytes.NewReader(data), piece, func(content *pb.LoadRequest, _ int) error {
+			for _, result := range content.IdempotencyResults {
+				require.True(t, piece.getRange().Contains(result.Partition))
+			}
+			for _, record := range content.Records {
 				require.True(t, piece.getRange().Contains(record.Key) && bytes.Compare(lastKey, record.Key) < 0)
 				lastKey = record.Key
 			}

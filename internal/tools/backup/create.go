@@ -4,103 +4,77 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
-	"slices"
-
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
 
-const (
-	// parallelPieceCount pieces are written, verified or restored at once.
-	parallelPieceCount = 4
-	// maxPieceRestarts bounds how often a piece starts over after its stream broke.
-	maxPieceRestarts = 10
-)
+// parallelPieceCount pieces are written, verified or restored at once.
+const parallelPieceCount = 4
 
 // Source is the cluster that a backup reads.
 type Source interface {
 	GetClusterID(ctx context.Context) (string, error)
 	// ListRoutes returns the routes that overlap span. They may be stale.
 	ListRoutes(ctx context.Context, span keys.Range) ([]*pb.Route, error)
-	// ReadShard passes each message of Admin.ReadShard at address to visit.
-	ReadShard(ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error
+	CaptureCluster(ctx context.Context) (*pb.CaptureClusterResponse, error)
+	RetainCapture(ctx context.Context, node ids.NodeID, request *pb.RetainCaptureRequest) (*pb.RetainCaptureResponse, error)
+	// ReadShard passes each message of Admin.ReadShard on node to visit.
+	ReadShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error) error
+}
+
+// CreateOptions configures Create.
+type CreateOptions struct {
+	// Resume accepts a directory that holds an unfinished backup.
+	Resume bool
+	// PerShard reads each shard at a moment of its own, and pauses no write.
+	PerShard bool
+	// Notify, if set, receives messages for the operator.
+	Notify func(message string)
 }
 
 // Create writes a backup of source into directory, which must be new or empty.
-// It holds every write acknowledged before the call. With resume, directory may
-// hold an unfinished backup, and the result holds every write acknowledged before that began.
-func Create(ctx context.Context, source Source, directory string, resume bool, progress *Progress) (*Manifest, error) {
+// It holds every write that was acknowledged before the manifest's StartedAt.
+func Create(ctx context.Context, source Source, directory string, options CreateOptions, progress *Progress) (*Manifest, error) {
 	clusterID, err := source.GetClusterID(ctx)
 	if err != nil {
 		return nil, err
 	}
-	routes, err := source.ListRoutes(ctx, keys.Range{})
+	unfinished, err := openUnfinishedBackup(directory, clusterID, options)
 	if err != nil {
 		return nil, err
 	}
-	unfinished, err := openUnfinishedBackup(directory, clusterID, resume)
-	if err != nil {
-		return nil, err
-	}
-	defer unfinished.file.Close()
+	defer unfinished.close()
 	for _, piece := range unfinished.pieces {
 		progress.add(piece.RecordCount, piece.ByteCount)
 	}
-	writer := spanWriter{source: source, backup: unfinished, progress: progress}
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelPieceCount)
-	for _, span := range cutAtRoutes(unfinished.listGaps(), routes) {
-		group.Go(func() error { return writer.writePieces(ctx, span) })
+	writer := pieceWriter{source: source, backup: unfinished, progress: progress, notify: options.Notify}
+	if options.PerShard {
+		err = writer.writeLiveShards(ctx)
+	} else {
+		err = writer.writeCapturedCluster(ctx)
 	}
-	if err := group.Wait(); err != nil {
+	if err != nil {
 		return nil, err
 	}
 	return unfinished.finish()
 }
 
-// cutAtRoutes cuts spans at the known shard boundaries, only to work in
-// parallel. Shards never merge, so even a stale boundary is still one.
-func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
-	for _, span := range spans {
-		for _, route := range routes {
-			if start := route.GetShard().GetStart(); span.Contains(start) && !bytes.Equal(start, span.Start) {
-				parts, span.Start = append(parts, keys.Range{Start: span.Start, End: start}), start
-			}
-		}
-		parts = append(parts, span)
-	}
-	return parts
-}
-
-// spanWriter writes the pieces of a span, one for each shard that it finds there.
-type spanWriter struct {
+// pieceWriter writes the pieces that a backup lacks.
+type pieceWriter struct {
 	source   Source
 	backup   *unfinishedBackup
 	progress *Progress
+	notify   func(string)
 }
 
-func (w spanWriter) writePieces(ctx context.Context, span keys.Range) error {
-	for start := span.Start; ; {
-		piece, err := w.writePiece(ctx, namePiece(start), start)
-		if err == nil {
-			err = w.backup.addPiece(piece)
-		}
-		if err != nil {
-			return fmt.Errorf("back up the shard that owns key %.100q: %w", start, err)
-		}
-		if start = piece.End; len(start) == 0 || !span.Contains(start) {
-			return nil
-		}
+func (w pieceWriter) notifyf(format string, arguments ...any) {
+	if w.notify != nil {
+		w.notify(fmt.Sprintf(format, arguments...))
 	}
 }
 
@@ -111,74 +85,39 @@ func namePiece(start []byte) string {
 	return fmt.Sprintf("%x.piece", digest[:12])
 }
 
-// writePiece finds the leader for start, and retries while there is none. A
-// piece whose stream breaks starts over, because the rest would come from
-// another snapshot and could tear a transaction.
-func (w spanWriter) writePiece(ctx context.Context, name string, start []byte) (piece Piece, err error) {
-	restartCount := 0
-	err = adminclient.Poll(ctx, func() (bool, error) {
-		routes, err := w.source.ListRoutes(ctx, keys.Range{Start: start, End: keys.Successor(start)})
-		if err != nil {
-			return false, err
-		}
-		err = status.Error(codes.Unavailable, "no route is known")
-		for _, address := range listAddresses(routes) {
-			piece = Piece{File: name, Start: start}
-			err = replaceFile(filepath.Join(w.backup.directory, name), func(output io.Writer) error {
-				return w.copyShard(ctx, address, &piece, output)
-			})
-			if err == nil {
-				return true, nil
-			}
-			w.progress.add(-piece.RecordCount, -piece.ByteCount)
-			if _, isRemote := status.FromError(err); isRemote && piece.ShardID != 0 && restartCount < maxPieceRestarts {
-				restartCount++
-				return false, nil
-			}
-			if !adminclient.IsTransient(err) {
-				break
-			}
-		}
-		return false, err
+// writePiece writes one stream to a durable file. After an error, the piece has a ShardID if the stream had begun.
+func (w pieceWriter) writePiece(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest) (Piece, error) {
+	piece := Piece{File: namePiece(request.Start), Start: request.Start}
+	err := replaceFile(filepath.Join(w.backup.directory, piece.File), func(output io.Writer) error {
+		return w.copyShard(ctx, node, request, &piece, output)
 	})
+	if err != nil {
+		w.progress.add(-piece.RecordCount, -piece.ByteCount)
+	}
 	return piece, err
 }
 
-// listAddresses returns the replicas' addresses, the reported leader's first.
-func listAddresses(routes []*pb.Route) []string {
-	var leaders, followers []string
-	for _, route := range routes {
-		for index, address := range route.Addresses {
-			if route.Shard.Replicas[index].NodeId == route.LeaderNodeId {
-				leaders = append(leaders, address)
-			} else {
-				followers = append(followers, address)
-			}
-		}
-	}
-	return slices.DeleteFunc(append(leaders, followers...), func(address string) bool { return address == "" })
-}
-
 // copyShard writes one snapshot to output, and describes it in piece as it goes.
-func (w spanWriter) copyShard(ctx context.Context, address string, piece *Piece, output io.Writer) error {
+func (w pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, piece *Piece, output io.Writer) error {
 	var checker *pieceChecker
-	err := w.source.ReadShard(ctx, address, piece.Start, func(message *pb.ReadShardResponse) error {
+	err := w.source.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
 		if checker == nil {
 			if message.Shard == nil || !message.Shard.Range().Contains(piece.Start) {
-				return fmt.Errorf("%s answered with a shard that does not own the key", address)
+				return fmt.Errorf("node %d answered with a shard that does not own the key", node)
 			}
 			piece.End, piece.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
 			piece.Index, piece.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
 			checker = newPieceChecker(piece)
 		}
-		if len(message.Records) == 0 {
+		if len(message.Records)+len(message.IdempotencyResults) == 0 {
 			return nil
 		}
-		block, err := encodeBlock(message.Records)
+		content := &pb.LoadRequest{Records: message.Records, IdempotencyResults: message.IdempotencyResults}
+		block, err := encodeBlock(content)
 		if err != nil {
 			return err
 		}
-		if err := checker.addBlock(block, message.Records); err != nil {
+		if err := checker.addBlock(block, content); err != nil {
 			return err
 		}
 		piece.RecordCount, piece.ByteCount = checker.recordCount, checker.byteCount
@@ -190,7 +129,7 @@ func (w spanWriter) copyShard(ctx context.Context, address string, piece *Piece,
 		return err
 	}
 	if checker == nil {
-		return errors.New(address + " ended the stream without describing a shard")
+		return fmt.Errorf("node %d ended the stream without describing a shard", node)
 	}
 	piece.SHA256 = checker.getDigest()
 	return nil

@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
@@ -26,13 +28,14 @@ type fakeCluster struct {
 	// listedStarts is what ListRoutes reports, however the shards split later.
 	listedStarts []string
 	id           string
+	captures     map[uint64]*fakeCluster
 }
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {
 	succeed := func() error { return nil }
 	c := &fakeCluster{
 		records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed,
-		beforeRead: succeed,
+		beforeRead: succeed, captures: map[uint64]*fakeCluster{},
 	}
 	for _, key := range splitKeys {
 		c.split(key)
@@ -104,23 +107,61 @@ func (c *fakeCluster) ListRoutes(_ context.Context, span keys.Range) ([]*pb.Rout
 	for _, start := range c.listedStarts {
 		if len(routes) == 0 || span.Contains([]byte(start)) {
 			shard := &pb.Shard{Start: []byte(start), Replicas: []*pb.Replica{{NodeId: 1}, {NodeId: 2}}}
-			routes = append(routes, &pb.Route{Shard: shard, LeaderNodeId: 1, Addresses: []string{"former leader", "leader"}})
+			routes = append(routes, &pb.Route{Shard: shard, LeaderNodeId: 1})
 		}
 	}
 	return routes, nil
 }
 
-func (c *fakeCluster) ReadShard(_ context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error) error {
-	if address != "leader" {
+func (c *fakeCluster) Submit(*pb.Request, time.Duration, func(*pb.Response)) {
+	panic("a fakeCluster has no idempotency results")
+}
+
+// leaderNodeID leads every shard, although ListRoutes names another node.
+const leaderNodeID = 2
+
+func (c *fakeCluster) CaptureCluster(context.Context) (*pb.CaptureClusterResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	response := &pb.CaptureClusterResponse{CaptureId: rand.Uint64() | 1}
+	c.captures[response.CaptureId] = &fakeCluster{records: maps.Clone(c.records), lastVersions: maps.Clone(c.lastVersions)}
+	for index, start := range slices.Sorted(maps.Keys(c.lastVersions)) {
+		shard := &pb.Shard{Id: uint64(2 + index), Start: []byte(start)}
+		response.Shards = append(response.Shards, &pb.ShardStatus{Route: &pb.Route{Shard: shard, LeaderNodeId: leaderNodeID}})
+	}
+	return response, nil
+}
+
+func (c *fakeCluster) RetainCapture(_ context.Context, _ ids.NodeID, request *pb.RetainCaptureRequest) (*pb.RetainCaptureResponse, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if request.Discard {
+		delete(c.captures, request.CaptureId)
+	}
+	return &pb.RetainCaptureResponse{}, nil
+}
+
+func (c *fakeCluster) ReadShard(
+	_ context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,
+) error {
+	if node != leaderNodeID {
 		return status.Error(codes.Unavailable, "not the leader")
 	}
 	c.mutex.Lock()
-	streamErr := c.beforeRead()
-	shardStart, end := c.findShard(string(start))
-	message := &pb.ReadShardResponse{
-		Shard: &pb.Shard{Id: 2, Start: []byte(shardStart), End: []byte(end)}, LastVersion: c.lastVersions[shardStart],
+	streamErr, state := c.beforeRead(), c
+	if request.CaptureId != 0 {
+		state = c.captures[request.CaptureId]
 	}
-	records := c.listRecords(string(start), end)
+	if state == nil {
+		c.mutex.Unlock()
+		return status.Error(codes.NotFound, "the capture has expired")
+	}
+	shardStart, end := state.findShard(string(request.Start))
+	message := &pb.ReadShardResponse{
+		Shard:       &pb.Shard{Id: max(request.ShardId, 2), Start: []byte(shardStart), End: []byte(end)},
+		LastVersion: state.lastVersions[shardStart],
+	}
+	records := state.listRecords(string(request.Start), end)
 	c.mutex.Unlock()
 
 	for _, record := range records {

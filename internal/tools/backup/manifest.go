@@ -19,7 +19,7 @@ import (
 
 const (
 	// formatVersion covers the manifest and the pieces.
-	formatVersion = 1
+	formatVersion = 2
 	manifestName  = "manifest.json"
 )
 
@@ -31,6 +31,8 @@ var ErrCorrupt = errors.New("backup is corrupt")
 type Manifest struct {
 	FormatVersion int       `json:"format_version"`
 	StartedAt     time.Time `json:"started_at"`
+	// IsConsistent means that the pieces' states existed together.
+	IsConsistent bool `json:"consistent,omitempty"`
 	// Pieces tile the key space, in order.
 	Pieces []Piece `json:"pieces"`
 	// SHA256 is the digest of the manifest's compact JSON with this field empty.

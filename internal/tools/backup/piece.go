@@ -16,12 +16,14 @@ import (
 )
 
 // A piece is a sequence of blocks. A block is a little-endian 32-bit length,
-// then a pb.LoadRequest of that length. Keys ascend through the whole piece.
+// then a pb.LoadRequest of that length. Record keys ascend through the whole
+// piece, and the idempotency results follow the last record.
 const blockHeaderBytes = 4
 
 // pieceChecker checks the records of one piece and sums them up, in the same way
 // when it is written and when it is read.
 type pieceChecker struct {
+	keyRange    keys.Range
 	remaining   keys.Range // where the next key must lie
 	digest      hash.Hash
 	recordCount int
@@ -29,10 +31,19 @@ type pieceChecker struct {
 }
 
 func newPieceChecker(piece *Piece) *pieceChecker {
-	return &pieceChecker{remaining: piece.getRange(), digest: sha256.New()}
+	return &pieceChecker{keyRange: piece.getRange(), remaining: piece.getRange(), digest: sha256.New()}
 }
 
-func (c *pieceChecker) addBlock(block []byte, records []*pb.Record) error {
+func (c *pieceChecker) addBlock(block []byte, content *pb.LoadRequest) error {
+	if err := pb.ValidateIdempotencyResults(content.IdempotencyResults); err != nil {
+		return err
+	}
+	for _, result := range content.IdempotencyResults {
+		if !c.keyRange.Contains(result.Partition) {
+			return fmt.Errorf("partition %.100q is outside the piece's range", result.Partition)
+		}
+	}
+	records := content.Records
 	for index, record := range records {
 		if err := pb.ValidateRecord(record.Key, record.Value); err != nil {
 			return err
@@ -52,16 +63,15 @@ func (c *pieceChecker) addBlock(block []byte, records []*pb.Record) error {
 
 func (c *pieceChecker) getDigest() string { return hex.EncodeToString(c.digest.Sum(nil)) }
 
-func encodeBlock(records []*pb.Record) ([]byte, error) {
-	message := &pb.LoadRequest{Records: records}
+func encodeBlock(message *pb.LoadRequest) ([]byte, error) {
 	block := make([]byte, blockHeaderBytes+message.SizeVT())
 	binary.LittleEndian.PutUint32(block, uint32(len(block)-blockHeaderBytes))
 	_, err := message.MarshalToSizedBufferVT(block)
 	return block, err
 }
 
-// readBlock returns io.EOF at the end of a piece. The records alias block.
-func readBlock(input io.Reader) (block []byte, records []*pb.Record, err error) {
+// readBlock returns io.EOF at the end of a piece. content aliases block.
+func readBlock(input io.Reader) (block []byte, content *pb.LoadRequest, err error) {
 	var header [blockHeaderBytes]byte
 	if _, err := io.ReadFull(input, header[:]); err != nil {
 		return nil, nil, err
@@ -76,27 +86,26 @@ func readBlock(input io.Reader) (block []byte, records []*pb.Record, err error) 
 	} else if err != nil {
 		return nil, nil, err
 	}
-	var message pb.LoadRequest
-	err = message.UnmarshalVTUnsafe(block[blockHeaderBytes:])
-	return block, message.Records, err
+	content = &pb.LoadRequest{}
+	return block, content, content.UnmarshalVTUnsafe(block[blockHeaderBytes:])
 }
 
-// readPiece passes each block's records and size to visit. Only a nil result
+// readPiece passes each block's content and size to visit. Only a nil result
 // shows that they matched the manifest.
-func readPiece(input io.Reader, piece *Piece, visit func(records []*pb.Record, byteCount int) error) error {
+func readPiece(input io.Reader, piece *Piece, visit func(content *pb.LoadRequest, byteCount int) error) error {
 	checker := newPieceChecker(piece)
 	for {
-		block, records, err := readBlock(input)
+		block, content, err := readBlock(input)
 		if errors.Is(err, io.EOF) {
 			break
 		}
 		if err == nil {
-			err = checker.addBlock(block, records)
+			err = checker.addBlock(block, content)
 		}
 		if err != nil {
 			return fmt.Errorf("%w: %s at byte %d: %w", ErrCorrupt, piece.File, checker.byteCount, err)
 		}
-		if err := visit(records, len(block)); err != nil {
+		if err := visit(content, len(block)); err != nil {
 			return err
 		}
 	}

@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // ErrNotEmpty means that a restore found records in its target.
@@ -21,54 +21,87 @@ func CheckEmpty(ctx context.Context, store Store) error {
 }
 
 // Restore writes the backup into store, which must be empty and otherwise
-// idle, and may be sharded in any way. Records keep their expiry times. Every
-// version that store assigns from then on is above all that the backup's
-// cluster had assigned, so a condition on an old version cannot match by chance.
+// idle, and may be sharded in any way. Records and idempotency results keep their
+// expiry times. Versions start a new epoch; see drawEpochStart.
 func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress) error {
 	if err := CheckEmpty(ctx, store); err != nil {
 		return err
 	}
-	if err := b.raiseVersions(ctx, store); err != nil {
+	epochStart := b.drawEpochStart()
+	if err := raiseVersions(ctx, store, epochStart); err != nil {
 		return err
 	}
-	return b.visitBlocks(ctx, progress, func(ctx context.Context, next block) error {
-		return restoreRecords(ctx, store, next.records)
-	})
+	return b.visitBlocks(ctx, progress, func(ctx context.Context, next block) error { return next.restore(ctx, store, epochStart) })
 }
 
+// drawEpochStart returns the version above which a restored cluster continues.
+// Clients may hold versions that no backup knows: those assigned after it, and
+// after any other restore of it. A shard takes a year at its peak rate to assign
+// epochVersionCount versions. An import can raise its counter at once, but cannot
+// aim at a random start.
+func (b *Verified) drawEpochStart() uint64 {
+	// 256 restores in a row leave versions below 2^53, which any JSON parser reads exactly.
+	const epochVersionCount = 1 << 44
+	var lastVersion uint64
+	for _, piece := range b.Manifest.Pieces {
+		lastVersion = max(lastVersion, uint64(piece.LastVersion))
+	}
+	// The limit of a load grows faster than any counter, so it too is above every version assigned so far.
+	return max(lastVersion, min(lastVersion+epochVersionCount+rand.Uint64N(epochVersionCount), pb.GetMaxLoadedVersion(time.Now())))
+}
+
+// getExpiry limits the expiry, because a backup of format version 1 may hold a later one than a load accepts.
 func getExpiry(record *pb.Record) time.Time {
 	if record.ExpiresAtMicros == 0 {
 		return time.Time{}
 	}
-	return time.UnixMicro(record.ExpiresAtMicros)
+	return time.UnixMicro(min(record.ExpiresAtMicros, pb.MaxExpiryMicros))
 }
 
-func restoreRecords(ctx context.Context, store Store, records []*pb.Record) error {
-	if len(records) == 0 {
-		return nil
+func (b block) restore(ctx context.Context, store Store, epochStart uint64) error {
+	if len(b.records) == 0 {
+		return loadIdempotencyResults(ctx, store, b.results)
 	}
-	converted := make([]client.Record, len(records))
-	for index, record := range records {
-		converted[index] = client.Record{
-			Key: string(record.Key), Value: record.Value, Version: record.Version, ExpiresAt: getExpiry(record),
-		}
+	converted := make([]client.Record, len(b.records))
+	for index, record := range b.records {
+		converted[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: epochStart, ExpiresAt: getExpiry(record)}
 	}
 	return loadRecords(ctx, store, converted)
+}
+
+func loadIdempotencyResults(ctx context.Context, store Store, results []*pb.IdempotencyResult) error {
+	loadPrefix := func() error {
+		responses := make(chan *pb.Response, 1)
+		request := &pb.Request{Load: &pb.LoadRequest{IdempotencyResults: results}}
+		store.Submit(request, time.Minute, func(response *pb.Response) { responses <- response })
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case response := <-responses:
+			if response.Outcome == pb.Outcome_OUTCOME_UNKNOWN {
+				return &client.UnknownError{Message: response.Failure.GetMessage()}
+			} else if response.LoadedCount == 0 {
+				return &client.RejectedError{Reason: response.Failure.GetReason(), Message: response.Failure.GetMessage()}
+			}
+			results = results[response.LoadedCount:]
+			return nil
+		}
+	}
+	for len(results) > 0 {
+		if err := repeatWhileOverloaded(ctx, loadPrefix); err != nil {
+			return fmt.Errorf("restore idempotency keys, which nodes of cluster version 1 refuse: %w", err)
+		}
+	}
+	return nil
 }
 
 // raiseVersions lifts the version counter of every shard, including those that
 // will get no record: their keys may have existed and been deleted. Loading an
 // expired record does that and leaves nothing visible.
-func (b *Verified) raiseVersions(ctx context.Context, store Store) error {
-	var lastVersion ids.Version
-	for _, piece := range b.Manifest.Pieces {
-		lastVersion = max(lastVersion, piece.LastVersion)
-	}
+func raiseVersions(ctx context.Context, store Store, version uint64) error {
 	return visitEmptyShards(ctx, store, func(start string) error {
 		const firstKey = "\x00"
-		return loadRecords(ctx, store, []client.Record{
-			{Key: cmp.Or(start, firstKey), Version: uint64(lastVersion), ExpiresAt: time.UnixMicro(1)},
-		})
+		return loadRecords(ctx, store, []client.Record{{Key: cmp.Or(start, firstKey), Version: version, ExpiresAt: time.UnixMicro(1)}})
 	})
 }
 

@@ -23,17 +23,20 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 	}); err != nil {
 		return err
 	}
-	return b.visitBlocks(ctx, progress, func(ctx context.Context, next block) error {
-		missing, err := next.listMissingRecords(ctx, store)
-		if err != nil {
+	epochStart := b.drawEpochStart()
+	return b.visitBlocks(ctx, progress, func(ctx context.Context, next block) (err error) {
+		if next.records, err = next.listMissingRecords(ctx, store); err != nil {
 			return err
 		}
-		return restoreRecords(ctx, store, missing)
+		return next.restore(ctx, store, epochStart)
 	})
 }
 
 // listMissingRecords returns ErrNotEmpty if store holds a record in the block's span that the block lacks.
 func (b block) listMissingRecords(ctx context.Context, store Store) (missing []*pb.Record, _ error) {
+	if b.results != nil {
+		return nil, nil
+	}
 	remaining := b.records
 	for start := string(b.span.Start); ; {
 		page, err := scanPage(ctx, store, start, string(b.span.End), pb.MaxScanLimit)

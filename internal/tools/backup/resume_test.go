@@ -26,16 +26,55 @@ func failAfter(successCount int) func() error {
 	}
 }
 
-func TestBackupResumesWithFinishedPieces(t *testing.T) {
+func TestResumedBackupHoldsOneCapture(t *testing.T) {
+	for seed := range uint64(20) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		source, directory := newFilledCluster(t, random, 200), t.TempDir()
+		expected := source.listContents()
+		source.beforeRead = failAfter(1 + random.IntN(2))
+		_, err := Create(t.Context(), source, directory, CreateOptions{}, new(Progress))
+		require.ErrorIs(t, err, errInterrupted)
+		_, err = Create(t.Context(), source, directory, CreateOptions{Resume: true, PerShard: true}, new(Progress))
+		require.ErrorContains(t, err, "--per-shard=false")
+
+		source.records = newFilledCluster(t, random, 100).records
+		source.split(newRandomKey(random))
+		isCaptureLost := seed%2 == 0
+		if isCaptureLost {
+			clear(source.captures)
+			expected = source.listContents()
+		}
+		readCount, noticeCount := 0, 0
+		source.beforeRead = func() error { readCount++; return nil }
+		var progress Progress
+		manifest, err := Create(t.Context(), source, directory, CreateOptions{Resume: true, Notify: func(string) { noticeCount++ }}, &progress)
+		require.NoError(t, err)
+		require.True(t, manifest.IsConsistent)
+		require.Equal(t, isCaptureLost, readCount >= len(manifest.Pieces))
+		require.Equal(t, isCaptureLost, noticeCount > 0)
+		require.EqualValues(t, len(expected), progress.RecordCount.Load())
+		require.Empty(t, source.captures)
+
+		verified, err := Verify(t.Context(), directory, new(Progress))
+		require.NoError(t, err)
+		target := newFakeCluster()
+		require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))
+		require.Equal(t, expected, target.listContents())
+	}
+}
+
+func TestPerShardBackupResumesWithFinishedPieces(t *testing.T) {
 	for seed := range uint64(20) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		source, directory := newFilledCluster(t, random, 200), t.TempDir()
 		source.beforeRead = failAfter(1 + random.IntN(2))
-		_, err := Create(t.Context(), source, directory, true, new(Progress))
+		_, err := Create(t.Context(), source, directory, CreateOptions{Resume: true, PerShard: true}, new(Progress))
 		require.ErrorIs(t, err, errInterrupted)
-		_, err = Create(t.Context(), source, directory, false, new(Progress))
+		_, err = Create(t.Context(), source, directory, CreateOptions{PerShard: true}, new(Progress))
 		require.ErrorContains(t, err, "--resume")
-		_, err = Create(t.Context(), &fakeCluster{id: "other"}, directory, true, new(Progress))
+		_, err = Create(t.Context(), source, directory, CreateOptions{Resume: true}, new(Progress))
+		require.ErrorContains(t, err, "--per-shard=true")
+		_, err = Create(t.Context(), &fakeCluster{id: "other"}, directory, CreateOptions{Resume: true, PerShard: true}, new(Progress))
 		require.ErrorContains(t, err, "not of cluster other")
 
 		file, err := os.OpenFile(filepath.Join(directory, progressFileName), os.O_WRONLY|os.O_APPEND, fileMode)
@@ -50,7 +89,7 @@ func TestBackupResumesWithFinishedPieces(t *testing.T) {
 		readCount := 0
 		source.beforeRead = func() error { readCount++; return nil }
 		var progress Progress
-		manifest, err := Create(t.Context(), source, directory, true, &progress)
+		manifest, err := Create(t.Context(), source, directory, CreateOptions{Resume: true, PerShard: true}, &progress)
 		require.NoError(t, err)
 		require.Less(t, readCount, len(manifest.Pieces))
 		require.EqualValues(t, len(source.records), progress.RecordCount.Load())

@@ -4,11 +4,20 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
+
+// captureCallTimeout outlasts a node's own limits on Admin.CaptureCluster.
+const captureCallTimeout = 15 * time.Minute
 
 // ClusterSource is the Source for a running cluster.
 type ClusterSource struct {
@@ -16,37 +25,94 @@ type ClusterSource struct {
 	Admin *adminclient.Client
 	// Dial returns a client of the given nodes.
 	Dial func(addresses ...string) (*adminclient.Client, error)
+	// addresses maps an ids.NodeID to its address, until a call finds it unreachable.
+	addresses sync.Map
+}
+
+// GetClusterID implements Source.
+func (s *ClusterSource) GetClusterID(ctx context.Context) (string, error) {
+	response, err := s.Admin.GetNode(ctx, &pb.GetNodeRequest{})
+	return response.GetClusterId(), err
 }
 
 // ListRoutes implements Source from a node's cache, which needs no system shard.
-func (s ClusterSource) ListRoutes(ctx context.Context, span keys.Range) ([]*pb.Route, error) {
+func (s *ClusterSource) ListRoutes(ctx context.Context, span keys.Range) ([]*pb.Route, error) {
 	response, err := pb.NewKVClient(s.Admin).GetRoutes(ctx, &pb.GetRoutesRequest{Start: span.Start, End: span.End})
 	return response.GetRoutes(), err
 }
 
+// CaptureCluster implements Source.
+func (s *ClusterSource) CaptureCluster(ctx context.Context) (*pb.CaptureClusterResponse, error) {
+	nodes, err := s.listNodes(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// An older node would only stay silent, and the capture would fail after a minute.
+	for _, node := range nodes {
+		if node.Live && ids.DecodeClusterVersion(node.Node.GetMaxClusterVersion()) < ids.ClusterVersion2 {
+			return nil, status.Errorf(codes.FailedPrecondition, "node %d runs a release that cannot take part in a consistent backup; "+
+				"upgrade it, or accept with --per-shard that shards are read at different moments", node.Node.GetId())
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, captureCallTimeout)
+	defer cancel()
+	return s.Admin.CaptureCluster(ctx, &pb.CaptureClusterRequest{})
+}
+
+// RetainCapture implements Source.
+func (s *ClusterSource) RetainCapture(
+	ctx context.Context, nodeID ids.NodeID, request *pb.RetainCaptureRequest,
+) (response *pb.RetainCaptureResponse, err error) {
+	err = s.callNode(ctx, nodeID, func(node *adminclient.Client) error {
+		response, err = node.RetainCapture(ctx, request)
+		return err
+	})
+	return response, err
+}
+
 // ReadShard implements Source.
-func (s ClusterSource) ReadShard(
-	ctx context.Context, address string, start []byte, visit func(*pb.ReadShardResponse) error,
+func (s *ClusterSource) ReadShard(
+	ctx context.Context, nodeID ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,
 ) error {
-	node, err := s.Dial(address)
+	return s.callNode(ctx, nodeID, func(node *adminclient.Client) error {
+		stream, err := node.ReadShard(ctx, request)
+		for err == nil {
+			var message *pb.ReadShardResponse
+			if message, err = stream.Recv(); errors.Is(err, io.EOF) {
+				return nil
+			} else if err == nil {
+				err = visit(message)
+			}
+		}
+		return err
+	})
+}
+
+func (s *ClusterSource) listNodes(ctx context.Context) ([]*pb.NodeStatus, error) {
+	cluster, err := s.Admin.GetCluster(ctx, &pb.GetClusterRequest{})
+	for _, node := range cluster.GetNodes() {
+		s.addresses.Store(ids.NodeID(node.Node.GetId()), node.Node.GetAddress())
+	}
+	return cluster.GetNodes(), err
+}
+
+func (s *ClusterSource) callNode(ctx context.Context, nodeID ids.NodeID, call func(*adminclient.Client) error) error {
+	address, isKnown := s.addresses.Load(nodeID)
+	if !isKnown {
+		if _, err := s.listNodes(ctx); err != nil {
+			return err
+		}
+		if address, isKnown = s.addresses.Load(nodeID); !isKnown {
+			return status.Errorf(codes.Unavailable, "the address of node %d is unknown", nodeID)
+		}
+	}
+	node, err := s.Dial(address.(string))
 	if err != nil {
 		return err
 	}
 	defer node.Close()
-	stream, err := node.ReadShard(ctx, &pb.ReadShardRequest{Start: start})
-	for err == nil {
-		var message *pb.ReadShardResponse
-		if message, err = stream.Recv(); errors.Is(err, io.EOF) {
-			return nil
-		} else if err == nil {
-			err = visit(message)
-		}
+	if err = call(node); adminclient.IsTransient(err) {
+		s.addresses.Delete(nodeID)
 	}
 	return err
-}
-
-// GetClusterID implements Source.
-func (s ClusterSource) GetClusterID(ctx context.Context) (string, error) {
-	response, err := s.Admin.GetNode(ctx, &pb.GetNodeRequest{})
-	return response.GetClusterId(), err
 }

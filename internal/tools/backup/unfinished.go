@@ -23,6 +23,8 @@ type progressHeader struct {
 	FormatVersion int       `json:"format_version"`
 	ClusterID     string    `json:"cluster_id"`
 	StartedAt     time.Time `json:"started_at"`
+	// Capture is the source of every piece, or nil in a per-shard backup.
+	Capture *capturedCluster `json:"capture,omitempty"`
 }
 
 // unfinishedBackup is a backup directory that has no manifest yet.
@@ -35,28 +37,49 @@ type unfinishedBackup struct {
 	pieces []Piece
 }
 
-func openUnfinishedBackup(directory, clusterID string, resume bool) (*unfinishedBackup, error) {
-	b := &unfinishedBackup{directory: directory, header: progressHeader{formatVersion, clusterID, time.Now().UTC()}}
-	path := filepath.Join(directory, progressFileName)
-	data, err := os.ReadFile(path)
+func openUnfinishedBackup(directory, clusterID string, options CreateOptions) (*unfinishedBackup, error) {
+	b := &unfinishedBackup{
+		directory: directory, header: progressHeader{FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC()},
+	}
+	data, err := os.ReadFile(filepath.Join(directory, progressFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		err = createEmptyDirectory(directory)
-	case err == nil && !resume:
+	case err == nil && !options.Resume:
 		err = fmt.Errorf("%s holds an unfinished backup, which --resume continues: %w", directory, os.ErrExist)
 	case err == nil:
-		err = b.decodeProgress(data, clusterID)
+		if err = b.decodeProgress(data, clusterID, options.PerShard); err == nil {
+			err = b.saveProgress()
+		}
 	}
-	if err != nil {
-		return nil, err
-	}
-	// Writing the file again drops a torn last line.
-	if err := replaceFile(path, b.encodeProgress); err != nil {
-		return nil, err
-	}
-	b.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, fileMode)
 	return b, err
 }
+
+// saveProgress writes the progress file anew, which drops a torn last line, and opens it for addPiece.
+func (b *unfinishedBackup) saveProgress() (err error) {
+	b.close()
+	path := filepath.Join(b.directory, progressFileName)
+	if err := replaceFile(path, b.encodeProgress); err != nil {
+		return err
+	}
+	b.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, fileMode)
+	return err
+}
+
+// startOver switches to another capture and forgets all pieces, in one durable step.
+func (b *unfinishedBackup) startOver(captured *capturedCluster, startedAt time.Time) error {
+	b.header.Capture, b.header.StartedAt, b.pieces = captured, startedAt, nil
+	if err := b.saveProgress(); err != nil {
+		return err
+	}
+	names, err := fs.Glob(os.DirFS(b.directory), "*.piece*")
+	for _, name := range names {
+		err = errors.Join(err, os.Remove(filepath.Join(b.directory, name)))
+	}
+	return err
+}
+
+func (b *unfinishedBackup) close() { b.file.Close() } // accepts a nil file
 
 func createEmptyDirectory(directory string) error {
 	if err := os.MkdirAll(directory, 0o700); err != nil {
@@ -69,15 +92,19 @@ func createEmptyDirectory(directory string) error {
 	return err
 }
 
-func (b *unfinishedBackup) decodeProgress(data []byte, clusterID string) error {
+func (b *unfinishedBackup) decodeProgress(data []byte, clusterID string, isPerShard bool) error {
 	decoder := json.NewDecoder(bytes.NewReader(data))
 	b.header = progressHeader{}
-	if err := decoder.Decode(&b.header); err != nil || b.header.FormatVersion != formatVersion {
-		return fmt.Errorf("%s in %s is not of format version %d", progressFileName, b.directory, formatVersion)
+	if err := decoder.Decode(&b.header); err != nil || b.header.FormatVersion > formatVersion {
+		return fmt.Errorf("%s in %s is not of format version %d or an earlier one", progressFileName, b.directory, formatVersion)
 	}
+	b.header.FormatVersion = formatVersion
 	if b.header.ClusterID != clusterID {
 		return fmt.Errorf("%s holds an unfinished backup of cluster %s, not of cluster %s: %w",
 			b.directory, b.header.ClusterID, clusterID, os.ErrExist)
+	}
+	if wasPerShard := b.header.Capture == nil; wasPerShard != isPerShard {
+		return fmt.Errorf("%s holds an unfinished backup that only --per-shard=%t continues: %w", b.directory, wasPerShard, os.ErrExist)
 	}
 	// A piece whose line or file is incomplete is written again.
 	for piece := (Piece{}); decoder.Decode(&piece) == nil; piece = (Piece{}) {
@@ -127,7 +154,9 @@ func (b *unfinishedBackup) listGaps() (gaps []keys.Range) {
 
 func (b *unfinishedBackup) finish() (*Manifest, error) {
 	b.sortPieces()
-	manifest := &Manifest{FormatVersion: formatVersion, StartedAt: b.header.StartedAt, Pieces: b.pieces}
+	manifest := &Manifest{
+		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
+	}
 	if err := writeManifest(b.directory, manifest); err != nil {
 		return nil, err
 	}

@@ -34,14 +34,15 @@ func Verify(ctx context.Context, directory string, progress *Progress) (*Verifie
 	return backup, nil
 }
 
-// block is all the backup's records in span.
+// block is either idempotency results, or all the backup's records in span.
 type block struct {
 	span      keys.Range
 	records   []*pb.Record
+	results   []*pb.IdempotencyResult
 	byteCount int
 }
 
-// visitBlocks calls visit for every block, in parallel and in no order. The blocks' spans tile the key space.
+// visitBlocks calls visit for every block, in parallel and in no order. The records' spans tile the key space.
 func (b *Verified) visitBlocks(ctx context.Context, progress *Progress, visit func(context.Context, block) error) error {
 	root, err := os.OpenRoot(b.directory) // A manifest cannot name a file outside it.
 	if err != nil {
@@ -73,7 +74,11 @@ func (b *Verified) visitBlocks(ctx context.Context, progress *Progress, visit fu
 			}
 			// A block's span ends at the first key of the next.
 			last := block{span: piece.getRange()}
-			err = readPiece(file, &piece, func(records []*pb.Record, byteCount int) error {
+			err = readPiece(file, &piece, func(content *pb.LoadRequest, byteCount int) error {
+				if len(content.IdempotencyResults) > 0 {
+					startVisit(block{results: content.IdempotencyResults})
+				}
+				records := content.Records
 				if len(last.records) > 0 && len(records) > 0 {
 					last.span.End = records[0].Key
 					startVisit(last)

@@ -12,7 +12,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
@@ -123,7 +122,7 @@ func newExportCommand(options *globalOptions) *cobra.Command {
 		Use:   "export [FILE]",
 		Short: "Write records as JSON Lines",
 		Long: `Write records in key order to a new FILE or to standard output, in the format
-that import reads. An export is not a snapshot; a backup is one for each shard.`,
+that import reads. An export is not a snapshot; a backup is.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)
@@ -145,77 +144,6 @@ that import reads. An export is not a snapshot; a backup is one for each shard.`
 				return backup.ExportFile(command.Context(), store, span, path, *resume, progress)
 			})
 			if err != nil || path == "-" {
-				return err
-			}
-			return options.printSummary(command, summary)
-		})
-	}
-	return command
-}
-
-func newBackupCommand(options *globalOptions) *cobra.Command {
-	var resume bool
-	command := &cobra.Command{
-		Use:   "backup DIRECTORY",
-		Short: "Back up a running cluster",
-		Long: `Write one snapshot of each shard into a new or empty DIRECTORY. The cluster
-keeps serving, and shards may split or move meanwhile. It needs the admin role.`,
-		Args: cobra.ExactArgs(1),
-		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
-			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
-				_, err := backup.Create(command.Context(), backup.ClusterSource{Admin: admin, Dial: options.dialAdmin},
-					arguments[0], resume, progress)
-				return err
-			})
-			if err != nil {
-				return err
-			}
-			return options.printSummary(command, summary)
-		}),
-	}
-	command.Flags().BoolVar(&resume, "resume", false, "if DIRECTORY holds an unfinished backup, keep its finished shards")
-	return command
-}
-
-func newRestoreCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "restore DIRECTORY",
-		Short: "Restore a backup into an empty cluster",
-		Long: `Verify the backup in DIRECTORY, then write it into an empty cluster with any
-number of nodes and shards. Keep other writers away until it has finished.`,
-		Args: cobra.ExactArgs(1),
-	}
-	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
-	resume := command.Flags().Bool("resume", false, "accept a cluster that holds part of this backup, and write the rest")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		ctx := command.Context()
-		var verified *backup.Verified
-		verify := func(progress *backup.Progress) (err error) {
-			verified, err = backup.Verify(ctx, arguments[0], progress)
-			return err
-		}
-		if *verifyOnly {
-			summary, err := runTransfer(command, "verified", verify)
-			if err != nil {
-				return err
-			}
-			return options.printSummary(command, summary)
-		}
-		return options.withClient(ctx, bulkClientConfig, func(store *client.Client) error {
-			// Restore checks this too, but verification can take hours.
-			if err := backup.CheckEmpty(ctx, store); err != nil && !*resume {
-				return classifyTransferError(err)
-			}
-			if _, err := runTransfer(command, "verified", verify); err != nil {
-				return err
-			}
-			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error {
-				if *resume {
-					return verified.Resume(ctx, store, progress)
-				}
-				return verified.Restore(ctx, store, progress)
-			})
-			if err != nil {
 				return err
 			}
 			return options.printSummary(command, summary)

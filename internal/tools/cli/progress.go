@@ -42,6 +42,14 @@ func (p *progressPrinter) print(line string) {
 	p.lastLine, p.lastTime = line, time.Now()
 }
 
+// printNotice writes a line that stays, in place of any line of status on a terminal.
+func (p *progressPrinter) printNotice(line string) {
+	if p.isTerminal {
+		line = "\r\x1b[K" + line
+	}
+	fmt.Fprintln(p.output, line)
+}
+
 // clear removes the line from a terminal, before a result or an error is printed.
 func (p *progressPrinter) clear() {
 	if p.isTerminal && p.lastLine != "" {

@@ -1,0 +1,98 @@
+package admin
+
+import (
+	"context"
+	"errors"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/capture"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+const readBatchBytes = 1 << 20
+
+// CaptureCluster implements pb.AdminServer.
+func (s *Service) CaptureCluster(ctx context.Context, _ *pb.CaptureClusterRequest) (*pb.CaptureClusterResponse, error) {
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.CaptureClusterResponse, error)) {
+		context.AfterFunc(ctx, n.CaptureCluster(func(response *pb.CaptureClusterResponse, err error) {
+			done(response, convertCaptureError(err))
+		}))
+	})
+}
+
+// RetainCapture implements pb.AdminServer.
+func (s *Service) RetainCapture(_ context.Context, request *pb.RetainCaptureRequest) (*pb.RetainCaptureResponse, error) {
+	started, err := s.GetStartedNode()
+	if err != nil {
+		return nil, err
+	}
+	retention := pb.CaptureRetention
+	if request.Discard {
+		retention = 0
+	}
+	byteCount, err := started.Captures().Retain(request.CaptureId, retention)
+	return &pb.RetainCaptureResponse{ByteCount: uint64(byteCount)}, convertCaptureError(err)
+}
+
+func convertCaptureError(err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, capture.ErrNotFound):
+		return status.Error(codes.NotFound, err.Error())
+	case storage.IsCorruption(err):
+		return status.Error(codes.DataLoss, err.Error())
+	default:
+		return status.Error(codes.Unavailable, err.Error())
+	}
+}
+
+// ReadShard implements pb.AdminServer.
+func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadShardServer) error {
+	// The wait ignores the caller's cancellation, so that the reader is always closed.
+	reader, err := awaitNode(context.Background(), s, func(n *node.Node, done func(*kv.ShardReader, error)) {
+		if request.CaptureId == 0 {
+			n.ReadShard(request.Start, done)
+			return
+		}
+		reader, err := n.Captures().OpenShard(request.CaptureId, ids.ShardID(request.ShardId))
+		done(reader, convertCaptureError(err))
+	})
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
+	batchBytes := 0
+	var sendErr error
+	sendIfFull := func(addedBytes int) (more bool) {
+		if batchBytes += addedBytes; batchBytes >= readBatchBytes {
+			sendErr = stream.Send(batch)
+			batch, batchBytes = &pb.ReadShardResponse{}, 0
+		}
+		return sendErr == nil
+	}
+	err = reader.Scan(request.Start, func(record *pb.Record) bool {
+		batch.Records = append(batch.Records, record)
+		return sendIfFull(record.SizeVT())
+	})
+	if err == nil && sendErr == nil {
+		err = reader.ScanIdempotencyResults(request.Start, func(result *pb.IdempotencyResult) bool {
+			batch.IdempotencyResults = append(batch.IdempotencyResults, result)
+			return sendIfFull(result.SizeVT())
+		})
+	}
+	switch {
+	case sendErr != nil:
+		return sendErr
+	case err != nil:
+		return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, err)
+	}
+	return stream.Send(batch)
+}

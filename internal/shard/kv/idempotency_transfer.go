@@ -1,0 +1,66 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// fingerprintBytes of a request's digest precede its result in an idempotency row.
+const fingerprintBytes = 16
+
+// ScanIdempotencyResults visits, in order, the unexpired results of the
+// partitions from start, a partition boundary, to the end of the shard.
+func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.IdempotencyResult) (more bool)) error {
+	var decodeErr error
+	span := s.Shard.Range().Intersect(keys.Range{Start: start}).IdempotencySpan()
+	err := s.Reader.Source.Scan(span, func(storeKey, row []byte) bool {
+		var stored record
+		if stored, decodeErr = decodeRecord(row); decodeErr != nil || stored.isExpired(s.Reader.LogTime) {
+			return decodeErr == nil
+		}
+		partition, idempotencyKey := keys.DecodeIdempotencyKey(storeKey)
+		return visit(&pb.IdempotencyResult{
+			Partition: partition, IdempotencyKey: idempotencyKey, Result: bytes.Clone(stored.value),
+			ExpiresAtMicros: int64(stored.expiry),
+		})
+	})
+	return cmp.Or(err, decodeErr)
+}
+
+// loadIdempotencyResults stores the prefix of results that the shard owns.
+func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, response *pb.Response) {
+	effectBytes := 0
+	for index, loaded := range results {
+		effectBytes += maxEffectOverheadBytes + 2*len(loaded.Partition) + len(loaded.IdempotencyKey) + len(loaded.Result)
+		if !e.keyRange.Contains(loaded.Partition) || index > 0 && effectBytes > maxLoadEffectBytes {
+			results = results[:index]
+			break
+		}
+		// A stored row that does not decode counts as corruption of the store.
+		if !isIdempotencyRowValid(loaded.Result) {
+			response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, &pb.Failure{
+				Reason:  pb.Failure_REASON_INVALID,
+				Message: fmt.Sprintf("the result of idempotency key %q is malformed", loaded.IdempotencyKey),
+			}
+			return
+		}
+	}
+	version := e.assignVersion()
+	for _, loaded := range results {
+		storeKey := keys.AppendIdempotencyKey(nil, loaded.Partition, loaded.IdempotencyKey)
+		e.putIdempotencyRow(storeKey, record{version: version, expiry: ids.Timestamp(loaded.ExpiresAtMicros), value: loaded.Result})
+	}
+	response.Outcome, response.Version, response.LoadedCount = pb.Outcome_OUTCOME_APPLIED, uint64(version), uint32(len(results))
+}
+
+func isIdempotencyRowValid(value []byte) bool {
+	d := decoder{data: value}
+	d.readBytes(fingerprintBytes)
+	stored := d.readResult()
+	return d.err == nil && stored.fillResponse(&pb.Response{}) == nil
+}

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+// maxPieceRestarts bounds how often a piece starts over after its stream broke.
+const maxPieceRestarts = 10
+
+// writeLiveShards follows keys, because shards split while it runs: it asks for
+// the shard that owns a key, and continues where that shard says it ends.
+func (w pieceWriter) writeLiveShards(ctx context.Context) error {
+	routes, err := w.source.ListRoutes(ctx, keys.Range{})
+	if err != nil {
+		return err
+	}
+	if err := w.backup.saveProgress(); err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelPieceCount)
+	for _, span := range cutAtRoutes(w.backup.listGaps(), routes) {
+		group.Go(func() error { return w.writeLiveSpan(ctx, span) })
+	}
+	return group.Wait()
+}
+
+// cutAtRoutes cuts spans at the known shard boundaries, only to work in
+// parallel. Shards never merge, so even a stale boundary is still one.
+func cutAtRoutes(spans []keys.Range, routes []*pb.Route) (parts []keys.Range) {
+	for _, span := range spans {
+		for _, route := range routes {
+			if start := route.GetShard().GetStart(); span.Contains(start) && !bytes.Equal(start, span.Start) {
+				parts, span.Start = append(parts, keys.Range{Start: span.Start, End: start}), start
+			}
+		}
+		parts = append(parts, span)
+	}
+	return parts
+}
+
+func (w pieceWriter) writeLiveSpan(ctx context.Context, span keys.Range) error {
+	for start := span.Start; ; {
+		piece, err := w.writeLiveShard(ctx, start)
+		if err == nil {
+			err = w.backup.addPiece(piece)
+		}
+		if err != nil {
+			return fmt.Errorf("back up the shard that owns key %.100q: %w", start, err)
+		}
+		if start = piece.End; len(start) == 0 || !span.Contains(start) {
+			return nil
+		}
+	}
+}
+
+// writeLiveShard finds the leader for start, and retries while there is none. A
+// piece whose stream breaks starts over, because the rest would come from
+// another snapshot and could tear a transaction.
+func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Piece, err error) {
+	restartCount := 0
+	err = adminclient.Poll(ctx, func() (bool, error) {
+		routes, err := w.source.ListRoutes(ctx, keys.Range{Start: start, End: keys.Successor(start)})
+		if err != nil {
+			return false, err
+		}
+		err = status.Error(codes.Unavailable, "no route is known")
+		for _, node := range listReplicaNodes(routes) {
+			if piece, err = w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start}); err == nil {
+				return true, nil
+			}
+			if _, isRemote := status.FromError(err); isRemote && piece.ShardID != 0 && restartCount < maxPieceRestarts {
+				restartCount++
+				return false, nil
+			}
+			if !adminclient.IsTransient(err) {
+				break
+			}
+		}
+		return false, err
+	})
+	return piece, err
+}
+
+// listReplicaNodes returns the replicas' nodes, the reported leader's first.
+func listReplicaNodes(routes []*pb.Route) []ids.NodeID {
+	var leaders, followers []ids.NodeID
+	for _, route := range routes {
+		for _, member := range route.Shard.Replicas {
+			if member.NodeId == route.LeaderNodeId {
+				leaders = append(leaders, member.NodeID())
+			} else {
+				followers = append(followers, member.NodeID())
+			}
+		}
+	}
+	return append(leaders, followers...)
+}

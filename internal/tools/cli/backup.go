@@ -1,0 +1,87 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/tools/backup"
+)
+
+const perShardWarning = "Warning: this backup read its shards at different moments, so it may hold a write without an earlier one in another shard."
+
+func newBackupCommand(options *globalOptions) *cobra.Command {
+	var createOptions backup.CreateOptions
+	command := &cobra.Command{
+		Use:   "backup DIRECTORY",
+		Short: "Back up a running cluster",
+		Long: `Write one state of the whole cluster into a new or empty DIRECTORY. Writes
+pause for at most 50 ms, unless the command reports otherwise, and shards may
+split or move meanwhile. It needs the admin role.`,
+		Args: cobra.ExactArgs(1),
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
+			createOptions.Notify = newProgressPrinter(command).printNotice
+			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
+				_, err := backup.Create(command.Context(), &backup.ClusterSource{Admin: admin, Dial: options.dialAdmin}, arguments[0], createOptions, progress)
+				return err
+			})
+			if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		}),
+	}
+	command.Flags().BoolVar(&createOptions.Resume, "resume", false, "if DIRECTORY holds an unfinished backup, continue it")
+	command.Flags().BoolVar(&createOptions.PerShard, "per-shard", false,
+		"read shards at different moments, as nodes of cluster version 1 require; the backup may hold a write without an earlier one")
+	return command
+}
+
+func newRestoreCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Restore a backup into an empty cluster",
+		Long: `Verify the backup in DIRECTORY, then write it into an empty cluster with any
+number of nodes and shards. Keep other writers away until it has finished.`,
+		Args: cobra.ExactArgs(1),
+	}
+	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
+	resume := command.Flags().Bool("resume", false, "accept a cluster that holds part of this backup, and write the rest")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		ctx := command.Context()
+		var verified *backup.Verified
+		verify := func(progress *backup.Progress) (err error) {
+			if verified, err = backup.Verify(ctx, arguments[0], progress); err == nil && !verified.Manifest.IsConsistent {
+				newProgressPrinter(command).printNotice(perShardWarning)
+			}
+			return err
+		}
+		if *verifyOnly {
+			summary, err := runTransfer(command, "verified", verify)
+			if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		}
+		return options.withClient(ctx, bulkClientConfig, func(store *client.Client) error {
+			// Restore checks this too, but verification can take hours.
+			if err := backup.CheckEmpty(ctx, store); err != nil && !*resume {
+				return classifyTransferError(err)
+			}
+			if _, err := runTransfer(command, "verified", verify); err != nil {
+				return err
+			}
+			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error {
+				if *resume {
+					return verified.Resume(ctx, store, progress)
+				}
+				return verified.Restore(ctx, store, progress)
+			})
+			if err != nil {
+				return err
+			}
+			return options.printSummary(command, summary)
+		})
+	}
+	return command
+}
