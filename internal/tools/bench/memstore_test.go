@@ -55,6 +55,7 @@ func (s *memoryStore) Stats() client.Stats { return client.Stats{} }
 func (s *memoryStore) Close()              {}
 
 func (s *memoryStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
+	request = request.CloneVT() // as the network does
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	drawDelay := func(limit time.Duration) time.Duration { return time.Duration(s.random.Int64N(int64(limit))) }

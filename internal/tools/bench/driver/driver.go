@@ -32,7 +32,7 @@ const (
 
 // Client sends requests to a store.
 type Client interface {
-	// Submit returns at once, and calls done once, within about timeout.
+	// Submit returns at once, and calls done once, within about timeout. It must not use request after that.
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }
 
@@ -183,6 +183,7 @@ func (l *lane) checkResponses() {
 			scheduled: c.scheduled, start: c.start, end: c.end,
 			failure: c.response.Failure,
 		})
+		l.generator.ReleaseOperation(c.operation)
 	}
 	l.inFlightCount -= len(completed)
 	clear(completed)

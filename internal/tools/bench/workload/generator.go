@@ -30,6 +30,7 @@ type Generator struct {
 	source    rand.PCG
 	random    *rand.Rand
 	lastStamp checker.Stamp
+	released  []*Operation
 
 	carts, seats *checker.Registers
 	counters     []checker.Counter

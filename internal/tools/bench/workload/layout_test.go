@@ -46,12 +46,13 @@ func FuzzParseKey(f *testing.F) {
 
 func FuzzParseValue(f *testing.F) {
 	key := []byte("key")
-	f.Add(appendValue(nil, key, 7, valueBytes))
-	f.Add(appendValue(nil, []byte("other key"), 7, valueBytes))
-	f.Add(appendValue(nil, key, 7, valueBytes)[:valueBytes-8])
+	f.Add(appendValue(nil, key, 7, valueBytes, jsonStyle))
+	f.Add(appendValue(nil, key, 7, valueBytes, randomStyle))
+	f.Add(appendValue(nil, []byte("other key"), 7, valueBytes, randomStyle))
+	f.Add(appendValue(nil, key, 7, valueBytes, randomStyle)[:valueBytes-8])
 	f.Fuzz(func(t *testing.T, value []byte) {
 		if stamp, isValid := parseValue(key, value); isValid {
-			require.Equal(t, value, appendValue(nil, key, stamp, len(value)))
+			require.Equal(t, value, appendValue(nil, key, stamp, len(value), valueStyle(value[7])<<56&jsonStyle))
 		}
 	})
 }
@@ -59,7 +60,7 @@ func FuzzParseValue(f *testing.F) {
 func TestValuesDoNotCompress(t *testing.T) {
 	var values []byte
 	for stamp := range checker.Stamp(1000) {
-		values = appendValue(values, []byte("key"), stamp+1, valueBytes)
+		values = appendValue(values, []byte("key"), stamp+1, valueBytes, randomStyle)
 	}
 	var compressed bytes.Buffer
 	writer, err := flate.NewWriter(&compressed, flate.BestCompression)

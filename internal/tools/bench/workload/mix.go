@@ -27,6 +27,7 @@ type Mix struct {
 	largeValueShare float64
 	// seatRowCount limits a generator's rows of seats; zero means all.
 	seatRowCount int
+	valueStyle   valueStyle
 
 	hasHotPartition, hasMovingHotSpot, hasMonotonicOrders, hasMassExpiry bool
 }
@@ -46,6 +47,7 @@ func listMixes() []Mix {
 		derive("moving-hot-spot", func(m *Mix) { m.hasMovingHotSpot = true }),
 		{Name: "monotonic-orders", carts: 10, orders: 90, gets: 10, hasMonotonicOrders: true},
 		derive("large-values", func(m *Mix) { m.largeValueShare = 0.02 }),
+		derive("json-values", func(m *Mix) { m.valueStyle = jsonStyle }),
 		derive("mass-expiry", func(m *Mix) { m.hasMassExpiry, m.seats, m.carts = true, 50, 20 }),
 		derive("seat-maps", func(m *Mix) { m.gets, m.seatMaps = 170, 30 }),
 		{Name: "reads-only", gets: 100},

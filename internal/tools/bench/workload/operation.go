@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"slices"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
@@ -19,22 +21,31 @@ type Operation struct {
 	address  address
 	accesses []checker.Access
 	floor    checker.Count
-	// firstAccess saves an allocation in a request on one key.
-	firstAccess [1]checker.Access
+
+	storage *operationStorage
 }
 
-// txnStorage holds the messages of a transaction on one key in one allocation.
-type txnStorage struct {
+// operationStorage holds the parts of a request. It is reused, so that the
+// driver's garbage collector does not limit what it can measure.
+type operationStorage struct {
 	txn        pb.TxnRequest
-	condition  pb.Condition
-	mutation   pb.Mutation
-	conditions [1]*pb.Condition
-	mutations  [1]*pb.Mutation
+	conditions []*pb.Condition
+	mutations  []*pb.Mutation
+	buffer     []byte
+}
+
+// ReleaseOperation lets a later request reuse the memory of an operation that has ended.
+func (g *Generator) ReleaseOperation(operation *Operation) {
+	g.released = append(g.released, operation)
 }
 
 func (g *Generator) newOperation(t table, index int) *Operation {
-	operation := &Operation{address: address{g.id, t, index}}
-	operation.accesses = operation.firstAccess[:0]
+	if len(g.released) == 0 {
+		g.ReleaseOperation(&Operation{storage: &operationStorage{}})
+	}
+	operation := g.released[len(g.released)-1]
+	g.released = g.released[:len(g.released)-1]
+	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: operation.storage}
 	section, _ := g.sale.layout.locate(operation.address)
 	if g.sale.options.Mix.hasHotPartition && t != cartTable {
 		section = sectionCount / 2
@@ -49,21 +60,17 @@ func (g *Generator) makeKey(t table, index int) []byte {
 
 // newWrite builds a transaction that applies write to count keys from first on.
 func (g *Generator) newWrite(t table, first, count int, write checker.Write, valueSize int) *Operation {
-	storage := &txnStorage{}
-	txn := &storage.txn
-	txn.Conditions, txn.Mutations = storage.conditions[:0], storage.mutations[:0]
-	if count > 1 {
-		txn.Conditions, txn.Mutations = make([]*pb.Condition, 0, count), make([]*pb.Mutation, 0, count)
+	operation := g.newOperation(t, first)
+	storage := operation.storage
+	for len(storage.mutations) < count {
+		storage.conditions, storage.mutations = append(storage.conditions, &pb.Condition{}), append(storage.mutations, &pb.Mutation{})
 	}
-	if write.Stamp == 0 {
-		valueSize = 0
-	}
-	buffer := make([]byte, 0, count*(g.sale.layout.getMaxKeyBytes()+valueSize))
+	storage.txn = pb.TxnRequest{Conditions: storage.conditions[:count], Mutations: storage.mutations[:count]}
+	storage.buffer = slices.Grow(storage.buffer, count*(g.sale.layout.getMaxKeyBytes()+valueBytes))
+	buffer := storage.buffer // A large value does not fit, and is allocated apart.
 	for index := range count {
-		condition, mutation := &storage.condition, &storage.mutation
-		if index > 0 {
-			condition, mutation = &pb.Condition{}, &pb.Mutation{}
-		}
+		condition, mutation := storage.conditions[index], storage.mutations[index]
+		*condition, *mutation = pb.Condition{}, pb.Mutation{}
 		buffer = g.sale.layout.appendKey(buffer[len(buffer):], address{g.id, t, first + index})
 		key := buffer[:len(buffer):len(buffer)]
 		condition.Kind, condition.Key = pb.Condition_KIND_ABSENT, key
@@ -72,13 +79,11 @@ func (g *Generator) newWrite(t table, first, count int, write checker.Write, val
 		}
 		mutation.Kind, mutation.Key = pb.Mutation_KIND_DELETE, key
 		if write.Stamp != 0 {
-			buffer = appendValue(buffer[len(buffer):], key, write.Stamp, valueSize)
+			buffer = appendValue(buffer[len(buffer):], key, write.Stamp, valueSize, g.sale.options.Mix.valueStyle)
 			mutation.Kind, mutation.Value, mutation.TtlMs = pb.Mutation_KIND_PUT, buffer, uint64(write.TTL.Milliseconds())
 		}
-		txn.Conditions, txn.Mutations = append(txn.Conditions, condition), append(txn.Mutations, mutation)
 	}
-	operation := g.newOperation(t, first)
-	operation.Request.Txn = txn
+	operation.Request.Txn = &storage.txn
 	return operation
 }
 

@@ -125,7 +125,7 @@ func (s *Sale) ExportPreload(ctx context.Context, version ids.Version, create fu
 		var key, value []byte
 		for cart := first; cart < end && err == nil; cart++ {
 			key = s.layout.appendKey(key[:0], s.getCartAddress(cart))
-			value = appendValue(value[:0], key, initialStamp, valueBytes)
+			value = appendValue(value[:0], key, initialStamp, valueBytes, s.options.Mix.valueStyle)
 			err = writer.WriteRow(key, value)
 		}
 		s.markPreloaded(first, end-first, version)
@@ -152,7 +152,7 @@ func (s *Sale) makeCarts(first, count int) []*pb.Record {
 	for index := range records {
 		record := &storage[index]
 		record.Key = s.layout.appendKey(buffer, s.getCartAddress(first+index))
-		record.Value = appendValue(record.Key[len(record.Key):], record.Key, initialStamp, valueBytes)
+		record.Value = appendValue(record.Key[len(record.Key):], record.Key, initialStamp, valueBytes, s.options.Mix.valueStyle)
 		records[index], buffer = record, record.Value[len(record.Value):]
 	}
 	return records
