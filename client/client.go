@@ -32,12 +32,16 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
 	// Endpoints are host:port addresses of any nodes. The client learns the others.
 	Endpoints []string
+	// ClusterID, if set, is the only cluster that the client uses. The default is
+	// the cluster that two Endpoints name, or one if no other answers.
+	ClusterID string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// Timeout bounds a call whose context has no deadline. The default is 10 s.
@@ -80,30 +84,29 @@ type Stats struct {
 type Client struct {
 	config     Config
 	routes     *routing.Table
-	connected  chan struct{} // closed once the first connection is ready
+	pin        *rpc.ClusterPin
 	goroutines sync.WaitGroup
 	lifetime   context.Context // canceled by Close, under mutex
 	cancel     context.CancelFunc
 
 	// mutex guards the rest, and every call, node and connection. It is released
 	// with unlock, which runs the callbacks of the calls that finished.
-	mutex           sync.Mutex
-	closed          bool
-	pool            pool
-	schedule        schedule         // every unfinished call
-	inFlight        map[uint64]*call // by the ID of the current attempt
-	waiting         waitQueues
-	finished        callList
-	inlineSender    *sender // whose batch unlock sends
-	pendingBytes    int
-	writeID         pb.WriteID // the identity; the rest is overwritten for each attempt
-	window          retry.Window
-	budget          retry.Budget
-	clusterEpoch    ids.Timestamp // the cluster's time when readClock returned zero
-	wallEpoch       ids.Timestamp // the same by the local wall clock, which no node can mislead
-	lastDialError   error
-	stats           Stats
-	signalConnected func()
+	mutex         sync.Mutex
+	closed        bool
+	pool          pool
+	schedule      schedule         // every unfinished call
+	inFlight      map[uint64]*call // by the ID of the current attempt
+	waiting       waitQueues
+	finished      callList
+	inlineSender  *sender // whose batch unlock sends
+	pendingBytes  int
+	writeID       pb.WriteID // the identity; the rest is overwritten for each attempt
+	window        retry.Window
+	budget        retry.Budget
+	clusterEpoch  ids.Timestamp // the cluster's time when readClock returned zero
+	wallEpoch     ids.Timestamp // the same by the local wall clock, which no node can mislead
+	lastDialError error
+	stats         Stats
 }
 
 // New returns a Client once it has reached one of config.Endpoints. ctx bounds
@@ -124,15 +127,14 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		writeID:   pb.WriteID{ClientHigh: binary.BigEndian.Uint64(id[:8]), ClientLow: binary.BigEndian.Uint64(id[8:])},
 		wallEpoch: readWallEpoch(),
 		routes:    routing.NewTable(),
-		connected: make(chan struct{}),
+		pin:       rpc.NewClusterPin(config.ClusterID),
 		inFlight:  map[uint64]*call{},
 	}
-	c.signalConnected = sync.OnceFunc(func() { close(c.connected) })
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.pool = newPool(config.Endpoints, c.startDial)
 	c.waiting = waitQueues{schedule: &c.schedule, queues: map[waitKey]*list.List{}}
 	c.schedule.onTimer = c.wakeDueCalls
-	if err := c.waitForConnection(ctx); err != nil {
+	if err := c.connectEndpoints(ctx); err != nil {
 		c.Close()
 		return nil, err
 	}
@@ -157,37 +159,16 @@ func (config Config) validate() error {
 	return nil
 }
 
-func (c *Client) waitForConnection(ctx context.Context) error {
-	timeout := time.NewTimer(c.getTimeout(ctx))
-	defer timeout.Stop()
-	for {
-		c.mutex.Lock()
-		c.pool.chooseNode(nil, readClock())
-		c.unlock()
-		select {
-		case <-c.connected:
-			return nil
-		case <-time.After(connectionPollInterval):
-			continue
-		case <-ctx.Done():
-		case <-timeout.C:
-		}
-		c.mutex.Lock()
-		cause := cmp.Or(c.lastDialError, ctx.Err(), context.DeadlineExceeded)
-		c.unlock()
-		return &RejectedError{
-			Reason:  ReasonUnavailable,
-			Message: fmt.Sprintf("cannot connect to any of %v: %v", c.config.Endpoints, cause), cause: cause,
-		}
-	}
-}
-
 func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	if deadline, ok := ctx.Deadline(); ok {
 		return time.Until(deadline)
 	}
 	return c.config.Timeout
 }
+
+// ClusterID returns the ID of the cluster that the client uses. It is empty only
+// while every node reached runs a release that does not report it.
+func (c *Client) ClusterID() string { return c.pin.GetClusterID() }
 
 // Stats returns the client's counters.
 func (c *Client) Stats() Stats {

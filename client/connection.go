@@ -2,18 +2,13 @@ package client
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/retry"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
-
-// dialTimeout allows for a node that thousands of clients dial together.
-const dialTimeout = 10 * time.Second
 
 // connection is a ready connection to a node.
 type connection struct {
@@ -60,66 +55,6 @@ func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool 
 		connection.receiverLateUntil, connection.pingedAt = now+c.getCheckInterval(), 0
 	}
 	return now < connection.receiverLateUntil
-}
-
-// startDial implements pool.startDial.
-func (c *Client) startDial(n *node, delay time.Duration) func() {
-	delayContext, expedite := context.WithTimeout(c.lifetime, delay)
-	c.goroutines.Go(func() {
-		<-delayContext.Done()
-		c.connectNode(n)
-	})
-	return expedite
-}
-
-// connectNode ends with markReady or markFailed.
-func (c *Client) connectNode(n *node) {
-	c.mutex.Lock()
-	n.expediteDial = nil
-	c.stats.DialCount++
-	c.unlock()
-
-	ctx, cancel := context.WithCancel(c.lifetime)
-	socket, greeting, err := c.openSocket(ctx, n.address)
-	c.mutex.Lock()
-	defer c.unlock()
-	connection := &connection{node: n, sender: sender{client: c, socket: socket, close: cancel}}
-	if err == nil {
-		err = c.startReceiving(connection)
-	}
-	if c.lastDialError = err; err != nil {
-		cancel()
-		c.pool.markFailed(n, readClock())
-		return
-	}
-	c.addConnection(connection, greeting)
-}
-
-// openSocket connects and reads the node's first batch, which holds the
-// cluster's time. The socket closes when ctx ends.
-func (c *Client) openSocket(ctx context.Context, address string) (*rpc.Conn, *pb.ResponseBatch, error) {
-	dialContext, cancel := context.WithTimeout(ctx, dialTimeout)
-	defer cancel()
-	socket, err := rpc.DialKV(dialContext, address, c.config.TLS)
-	if err != nil {
-		return nil, nil, err
-	}
-	closeSocket := func() { socket.Close() }
-	context.AfterFunc(ctx, closeSocket)
-	defer context.AfterFunc(dialContext, closeSocket)()
-	greeting := &pb.ResponseBatch{}
-	if err := socket.Receive(greeting); err != nil {
-		return nil, nil, fmt.Errorf("read first batch from %s: %w", address, err)
-	}
-	return socket, greeting, nil
-}
-
-func (c *Client) addConnection(connection *connection, greeting *pb.ResponseBatch) {
-	now := readClock()
-	c.recordContact(connection, greeting, now)
-	c.pool.markReady(connection.node, connection)
-	c.signalConnected()
-	c.waiting.pollNow(now)
 }
 
 func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, now time.Duration) {

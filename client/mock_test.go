@@ -11,6 +11,7 @@ import (
 	"go.uber.org/goleak"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
@@ -32,8 +33,9 @@ type mockCluster struct {
 type mockNode struct {
 	listener net.Listener
 	// paused makes the node discard what it reads, pings included.
-	paused  atomic.Bool
-	sockets sync.Map
+	paused   atomic.Bool
+	identity atomic.Pointer[rpc.Identity]
+	sockets  sync.Map
 }
 
 // exchange is one attempt as a node received it.
@@ -55,6 +57,7 @@ func startMock(t testing.TB, handle func(exchange) *pb.Response) *mockCluster {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		node := &mockNode{listener: listener}
+		node.identity.Store(&rpc.Identity{ClusterID: "mock", NodeID: ids.NodeID(index + 1), ClusterVersion: ids.ClusterVersion2})
 		cluster.nodes = append(cluster.nodes, node)
 		t.Cleanup(node.kill)
 		go func() {
@@ -94,7 +97,7 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 	if err != nil {
 		return
 	}
-	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) error { return nil })
+	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) (rpc.Identity, error) { return *n.identity.Load(), nil })
 	if err != nil {
 		return
 	}

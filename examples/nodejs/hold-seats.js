@@ -12,6 +12,7 @@ import protoLoader from "@grpc/proto-loader";
 const SECTION = "seat/e42/sec101#";
 const HOLD_MS = 10 * 60 * 1000;
 const MAX_ATTEMPTS = 5;
+const CLUSTER_ID_KEY = "splitkv-cluster-id";
 
 const [address, cart, ...seats] = process.argv.slice(2);
 if (seats.length === 0) {
@@ -24,8 +25,21 @@ const { KV } = grpc.loadPackageDefinition(protoLoader.loadSync(protoPath, { long
 const kv = new KV(address, grpc.credentials.createInsecure());
 const callTxn = promisify(kv.txn).bind(kv);
 
+// The channel reconnects unnoticed, and an address can pass to a node of another
+// cluster. That node refuses every call that carries this metadata.
+async function pinCluster() {
+  const metadata = new grpc.Metadata();
+  await new Promise((resolve, reject) =>
+    kv
+      .getRoutes({ limit: 1 }, { deadline: Date.now() + 5000 }, (error) => (error ? reject(error) : resolve()))
+      .on("metadata", (header) => header.get(CLUSTER_ID_KEY).forEach((id) => metadata.set(CLUSTER_ID_KEY, id))),
+  );
+  return metadata;
+}
+
 // Every attempt carries the same idempotency key, so the hold applies at most once.
 async function holdSeats() {
+  const metadata = await pinCluster();
   const keys = seats.map((seat) => Buffer.from(SECTION + seat));
   const request = {
     conditions: keys.map((key) => ({ kind: "KIND_ABSENT", key })),
@@ -33,7 +47,7 @@ async function holdSeats() {
     idempotencyKey: Buffer.from(randomUUID()),
   };
   for (let attempt = 1; ; attempt++) {
-    const response = await callTxn(request, { deadline: Date.now() + 5000 }).catch((error) => {
+    const response = await callTxn(request, metadata, { deadline: Date.now() + 5000 }).catch((error) => {
       if (error.code !== grpc.status.UNAVAILABLE && error.code !== grpc.status.DEADLINE_EXCEEDED) throw error;
       return { failure: error };
     });

@@ -179,7 +179,9 @@ func (d *daemon) serve(ctx context.Context) error {
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 	}
-	d.server = server.New(server.Options{Logger: config.Logger, Credentials: d.credentials, Peers: d.transport})
+	d.server = server.New(server.Options{
+		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
+	})
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial,
 		InitCluster: func(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {

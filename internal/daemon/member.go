@@ -11,12 +11,21 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/frontend/admin"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // GetID implements bootstrap.Member.
 func (d *daemon) GetID() ids.NodeID {
 	_, id := d.node.Identity()
 	return id
+}
+
+func (d *daemon) getIdentity() (identity rpc.Identity) {
+	identity.ClusterID, identity.NodeID = d.node.Identity()
+	if started, err := d.admin.GetStartedNode(); err == nil {
+		identity.ClusterVersion = started.GetClusterVersion()
+	}
+	return identity
 }
 
 // Initialize implements bootstrap.Member. A failure ends the process, because

@@ -21,7 +21,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
@@ -136,9 +135,7 @@ func newGatedSource(cluster *localcluster.Cluster) *gatedSource {
 		mayFinish: make(chan struct{}),
 	}
 	s.signalListed, s.signalReading = sync.OnceFunc(func() { close(s.listed) }), sync.OnceFunc(func() { close(s.reading) })
-	s.ClusterSource = &backup.ClusterSource{Admin: cluster.Admin(), Dial: func(addresses ...string) (*adminclient.Client, error) {
-		return adminclient.New(adminclient.Options{Endpoints: addresses})
-	}}
+	s.ClusterSource = &backup.ClusterSource{Admin: cluster.Admin()}
 	return s
 }
 

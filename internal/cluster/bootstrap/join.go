@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (
@@ -36,8 +38,12 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 		if isLogged {
 			nextLog = time.Now().Add(joinLogInterval)
 		}
+		clusterID, discoveryErr := s.discoverCluster(ctx)
 		for _, address := range addresses {
-			err := s.tryJoin(ctx, address, request)
+			err := discoveryErr
+			if err == nil || s.record.Load().Founding != nil {
+				err = s.tryJoin(rpc.WithExpectedIdentity(ctx, rpc.Identity{ClusterID: clusterID}), address, request)
+			}
 			switch code := status.Code(err); {
 			case err == nil || ctx.Err() != nil:
 				return nil
@@ -45,6 +51,7 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 				return fmt.Errorf("join: %w", err)
 			case isLogged:
 				s.options.Logger.Warn("cannot join yet", "reason", status.Convert(err).Message())
+				isLogged = discoveryErr == nil
 			}
 		}
 		select {
@@ -54,6 +61,30 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// discoverCluster returns the cluster that the join addresses agree on. It returns
+// "" if options.ClusterID is set, because a JoinRequest then names that itself.
+func (s *Service) discoverCluster(ctx context.Context) (string, error) {
+	if s.options.ClusterID != "" {
+		return "", nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	pin, addresses := rpc.NewClusterPin(""), s.options.JoinAddresses
+	err := pin.Discover(ctx, addresses, func(ctx context.Context, index int) (rpc.Identity, error) {
+		description, err := callNode(ctx, s.options.Dial, addresses[index], formationpb.FormationClient.Describe,
+			&formationpb.DescribeRequest{})
+		identity := rpc.Identity{ClusterID: description.GetRecord().GetClusterId(), NodeID: ids.NodeID(description.GetNode().GetId())}
+		if err == nil && identity.ClusterID == "" {
+			err = errors.New("the node belongs to no cluster yet")
+		}
+		return identity, err
+	})
+	if err != nil {
+		return "", status.Error(codes.Unavailable, err.Error())
+	}
+	return pin.GetClusterID(), nil
 }
 
 func (s *Service) tryJoin(ctx context.Context, address string, request *formationpb.JoinRequest) error {

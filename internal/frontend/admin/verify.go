@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (
@@ -75,7 +76,8 @@ func (s *Service) collectVerifications(ctx context.Context, id uint64, nodeIDs [
 
 func (s *Service) fetchVerification(ctx context.Context, id uint64, nodeID ids.NodeID) (*pb.Verification, error) {
 	started := s.node.Load()
-	if _, selfID := started.Identity(); nodeID == selfID {
+	clusterID, selfID := started.Identity()
+	if nodeID == selfID {
 		return started.GetVerification(id).CloneVT(), nil
 	}
 	channel, err := s.options.Dial(started.Directory().GetAddress(nodeID))
@@ -85,6 +87,7 @@ func (s *Service) fetchVerification(ctx context.Context, id uint64, nodeID ids.N
 	defer channel.Close()
 	ctx, cancel := context.WithTimeout(ctx, nodeCallTimeout)
 	defer cancel()
+	ctx = rpc.WithExpectedIdentity(ctx, rpc.Identity{ClusterID: clusterID, NodeID: nodeID})
 	response, err := pb.NewAdminClient(channel).GetNode(ctx, &pb.GetNodeRequest{VerificationId: id})
 	return response.GetVerification(), err
 }

@@ -23,8 +23,8 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	out := emitter{metrics: metrics}
 	out.withLabel("version", buildinfo.GetVersion()).emitGauge("build_info", "Always 1; the label is the version.", 1)
 	if c.Credentials != nil {
-		out.emitGauge("certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
-			float64(c.Credentials.GetCertificate().NotAfter.Unix()))
+		out.emitGauge("certificate_expiry_timestamp_seconds", "When the first certificate of the node's chain expires.",
+			float64(c.Credentials.GetExpiry().Unix()))
 	}
 	c.collectConnections(out)
 	started, err := c.GetNode()

@@ -50,6 +50,11 @@ func Start(listener net.Listener, options Options) (stop func()) {
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		ConnState: func(connection net.Conn, state http.ConnState) {
+			if state == http.StateActive {
+				options.Credentials.WatchConnection(connection)
+			}
+		},
 	}
 	go func() {
 		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -79,6 +80,7 @@ func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener)
 		if err := secured.Handshake(); err != nil {
 			return nil, err
 		}
+		s.options.Credentials.WatchConnection(secured)
 		connection, identity = secured, security.GetIdentity(secured.ConnectionState().PeerCertificates[0])
 	}
 	protocol, connection, err := rpc.ReadPreface(connection)
@@ -88,8 +90,10 @@ func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener)
 	if protocol == rpc.ProtocolGRPC {
 		return func() { handoff.offer(&authenticatedConn{Conn: connection, identity: identity}) }, nil
 	}
-	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) error {
-		return s.checkHello(protocol, identity, hello)
+	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) (rpc.Identity, error) {
+		// The check comes first, because a node that passes it has its identity.
+		err := s.checkHello(protocol, identity, hello)
+		return s.options.GetIdentity(), err
 	})
 	if protocol == rpc.ProtocolPeer {
 		return func() { s.options.Peers.ServeConn(conn, hello) }, err
@@ -108,7 +112,10 @@ func (s *Server) checkHello(protocol rpc.Protocol, identity security.Identity, h
 		if err := authorize(identity, "a KV connection", security.RoleReadOnly); err != nil {
 			return err
 		}
-		return s.CheckReady()
+		if err := s.CheckReady(); err != nil {
+			return err
+		}
+		return s.checkIdentity(rpc.Identity{ClusterID: hello.ClusterId, NodeID: ids.NodeID(hello.ToNodeId)})
 	default:
 		return status.Errorf(codes.Unimplemented, "unknown protocol %q", byte(protocol))
 	}

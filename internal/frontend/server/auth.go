@@ -88,7 +88,7 @@ func getCaller(ctx context.Context) *authenticatedConn {
 func (s *Server) interceptUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
 ) (response any, err error) {
-	err = s.guardCall(getCaller(ctx), info.FullMethod, request, func() error {
+	err = s.guardCall(ctx, info.FullMethod, request, func() error {
 		response, err = handle(ctx, request)
 		return err
 	})
@@ -98,11 +98,12 @@ func (s *Server) interceptUnary(
 func (s *Server) interceptStream(
 	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
 ) error {
-	return s.guardCall(getCaller(stream.Context()), info.FullMethod, nil, func() error { return handle(service, stream) })
+	return s.guardCall(stream.Context(), info.FullMethod, nil, func() error { return handle(service, stream) })
 }
 
-// guardCall runs call if the caller may use method. request is nil for a stream.
-func (s *Server) guardCall(caller *authenticatedConn, method string, request any, call func() error) error {
+// guardCall runs call if the caller means this node and may use method. request is nil for a stream.
+func (s *Server) guardCall(ctx context.Context, method string, request any, call func() error) error {
+	caller := getCaller(ctx)
 	rule, listed := accessTable[method]
 	err := authorize(caller.identity, method, rule.role)
 	if !listed {
@@ -111,6 +112,9 @@ func (s *Server) guardCall(caller *authenticatedConn, method string, request any
 	if err != nil {
 		s.counters.deniedCalls.Add(1)
 		s.refusals.warn("denied a call", describeCall(caller, method)...)
+		return err
+	}
+	if err := s.exchangeIdentity(ctx); err != nil {
 		return err
 	}
 	if !rule.audited {

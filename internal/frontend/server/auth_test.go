@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -40,7 +41,7 @@ func TestAccessTableCoversEveryMethod(t *testing.T) {
 func TestUnlistedMethodIsDenied(t *testing.T) {
 	connection, _ := net.Pipe()
 	caller := &authenticatedConn{Conn: connection, identity: security.Identity{Role: security.RoleNode}}
-	err := startServer(t, nil, nil).guardCall(caller, "/splitkv.v1.Admin/Unlisted", nil, func() error { return nil })
+	err := startServer(t, nil, nil).guardCall(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: caller}), "/splitkv.v1.Admin/Unlisted", nil, func() error { return nil })
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 }
 
@@ -102,7 +103,7 @@ func TestRefusesUntrustedCallers(t *testing.T) {
 	foreign.RootCAs = trusted.RootCAs
 	for name, config := range map[string]*tls.Config{"plaintext": nil, "no certificate": {RootCAs: trusted.RootCAs},
 		"other authority": foreign} {
-		_, err := rpc.DialKV(t.Context(), server.address, config)
+		_, err := rpc.DialKV(t.Context(), server.address, config, "")
 		require.Error(t, err, name)
 		_, err = pb.NewKVClient(dialGRPC(t, server.address, config)).Get(t.Context(), &pb.GetRequest{Key: []byte("key")})
 		require.Equal(t, codes.Unavailable, status.Code(err), name)

@@ -26,6 +26,8 @@ import (
 
 const testClusterTime = 12345
 
+var testIdentity = rpc.Identity{ClusterID: "test", NodeID: 7, ClusterVersion: ids.ClusterVersion2}
+
 // fakeNode answers reads from fixed records, one shard at a time, as a real
 // node does. It records writes, and answers each with writeResponse.
 type fakeNode struct {
@@ -176,7 +178,10 @@ func startServer(t testing.TB, node Node, credentials *security.NodeCredentials,
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
-	s.Server = New(Options{Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}})
+	s.Server = New(Options{
+		Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{},
+		GetIdentity: func() rpc.Identity { return testIdentity },
+	})
 	pb.RegisterAdminServer(s, pb.UnimplementedAdminServer{})
 	for _, change := range changes {
 		change(s.Server)
@@ -214,7 +219,7 @@ type testStream interface {
 // streamKinds opens each kind of stream and consumes the reply that shows it ready.
 var streamKinds = map[string]func(t testing.TB, address string, config *tls.Config) testStream{
 	"frames": func(t testing.TB, address string, config *tls.Config) testStream {
-		conn, err := rpc.DialKV(t.Context(), address, config)
+		conn, err := rpc.DialKV(t.Context(), address, config, "")
 		require.NoError(t, err)
 		t.Cleanup(func() { conn.Close() })
 		requireClock(t, conn)

@@ -63,6 +63,8 @@ type Options struct {
 	// Credentials is nil for plaintext, where every caller has every right.
 	Credentials *security.NodeCredentials
 	Peers       Peers
+	// GetIdentity returns the zero Identity until the node is a member.
+	GetIdentity func() rpc.Identity
 }
 
 var (

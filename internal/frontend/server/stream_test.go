@@ -216,7 +216,7 @@ func TestUnavailableUntilStart(t *testing.T) {
 	kv := pb.NewKVClient(dialGRPC(t, server.address, nil))
 	_, err := kv.Get(t.Context(), &pb.GetRequest{Key: []byte("key")})
 	require.Equal(t, codes.Unavailable, status.Code(err))
-	_, err = rpc.DialKV(t.Context(), server.address, nil)
+	_, err = rpc.DialKV(t.Context(), server.address, nil, "")
 	require.Equal(t, codes.Unavailable, status.Code(err))
 
 	server.Start(newFakeNode())

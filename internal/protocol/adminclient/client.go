@@ -3,6 +3,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -16,12 +17,15 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // Options configures a Client.
 type Options struct {
 	Endpoints []string
+	// ClusterID, if set, is the only cluster to call. The default is the one that the endpoints agree on.
+	ClusterID string
 	// TLS is nil for plaintext.
 	TLS *tls.Config
 	// DialTimeout bounds the wait for each endpoint; the default is 2 s.
@@ -31,40 +35,60 @@ type Options struct {
 }
 
 // Client is an AdminClient that keeps to one endpoint until a call finds it
-// unavailable. It never repeats a call that it has sent, because a repeated
-// command may mean something else. It is safe for concurrent use.
+// unavailable, and to one cluster for ever. It never repeats a call that it has
+// sent, because a repeated command may mean something else. It is safe for
+// concurrent use.
 type Client struct {
 	pb.AdminClient
-	options  Options
-	channels []*grpc.ClientConn
-	current  atomic.Int64
+	options   Options
+	endpoints []*endpoint
+	current   atomic.Int64
+	pin       *rpc.ClusterPin
+	// origin is the Client whose endpoints decide the cluster.
+	origin *Client
+	// nodeID, if set, is the only node to call.
+	nodeID ids.NodeID
+}
+
+type endpoint struct {
+	*grpc.ClientConn
+	// isIdentified is false whenever the channel may have connected anew.
+	isIdentified atomic.Bool
 }
 
 // New returns a Client that connects on first use.
 func New(options Options) (*Client, error) {
-	if options.DialTimeout == 0 {
-		options.DialTimeout = 2 * time.Second
-	}
-	if options.CallTimeout == 0 {
-		options.CallTimeout = 10 * time.Second
-	}
-	client := &Client{options: options}
-	client.AdminClient = pb.NewAdminClient(client)
-	for _, endpoint := range options.Endpoints {
-		channel, err := rpc.Dial(endpoint, options.TLS)
+	options.DialTimeout = cmp.Or(options.DialTimeout, 2*time.Second)
+	options.CallTimeout = cmp.Or(options.CallTimeout, 10*time.Second)
+	client := &Client{options: options, pin: rpc.NewClusterPin(options.ClusterID)}
+	client.AdminClient, client.origin = pb.NewAdminClient(client), client
+	for _, address := range options.Endpoints {
+		channel, err := rpc.Dial(address, options.TLS)
 		if err != nil {
 			return nil, errors.Join(err, client.Close())
 		}
-		client.channels = append(client.channels, channel)
+		client.endpoints = append(client.endpoints, &endpoint{ClientConn: channel})
 	}
 	return client, nil
+}
+
+// DialNode returns a Client of the one node at address, which must belong to c's
+// cluster and, unless nodeID is zero, have that ID. The caller closes it before c.
+func (c *Client) DialNode(address string, nodeID ids.NodeID) (*Client, error) {
+	options := c.options
+	options.Endpoints = []string{address}
+	node, err := New(options)
+	if err == nil {
+		node.pin, node.origin, node.nodeID = c.pin, c.origin, nodeID
+	}
+	return node, err
 }
 
 // Close closes the connections.
 func (c *Client) Close() error {
 	var err error
-	for _, channel := range c.channels {
-		err = errors.Join(err, channel.Close())
+	for _, endpoint := range c.endpoints {
+		err = errors.Join(err, endpoint.Close())
 	}
 	return err
 }
@@ -80,8 +104,9 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		ctx, cancel = context.WithTimeout(ctx, c.options.CallTimeout)
 		defer cancel()
 	}
-	err = c.channels[index].Invoke(ctx, method, request, response, options...)
+	err = c.endpoints[index].Invoke(rpc.WithExpectedIdentity(ctx, c.getExpectedIdentity()), method, request, response, options...)
 	if IsTransient(err) {
+		c.endpoints[index].isIdentified.Store(false)
 		c.current.Store(int64(index + 1))
 	}
 	return err
@@ -95,36 +120,60 @@ func (c *Client) NewStream(
 	if err != nil {
 		return nil, err
 	}
-	return c.channels[index].NewStream(ctx, description, method, options...)
+	return c.endpoints[index].NewStream(rpc.WithExpectedIdentity(ctx, c.getExpectedIdentity()), description, method, options...)
 }
 
-// selectEndpoint returns the index of the first endpoint that connects.
+func (c *Client) getExpectedIdentity() rpc.Identity {
+	return rpc.Identity{ClusterID: c.pin.GetClusterID(), NodeID: c.nodeID}
+}
+
+// selectEndpoint returns the index of the first endpoint that connects to the expected node.
 func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
+	if origin := c.origin; c.pin.GetClusterID() == "" {
+		if err := c.pin.Discover(ctx, origin.options.Endpoints, origin.identifyEndpoint); err != nil {
+			return 0, newUnreachableError(strings.Split(err.Error(), "\n"))
+		}
+	}
 	var failures []string
 	first := int(c.current.Load())
-	for offset := range c.channels {
-		index := (first + offset) % len(c.channels)
-		err := c.connect(ctx, c.channels[index])
+	for offset := range c.endpoints {
+		index := (first + offset) % len(c.endpoints)
+		err := c.connect(ctx, index)
 		if err == nil {
 			c.current.Store(int64(index))
 			return index, nil
 		}
-		failures = append(failures, c.options.Endpoints[index]+": "+status.Convert(err).Message())
+		failures = append(failures, c.options.Endpoints[index]+": "+err.Error())
 	}
-	return 0, status.Errorf(codes.Unavailable, "no endpoint is reachable: %s", strings.Join(failures, "; "))
+	return 0, newUnreachableError(failures)
 }
 
-func (c *Client) connect(ctx context.Context, channel *grpc.ClientConn) error {
-	if channel.GetState() == connectivity.Ready {
+func newUnreachableError(failures []string) error {
+	return status.Errorf(codes.Unavailable, "no endpoint is reachable: %s", strings.Join(failures, "; "))
+}
+
+// connect checks a new connection here too, because a node of cluster version 1
+// ignores the identity that a call expects.
+func (c *Client) connect(ctx context.Context, index int) error {
+	endpoint := c.endpoints[index]
+	if endpoint.GetState() == connectivity.Ready && endpoint.isIdentified.Load() {
 		return nil
 	}
+	reached, err := c.identifyEndpoint(ctx, index)
+	err = cmp.Or(err, reached.CheckExpected(c.getExpectedIdentity()))
+	endpoint.isIdentified.Store(err == nil)
+	return err
+}
+
+// identifyEndpoint returns the zero Identity if the caller's role may not ask, so that its call reports that.
+func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout)
 	defer cancel()
-	// gRPC reveals why it cannot connect only in the error of a call.
-	if _, err := pb.NewAdminClient(channel).GetNode(ctx, &pb.GetNodeRequest{}); IsTransient(err) {
-		return err
+	node, err := pb.NewAdminClient(c.endpoints[index]).GetNode(ctx, &pb.GetNodeRequest{})
+	if IsTransient(err) || status.Code(err) == codes.Canceled {
+		return rpc.Identity{}, errors.New(status.Convert(err).Message())
 	}
-	return nil
+	return rpc.Identity{ClusterID: node.GetClusterId(), NodeID: ids.NodeID(node.GetNode().GetId())}, nil
 }
 
 // IsTransient reports whether the same call may succeed later or on another node.

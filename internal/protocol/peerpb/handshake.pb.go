@@ -21,7 +21,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Hello is the first frame of a connection. A client sets only wire_version.
+// Hello is the first frame of a connection. A client sets wire_version, and cluster_id once it knows it.
 type Hello struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	WireVersion uint32                 `protobuf:"varint,1,opt,name=wire_version,json=wireVersion,proto3" json:"wire_version,omitempty"`
@@ -119,8 +119,10 @@ type HelloReply struct {
 	NodeId    uint64 `protobuf:"varint,4,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// As in Hello.
 	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The version that the node knows its cluster to have reached.
+	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *HelloReply) Reset() {
@@ -188,6 +190,13 @@ func (x *HelloReply) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *HelloReply) GetClusterVersion() uint32 {
+	if x != nil {
+		return x.ClusterVersion
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
@@ -202,7 +211,7 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\ffrom_address\x18\x04 \x01(\tR\vfromAddress\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12.\n" +
-	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"\xa2\x01\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"\xcb\x01\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -210,7 +219,8 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\x04R\x06nodeId\x12.\n" +
-	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersionB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x12'\n" +
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersionB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_handshake_proto_rawDescOnce sync.Once

@@ -52,6 +52,7 @@ func (m *HelloReply) CloneVT() *HelloReply {
 	r.ClusterId = m.ClusterId
 	r.NodeId = m.NodeId
 	r.MaxClusterVersion = m.MaxClusterVersion
+	r.ClusterVersion = m.ClusterVersion
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -116,6 +117,9 @@ func (this *HelloReply) EqualVT(that *HelloReply) bool {
 		return false
 	}
 	if this.MaxClusterVersion != that.MaxClusterVersion {
+		return false
+	}
+	if this.ClusterVersion != that.ClusterVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -225,6 +229,11 @@ func (m *HelloReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterVersion))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.MaxClusterVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxClusterVersion))
 		i--
@@ -309,6 +318,9 @@ func (m *HelloReply) SizeVT() (n int) {
 	}
 	if m.MaxClusterVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxClusterVersion))
+	}
+	if m.ClusterVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -651,6 +663,25 @@ func (m *HelloReply) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -1030,6 +1061,25 @@ func (m *HelloReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxClusterVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterVersion", wireType)
+			}
+			m.ClusterVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ClusterVersion |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

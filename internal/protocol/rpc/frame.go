@@ -30,7 +30,9 @@ type Conn struct {
 	net.Conn
 	// Socket is Conn itself, or the connection below its TLS.
 	Socket *eventloop.Socket
-	reader *bufio.Reader
+	// Reached is the node that accepted the connection. Only the dialer has it.
+	Reached Identity
+	reader  *bufio.Reader
 	// payload is the received part of a frame, and its capacity the frame's size.
 	payload  []byte
 	checksum uint32

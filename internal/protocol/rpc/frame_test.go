@@ -99,7 +99,7 @@ func TestSendRefusesOversizedMessage(t *testing.T) {
 
 func TestAcceptFramesRefusesOtherWireVersion(t *testing.T) {
 	connection := &memoryConn{input: bytes.NewReader(encodeFrames(t, &peerpb.Hello{WireVersion: wireVersion + 1}))}
-	_, _, err := AcceptFrames(connection, ProtocolKV, func(*peerpb.Hello) error { return nil })
+	_, _, err := AcceptFrames(connection, ProtocolKV, func(*peerpb.Hello) (Identity, error) { return Identity{}, nil })
 	require.ErrorContains(t, err, "wire version 2")
 	var reply peerpb.HelloReply
 	require.NoError(t, newReceiver(connection.output.Bytes()).Receive(&reply))
@@ -118,7 +118,7 @@ func TestDialStopsWithContext(t *testing.T) {
 			_, _ = io.Copy(io.Discard, connection)
 		}
 	}()
-	_, err = DialKV(ctx, listener.Addr().String(), nil)
+	_, err = DialKV(ctx, listener.Addr().String(), nil, "")
 	require.ErrorIs(t, err, context.Canceled)
 }
 

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
@@ -60,13 +61,14 @@ func (p Protocol) getReadBufferBytes() int {
 	return 2 << 10
 }
 
-// DialKV opens a ProtocolKV connection. See DialFrames.
-func DialKV(ctx context.Context, address string, tlsConfig *tls.Config) (*Conn, error) {
-	return DialFrames(ctx, address, tlsConfig, ProtocolKV, &peerpb.Hello{})
+// DialKV opens a ProtocolKV connection, which a node of another cluster than
+// clusterID refuses, unless that is empty. See DialFrames.
+func DialKV(ctx context.Context, address string, tlsConfig *tls.Config, clusterID string) (*Conn, error) {
+	return DialFrames(ctx, address, tlsConfig, ProtocolKV, &peerpb.Hello{ClusterId: clusterID})
 }
 
 // DialFrames connects to the node at address and completes the handshake; ctx
-// bounds only that. It sets hello.WireVersion. A nil tlsConfig selects
+// bounds only that. It sets the versions in hello. A nil tlsConfig selects
 // plaintext. The node's refusal is a gRPC status error.
 func DialFrames(
 	ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello,
@@ -113,7 +115,7 @@ func addServerName(config *tls.Config, address string) *tls.Config {
 }
 
 func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
-	hello.WireVersion = wireVersion
+	hello.WireVersion, hello.MaxClusterVersion = wireVersion, uint32(ids.MaxClusterVersion)
 	// A write fails only if the node has closed the connection, and then the
 	// read says why: in TLS 1.3 a refused certificate shows no earlier.
 	if _, err := c.Write(append([]byte(magic), byte(protocol))); err == nil {
@@ -122,6 +124,9 @@ func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
 	var reply peerpb.HelloReply
 	if err := c.Receive(&reply); err != nil {
 		return fmt.Errorf("not accepted (is it a splitkv node, and are the TLS settings right?): %w", err)
+	}
+	c.Reached = Identity{
+		ClusterID: reply.ClusterId, NodeID: ids.NodeID(reply.NodeId), ClusterVersion: ids.ClusterVersion(reply.ClusterVersion),
 	}
 	return status.Error(codes.Code(reply.Code), reply.Message)
 }
@@ -139,23 +144,29 @@ func ReadPreface(connection net.Conn) (Protocol, net.Conn, error) {
 	return Protocol(preface[len(magic)]), connection, nil
 }
 
-// AcceptFrames completes the handshake after ReadPreface. An error from
-// checkHello, which should be a gRPC status, is sent to the dialer and returned.
-func AcceptFrames(connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) error) (*Conn, *peerpb.Hello, error) {
+// AcceptFrames completes the handshake after ReadPreface. checkHello returns this node's
+// Identity. Its error, which should be a gRPC status, is sent to the dialer and returned.
+func AcceptFrames(
+	connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) (Identity, error),
+) (*Conn, *peerpb.Hello, error) {
 	conn := newConn(connection, protocol.getReadBufferBytes())
 	hello := &peerpb.Hello{}
 	if err := conn.Receive(hello); err != nil {
 		return nil, nil, err
 	}
+	var self Identity
 	var refusal error
 	if hello.WireVersion != wireVersion {
 		refusal = status.Errorf(codes.FailedPrecondition, "caller speaks wire version %d, but this node speaks version %d",
 			hello.WireVersion, wireVersion)
 	} else {
-		refusal = checkHello(hello)
+		self, refusal = checkHello(hello)
 	}
 	reply := status.Convert(refusal)
-	err := conn.Send(&peerpb.HelloReply{Code: uint32(reply.Code()), Message: reply.Message()})
+	err := conn.Send(&peerpb.HelloReply{
+		Code: uint32(reply.Code()), Message: reply.Message(), ClusterId: self.ClusterID, NodeId: uint64(self.NodeID),
+		MaxClusterVersion: uint32(ids.MaxClusterVersion), ClusterVersion: uint32(self.ClusterVersion),
+	})
 	if refusal != nil {
 		return nil, nil, refusal
 	}

@@ -38,7 +38,7 @@ func TestDialProbesEachSecondOnlyDuringHandshake(t *testing.T) {
 	dialResult := make(chan error)
 	go func() {
 		var err error
-		dialed, err = DialKV(t.Context(), listener.Addr().String(), nil)
+		dialed, err = DialKV(t.Context(), listener.Addr().String(), nil, "")
 		dialResult <- err
 	}()
 	accepted, err := listener.Accept()
@@ -48,7 +48,7 @@ func TestDialProbesEachSecondOnlyDuringHandshake(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, getKeepAliveIdleSeconds(t, accepted.RemoteAddr()))
 
-	_, _, err = AcceptFrames(connection, protocol, func(*peerpb.Hello) error { return nil })
+	_, _, err = AcceptFrames(connection, protocol, func(*peerpb.Hello) (Identity, error) { return Identity{}, nil })
 	require.NoError(t, err)
 	require.NoError(t, <-dialResult)
 	defer dialed.Close()

@@ -6,17 +6,20 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"path/filepath"
 	"slices"
 	"sync"
 	"time"
+	"weak"
 )
 
 // reloadInterval is the least time between two reads of a certs directory.
 const reloadInterval = time.Second
 
 // LoadClientTLS returns the configuration of a client that trusts the
-// authorities in caFile and presents the certificate in certFile.
+// authorities in caFile and presents the certificate in certFile. It refuses the
+// certificates in the RevocationFile beside caFile.
 func LoadClientTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 	if caFile == "" || certFile == "" || keyFile == "" {
 		return nil, errors.New("mutual TLS needs all three of a CA certificate, a client certificate and its key")
@@ -29,15 +32,22 @@ func LoadClientTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &tls.Config{MinVersion: tls.VersionTLS13, RootCAs: authorities, Certificates: []tls.Certificate{certificate}}, nil
+	revoked, err := loadRevocations(filepath.Dir(caFile))
+	if err != nil {
+		return nil, err
+	}
+	return &tls.Config{
+		MinVersion: tls.VersionTLS13, RootCAs: newCertPool(authorities), Certificates: []tls.Certificate{certificate},
+		VerifyConnection: revoked.checkConnection,
+	}, nil
 }
 
-func loadAuthorities(caFile string) (*x509.CertPool, error) {
+func loadAuthorities(caFile string) ([]*x509.Certificate, error) {
 	certificates, err := readCertificates(caFile)
 	if err != nil {
 		return nil, fmt.Errorf("load CA certificate: %w", err)
 	}
-	return newCertPool(certificates), nil
+	return certificates, nil
 }
 
 func loadKeyPair(certFile, keyFile string) (tls.Certificate, error) {
@@ -61,71 +71,97 @@ type NodeCredentials struct {
 	current   *nodeMaterial
 	checkedAt time.Time
 	lastError string
+	watched   map[weak.Pointer[tls.Conn]]watchedConnection
 }
 
-// nodeMaterial is one consistent reading of a certs directory.
+// nodeMaterial is a consistent reading of a certs directory.
 type nodeMaterial struct {
-	authorities *x509.CertPool
-	certificate tls.Certificate
+	authorities   []*x509.Certificate
+	authorityPool *x509.CertPool
+	revoked       revocations
+	certificate   tls.Certificate
+	chains        chains // of certificate
 }
 
-// LoadNodeCredentials reads ca.crt, node.crt and node.key from directory.
+// LoadNodeCredentials reads ca.crt, node.crt, node.key and any ca.crl from directory.
 func LoadNodeCredentials(directory string, logger *slog.Logger) (*NodeCredentials, error) {
-	material, err := loadNodeMaterial(directory)
-	if err != nil {
+	material := &nodeMaterial{}
+	if err := material.update(directory); err != nil {
 		return nil, err
 	}
-	return &NodeCredentials{directory: directory, logger: logger, current: material, checkedAt: time.Now()}, nil
+	return &NodeCredentials{
+		directory: directory, logger: logger, current: material, checkedAt: time.Now(),
+		watched: map[weak.Pointer[tls.Conn]]watchedConnection{},
+	}, nil
 }
 
-func loadNodeMaterial(directory string) (*nodeMaterial, error) {
+// update adopts each usable part of directory, so that an unusable key pair does
+// not keep a removed authority or a revoked certificate trusted.
+func (m *nodeMaterial) update(directory string) error {
+	revoked, revocationErr := loadRevocations(directory)
+	if revocationErr == nil {
+		m.revoked = revoked
+	}
 	authorities, err := loadAuthorities(filepath.Join(directory, CACertFile))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	certFile := filepath.Join(directory, NodeCertFile)
 	certificate, err := loadKeyPair(certFile, filepath.Join(directory, NodeKeyFile))
-	if err != nil {
-		return nil, err
+	if err == nil {
+		err = m.setCertificates(authorities, certificate, certFile)
 	}
+	if err != nil && m.certificate.Leaf != nil {
+		err = errors.Join(err, m.setCertificates(authorities, m.certificate, "the previous "+NodeCertFile))
+	}
+	return errors.Join(err, revocationErr, m.chains.checkAny(m.revoked.checkChain))
+}
+
+// setCertificates changes nothing unless authorities vouch for certificate as a node's.
+func (m *nodeMaterial) setCertificates(authorities []*x509.Certificate, certificate tls.Certificate, certFile string) error {
 	if err := GetIdentity(certificate.Leaf).Authorize("use as "+certFile, RoleNode); err != nil {
-		return nil, err
+		return err
 	}
 	chain, err := x509.ParseCertificates(slices.Concat(certificate.Certificate...))
 	if err != nil {
-		return nil, fmt.Errorf("parse the chain in %s: %w", certFile, err)
+		return fmt.Errorf("parse the chain in %s: %w", certFile, err)
 	}
-	if err := verifyChain(chain, authorities); err != nil {
-		return nil, fmt.Errorf("verify %s against %s: %w", certFile, CACertFile, err)
+	pool := newCertPool(authorities)
+	verified, err := verifyChain(chain, pool)
+	if err != nil {
+		return fmt.Errorf("verify %s against %s: %w", certFile, CACertFile, err)
 	}
-	return &nodeMaterial{authorities: authorities, certificate: certificate}, nil
+	m.authorities, m.authorityPool, m.certificate, m.chains = authorities, pool, certificate, verified
+	return nil
 }
 
 func (c *NodeCredentials) getMaterial() *nodeMaterial {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if time.Since(c.checkedAt) < reloadInterval {
-		return c.current
+	if time.Since(c.checkedAt) >= reloadInterval {
+		c.reload()
 	}
-	c.checkedAt = time.Now()
-	material, err := loadNodeMaterial(c.directory)
-	if err != nil {
-		if err.Error() != c.lastError {
-			c.logger.Error("cannot reload certificates; the previous ones stay in use", "error", err)
-		}
-		c.lastError = err.Error()
-		return c.current
-	}
-	if !material.authorities.Equal(c.current.authorities) ||
-		!slices.EqualFunc(material.certificate.Certificate, c.current.certificate.Certificate, slices.Equal) {
-		c.logger.Info("reloaded certificates", "expires", material.certificate.Leaf.NotAfter)
-	}
-	c.current, c.lastError = material, ""
-	return material
+	return c.current
 }
 
-// GetCertificate returns the node's current certificate.
-func (c *NodeCredentials) GetCertificate() *x509.Certificate { return c.getMaterial().certificate.Leaf }
+func (c *NodeCredentials) reload() {
+	c.checkedAt = time.Now()
+	material, previousError := *c.current, c.lastError
+	c.lastError = ""
+	if err := material.update(c.directory); err != nil {
+		if c.lastError = err.Error(); c.lastError != previousError {
+			c.logger.Error("cannot reload certificates; the previous ones stay in use", "error", err)
+		}
+	}
+	if !material.authorityPool.Equal(c.current.authorityPool) || !maps.Equal(material.revoked, c.current.revoked) ||
+		!slices.EqualFunc(material.certificate.Certificate, c.current.certificate.Certificate, slices.Equal) {
+		c.logger.Info("reloaded certificates", "expires", GetExpiry(material.chains), "revoked", len(material.revoked))
+	}
+	c.current = &material
+}
+
+// GetExpiry returns when the node's certificate, or one that vouches for it, expires.
+func (c *NodeCredentials) GetExpiry() time.Time { return GetExpiry(c.getMaterial().chains) }
 
 // ServerTLS returns the configuration of a listener that verifies client
 // certificates as clientAuth says.
@@ -136,11 +172,12 @@ func (c *NodeCredentials) ServerTLS(clientAuth tls.ClientAuthType) *tls.Config {
 	return &tls.Config{GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		material := c.getMaterial()
 		return &tls.Config{
-			MinVersion:   tls.VersionTLS13,
-			Certificates: []tls.Certificate{material.certificate},
-			ClientCAs:    material.authorities,
-			ClientAuth:   clientAuth,
-			NextProtos:   []string{"h2", "http/1.1"},
+			MinVersion:       tls.VersionTLS13,
+			Certificates:     []tls.Certificate{material.certificate},
+			ClientCAs:        material.authorityPool,
+			VerifyConnection: material.revoked.checkConnection,
+			ClientAuth:       clientAuth,
+			NextProtos:       []string{"h2", "http/1.1"},
 			// Every connection presents a certificate to the current authorities.
 			SessionTicketsDisabled: true,
 		}, nil
@@ -153,9 +190,11 @@ func (c *NodeCredentials) ClientTLS() *tls.Config {
 	if c == nil {
 		return nil
 	}
+	material := c.getMaterial()
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13,
-		RootCAs:    c.getMaterial().authorities,
+		MinVersion:       tls.VersionTLS13,
+		RootCAs:          material.authorityPool,
+		VerifyConnection: material.revoked.checkConnection,
 		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
 			return &c.getMaterial().certificate, nil
 		},

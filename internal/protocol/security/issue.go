@@ -18,12 +18,13 @@ import (
 	"time"
 )
 
-// The files of a certs directory. A node needs all but CAKeyFile.
+// The files of a certs directory. A node needs all but CAKeyFile and RevocationFile.
 const (
-	CACertFile   = "ca.crt"
-	CAKeyFile    = "ca.key"
-	NodeCertFile = "node.crt"
-	NodeKeyFile  = "node.key"
+	CACertFile     = "ca.crt"
+	CAKeyFile      = "ca.key"
+	RevocationFile = "ca.crl"
+	NodeCertFile   = "node.crt"
+	NodeKeyFile    = "node.key"
 )
 
 // Default lifetimes of certificates.
@@ -79,7 +80,7 @@ func (o IssueOptions) getCAFiles() Files {
 func CreateCA(options IssueOptions) (Files, error) {
 	template := &x509.Certificate{
 		Subject:               pkix.Name{CommonName: "splitkv CA"},
-		KeyUsage:              x509.KeyUsageCertSign,
+		KeyUsage:              x509.KeyUsageCertSign | x509.KeyUsageCRLSign,
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
@@ -181,14 +182,14 @@ func issueCertificate(
 	if err != nil {
 		return err
 	}
-	if err := writePEM(files.KeyFile, "PRIVATE KEY", keyDER, 0o600); err != nil {
+	if err := writePEM(files.KeyFile, 0o600, "PRIVATE KEY", keyDER); err != nil {
 		return err
 	}
-	return writePEM(files.CertFile, "CERTIFICATE", certificateDER, 0o644)
+	return writePEM(files.CertFile, 0o644, "CERTIFICATE", certificateDER)
 }
 
 // writePEM replaces path by rename, so a running node never reads half a file.
-func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
+func writePEM(path string, mode fs.FileMode, blockType string, blocks ...[]byte) error {
 	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
 		return err
 	}
@@ -197,8 +198,10 @@ func writePEM(path, blockType string, der []byte, mode fs.FileMode) error {
 		return err
 	}
 	defer os.Remove(file.Name())
-	err = errors.Join(pem.Encode(file, &pem.Block{Type: blockType, Bytes: der}), file.Chmod(mode), file.Sync(), file.Close())
-	if err != nil {
+	for _, block := range blocks {
+		err = errors.Join(err, pem.Encode(file, &pem.Block{Type: blockType, Bytes: block}))
+	}
+	if err = errors.Join(err, file.Chmod(mode), file.Sync(), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)

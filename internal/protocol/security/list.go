@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"crypto/x509"
 	"encoding/pem"
 	"fmt"
@@ -18,6 +19,8 @@ type CertificateInfo struct {
 	Role      string    `json:"role"`
 	Hosts     []string  `json:"hosts,omitempty"`
 	ExpiresAt time.Time `json:"expires_at"`
+	// SerialNumber is hexadecimal.
+	SerialNumber string `json:"serial_number"`
 	// Problem says why a node would refuse the certificate, if it would.
 	Problem string `json:"problem,omitempty"`
 }
@@ -26,6 +29,10 @@ type CertificateInfo struct {
 // and verifies each against the directory's authorities.
 func ListCertificates(directory string) ([]CertificateInfo, error) {
 	authorities, err := loadAuthorities(filepath.Join(directory, CACertFile))
+	if err != nil {
+		return nil, err
+	}
+	revoked, err := loadRevocations(directory)
 	if err != nil {
 		return nil, err
 	}
@@ -44,7 +51,8 @@ func ListCertificates(directory string) ([]CertificateInfo, error) {
 		}
 		for index, certificate := range chain {
 			info := describeCertificate(entry.Name(), certificate)
-			if err := verifyChain(chain[index:], authorities); err != nil {
+			verified, err := verifyChain(chain[index:], newCertPool(authorities))
+			if err = cmp.Or(err, verified.checkAny(revoked.checkChain)); err != nil {
 				info.Problem = err.Error()
 			}
 			infos = append(infos, info)
@@ -57,7 +65,7 @@ func describeCertificate(file string, certificate *x509.Certificate) Certificate
 	identity := GetIdentity(certificate)
 	info := CertificateInfo{
 		File: file, Name: identity.Name, Role: identity.Role.String(), Hosts: slices.Clone(certificate.DNSNames),
-		ExpiresAt: certificate.NotAfter,
+		ExpiresAt: certificate.NotAfter, SerialNumber: certificate.SerialNumber.Text(16),
 	}
 	if certificate.IsCA {
 		info.Role = "ca"
@@ -75,11 +83,8 @@ func readCertificates(path string) ([]*x509.Certificate, error) {
 		return nil, err
 	}
 	var chain []*x509.Certificate
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type != "CERTIFICATE" {
-			continue
-		}
-		certificate, err := x509.ParseCertificate(block.Bytes)
+	for _, block := range decodePEM(data, "CERTIFICATE") {
+		certificate, err := x509.ParseCertificate(block)
 		if err != nil {
 			return nil, fmt.Errorf("parse %s: %w", path, err)
 		}
@@ -91,14 +96,23 @@ func readCertificates(path string) ([]*x509.Certificate, error) {
 	return chain, nil
 }
 
+// decodePEM returns the contents of the blocks of blockType.
+func decodePEM(data []byte, blockType string) (blocks [][]byte) {
+	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
+		if block.Type == blockType {
+			blocks = append(blocks, block.Bytes)
+		}
+	}
+	return blocks
+}
+
 // verifyChain verifies chain[0] as a caller's certificate; the rest are intermediates.
-func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool) error {
-	_, err := chain[0].Verify(x509.VerifyOptions{
+func verifyChain(chain []*x509.Certificate, authorities *x509.CertPool) (chains, error) {
+	return chain[0].Verify(x509.VerifyOptions{
 		Roots:         authorities,
 		Intermediates: newCertPool(chain[1:]),
 		KeyUsages:     []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	})
-	return err
 }
 
 func newCertPool(certificates []*x509.Certificate) *x509.CertPool {

@@ -43,7 +43,7 @@ func TestCreateAndList(t *testing.T) {
 	require.Len(t, infos, 4)
 	require.Equal(t, "ca", infos[0].Role)
 	require.Equal(t, CertificateInfo{File: "client.alice.crt", Name: "alice", Role: "admin",
-		ExpiresAt: infos[0].ExpiresAt}, infos[1])
+		ExpiresAt: infos[0].ExpiresAt, SerialNumber: infos[1].SerialNumber}, infos[1])
 	require.Equal(t, []string{"db1.example.com", "127.0.0.1"}, infos[2].Hosts)
 	require.Empty(t, infos[0].Problem+infos[2].Problem)
 	require.Contains(t, infos[3].Problem, "unknown authority")
@@ -97,7 +97,8 @@ func TestReloadKeepsLastUsableCertificates(t *testing.T) {
 		config, err := serverTLS.GetConfigForClient(nil)
 		require.NoError(t, err)
 		require.Equal(t, expected, config.Certificates[0].Leaf.Subject.CommonName)
-		require.NoError(t, verifyChain([]*x509.Certificate{config.Certificates[0].Leaf}, config.ClientCAs))
+		_, err = verifyChain([]*x509.Certificate{config.Certificates[0].Leaf}, config.ClientCAs)
+		require.NoError(t, err)
 		certificate, err := clientTLS.GetClientCertificate(nil)
 		require.NoError(t, err)
 		require.Equal(t, expected, certificate.Leaf.Subject.CommonName)

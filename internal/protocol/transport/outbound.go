@@ -43,6 +43,7 @@ func (l *lane) run() {
 				logger.Info("peer is reachable again")
 			}
 			delay, lastRefusal = minRedialDelay, ""
+			t.options.Credentials.WatchConnection(conn.Conn)
 			err = l.sendUntilIdle(conn, idleTicker.C)
 		}
 		if err != nil {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/finchline/splitkv/internal/frontend/server"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // recordingListener passes on each accepted connection.
@@ -43,7 +44,10 @@ func TestReplacesConnectionWhoseFramesAreNotAcknowledged(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	accepted := make(chan *net.TCPConn, 100)
-	recording := server.New(server.Options{Logger: slog.New(slog.DiscardHandler), Peers: second.Transport})
+	recording := server.New(server.Options{
+		Logger: slog.New(slog.DiscardHandler), Peers: second.Transport,
+		GetIdentity: func() rpc.Identity { return rpc.Identity{} },
+	})
 	go func() { _ = recording.Serve(recordingListener{listener, accepted}) }()
 	defer recording.Shutdown(t.Context())
 	defer second.Close()

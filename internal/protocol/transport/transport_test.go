@@ -44,7 +44,10 @@ func newTestNode(t testing.TB, address string, credentials *security.NodeCredent
 	n := &testNode{address: listener.Addr().String(), received: make(chan *peerpb.Message, 1<<16)}
 	n.onReceive = func(message *peerpb.Message) { n.received <- message }
 	n.Transport = New(Options{Logger: logger, Credentials: credentials, Address: n.address})
-	n.server = server.New(server.Options{Logger: logger, Credentials: credentials, Peers: n.Transport})
+	n.server = server.New(server.Options{
+		Logger: logger, Credentials: credentials, Peers: n.Transport,
+		GetIdentity: func() rpc.Identity { return rpc.Identity{} },
+	})
 	served := make(chan error)
 	go func() { served <- n.server.Serve(listener) }()
 	t.Cleanup(func() {
@@ -266,7 +269,10 @@ func TestBrokenConnectionsNeverDuplicate(t *testing.T) {
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	cutting := server.New(server.Options{Logger: slog.New(slog.DiscardHandler), Peers: cuttingPeers{second.Transport}})
+	cutting := server.New(server.Options{
+		Logger: slog.New(slog.DiscardHandler), Peers: cuttingPeers{second.Transport},
+		GetIdentity: func() rpc.Identity { return rpc.Identity{} },
+	})
 	go func() { _ = cutting.Serve(listener) }()
 	defer cutting.Shutdown(t.Context())
 	first.LearnAddress(2, listener.Addr().String())

@@ -23,8 +23,6 @@ const captureCallTimeout = 15 * time.Minute
 type ClusterSource struct {
 	// Admin reaches any node.
 	Admin *adminclient.Client
-	// Dial returns a client of the given nodes.
-	Dial func(addresses ...string) (*adminclient.Client, error)
 	// addresses maps an ids.NodeID to its address, until a call finds it unreachable.
 	addresses sync.Map
 }
@@ -106,7 +104,7 @@ func (s *ClusterSource) callNode(ctx context.Context, nodeID ids.NodeID, call fu
 			return status.Errorf(codes.Unavailable, "the address of node %d is unknown", nodeID)
 		}
 	}
-	node, err := s.Dial(address.(string))
+	node, err := s.Admin.DialNode(address.(string), nodeID)
 	if err != nil {
 		return err
 	}

@@ -30,6 +30,7 @@ type Target struct {
 // cluster is a splitkv cluster under test.
 type cluster struct {
 	options   *Options
+	id        string
 	endpoints []string
 	tls       *tls.Config
 	admin     *adminclient.Client
@@ -41,22 +42,41 @@ type cluster struct {
 	cleanUps []func() error
 }
 
-func (c *cluster) dialAdmins() (err error) {
-	dial := func(endpoints ...string) (*adminclient.Client, error) {
-		admin, err := adminclient.New(adminclient.Options{Endpoints: endpoints, TLS: c.tls})
-		if err == nil {
-			c.cleanUps = append(c.cleanUps, admin.Close)
-		}
-		return admin, err
+// dialAdmins connects to the cluster, and sets id.
+func (c *cluster) dialAdmins(ctx context.Context) (err error) {
+	options := adminclient.Options{Endpoints: c.endpoints, TLS: c.tls}
+	if c.local == nil {
+		options.ClusterID = c.options.ClusterID
 	}
-	c.nodes = make([]*adminclient.Client, len(c.endpoints))
-	for index, endpoint := range c.endpoints {
-		if c.nodes[index], err = dial(endpoint); err != nil {
+	if c.admin, err = adminclient.New(options); err != nil {
+		return err
+	}
+	c.cleanUps = append(c.cleanUps, c.admin.Close)
+	for _, endpoint := range c.endpoints {
+		node, err := c.admin.DialNode(endpoint, 0)
+		if err != nil {
 			return err
 		}
+		c.nodes, c.cleanUps = append(c.nodes, node), append(c.cleanUps, node.Close)
 	}
-	c.admin, err = dial(c.endpoints...)
+	node, err := c.admin.GetNode(ctx, &pb.GetNodeRequest{})
+	c.id = node.GetClusterId()
 	return err
+}
+
+// connectClient returns a client with a user's default settings, which finds its cluster by itself.
+func (c *cluster) connectClient(ctx context.Context, isNaive bool) (Connection, error) {
+	config := client.Config{
+		Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive,
+		ShareEventLoops: c.options.ConnectionCount >= minSharedLoopClients,
+	}
+	store, err := client.New(ctx, config)
+	if err == nil && store.ClusterID() != "" && store.ClusterID() != c.id {
+		store.Close()
+		config.ClusterID = c.id
+		return client.New(ctx, config)
+	}
+	return store, err
 }
 
 func (c *cluster) releaseResources() (err error) {
@@ -73,10 +93,7 @@ const minSharedLoopClients = 500
 func (c *cluster) getTarget() Target {
 	connectStream := func(isNaive bool) Connect {
 		return func(ctx context.Context, _ int) (Connection, error) {
-			return client.New(ctx, client.Config{
-				Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive,
-				ShareEventLoops: c.options.ConnectionCount >= minSharedLoopClients,
-			})
+			return c.connectClient(ctx, isNaive)
 		}
 	}
 	target := Target{
@@ -86,7 +103,7 @@ func (c *cluster) getTarget() Target {
 	if c.options.Unary {
 		target.ConnectLoad = func(_ context.Context, index int) (Connection, error) {
 			channel, err := rpc.Dial(c.endpoints[index%len(c.endpoints)], c.tls)
-			return newStubConnection(channel), err
+			return newStubConnection(channel, rpc.Identity{ClusterID: c.id}), err
 		}
 	}
 	return target

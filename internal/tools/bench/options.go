@@ -23,8 +23,9 @@ const (
 // Options describe one run; start from NewOptions. Errors name the
 // matching flag of `splitkv bench onsale`.
 type Options struct {
-	// Endpoints and TLS reach an existing cluster, unless Local.NodeCount is set.
+	// Endpoints, ClusterID and TLS reach an existing cluster, unless Local.NodeCount is set.
 	Endpoints []string
+	ClusterID string
 	TLS       *tls.Config
 	Local     LocalOptions
 

@@ -84,10 +84,7 @@ func Run(ctx context.Context, options Options) (result *Result, err error) {
 			return nil, err
 		}
 	}
-	if err := r.cluster.dialAdmins(); err != nil {
-		return nil, err
-	}
-	if _, err := r.cluster.admin.GetNode(ctx, &pb.GetNodeRequest{}); err != nil {
+	if err := r.cluster.dialAdmins(ctx); err != nil {
 		return nil, err
 	}
 	if !isLocal && len(sales) > 1 {

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // Call runs one request as a blocking call. An error means an unknown outcome.
@@ -53,10 +54,10 @@ func (c *unaryConnection) Close() { _ = c.channel.Close() } // fails only if clo
 
 // newStubConnection is what a user of another language has: generated stubs on
 // one gRPC channel to one node, which forwards to the leader.
-func newStubConnection(channel *grpc.ClientConn) Connection {
+func newStubConnection(channel *grpc.ClientConn, expected rpc.Identity) Connection {
 	stub := pb.NewKVClient(channel)
 	return NewUnaryConnection(channel, func(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-		switch {
+		switch ctx = rpc.WithExpectedIdentity(ctx, expected); {
 		case request.Txn != nil:
 			r, err := stub.Txn(ctx, request.Txn)
 			return &pb.Response{

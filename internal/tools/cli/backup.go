@@ -22,7 +22,7 @@ split or move meanwhile. It needs the admin role.`,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 			createOptions.Notify = newProgressPrinter(command).printNotice
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
-				_, err := backup.Create(command.Context(), &backup.ClusterSource{Admin: admin, Dial: options.dialAdmin}, arguments[0], createOptions, progress)
+				_, err := backup.Create(command.Context(), &backup.ClusterSource{Admin: admin}, arguments[0], createOptions, progress)
 				return err
 			})
 			if err != nil {

@@ -136,7 +136,7 @@ func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) 
 	if f.TLS, err = options.loadTLS(); err != nil {
 		return err
 	}
-	f.Endpoints, f.Observer = options.endpoints, &benchPrinter{output: command.ErrOrStderr()}
+	f.Endpoints, f.ClusterID, f.Observer = options.endpoints, options.clusterID, &benchPrinter{output: command.ErrOrStderr()}
 	var result *bench.Result
 	if f.findCapacity {
 		capacity, searchErr := bench.FindCapacity(command.Context(), f.Options, bench.Run)

@@ -18,7 +18,7 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 	var issue security.IssueOptions
 	command := &cobra.Command{
 		Use:   "cert",
-		Short: "Create and list TLS certificates",
+		Short: "Create, list and revoke TLS certificates",
 		Example: `  splitkv cert create-ca
   splitkv cert create-node db1.example.com 10.0.0.1
   splitkv cert create-client alice --role admin`,
@@ -32,7 +32,7 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 	) *cobra.Command {
 		subcommand := &cobra.Command{Use: use, Short: short, Args: validate}
 		flags := subcommand.Flags()
-		flags.StringVar(&issue.CAKeyPath, "ca-key", "", "the CA's private key file (default ca.key in --certs-dir)")
+		addCAKeyFlag(subcommand, &issue)
 		flags.BoolVar(&issue.Overwrite, "overwrite", false, "replace an existing certificate and key")
 		flags.DurationVar(&lifetime, "lifetime", lifetime, "how long the certificate is valid")
 		subcommand.RunE = func(command *cobra.Command, arguments []string) error {
@@ -72,7 +72,7 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 	completeFlag(createClient, "role", security.RoleReadOnly.String(), security.RoleReadWrite.String(),
 		security.RoleAdmin.String())
 
-	command.AddCommand(createCA, createNode, createClient, &cobra.Command{
+	command.AddCommand(createCA, createNode, createClient, newRevokeCommand(options, &issue), &cobra.Command{
 		Use:   "list",
 		Short: "List the certificates with their roles and expiry",
 		Args:  cobra.NoArgs,
@@ -80,6 +80,33 @@ func newCertCommand(options *globalOptions) *cobra.Command {
 			return listCertificates(command, options, issue.Directory)
 		},
 	})
+	return command
+}
+
+func addCAKeyFlag(command *cobra.Command, issue *security.IssueOptions) {
+	command.Flags().StringVar(&issue.CAKeyPath, "ca-key", "", "the CA's private key file (default ca.key in --certs-dir)")
+}
+
+func newRevokeCommand(options *globalOptions, issue *security.IssueOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "revoke CERTIFICATE...",
+		Short: "Add certificates to the revocation list",
+		Long: `Add certificates to ca.crl in --certs-dir. Each CERTIFICATE is a file, or a
+serial number as "cert list -o json" shows it. Then copy ca.crl to every node's
+--certs-dir: within a second, that node closes and refuses their connections.`,
+		Example: "  splitkv cert revoke certs/client.alice.crt",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(command *cobra.Command, targets []string) error {
+			path, err := security.RevokeCertificates(*issue, targets)
+			if err != nil {
+				return withExitCode(exitUsage, err)
+			}
+			return options.printResult(command, map[string]string{"revocation_file": path}, func(output io.Writer) {
+				fmt.Fprintf(output, "Updated %s; copy it to the --certs-dir of every node\n", path)
+			})
+		},
+	}
+	addCAKeyFlag(command, issue)
 	return command
 }
 

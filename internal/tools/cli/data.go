@@ -25,7 +25,7 @@ func newDataCommands(options *globalOptions) []*cobra.Command {
 // withClient runs use with a client of --endpoints, and gives each of the
 // client's outcomes its exit code. config holds only timeouts.
 func (o *globalOptions) withClient(ctx context.Context, config client.Config, use func(*client.Client) error) (err error) {
-	config.Endpoints, config.Timeout = o.endpoints, max(config.Timeout, o.commandTimeout)
+	config.Endpoints, config.ClusterID, config.Timeout = o.endpoints, o.clusterID, max(config.Timeout, o.commandTimeout)
 	if config.TLS, err = o.loadTLS(); err != nil {
 		return err
 	}

@@ -68,7 +68,7 @@ func (o *globalOptions) withNode(
 				return err
 			}
 		}
-		direct, err := o.dialAdmin(target.Address)
+		direct, err := admin.DialNode(target.Address, ids.NodeID(target.Id))
 		if err != nil {
 			return err
 		}
@@ -76,10 +76,6 @@ func (o *globalOptions) withNode(
 		node, err := direct.GetNode(command.Context(), &pb.GetNodeRequest{})
 		if err != nil {
 			return err
-		}
-		if target.Id != 0 && node.Node.Id != target.Id {
-			return withExitCode(exitUnavailable,
-				fmt.Errorf("node %d is not running; its address %s answers as node %d", target.Id, target.Address, node.Node.Id))
 		}
 		return run(command, direct, node)
 	})

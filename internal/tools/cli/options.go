@@ -24,6 +24,7 @@ var defaultAddress = fmt.Sprintf("127.0.0.1:%d", defaultPort)
 // globalOptions holds the flags that every command accepts.
 type globalOptions struct {
 	endpoints                 []string
+	clusterID                 string
 	output                    string
 	caFile, certFile, keyFile string
 	dialTimeout               time.Duration
@@ -33,6 +34,7 @@ type globalOptions struct {
 func (o *globalOptions) addFlags(root *cobra.Command) {
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&o.endpoints, "endpoints", []string{defaultAddress}, "host:port of one or more nodes")
+	flags.StringVar(&o.clusterID, "cluster-id", "", "the only cluster to call (default: the one that --endpoints agree on)")
 	flags.StringVarP(&o.output, "output", "o", outputText, "result format: text or json")
 	flags.StringVar(&o.caFile, "cacert", "", "CA certificate file; turns on TLS")
 	flags.StringVar(&o.certFile, "cert", "", "client certificate file")
@@ -80,14 +82,14 @@ func (o *globalOptions) loadTLS() (*tls.Config, error) {
 	return config, nil
 }
 
-// dialAdmin returns a client of endpoints. The caller closes it.
-func (o *globalOptions) dialAdmin(endpoints ...string) (*adminclient.Client, error) {
+// dialAdmin returns a client of --endpoints. The caller closes it.
+func (o *globalOptions) dialAdmin() (*adminclient.Client, error) {
 	tlsConfig, err := o.loadTLS()
 	if err != nil {
 		return nil, err
 	}
 	return adminclient.New(adminclient.Options{
-		Endpoints: endpoints, TLS: tlsConfig, DialTimeout: o.dialTimeout, CallTimeout: o.commandTimeout,
+		Endpoints: o.endpoints, ClusterID: o.clusterID, TLS: tlsConfig, DialTimeout: o.dialTimeout, CallTimeout: o.commandTimeout,
 	})
 }
 
@@ -96,7 +98,7 @@ func (o *globalOptions) withAdmin(
 	run func(*cobra.Command, *adminclient.Client, []string) error,
 ) func(*cobra.Command, []string) error {
 	return func(command *cobra.Command, arguments []string) error {
-		admin, err := o.dialAdmin(o.endpoints...)
+		admin, err := o.dialAdmin()
 		if err != nil {
 			return err
 		}
