@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -17,8 +19,49 @@ const maxLoadBytes = 1 << 20
 // new version above its given Version, and keeps its ExpiresAt.
 //
 // Load is not atomic: after any error except an invalid record's, some records
-// may have been written. Repeating it is safe unless others write the same keys.
+// may have been written. If others write the same keys, use LoadIf.
 func (c *Client) Load(ctx context.Context, records []Record) error {
+	return c.loadByShard(records, func(part []*pb.Record) (*pb.Response, error) {
+		return c.execute(ctx, &pb.Request{Load: &pb.LoadRequest{Records: part}})
+	})
+}
+
+// LoadIf is like Load, but writes a record only if its key has the version in
+// expectedVersions, or is absent if the map does not list it. It returns the
+// keys that it therefore left unchanged, in ascending order.
+func (c *Client) LoadIf(
+	ctx context.Context, records []Record, expectedVersions map[string]uint64,
+) (conflictingKeys []string, err error) {
+	var mutex sync.Mutex
+	err = c.loadByShard(records, func(part []*pb.Record) (*pb.Response, error) {
+		load := &pb.LoadRequest{ConditionalRecords: part, ExpectedVersions: make([]uint64, len(part))}
+		for index, record := range part {
+			load.ExpectedVersions[index] = expectedVersions[string(record.Key)]
+		}
+		response, err := c.execute(ctx, &pb.Request{Load: load})
+		mutex.Lock()
+		defer mutex.Unlock()
+		for _, index := range response.ConflictingIndexes {
+			if int(index) >= len(part) {
+				return response, fmt.Errorf("node reported a conflict at index %d of %d records", index, len(part))
+			}
+			conflictingKeys = append(conflictingKeys, string(part[index].Key))
+		}
+		return response, err
+	})
+	slices.Sort(conflictingKeys)
+	return conflictingKeys, err
+}
+
+// GetClusterTime returns the present by the clock of the node that responded last.
+func (c *Client) GetClusterTime() time.Time {
+	c.mutex.Lock()
+	defer c.unlock()
+	return c.clusterEpoch.Add(readClock()).Time()
+}
+
+// loadByShard validates and sorts records, and calls loadPart, in parallel across shards, until all are handled.
+func (c *Client) loadByShard(records []Record, loadPart func([]*pb.Record) (*pb.Response, error)) error {
 	order := sortByKey(len(records), func(index int) string { return records[index].Key })
 	keys := make([][]byte, 0, len(records))
 	sorted := make([]*pb.Record, 0, len(records))
@@ -45,7 +88,7 @@ func (c *Client) Load(ctx context.Context, records []Record) error {
 		return nil
 	}
 	return c.executeByShard(keys, func(start, end int) (int, error) {
-		response, err := c.execute(ctx, &pb.Request{Load: &pb.LoadRequest{Records: limitLoad(sorted[start:end])}})
+		response, err := loadPart(limitLoad(sorted[start:end]))
 		return int(response.LoadedCount), err
 	})
 }

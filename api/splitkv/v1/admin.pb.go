@@ -1310,12 +1310,14 @@ func (x *AbortSplitRequest) GetSplitId() uint64 {
 }
 
 type MoveShardRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	FromNodeId    uint64                 `protobuf:"varint,2,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	ToNodeId      uint64                 `protobuf:"varint,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardId    uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	FromNodeId uint64                 `protobuf:"varint,2,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	ToNodeId   uint64                 `protobuf:"varint,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	// Allows a move after which more of the shard's voters share a machine or a zone.
+	AllowSharedFailureDomain bool `protobuf:"varint,4,opt,name=allow_shared_failure_domain,json=allowSharedFailureDomain,proto3" json:"allow_shared_failure_domain,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *MoveShardRequest) Reset() {
@@ -1367,6 +1369,13 @@ func (x *MoveShardRequest) GetToNodeId() uint64 {
 		return x.ToNodeId
 	}
 	return 0
+}
+
+func (x *MoveShardRequest) GetAllowSharedFailureDomain() bool {
+	if x != nil {
+		return x.AllowSharedFailureDomain
+	}
+	return false
 }
 
 type TransferLeaderRequest struct {
@@ -2139,13 +2148,14 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x12ListSplitsResponse\x12)\n" +
 	"\x06splits\x18\x01 \x03(\v2\x11.splitkv.v1.SplitR\x06splits\".\n" +
 	"\x11AbortSplitRequest\x12\x19\n" +
-	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\"m\n" +
+	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\"\xac\x01\n" +
 	"\x10MoveShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\ffrom_node_id\x18\x02 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
-	"to_node_id\x18\x03 \x01(\x04R\btoNodeId\"K\n" +
+	"to_node_id\x18\x03 \x01(\x04R\btoNodeId\x12=\n" +
+	"\x1ballow_shared_failure_domain\x18\x04 \x01(\bR\x18allowSharedFailureDomain\"K\n" +
 	"\x15TransferLeaderRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"/\n" +

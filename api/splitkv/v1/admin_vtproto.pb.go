@@ -479,6 +479,7 @@ func (m *MoveShardRequest) CloneVT() *MoveShardRequest {
 	r.ShardId = m.ShardId
 	r.FromNodeId = m.FromNodeId
 	r.ToNodeId = m.ToNodeId
+	r.AllowSharedFailureDomain = m.AllowSharedFailureDomain
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1398,6 +1399,9 @@ func (this *MoveShardRequest) EqualVT(that *MoveShardRequest) bool {
 		return false
 	}
 	if this.ToNodeId != that.ToNodeId {
+		return false
+	}
+	if this.AllowSharedFailureDomain != that.AllowSharedFailureDomain {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2892,6 +2896,16 @@ func (m *MoveShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowSharedFailureDomain {
+		i--
+		if m.AllowSharedFailureDomain {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ToNodeId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToNodeId))
 		i--
@@ -3950,6 +3964,9 @@ func (m *MoveShardRequest) SizeVT() (n int) {
 	}
 	if m.ToNodeId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToNodeId))
+	}
+	if m.AllowSharedFailureDomain {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6815,6 +6832,26 @@ func (m *MoveShardRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowSharedFailureDomain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowSharedFailureDomain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10738,6 +10775,26 @@ func (m *MoveShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowSharedFailureDomain", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowSharedFailureDomain = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1422,12 +1422,17 @@ func (x *WriteResponse) GetReplayed() bool {
 	return false
 }
 
-// LoadRequest writes records unconditionally, across partitions, for bulk
-// import. Keys ascend. Versions are assigned anew, above each given version.
+// LoadRequest writes records across partitions, for bulk import. Keys ascend.
+// Versions are assigned anew, above each given version.
 type LoadRequest struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
-	WriteId *WriteID               `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These replace any existing records.
+	Records []*Record `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
+	WriteId *WriteID  `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// In place of records: each is written only if its key has the expected version.
+	ConditionalRecords []*Record `protobuf:"bytes,3,rep,name=conditional_records,json=conditionalRecords,proto3" json:"conditional_records,omitempty"`
+	// One for each of conditional_records; 0 means absent.
+	ExpectedVersions []uint64 `protobuf:"varint,4,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	// Set by a restore, in place of records. They ascend by partition, then by key.
 	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,10,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1474,6 +1479,20 @@ func (x *LoadRequest) GetRecords() []*Record {
 func (x *LoadRequest) GetWriteId() *WriteID {
 	if x != nil {
 		return x.WriteId
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetConditionalRecords() []*Record {
+	if x != nil {
+		return x.ConditionalRecords
+	}
+	return nil
+}
+
+func (x *LoadRequest) GetExpectedVersions() []uint64 {
+	if x != nil {
+		return x.ExpectedVersions
 	}
 	return nil
 }
@@ -1669,6 +1688,8 @@ type Response struct {
 	NextStart []byte    `protobuf:"bytes,8,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	// Load: the length of the handled prefix.
 	LoadedCount uint32 `protobuf:"varint,9,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
+	// Load: the conditional records of that prefix whose keys had another version.
+	ConflictingIndexes []uint32 `protobuf:"varint,20,rep,packed,name=conflicting_indexes,json=conflictingIndexes,proto3" json:"conflicting_indexes,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
 	Routes      []*Route     `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	RelayAdvice *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
@@ -1769,6 +1790,13 @@ func (x *Response) GetLoadedCount() uint32 {
 		return x.LoadedCount
 	}
 	return 0
+}
+
+func (x *Response) GetConflictingIndexes() []uint32 {
+	if x != nil {
+		return x.ConflictingIndexes
+	}
+	return nil
 }
 
 func (x *Response) GetRoutes() []*Route {
@@ -2461,10 +2489,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\bcounters\x18\x03 \x03(\x12R\bcounters\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xbb\x01\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xad\x02\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
-	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12N\n" +
+	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12C\n" +
+	"\x13conditional_records\x18\x03 \x03(\v2\x12.splitkv.v1.RecordR\x12conditionalRecords\x12+\n" +
+	"\x11expected_versions\x18\x04 \x03(\x04R\x10expectedVersions\x12N\n" +
 	"\x13idempotency_results\x18\n" +
 	" \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\"\x9e\x01\n" +
 	"\x11IdempotencyResult\x12\x1c\n" +
@@ -2481,7 +2511,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\"\xcf\x03\n" +
+	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\"\x80\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2492,7 +2522,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\arecords\x18\a \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\b \x01(\fR\tnextStart\x12!\n" +
-	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12)\n" +
+	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12/\n" +
+	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x12)\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
@@ -2630,47 +2661,48 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	19, // 16: splitkv.v1.WriteResponse.failure:type_name -> splitkv.v1.Failure
 	5,  // 17: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
 	14, // 18: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
-	22, // 19: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	18, // 20: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	8,  // 21: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	10, // 22: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	21, // 23: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	0,  // 24: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	5,  // 25: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	19, // 26: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	5,  // 27: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	31, // 28: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	25, // 29: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	26, // 30: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	23, // 31: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	24, // 32: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	4,  // 33: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	29, // 34: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	30, // 35: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	31, // 36: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	6,  // 37: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	8,  // 38: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	10, // 39: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	15, // 40: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	16, // 41: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	17, // 42: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	18, // 43: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	32, // 44: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	27, // 45: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	7,  // 46: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	9,  // 47: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	11, // 48: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	20, // 49: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	20, // 50: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	20, // 51: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	20, // 52: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	33, // 53: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	28, // 54: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	46, // [46:55] is the sub-list for method output_type
-	37, // [37:46] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	5,  // 19: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
+	22, // 20: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	18, // 21: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	8,  // 22: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	10, // 23: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	21, // 24: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	0,  // 25: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	5,  // 26: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	19, // 27: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	5,  // 28: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	31, // 29: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	25, // 30: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	26, // 31: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	23, // 32: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	24, // 33: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	4,  // 34: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	29, // 35: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	30, // 36: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	31, // 37: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	6,  // 38: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	8,  // 39: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	10, // 40: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	15, // 41: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	16, // 42: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	17, // 43: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	18, // 44: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	32, // 45: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	27, // 46: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	7,  // 47: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	9,  // 48: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	11, // 49: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	20, // 50: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	20, // 51: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	20, // 52: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	20, // 53: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	33, // 54: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	28, // 55: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	47, // [47:56] is the sub-list for method output_type
+	38, // [38:47] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }

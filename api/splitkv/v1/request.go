@@ -12,10 +12,18 @@ func (r *Request) FirstKey() []byte {
 	case len(r.Load.GetIdempotencyResults()) > 0:
 		return r.Load.IdempotencyResults[0].Partition
 	case r.Load != nil:
-		return r.Load.Records[0].Key
+		return r.Load.ListRecords()[0].Key
 	default:
 		return r.Scan.Start
 	}
+}
+
+// ListRecords returns the records or the conditional records, whichever the load has.
+func (r *LoadRequest) ListRecords() []*Record {
+	if len(r.GetConditionalRecords()) > 0 {
+		return r.ConditionalRecords
+	}
+	return r.GetRecords()
 }
 
 // IsWrite reports whether the request can change records.

@@ -159,21 +159,28 @@ func (r *ScanRequest) validate() error {
 }
 
 func (r *LoadRequest) validate() error {
-	if len(r.IdempotencyResults) > 0 && len(r.Records) > 0 {
+	if len(r.IdempotencyResults) > 0 && len(r.ListRecords())+len(r.ExpectedVersions) > 0 {
 		return errors.New("load has both records and idempotency results")
 	} else if len(r.IdempotencyResults) > 0 {
 		return ValidateIdempotencyResults(r.IdempotencyResults)
 	}
-	if len(r.Records) == 0 {
+	records := r.ListRecords()
+	switch {
+	case len(records) == 0:
 		return errors.New("load has no record")
+	case len(r.Records) > 0 && len(r.ConditionalRecords) > 0:
+		return errors.New("load has both records and conditional_records")
+	case len(r.ExpectedVersions) != len(r.ConditionalRecords):
+		return fmt.Errorf("load has %d expected_versions for %d conditional_records",
+			len(r.ExpectedVersions), len(r.ConditionalRecords))
 	}
 	size := 0
-	for index, record := range r.Records {
+	for index, record := range records {
 		if err := ValidateRecord(record.GetKey(), record.GetValue()); err != nil {
 			return err
 		}
-		if index > 0 && bytes.Compare(r.Records[index-1].Key, record.Key) >= 0 {
-			return fmt.Errorf("load keys must ascend, but %.100q follows %.100q", record.Key, r.Records[index-1].Key)
+		if index > 0 && bytes.Compare(records[index-1].Key, record.Key) >= 0 {
+			return fmt.Errorf("load keys must ascend, but %.100q follows %.100q", record.Key, records[index-1].Key)
 		}
 		if record.ExpiresAtMicros < 0 || record.ExpiresAtMicros > MaxExpiryMicros {
 			return fmt.Errorf("key %.100q has expires_at_micros %d, out of range 0 to %d",

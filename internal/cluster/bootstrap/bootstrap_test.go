@@ -115,6 +115,16 @@ func requireFounded(t *testing.T, nodes []*fakeNode, clusterID string) {
 	}
 }
 
+func TestInterruptedInitRefusesOtherSplitKeys(t *testing.T) {
+	nodes, _, request := startNodes(t)
+	nodes[1].failedMethod.Store(formationpb.Formation_Complete_FullMethodName)
+	_, err := nodes[0].Init(t.Context(), request)
+	require.ErrorContains(t, err, "injected failure")
+	request.SplitKeys = [][]byte{[]byte("n")}
+	_, err = nodes[0].Init(t.Context(), request)
+	require.ErrorContains(t, err, "other split keys")
+}
+
 func TestInterruptedInitCanBeRepeatedThroughAnyNode(t *testing.T) {
 	for _, method := range []string{formationpb.Formation_Found_FullMethodName, formationpb.Formation_Complete_FullMethodName} {
 		for failed := range 3 {

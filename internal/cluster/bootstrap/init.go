@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"slices"
@@ -127,7 +128,7 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 		founding.DiskIds = append(founding.DiskIds, description.Record.GetDiskId())
 	}
 	if unfinished != nil {
-		return unfinished, nil
+		return unfinished, checkSameSplitKeys(unfinished, splitKeys)
 	}
 	plan, err := directory.NewPlan(nodes, splitKeys)
 	if err != nil {
@@ -138,6 +139,25 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 	}
 	founding.Plan, err = plan.MarshalVT()
 	return founding, err
+}
+
+// checkSameSplitKeys refuses splitKeys that completing the founding would ignore.
+func checkSameSplitKeys(unfinished *formationpb.Founding, splitKeys [][]byte) error {
+	plan, err := decodePlan(unfinished)
+	if err != nil || len(splitKeys) == 0 {
+		return err
+	}
+	var plannedKeys [][]byte
+	for _, shard := range plan.GetShards() {
+		if len(shard.Start) > 0 {
+			plannedKeys = append(plannedKeys, shard.Start)
+		}
+	}
+	if !slices.EqualFunc(plannedKeys, splitKeys, bytes.Equal) {
+		return status.Errorf(codes.FailedPrecondition,
+			"an unfinished init has %d other split keys; repeat it with those, or with none", len(plannedKeys))
+	}
+	return nil
 }
 
 // checkCapacity refuses a plan that a founder would store and then fail to carry out at every start.

@@ -117,10 +117,11 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 	if m == nil {
 		return newRefusal(codes.NotFound, "node %d does not exist", id)
 	}
-	activeCount := 0
+	activeCount, otherMachines := 0, map[string]bool{}
 	for _, other := range l.registry.members {
 		if other != m && other.State == pb.Node_STATE_ACTIVE {
 			activeCount++
+			otherMachines[other.Machine] = true
 		}
 	}
 	status := l.describeNodes(now)[id-1]
@@ -136,6 +137,11 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 		return newRefusal(codes.FailedPrecondition,
 			"draining node %d would leave %d active nodes, and shards need %d; add a node first",
 			id, activeCount, placement.ReplicationFactor)
+	case state == pb.Node_STATE_DRAINING && replicaCount > 0 && len(otherMachines) < placement.ReplicationFactor &&
+		!otherMachines[m.Machine]:
+		return newRefusal(codes.FailedPrecondition,
+			"draining node %d would leave %d machines, so one would hold a majority of a shard's voters; add a machine first",
+			id, len(otherMachines))
 	}
 	l.registry.setNode(m, newNodeRecord(id, m.Node, state))
 	status.Node = m.Node

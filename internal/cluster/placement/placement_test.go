@@ -296,6 +296,16 @@ func TestRepairSkipsNodeWithoutDiskSpace(t *testing.T) {
 	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode}}, m.decide())
 }
 
+func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
+	m := newModel(5)
+	m.addShard(0, 1, 2, 3)
+	m.Nodes[3].Machine, m.Nodes[4].Machine = m.Nodes[0].Machine, m.Nodes[2].Machine
+	m.Nodes[2].Health, m.Nodes[4].Health = Dead, Dead
+	require.Empty(t, m.run(t, time.Minute))
+	m.Nodes[4].Health = Live
+	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode}}, m.decide())
+}
+
 func TestFullDiskShedsReplicas(t *testing.T) {
 	m := newModel(4)
 	m.addShard(0, 1, 2, 3)

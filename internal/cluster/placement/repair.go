@@ -102,11 +102,16 @@ func (p *planner) drain(s *shard) {
 	}
 }
 
-// replaceVoter moves the replica on from, or adds one if from is nil.
+// replaceVoter moves the replica on from, or adds one if from is nil. It rather
+// waits than moves a replica to the machine of another: a write that two voters
+// have would then be lost with one machine.
 func (p *planner) replaceVoter(s *shard, from *node, reason Reason) {
 	if len(s.voters) > ReplicationFactor {
 		p.start(s, MoveReplica, from, nil, reason)
-	} else if to, _ := p.getRepairTargets().find(s, from, 0); to != nil {
+		return
+	}
+	to, conflicts := p.getRepairTargets().find(s, from, 0)
+	if to != nil && (from == nil || conflicts/machineConflict <= s.countConflicts(from, from)/machineConflict) {
 		p.start(s, MoveReplica, from, to, reason)
 	}
 }

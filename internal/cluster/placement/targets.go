@@ -2,7 +2,10 @@ package placement
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
 const (
@@ -122,17 +125,42 @@ func (t *targetIndex) findEquivalent(s *shard, from *node) *node {
 func (s *shard) countConflicts(n, excluded *node) int {
 	conflicts := 0
 	for _, voter := range s.voters {
-		if voter == excluded {
-			continue
-		}
-		if n.Machine != "" && n.Machine == voter.Machine {
-			conflicts += machineConflict
-		}
-		if n.Zone != "" && n.Zone == voter.Zone {
-			conflicts++
+		if voter != excluded {
+			conflicts += scoreConflict(n.Node.Node, voter.Node.Node)
 		}
 	}
 	return conflicts
+}
+
+func scoreConflict(a, b *pb.Node) (score int) {
+	if a.Machine != "" && a.Machine == b.Machine {
+		score += machineConflict
+	}
+	if a.Zone != "" && a.Zone == b.Zone {
+		score++
+	}
+	return score
+}
+
+// CheckFailureDomains returns an error if target shares more machines or zones
+// with the remaining voters of a shard than source does.
+func CheckFailureDomains(remaining []*pb.Node, source, target *pb.Node) error {
+	for _, domain := range []struct {
+		name     string
+		getLabel func(*pb.Node) string
+	}{{"machine", (*pb.Node).GetMachine}, {"zone", (*pb.Node).GetZone}} {
+		voterIDs := map[string][]uint64{}
+		for _, voter := range remaining {
+			if label := domain.getLabel(voter); label != "" {
+				voterIDs[label] = append(voterIDs[label], voter.Id)
+			}
+		}
+		if label := domain.getLabel(target); len(voterIDs[label]) > len(voterIDs[domain.getLabel(source)]) {
+			return fmt.Errorf("node %d shares %s %q with the voter on node %d, so one %[2]s would hold a majority",
+				target.Id, domain.name, label, voterIDs[label][0])
+		}
+	}
+	return nil
 }
 
 // compareReplicaCounts ranks nodes with fewer replicas first. Ties fall in a

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
@@ -38,7 +39,41 @@ func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d is not live", request.ToNodeId)
 	}
 	move := &peerpb.Move{FromNodeId: request.FromNodeId, ToNodeId: request.ToNodeId}
+	if !request.AllowSharedFailureDomain {
+		current, err := s.getStatus(ctx, ids.ShardID(request.ShardId))
+		if err != nil {
+			return nil, err
+		}
+		if err := checkFailureDomains(cluster, current.GetRoute().GetShard(), request.FromNodeId, target.Node); err != nil {
+			return nil, err
+		}
+		move.Generation = current.GetRoute().GetShard().GetGeneration()
+	}
 	return s.relocate(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Move{Move: move}})
+}
+
+// checkFailureDomains refuses a move after which more voters of shard share a machine or a zone.
+func checkFailureDomains(cluster *pb.GetClusterResponse, shard *pb.Shard, sourceID uint64, target *pb.Node) error {
+	var source *pb.Node
+	var remaining []*pb.Node
+	for _, replica := range shard.GetReplicas() {
+		switch member, err := cluster.FindNode(replica.NodeID()); {
+		case err != nil:
+			return err
+		case replica.NodeId == sourceID:
+			source = member.Node
+		case replica.NodeId != target.Id:
+			remaining = append(remaining, member.Node)
+		}
+	}
+	if source == nil {
+		return nil // The shard's leader names the cause.
+	}
+	if err := placement.CheckFailureDomains(remaining, source, target); err != nil {
+		return status.Errorf(codes.FailedPrecondition,
+			"shard %d: %v; choose another node, or pass --allow-shared-failure-domain", shard.Id, err)
+	}
+	return nil
 }
 
 // TransferLeader implements pb.AdminServer.

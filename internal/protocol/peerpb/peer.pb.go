@@ -1454,7 +1454,9 @@ type Move struct {
 	FromNodeId uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// Gives up a move that has not reached joint consensus. No other field is set.
-	Cancel        bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	// If not zero, the move starts only on this generation of the shard.
+	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1510,13 @@ func (x *Move) GetCancel() bool {
 		return x.Cancel
 	}
 	return false
+}
+
+func (x *Move) GetGeneration() uint64 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
 }
 
 type CommandResult struct {
@@ -2169,13 +2178,16 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vchecksum_id\x18\a \x01(\x04H\x00R\n" +
 	"checksumIdB\b\n" +
 	"\x06action\"\v\n" +
-	"\tGetStatus\"^\n" +
+	"\tGetStatus\"~\n" +
 	"\x04Move\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x02 \x01(\x04R\btoNodeId\x12\x16\n" +
-	"\x06cancel\x18\x03 \x01(\bR\x06cancel\"\xa4\x01\n" +
+	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x04 \x01(\x04R\n" +
+	"generation\"\xa4\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +

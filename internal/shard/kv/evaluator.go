@@ -137,7 +137,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	case len(write.Request.Load.GetIdempotencyResults()) > 0:
 		e.loadIdempotencyResults(write.Request.Load.IdempotencyResults, response)
 	case txn == nil:
-		e.evaluateLoad(write.Request.Load, response)
+		e.evaluateLoad(write, response)
 	case len(txn.IdempotencyKey) == 0:
 		e.evaluateTxn(write, response)
 	default:
@@ -218,14 +218,19 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	}
 	e.putIdempotencyRow(storeKey, record{
 		version: e.assignVersion(),
-		expiry:  e.ttlBase.Add(pb.IdempotencyWindow),
+		expiry:  e.getTTLBase(write).Add(pb.IdempotencyWindow),
 		value:   newResult(response).appendTo(fingerprint),
 	})
 	return nil
 }
 
-func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
+func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
+	load := write.Request.Load
 	records, effectBytes, highestVersion := load.Records, 0, uint64(0)
+	isConditional := len(load.ConditionalRecords) > 0
+	if isConditional {
+		records = load.ConditionalRecords[:write.operandCount]
+	}
 	for index, loaded := range records {
 		effectBytes += maxEffectOverheadBytes + len(loaded.Key) + len(loaded.Value)
 		if !e.keyRange.Contains(loaded.Key) || effectBytes > maxLoadEffectBytes {
@@ -241,7 +246,11 @@ func (e *Evaluator) evaluateLoad(load *pb.LoadRequest, response *pb.Response) {
 	}
 	e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(highestVersion))
 	version := e.assignVersion()
-	for _, loaded := range records {
+	for index, loaded := range records {
+		if isConditional && e.getRecord(loaded.Key, write.rows[index]).version != ids.Version(load.ExpectedVersions[index]) {
+			response.ConflictingIndexes = append(response.ConflictingIndexes, uint32(index))
+			continue
+		}
 		e.putRecord(loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
 	}
 	response.Outcome = pb.Outcome_OUTCOME_APPLIED

@@ -27,8 +27,11 @@ type Write struct {
 	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
 	RequestTime ids.Timestamp
 	// rows holds one record for each condition, one for each mutation, and one
-	// for the idempotency key. Those that evaluation does not read stay zero.
+	// for the idempotency key. Those that evaluation does not read stay zero. A
+	// load has one for each conditional record, and an unused last one.
 	rows []record
+	// operandCount is the number of rows that were read, without the idempotency key's.
+	operandCount int
 	// isOversized says that rows is incomplete, because it passed pb.MaxStoredOperandBytes.
 	isOversized bool
 }
@@ -62,6 +65,7 @@ func Fetch(source RowSource, writes []Write) (writeCount, rowBytes int, err erro
 			return 0, 0, err
 		}
 		if rowBytes += len(row); isOperand {
+			write.operandCount++
 			operandBytes += len(target.row.value)
 			write.isOversized = operandBytes > pb.MaxStoredOperandBytes
 		}
@@ -79,7 +83,7 @@ type fetchTarget struct {
 func planFetch(writes []Write) (storeKeys [][]byte, targets []fetchTarget) {
 	rowCount := 0
 	for _, write := range writes {
-		rowCount += countRows(write.Request.Txn)
+		rowCount += countRows(write.Request)
 	}
 	rows := make([]record, rowCount)
 	// About half of the rows are read. Keys that do not fit in buffer are allocated apart.
@@ -87,15 +91,19 @@ func planFetch(writes []Write) (storeKeys [][]byte, targets []fetchTarget) {
 	storeKeys, targets = make([][]byte, 0, rowCount), make([]fetchTarget, 0, rowCount)
 	for writeIndex := range writes {
 		write := &writes[writeIndex]
-		txn := write.Request.Txn
-		if txn == nil {
-			continue
-		}
 		addRow := func(storeKey []byte, row *record) {
 			buffer, storeKeys = storeKey[len(storeKey):], append(storeKeys, storeKey)
 			targets = append(targets, fetchTarget{writeIndex, row})
 		}
-		write.rows, rows = rows[:countRows(txn)], rows[countRows(txn):]
+		count := countRows(write.Request)
+		write.rows, rows, write.operandCount = rows[:count], rows[count:], 0
+		for index, loaded := range write.Request.Load.GetConditionalRecords() {
+			addRow(keys.AppendRecordKey(buffer, loaded.Key), &write.rows[index])
+		}
+		txn := write.Request.Txn
+		if txn == nil {
+			continue
+		}
 		conditionRows, mutationRows, idempotencyRow := write.splitRows()
 		for index, condition := range txn.Conditions {
 			addRow(keys.AppendRecordKey(buffer, condition.Key), &conditionRows[index])
@@ -112,11 +120,11 @@ func planFetch(writes []Write) (storeKeys [][]byte, targets []fetchTarget) {
 	return storeKeys, targets
 }
 
-func countRows(txn *pb.TxnRequest) int {
-	if txn == nil {
-		return 0
+func countRows(request *pb.Request) int {
+	if txn := request.Txn; txn != nil {
+		return len(txn.Conditions) + len(txn.Mutations) + 1
 	}
-	return len(txn.Conditions) + len(txn.Mutations) + 1
+	return len(request.Load.GetConditionalRecords()) + 1
 }
 
 func (w *Write) splitRows() (conditions, mutations []record, idempotency *record) {

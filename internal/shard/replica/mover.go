@@ -46,6 +46,8 @@ func (m *mover) start(move *peerpb.Move, done func(error)) {
 		refuse("shard %d is in split %d", shard.Id, applied.Split.Id)
 	case shard.IsMoving():
 		refuse("shard %d is already moving a replica", shard.Id)
+	case move.Generation != 0 && move.Generation != shard.Generation:
+		refuse("shard %d changed while the move was starting", shard.Id)
 	case from == nil && (move.FromNodeId != 0 || to == 0):
 		refuse("shard %d has no replica on node %d", shard.Id, move.FromNodeId)
 	case shard.FindReplicaOnNode(to) != nil:

@@ -48,7 +48,7 @@ func estimateEntryBytes(request *pb.Request) int {
 	for _, result := range request.Load.GetIdempotencyResults() {
 		size += rowBytes + result.SizeVT()
 	}
-	for _, record := range request.Load.GetRecords() {
+	for _, record := range request.Load.ListRecords() {
 		size += rowBytes + len(record.Key) + len(record.Value)
 	}
 	return size

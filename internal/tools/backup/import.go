@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"bufio"
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -42,7 +44,7 @@ func (e *LineError) Unwrap() error { return e.Err }
 type chunk struct {
 	data   []byte // cut before a bad line
 	parsed chan struct{}
-	loaded chan struct{} // receives one value from each lane
+	loaded chan Omissions // receives one value from each lane
 
 	// Set once parsed is closed.
 	lanes     [laneCount][]client.Record
@@ -50,14 +52,67 @@ type chunk struct {
 	lineErr   error // of the line after data
 }
 
-// Import loads the JSON Lines of input. Unless checkpointPath is empty, it
-// records its position there, resumes from it, and deletes it on success.
-func Import(ctx context.Context, store Store, input io.Reader, checkpointPath string, progress *Progress) error {
-	position, err := readCheckpoint(checkpointPath)
-	if err != nil {
-		return err
+// ImportOptions configures Import.
+type ImportOptions struct {
+	// CheckpointPath, unless empty, is where Import records its position and
+	// resumes from. The file is deleted once the input has ended.
+	CheckpointPath string
+	// Overwrite replaces existing records that differ from the input's.
+	Overwrite bool
+}
+
+// Omissions counts the records of an input that were not imported.
+type Omissions struct {
+	ExpiredCount int64 `json:"expired_count"`
+	// ConflictCount counts those whose key has a different record, which was kept.
+	ConflictCount int64 `json:"conflict_count"`
+	// ConflictingKey is the lowest of those keys.
+	ConflictingKey []byte `json:"conflicting_key_base64,omitempty"`
+}
+
+func (o *Omissions) add(other Omissions) {
+	if o.ConflictCount == 0 || other.ConflictCount > 0 && bytes.Compare(other.ConflictingKey, o.ConflictingKey) < 0 {
+		o.ConflictingKey = other.ConflictingKey
 	}
-	if err := position.skipPrefix(input); err != nil {
+	o.ExpiredCount += other.ExpiredCount
+	o.ConflictCount += other.ConflictCount
+}
+
+// Import loads the JSON Lines of input, which may be compressed with gzip. Its
+// result includes the runs that the checkpoint records.
+func Import(ctx context.Context, store LineStore, input io.Reader, options ImportOptions, progress *Progress) (Omissions, error) {
+	position, err := readCheckpoint(options.CheckpointPath, store.ClusterID(), options.Overwrite)
+	if err != nil {
+		return Omissions{}, err
+	}
+	if input, err = decompressInput(input, progress); err != nil {
+		return Omissions{}, err
+	}
+	loader, err := newLineLoader(store, options.Overwrite)
+	if err != nil {
+		return Omissions{}, err
+	}
+	defer loader.close()
+	err = importLines(ctx, loader, input, &position, options.CheckpointPath, progress)
+	return position.Omissions, err
+}
+
+func decompressInput(input io.Reader, progress *Progress) (io.Reader, error) {
+	const gzipMagic = "\x1f\x8b"
+	buffered := bufio.NewReader(input)
+	if magic, err := buffered.Peek(len(gzipMagic)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	} else if string(magic) != gzipMagic {
+		return buffered, nil
+	}
+	progress.TotalBytes.Store(0)
+	return gzip.NewReader(buffered)
+}
+
+func importLines(
+	ctx context.Context, loader *lineLoader, input io.Reader, position *checkpoint, checkpointPath string, progress *Progress,
+) error {
+	if err := position.skipPrefix(input, loader.addImportedLines); err != nil {
 		return err
 	}
 	if err := position.save(checkpointPath); err != nil {
@@ -78,10 +133,10 @@ func Import(ctx context.Context, store Store, input io.Reader, checkpointPath st
 	for lane := range laneCount {
 		queue := make(chan *chunk, maxChunksInFlight)
 		queues = append(queues, queue)
-		group.Go(func() error { return loadLane(ctx, store, lane, queue) })
+		group.Go(func() error { return loadLane(ctx, loader, lane, queue) })
 	}
 	group.Go(func() error { return dispatchChunks(ctx, chunks, queues) })
-	group.Go(func() error { return commitChunks(ctx, dispatched, &position, checkpointPath, progress) })
+	group.Go(func() error { return commitChunks(ctx, dispatched, position, checkpointPath, progress) })
 	if err := group.Wait(); err != nil {
 		return err
 	}
@@ -98,14 +153,14 @@ func readChunks(ctx context.Context, input io.Reader, chunks chan<- *chunk) erro
 		buffer := bytes.NewBuffer(append(make([]byte, 0, len(rest)+chunkBytes+bytes.MinRead), rest...))
 		_, err := io.CopyN(buffer, input, chunkBytes)
 		if atEnd = errors.Is(err, io.EOF); err != nil && !atEnd {
-			return err
+			return fmt.Errorf("read the input: %w", err)
 		}
 		data := buffer.Bytes()
 		end := bytes.LastIndexByte(data, '\n') + 1
 		if atEnd || len(data)-end > maxLineBytes {
 			end = len(data)
 		}
-		next := &chunk{data: data[:end], parsed: make(chan struct{}), loaded: make(chan struct{}, laneCount)}
+		next := &chunk{data: data[:end], parsed: make(chan struct{}), loaded: make(chan Omissions, laneCount)}
 		rest = data[end:]
 		go next.parseLines()
 		if err := sendValue(ctx, chunks, next); err != nil {
@@ -171,12 +226,13 @@ func dispatchChunks(ctx context.Context, chunks <-chan *chunk, queues []chan *ch
 	}
 }
 
-func loadLane(ctx context.Context, store Store, lane int, queue <-chan *chunk) error {
+func loadLane(ctx context.Context, loader *lineLoader, lane int, queue <-chan *chunk) error {
 	for next := range queue {
-		if err := loadRecords(ctx, store, next.lanes[lane]); err != nil {
+		omissions, err := loader.loadRecords(ctx, next.lanes[lane])
+		if err != nil {
 			return err
 		}
-		next.loaded <- struct{}{}
+		next.loaded <- omissions
 	}
 	return nil
 }
@@ -190,7 +246,9 @@ func commitChunks(
 		for _, records := range next.lanes {
 			recordCount += len(records)
 			select {
-			case <-next.loaded:
+			case omissions := <-next.loaded:
+				recordCount -= int(omissions.ExpiredCount + omissions.ConflictCount)
+				position.add(omissions)
 			case <-ctx.Done():
 				return ctx.Err()
 			}

@@ -2,8 +2,10 @@ package backup
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -43,15 +45,15 @@ func TestImportResumesAndLastLineWins(t *testing.T) {
 	errLost := errors.New("cluster lost")
 	cluster.beforeLoad = func() error {
 		// Failing only once the checkpoint has moved makes the second run skip a prefix.
-		if saved, _ := readCheckpoint(checkpointPath); saved.LineCount > 0 {
+		if saved, _ := readCheckpoint(checkpointPath, cluster.ClusterID(), false); saved.LineCount > 0 {
 			return errLost
 		}
 		return nil
 	}
 	badEnd := input + "not JSON\n"
-	require.Error(t, Import(t.Context(), cluster, strings.NewReader(badEnd), checkpointPath, new(Progress)))
+	require.Error(t, runImport(t, cluster, strings.NewReader(badEnd), checkpointPath, new(Progress)))
 
-	err := Import(t.Context(), cluster, strings.NewReader(" "+input), checkpointPath, new(Progress))
+	err := runImport(t, cluster, strings.NewReader(" "+input), checkpointPath, new(Progress))
 	require.ErrorContains(t, err, "differ from those that the checkpoint records")
 
 	loadCount := 0
@@ -63,12 +65,12 @@ func TestImportResumesAndLastLineWins(t *testing.T) {
 	}
 	var lineErr *LineError
 	var progress Progress
-	require.ErrorAs(t, Import(t.Context(), cluster, strings.NewReader(badEnd), checkpointPath, &progress), &lineErr)
+	require.ErrorAs(t, runImport(t, cluster, strings.NewReader(badEnd), checkpointPath, &progress), &lineErr)
 	require.Equal(t, strings.Count(input, "\n")+1, lineErr.Number)
 	require.Less(t, int(progress.ByteCount.Load()), len(input))
 
 	expectedValues["fixed"] = ""
-	require.NoError(t, Import(t.Context(), cluster, strings.NewReader(input+`{"key":"fixed","value":""}`),
+	require.NoError(t, runImport(t, cluster, strings.NewReader(input+`{"key":"fixed","value":""}`),
 		checkpointPath, new(Progress)))
 	require.Equal(t, expectedValues, cluster.getValues())
 	require.NoFileExists(t, checkpointPath)
@@ -78,7 +80,7 @@ func TestImportStopsAtBadLine(t *testing.T) {
 	for _, badLine := range []string{`{"key": "b"}`, strings.Repeat(" ", 3*maxLineBytes)} {
 		cluster := newFakeCluster()
 		input := "\ufeff{\"key\":\"a\",\"value\":\"1\"}\r\n\r\n" + badLine + "\n{\"key\":\"c\",\"value\":\"3\"}\n"
-		require.ErrorContains(t, Import(t.Context(), cluster, strings.NewReader(input), "", new(Progress)), "line 3: ")
+		require.ErrorContains(t, runImport(t, cluster, strings.NewReader(input), "", new(Progress)), "line 3: ")
 		require.Equal(t, map[string]string{"a": "1"}, cluster.getValues())
 	}
 }
@@ -104,9 +106,40 @@ func TestExportResumesFromAnyByteAndImportsBack(t *testing.T) {
 	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{}, path, true, new(Progress)), "not part of an export")
 
 	target := newFakeCluster()
-	require.NoError(t, Import(t.Context(), target, &expected, "", new(Progress)))
+	require.NoError(t, runImport(t, target, &expected, "", new(Progress)))
 	require.Equal(t, source.getValues(), target.getValues())
 	for key, record := range source.records {
 		require.True(t, record.ExpiresAt.Equal(target.records[key].ExpiresAt))
 	}
+}
+
+func runImport(t *testing.T, store LineStore, input io.Reader, checkpointPath string, progress *Progress) error {
+	omissions, err := Import(t.Context(), store, input, ImportOptions{CheckpointPath: checkpointPath}, progress)
+	if err == nil {
+		require.Zero(t, omissions)
+	}
+	return err
+}
+
+// interruptedStore fails every scan that starts after the first page.
+type interruptedStore struct{ *fakeCluster }
+
+func (s interruptedStore) ScanPage(ctx context.Context, start, end string, _ int) (client.Page, error) {
+	if start != "" {
+		return client.Page{}, io.ErrUnexpectedEOF
+	}
+	return s.fakeCluster.ScanPage(ctx, start, end, 2)
+}
+
+func TestInterruptedExportResumesOnlyWithItsArguments(t *testing.T) {
+	source := newFilledCluster(t, rand.New(rand.NewPCG(2, 0)), 60)
+	path, span := filepath.Join(t.TempDir(), "export.jsonl"), keys.Range{End: []byte{0xff}}
+	require.ErrorIs(t, ExportFile(t.Context(), interruptedStore{source}, span, path, false, new(Progress)), io.ErrUnexpectedEOF)
+	require.ErrorContains(t, ExportFile(t.Context(), source, keys.Range{}, path, true, new(Progress)), "an export of the range")
+	other := newFakeCluster()
+	other.id = "other"
+	require.ErrorContains(t, ExportFile(t.Context(), other, span, path, true, new(Progress)), "an export of cluster")
+	require.NoError(t, source.Load(t.Context(), source.listRecords("", "")), "the exported records may change meanwhile")
+	require.NoError(t, ExportFile(t.Context(), source, span, path, true, new(Progress)))
+	require.NoFileExists(t, path+UnfinishedExportSuffix)
 }

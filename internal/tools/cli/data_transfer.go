@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -63,7 +62,7 @@ func classifyTransferError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrCorrupt):
 		return withExitCode(exitViolation, err)
-	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist):
+	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch):
 		return withExitCode(exitConflict, err)
 	case errors.Is(err, fs.ErrNotExist):
 		return withExitCode(exitUsage, err)
@@ -75,48 +74,6 @@ func (o *globalOptions) printSummary(command *cobra.Command, summary transferSum
 	return o.printResult(command, summary, func(output io.Writer) { fmt.Fprintln(output, summary) })
 }
 
-func newImportCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:   "import [FILE]",
-		Short: "Write records from JSON Lines",
-		Long: `Write the records of FILE or standard input, one JSON object a line:
-
-  {"key": "cart/9", "value": "2 seats", "expires_at": "2030-01-02T15:04:05Z"}
-
-Use "key_base64" and "value_base64" for binary data. Records replace existing
-ones, and the last line for a key wins. A bad line stops the import after all
-lines before it have been written.`,
-		Args: cobra.MaximumNArgs(1),
-	}
-	checkpoint := command.Flags().String("checkpoint", "", "record the position in this file, and resume from it if it exists")
-	command.RunE = func(command *cobra.Command, arguments []string) error {
-		input, err := openInput(command, getPathArgument(arguments))
-		if err != nil {
-			return err
-		}
-		defer input.Close()
-		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
-			summary, err := runTransfer(command, "imported", func(progress *backup.Progress) error {
-				if file, ok := input.(*os.File); ok {
-					if info, err := file.Stat(); err == nil {
-						progress.TotalBytes.Store(info.Size())
-					}
-				}
-				return backup.Import(command.Context(), store, input, *checkpoint, progress)
-			})
-			if _, ok := errors.AsType[*backup.LineError](err); ok && summary.RecordCount == 0 {
-				return withExitCode(exitUsage, err)
-			} else if ok {
-				return fmt.Errorf("%w (the lines before it were imported)", err)
-			} else if err != nil {
-				return err
-			}
-			return options.printSummary(command, summary)
-		})
-	}
-	return command
-}
-
 func newExportCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "export [FILE]",
@@ -126,7 +83,7 @@ that import reads. An export is not a snapshot; a backup is.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)
-	resume := command.Flags().Bool("resume", false, "if FILE exists, continue after its last whole line")
+	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue after its last whole line")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if *resume && path == "-" {

@@ -36,6 +36,8 @@ func newShardMoveCommand(options *globalOptions) *cobra.Command {
 	command.Flags().Uint64Var(&request.FromNodeId, "from", 0, "node that gives up its replica")
 	command.Flags().Uint64Var(&request.ToNodeId, "to", 0, "node that receives it")
 	command.Flags().BoolVar(&detach, "detach", false, "return once the move has begun")
+	command.Flags().BoolVar(&request.AllowSharedFailureDomain, "allow-shared-failure-domain", false,
+		"move even if one machine or zone then holds more of the voters, so that losing it can lose writes")
 	requireFlags(command, "from", "to")
 	return command
 }

@@ -40,6 +40,8 @@ type Options struct {
 	NodeArguments []string
 	// CoresPerNode, if not zero, pins node i to the allowed cores from i*CoresPerNode on.
 	CoresPerNode int
+	// MachineCount, if not zero, gives node i the machine label of node i%MachineCount.
+	MachineCount int
 	// CertsDirectory turns on TLS. Its node certificate must be valid for 127.0.0.1.
 	CertsDirectory string
 	// Output receives a copy of the nodes' logs.

@@ -1,6 +1,7 @@
 package localcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,7 +32,7 @@ func (c *Cluster) launch(index int) error {
 		"--http-listen", formatAddress(httpPort),
 		"--join", strings.Join(endpoints[:min(len(endpoints), maxJoinAddresses)], ","),
 		// Placement puts a shard's replicas on distinct machines.
-		"--machine", fmt.Sprintf("local-%d", index),
+		"--machine", fmt.Sprintf("local-%d", index%cmp.Or(options.MachineCount, index+1)),
 		"--certs-dir", options.CertsDirectory,
 	}
 	process := &process{

@@ -19,6 +19,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
@@ -27,8 +28,19 @@ import (
 // Record is one line of an export. An absent key has no value and version 0.
 type Record struct {
 	Pair
-	Version   uint64     `json:"version"`
-	ExpiresAt *time.Time `json:"expires_at,omitzero"`
+	Version   uint64 `json:"version"`
+	ExpiresAt *Time  `json:"expires_at,omitzero"`
+}
+
+// Time is a time in RFC 3339, which also allows a space for the "T", and lower case.
+type Time time.Time
+
+// MarshalText implements encoding.TextMarshaler.
+func (t Time) MarshalText() ([]byte, error) { return time.Time(t).MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (t *Time) UnmarshalText(text []byte) error {
+	return (*time.Time)(t).UnmarshalText(bytes.Replace(bytes.ToUpper(text), []byte(" "), []byte("T"), 1))
 }
 
 // Pair holds a key and a value, each in one of its two forms.
@@ -48,7 +60,7 @@ func NewRecord(record client.Record) Record {
 	}
 	if !record.ExpiresAt.IsZero() {
 		// Release 7744f2b stored later times, which RFC 3339 cannot express.
-		encoded.ExpiresAt = new(time.UnixMicro(min(record.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)).UTC())
+		encoded.ExpiresAt = new(Time(time.UnixMicro(min(record.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)).UTC()))
 	}
 	return encoded
 }
@@ -78,7 +90,7 @@ func ParseRecord(line []byte) (client.Record, error) {
 	}
 	record := client.Record{Key: string(key), Value: value, Version: encoded.Version}
 	if encoded.ExpiresAt != nil {
-		if record.ExpiresAt = encoded.ExpiresAt.Truncate(time.Microsecond); record.ExpiresAt.IsZero() {
+		if record.ExpiresAt = time.Time(*encoded.ExpiresAt).Truncate(time.Microsecond); record.ExpiresAt.IsZero() {
 			return client.Record{}, errors.New(`field "expires_at" is the zero time, which may mean either expired or ` +
 				`no TTL; omit it for a record without a TTL`)
 		}
@@ -120,13 +132,14 @@ var (
 
 // unmarshalStrictly words its errors in JSON's terms rather than Go's.
 func unmarshalStrictly(data []byte, target any) error {
-	err := json.Unmarshal(bytes.TrimPrefix(data, byteOrderMark), target, strictOptions)
+	data = bytes.TrimPrefix(data, byteOrderMark)
+	err := json.Unmarshal(data, target, strictOptions)
 	semantic, ok := errors.AsType[*json.SemanticError](err)
 	switch {
 	case err == nil:
 		return nil
-	case !ok:
-		return errors.New("invalid JSON: " + strings.TrimPrefix(err.Error(), "jsontext: "))
+	case !ok || semantic.JSONKind == '"' && semantic.JSONPointer == "" && !jsontext.Value(data).IsValid():
+		return errors.New("invalid JSON: " + describeSyntaxError(data, err))
 	case errors.Is(err, json.ErrUnknownName):
 		return fmt.Errorf("unknown field %.100q", semantic.JSONPointer.LastToken())
 	case semantic.JSONPointer == "":
@@ -135,10 +148,26 @@ func unmarshalStrictly(data []byte, target any) error {
 	return fmt.Errorf("field %.100q must be %s", semantic.JSONPointer.LastToken(), describeType(semantic.GoType))
 }
 
+// describeSyntaxError names the format that data has instead, if it is a common one.
+func describeSyntaxError(data []byte, err error) string {
+	text := bytes.TrimSpace(data)
+	switch {
+	case bytes.HasPrefix(data, []byte("\xff\xfe")), bytes.HasPrefix(data, []byte("\xfe\xff")),
+		bytes.Contains(data, []byte("\x00\"\x00")):
+		return "the text is UTF-16; convert it to UTF-8, as with 'iconv -f UTF-16 -t UTF-8'"
+	case len(text) == 0 || text[0] == '{' || text[0] == '[':
+	case !utf8.Valid(text):
+		return "the data is binary; if it is compressed, decompress it first"
+	case bytes.ContainsAny(text, ",;\t"):
+		return fmt.Sprintf("%.40q looks like CSV; convert each row to a JSON object", text)
+	}
+	return strings.TrimPrefix(err.Error(), "jsontext: ")
+}
+
 func describeType(expected reflect.Type) string {
 	switch kind := expected.Kind(); {
-	case expected == reflect.TypeFor[time.Time]():
-		return `an RFC 3339 time such as "2030-01-02T15:04:05Z"`
+	case expected == reflect.TypeFor[Time]():
+		return `an RFC 3339 time with a time zone, such as "2030-01-02T15:04:05Z"`
 	case kind == reflect.Struct:
 		return "a JSON object"
 	case kind == reflect.Slice:

@@ -1,0 +1,183 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"io"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/recordjson"
+)
+
+// conflictBatchSize bounds the existing records, of up to 1 MiB each, that a lane holds in memory.
+const conflictBatchSize = 256
+
+// LineStore is the part of client.Client that import and export use.
+type LineStore interface {
+	Store
+	LoadIf(ctx context.Context, records []client.Record, expectedVersions map[string]uint64) ([]string, error)
+	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
+	GetClusterTime() time.Time
+	ClusterID() string
+}
+
+// lineLoader writes the records of an import. Calls for disjoint keys may run concurrently.
+type lineLoader struct {
+	store LineStore
+	// lines holds a digest of each record of the input so far, on disk, so that
+	// memory stays bounded. The last line for a key wins, so an existing record that
+	// equals one of them may be replaced. It is nil if any record may.
+	lines     *pebble.DB
+	directory string
+}
+
+type quietLogger struct{ pebble.Logger }
+
+func (quietLogger) Infof(string, ...any) {}
+
+func newLineLoader(store LineStore, overwrite bool) (*lineLoader, error) {
+	if overwrite {
+		return &lineLoader{store: store}, nil
+	}
+	directory, err := os.MkdirTemp("", "splitkv-import-")
+	if err != nil {
+		return nil, err
+	}
+	lines, err := pebble.Open(directory, &pebble.Options{
+		DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4,
+		L0CompactionThreshold: 32, L0StopWritesThreshold: 128, Logger: quietLogger{pebble.DefaultLogger},
+	})
+	if err != nil {
+		return nil, errors.Join(err, os.RemoveAll(directory))
+	}
+	return &lineLoader{store: store, lines: lines, directory: directory}, nil
+}
+
+func (l *lineLoader) close() {
+	if l.lines != nil {
+		_ = l.lines.Close()
+		_ = os.RemoveAll(l.directory)
+	}
+}
+
+type recordDigest [16]byte
+
+// hashRecord ignores the version, which a load changes.
+func hashRecord(record client.Record) recordDigest {
+	content := binary.BigEndian.AppendUint64(make([]byte, 0, 512), uint64(min(record.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)))
+	content = binary.AppendUvarint(content, uint64(len(record.Key)))
+	digest := sha256.Sum256(append(append(content, record.Key...), record.Value...))
+	return recordDigest(digest[:])
+}
+
+func (l *lineLoader) addLines(records ...client.Record) error {
+	batch := l.lines.NewBatch()
+	defer batch.Close()
+	for _, record := range records {
+		digest := hashRecord(record)
+		if err := batch.Set(digest[:], nil, nil); err != nil {
+			return err
+		}
+	}
+	return batch.Commit(pebble.NoSync)
+}
+
+func (l *lineLoader) hasLine(digest recordDigest) (bool, error) {
+	_, closer, err := l.lines.Get(digest[:])
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	return true, closer.Close()
+}
+
+// addImportedLines reads all of input, which an earlier run has imported.
+func (l *lineLoader) addImportedLines(input io.Reader) error {
+	if l.lines == nil {
+		_, err := io.Copy(io.Discard, input)
+		return err
+	}
+	scanner := bufio.NewScanner(input)
+	scanner.Buffer(make([]byte, chunkBytes), 2*maxLineBytes)
+	for scanner.Scan() {
+		// A line that does not parse is blank, or fails the checkpoint's checksum.
+		if record, err := recordjson.ParseRecord(scanner.Bytes()); err == nil {
+			if err := l.addLines(record); err != nil {
+				return err
+			}
+		}
+	}
+	return scanner.Err()
+}
+
+// loadRecords skips an expired record, because writing it would delete its key.
+func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omissions Omissions, err error) {
+	now := l.store.GetClusterTime()
+	records := slices.DeleteFunc(slices.Clone(all), func(record client.Record) bool {
+		return !record.ExpiresAt.IsZero() && !record.ExpiresAt.After(now)
+	})
+	omissions.ExpiredCount = int64(len(all) - len(records))
+	if l.lines == nil {
+		return omissions, loadRecords(ctx, l.store, records)
+	}
+	err = l.addLines(records...)
+	for expectedVersions := map[string]uint64{}; err == nil && len(records) > 0; {
+		var conflictingKeys []string
+		err = repeatWhileOverloaded(ctx, func() (err error) {
+			conflictingKeys, err = l.store.LoadIf(ctx, records, expectedVersions)
+			return err
+		})
+		if err != nil || len(conflictingKeys) == 0 {
+			break
+		}
+		records, err = l.resolveConflicts(ctx, records, conflictingKeys, expectedVersions, &omissions)
+	}
+	return omissions, err
+}
+
+// resolveConflicts reads the existing records of conflictingKeys. It returns
+// those of records that may replace them, and sets their expectedVersions.
+func (l *lineLoader) resolveConflicts(
+	ctx context.Context, records []client.Record, conflictingKeys []string, expectedVersions map[string]uint64, omissions *Omissions,
+) (replacements []client.Record, err error) {
+	lastByKey := make(map[string]client.Record, len(records))
+	for _, record := range records {
+		lastByKey[record.Key] = record
+	}
+	for batch := range slices.Chunk(conflictingKeys, conflictBatchSize) {
+		var existing []client.Record
+		err = repeatWhileOverloaded(ctx, func() (err error) {
+			existing, err = l.store.BatchGet(ctx, batch...)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, current := range existing {
+			record, digest := lastByKey[current.Key], hashRecord(current)
+			if current.Version != 0 && digest == hashRecord(record) {
+				continue
+			}
+			isEarlierLine, err := l.hasLine(digest)
+			switch {
+			case err != nil:
+				return nil, err
+			case isEarlierLine || current.Version == 0:
+				replacements, expectedVersions[record.Key] = append(replacements, record), current.Version
+			default:
+				omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(record.Key)})
+			}
+		}
+	}
+	return replacements, nil
+}

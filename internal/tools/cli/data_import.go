@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+	"github.com/spf13/cobra"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/backup"
+)
+
+type importSummary struct {
+	transferSummary
+	backup.Omissions
+}
+
+func (s importSummary) String() string {
+	text := s.transferSummary.String()
+	if s.ExpiredCount > 0 {
+		text += fmt.Sprintf("; skipped %s expired", humanize.Comma(s.ExpiredCount))
+	}
+	return text
+}
+
+func newImportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import [FILE]",
+		Short: "Write records from JSON Lines",
+		Long: `Write the records of FILE or standard input, one JSON object a line, plain or gzip:
+
+  {"key": "cart/9", "value": "2 seats", "expires_at": "2030-01-02T15:04:05Z"}
+
+Use "key_base64" and "value_base64" for binary data. The last line for a key
+wins, and expired records are skipped. If a key already has a different record,
+that is kept, the rest is imported, and the exit code is 5. A bad line stops the
+import after all lines before it have been written.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	var settings backup.ImportOptions
+	command.Flags().StringVar(&settings.CheckpointPath, "checkpoint", "",
+		"record the position in this file, and resume from it if it exists")
+	command.Flags().BoolVar(&settings.Overwrite, "overwrite", false, "replace existing records that differ")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := getPathArgument(arguments)
+		if _, err := os.Stat(path + backup.UnfinishedExportSuffix); err == nil {
+			return newUsageError("%s is an unfinished export; complete it with 'export --resume', or delete %[1]s%s",
+				path, backup.UnfinishedExportSuffix)
+		}
+		input, err := openInput(command, path)
+		if err != nil {
+			return err
+		}
+		defer input.Close()
+		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) (err error) {
+			var summary importSummary
+			summary.transferSummary, err = runTransfer(command, "imported", func(progress *backup.Progress) (err error) {
+				if file, ok := input.(*os.File); ok {
+					if info, err := file.Stat(); err == nil {
+						progress.TotalBytes.Store(info.Size())
+					}
+				}
+				summary.Omissions, err = backup.Import(command.Context(), store, input, settings, progress)
+				return err
+			})
+			if err != nil {
+				return explainImportError(err, summary)
+			}
+			err = options.printResult(command, summary, func(output io.Writer) { fmt.Fprintln(output, summary) })
+			if err == nil && summary.ConflictCount > 0 {
+				return withExitCode(exitConflict, fmt.Errorf(
+					"kept %s existing records that differ from the input, such as %.100q; --overwrite replaces them",
+					humanize.Comma(summary.ConflictCount), summary.ConflictingKey))
+			}
+			return err
+		})
+	}
+	return command
+}
+
+func explainImportError(err error, summary importSummary) error {
+	_, isBadLine := errors.AsType[*backup.LineError](err)
+	rejected, isRejected := errors.AsType[*client.RejectedError](err)
+	switch {
+	case isBadLine && summary.RecordCount == 0:
+		return withExitCode(exitUsage, err)
+	case isBadLine:
+		return fmt.Errorf("%w (the lines before it were imported)", err)
+	// A node of cluster version 1 does not know the field of conditional records.
+	case isRejected && strings.Contains(rejected.Message, "load has no record"):
+		return fmt.Errorf("a node's release cannot keep existing records; finish the upgrade, or pass --overwrite: %w", err)
+	}
+	return err
+}
