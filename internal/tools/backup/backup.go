@@ -11,9 +11,12 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -28,6 +31,8 @@ import (
 // Store is the part of client.Client that this package uses.
 type Store interface {
 	Load(ctx context.Context, records []client.Record) error
+	LoadIf(ctx context.Context, records []client.Record, expectedVersions map[string]uint64) ([]string, error)
+	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }
@@ -59,6 +64,39 @@ func repeatWhileOverloaded(ctx context.Context, request func() error) error {
 
 func loadRecords(ctx context.Context, store Store, records []client.Record) error {
 	return repeatWhileOverloaded(ctx, func() error { return store.Load(ctx, records) })
+}
+
+func loadRecordsIf(
+	ctx context.Context, store Store, records []client.Record, expectedVersions map[string]uint64,
+) (conflictingKeys []string, err error) {
+	err = repeatWhileOverloaded(ctx, func() error {
+		conflictingKeys, err = store.LoadIf(ctx, records, expectedVersions)
+		return err
+	})
+	// A node of cluster version 1 does not know the field of conditional records.
+	if rejected, ok := errors.AsType[*client.RejectedError](err); ok && strings.Contains(rejected.Message, "load has no record") {
+		err = fmt.Errorf("a node's release can only overwrite records; finish the upgrade first: %w", err)
+	}
+	return conflictingKeys, err
+}
+
+// visitRecords reads keys in batches that bound the memory, as a value may have 1 MiB.
+func visitRecords(ctx context.Context, store Store, keys []string, visit func(client.Record) error) error {
+	const batchSize = 256
+	for batch := range slices.Chunk(keys, batchSize) {
+		var records []client.Record
+		err := repeatWhileOverloaded(ctx, func() (err error) {
+			records, err = store.BatchGet(ctx, batch...)
+			return err
+		})
+		for index := 0; err == nil && index < len(records); index++ {
+			err = visit(records[index])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func scanPage(ctx context.Context, store Store, start, end string, limit int) (page client.Page, err error) {

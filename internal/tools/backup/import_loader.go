@@ -18,14 +18,9 @@ import (
 	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
 
-// conflictBatchSize bounds the existing records, of up to 1 MiB each, that a lane holds in memory.
-const conflictBatchSize = 256
-
 // LineStore is the part of client.Client that import and export use.
 type LineStore interface {
 	Store
-	LoadIf(ctx context.Context, records []client.Record, expectedVersions map[string]uint64) ([]string, error)
-	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	GetClusterTime() time.Time
 	ClusterID() string
 }
@@ -133,10 +128,7 @@ func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omis
 	err = l.addLines(records...)
 	for expectedVersions := map[string]uint64{}; err == nil && len(records) > 0; {
 		var conflictingKeys []string
-		err = repeatWhileOverloaded(ctx, func() (err error) {
-			conflictingKeys, err = l.store.LoadIf(ctx, records, expectedVersions)
-			return err
-		})
+		conflictingKeys, err = loadRecordsIf(ctx, l.store, records, expectedVersions)
 		if err != nil || len(conflictingKeys) == 0 {
 			break
 		}
@@ -154,30 +146,18 @@ func (l *lineLoader) resolveConflicts(
 	for _, record := range records {
 		lastByKey[record.Key] = record
 	}
-	for batch := range slices.Chunk(conflictingKeys, conflictBatchSize) {
-		var existing []client.Record
-		err = repeatWhileOverloaded(ctx, func() (err error) {
-			existing, err = l.store.BatchGet(ctx, batch...)
-			return err
-		})
-		if err != nil {
-			return nil, err
+	err = visitRecords(ctx, l.store, conflictingKeys, func(current client.Record) error {
+		record, digest := lastByKey[current.Key], hashRecord(current)
+		if current.Version != 0 && digest == hashRecord(record) {
+			return nil
 		}
-		for _, current := range existing {
-			record, digest := lastByKey[current.Key], hashRecord(current)
-			if current.Version != 0 && digest == hashRecord(record) {
-				continue
-			}
-			isEarlierLine, err := l.hasLine(digest)
-			switch {
-			case err != nil:
-				return nil, err
-			case isEarlierLine || current.Version == 0:
-				replacements, expectedVersions[record.Key] = append(replacements, record), current.Version
-			default:
-				omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(record.Key)})
-			}
+		isEarlierLine, err := l.hasLine(digest)
+		if isEarlierLine || current.Version == 0 {
+			replacements, expectedVersions[record.Key] = append(replacements, record), current.Version
+		} else {
+			omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(record.Key)})
 		}
-	}
-	return replacements, nil
+		return err
+	})
+	return replacements, err
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -20,8 +21,8 @@ func CheckEmpty(ctx context.Context, store Store) error {
 	return visitEmptyShards(ctx, store, func(string) error { return nil })
 }
 
-// Restore writes the backup into store, which must be empty and otherwise
-// idle, and may be sharded in any way. Records and idempotency results keep their
+// Restore writes the backup into store, which must be empty,
+// and may be sharded in any way. Records and idempotency results keep their
 // expiry times. Versions start a new epoch; see drawEpochStart.
 func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress) error {
 	if err := CheckEmpty(ctx, store); err != nil {
@@ -66,7 +67,19 @@ func (b block) restore(ctx context.Context, store Store, epochStart uint64) erro
 	for index, record := range b.records {
 		converted[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: epochStart, ExpiresAt: getExpiry(record)}
 	}
-	return loadRecords(ctx, store, converted)
+	conflictingKeys, err := loadRecordsIf(ctx, store, converted, nil)
+	if err != nil {
+		return err
+	}
+	// A load that was repeated meets its own records.
+	return visitRecords(ctx, store, conflictingKeys, func(current client.Record) error {
+		index, _ := slices.BinarySearchFunc(converted, current, func(a, b client.Record) int { return cmp.Compare(a.Key, b.Key) })
+		if expected := converted[index]; current.Version == 0 && !expected.ExpiresAt.IsZero() ||
+			current.Version != 0 && hashRecord(current) == hashRecord(expected) {
+			return nil
+		}
+		return fmt.Errorf("%w: another client wrote key %.100q during the restore", ErrNotEmpty, current.Key)
+	})
 }
 
 func loadIdempotencyResults(ctx context.Context, store Store, results []*pb.IdempotencyResult) error {
@@ -101,7 +114,9 @@ func loadIdempotencyResults(ctx context.Context, store Store, results []*pb.Idem
 func raiseVersions(ctx context.Context, store Store, version uint64) error {
 	return visitEmptyShards(ctx, store, func(start string) error {
 		const firstKey = "\x00"
-		return loadRecords(ctx, store, []client.Record{{Key: cmp.Or(start, firstKey), Version: version, ExpiresAt: time.UnixMicro(1)}})
+		expired := client.Record{Key: cmp.Or(start, firstKey), Version: version, ExpiresAt: time.UnixMicro(1)}
+		_, err := loadRecordsIf(ctx, store, []client.Record{expired}, nil)
+		return err
 	})
 }
 

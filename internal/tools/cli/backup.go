@@ -42,7 +42,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Restore a backup into an empty cluster",
 		Long: `Verify the backup in DIRECTORY, then write it into an empty cluster with any
-number of nodes and shards. Keep other writers away until it has finished.`,
+number of nodes and shards. It stops if another client writes a key of the backup.`,
 		Args: cobra.ExactArgs(1),
 	}
 	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")

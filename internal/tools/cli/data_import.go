@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"strings"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -84,15 +83,11 @@ import after all lines before it have been written.`,
 
 func explainImportError(err error, summary importSummary) error {
 	_, isBadLine := errors.AsType[*backup.LineError](err)
-	rejected, isRejected := errors.AsType[*client.RejectedError](err)
 	switch {
 	case isBadLine && summary.RecordCount == 0:
 		return withExitCode(exitUsage, err)
 	case isBadLine:
 		return fmt.Errorf("%w (the lines before it were imported)", err)
-	// A node of cluster version 1 does not know the field of conditional records.
-	case isRejected && strings.Contains(rejected.Message, "load has no record"):
-		return fmt.Errorf("a node's release cannot keep existing records; finish the upgrade, or pass --overwrite: %w", err)
 	}
 	return err
 }
