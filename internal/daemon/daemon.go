@@ -54,6 +54,7 @@ type daemon struct {
 	server    *server.Server
 	admin     *admin.Service
 	bootstrap *bootstrap.Service
+	faults    faultInjector
 }
 
 // Run runs a node until ctx ends, then stops it gracefully. config must be
@@ -82,7 +83,11 @@ func Run(ctx context.Context, config Config) (err error) {
 	})
 	defer d.transport.Close()
 
-	if d.node, err = node.Open(d.newNodeOptions(runtime, usage)); err != nil {
+	nodeOptions := d.newNodeOptions(runtime, usage)
+	if config.FaultInput != nil {
+		nodeOptions = d.faults.wrapNodeOptions(nodeOptions, d.transport)
+	}
+	if d.node, err = node.Open(nodeOptions); err != nil {
 		return err
 	}
 	return errors.Join(d.serve(ctx), waitForCallback(d.node.Close))
@@ -272,16 +277,6 @@ func (d *daemon) stop() {
 	ctx, cancel := context.WithTimeout(context.Background(), shutdownTimeout)
 	defer cancel()
 	d.server.Shutdown(ctx)
-}
-
-func (d *daemon) injectFaults() {
-	for {
-		var inbound, outbound bool
-		if _, err := fmt.Fscanln(d.config.FaultInput, &inbound, &outbound); err != nil {
-			return
-		}
-		d.transport.SetBlocked(inbound, outbound)
-	}
 }
 
 func waitForCallback(start func(done func(error))) error {

@@ -59,8 +59,9 @@ const (
 )
 
 type peer struct {
-	id    ids.NodeID
-	lanes [laneCount]lane
+	id       ids.NodeID
+	lanes    [laneCount]lane
+	segments segmentCounters
 	// pingLaneExpiry is when pings return to the control lane, counted from Transport.startTime.
 	pingLaneExpiry atomic.Int64
 }

@@ -119,7 +119,7 @@ func (l *lane) sendUntilIdle(conn *rpc.Conn, idleTicks <-chan time.Time) error {
 	context.AfterFunc(ctx, func() { conn.Close() })
 	go func() { cancel(receiveHeartbeats(conn, t.timing.heartbeatTimeout)) }()
 
-	batch := &peerpb.MessageBatch{}
+	batch, segments := &peerpb.MessageBatch{}, segmentReader{conn: conn, counters: &l.peer.segments}
 	for {
 		for size := l.takeFrame(batch); len(batch.Messages) > 0; size = l.takeFrame(batch) {
 			if err := conn.Send(batch); err != nil {
@@ -128,6 +128,7 @@ func (l *lane) sendUntilIdle(conn *rpc.Conn, idleTicks <-chan time.Time) error {
 			}
 			counters.sentMessages.Add(uint64(len(batch.Messages)))
 			counters.sentBytes.Add(uint64(size))
+			segments.countFrame()
 		}
 		select {
 		case <-l.wakeup:

@@ -153,8 +153,6 @@ func (o Options) Validate() error {
 		return errors.New("--p99-limit, --split-timeout and --fault-duration must be positive, and --fault-delay not negative")
 	case o.Unary && o.NaiveClients:
 		return errors.New("--naive-clients needs --interface stream, because unary clients do not retry")
-	case o.NoSplit && len(o.Faults) > 0:
-		return errors.New("--faults are injected inside a split, which --no-split turns off")
 	}
 	return o.validateLocal()
 }

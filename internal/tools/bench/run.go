@@ -282,6 +282,8 @@ func (r *run) runEvents(ctx context.Context, result *Result) error {
 			group.Go(func() error { return r.runSplits(ctx, sale, saleFaults) })
 			faults = nil
 		}
+	} else if len(r.options.Faults) > 0 {
+		group.Go(func() error { return r.runFaults(ctx, r.traffic[0].sales[0]) })
 	}
 	if r.options.ReconnectAt > 0 {
 		group.Go(func() error {

@@ -98,7 +98,7 @@ func (f *onSaleFlags) addSplitFlags(flags *pflag.FlagSet) {
 	flags.BoolVar(&f.Verify, "verify", false, "also compare parent and children on every replica")
 	flags.DurationVar(&f.SplitTimeout, "split-timeout", f.SplitTimeout, "longest wait for a split to end")
 	flags.StringSliceVar(&f.Faults, "faults", nil,
-		"faults, each inside a split of its own: "+strings.Join(bench.ListFaultNames(), ", "))
+		"faults, each inside a split of its own unless --no-split: "+strings.Join(bench.ListFaultNames(), ", "))
 	flags.DurationVar(&f.FaultDelay, "fault-delay", 0, "time from a split's begin to its fault")
 	flags.DurationVar(&f.FaultDuration, "fault-duration", f.FaultDuration, "time from a fault to its repair")
 }

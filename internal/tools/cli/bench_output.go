@@ -115,7 +115,7 @@ func printBenchTraffic(output io.Writer, r *bench.Result) {
 	for _, fault := range r.Faults {
 		timing := "inside the split"
 		if !fault.WasInsideSplit {
-			timing = "after the split had ended"
+			timing = "outside a split"
 		}
 		printField(output, "Fault", "%s, %s: writes resumed in %.0f ms, p99 back in %s",
 			fault.Name, timing, fault.WritesResumedMs, formatRecovery(fault.P99BackSeconds))

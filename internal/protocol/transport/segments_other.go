@@ -1,0 +1,8 @@
+//go:build !linux
+
+package transport
+
+import "github.com/finchline/splitkv/internal/protocol/rpc"
+
+// readSegmentCounts fails: it needs Linux's TCP_INFO.
+func readSegmentCounts(*rpc.Conn) (sentCount, lostCount uint32, ok bool) { return 0, 0, false }
