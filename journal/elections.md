@@ -56,3 +56,20 @@ on 8 cores) and of two on capped disks show no election after the first.
 A quiescent group noticed a silent leader only after 2.5 s without a ping. A follower that forwards a request now
 expects a heartbeat within 200 ms, and its pre-vote wakes the other. Letting a quiescent follower grant that
 pre-vote at once would save 0.5 s more, but one broken link would then move the leader back and forth.
+
+## One fault at a cutover
+
+A leader that stopped receiving just before its commit entry paused writes for 2.02 to 2.35 s on real processes, and
+one with a full disk refused them for 5 s. `TestAnyOneFaultPausesCutoverBriefly` now crosses nine faults, three
+roles and eight steps. It found three causes:
+
+| Fault | Simulated pause | Cause | Change |
+|---|---|---|---|
+| A leader or appointee receives nothing | up to 1.69 s | It steps down after 0.8 s, but its followers heard it until then, and waited 0.6 s more | It tells them, and they campaign at once |
+| A full disk | over 3.2 s | A leader handed over only 5 s after its start, so that full nodes would not pass leadership around, and a child's leader is new | Pings say whose disk is full. A leader hands over at once, only to a voter with space, and its refusals meanwhile are retried |
+| A stalled disk | over 3.4 s | Only unapplied entries counted as a stall, and a leader whose fetches hang proposes none | A running fetch counts too, after 0.8 s |
+
+The longest of 864 simulated cutovers then paused for 1.37 s, and of 60 on real processes, on a shared machine, for 1.15 s.
+
+**Wrong guess:** that the simulation's ordinary clients could measure this. They send to a random node, and wait out
+their timeouts on a paused one, so 75 of 216 cases "failed" for reasons that the Go client does not share.

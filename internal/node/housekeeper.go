@@ -80,6 +80,7 @@ func (h *housekeeper) measureDisk() {
 	if usage, err := h.shared.FS.GetDiskUsage(string(h.shared.Layout)); err == nil {
 		h.diskFreeBytes.Store(int64(usage.AvailBytes))
 		h.diskTotalBytes.Store(int64(usage.TotalBytes))
+		h.shared.Peers.SetDiskFull(int64(usage.AvailBytes) < h.shared.Config.DiskReserveBytes)
 	}
 }
 

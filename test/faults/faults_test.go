@@ -38,6 +38,11 @@ var singleFaults = []fault{
 	},
 	newPartitionFault("partition", false),
 	newPartitionFault("one-way-partition", true),
+	{
+		name:   "inbound-partition",
+		inject: func(a *audit, index int) { require.NoError(a.t, a.cluster.BlockInbound(index)) },
+		heal:   (*audit).heal,
+	},
 }
 
 var allFaults = append([]fault{
@@ -54,9 +59,11 @@ func newPartitionFault(name string, isOneWay bool) fault {
 	return fault{
 		name:   name,
 		inject: func(a *audit, index int) { require.NoError(a.t, a.cluster.Isolate(index, isOneWay)) },
-		heal:   func(a *audit, _ int) { require.NoError(a.t, a.cluster.Heal()) },
+		heal:   (*audit).heal,
 	}
 }
+
+func (a *audit) heal(int) { require.NoError(a.t, a.cluster.Heal()) }
 
 func (a *audit) kill(index int) { require.NoError(a.t, a.cluster.Kill(index)) }
 

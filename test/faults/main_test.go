@@ -23,7 +23,7 @@ var (
 )
 
 const (
-	maxWritePause = 2 * time.Second
+	maxWritePause = 1500 * time.Millisecond
 	// maxMissCount bounds the consecutive faults that may miss their split.
 	maxMissCount = 10
 )
@@ -103,7 +103,7 @@ func TestCutoverPause(t *testing.T) {
 					pauses = append(pauses, a.runUntilHit(splitPlan{
 						cut:     []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index/2%2],
 						trigger: []trigger{atProposal, atEnd}[index%2],
-						fault:   &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second/2,
+						fault:   &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second,
 					}).Round(time.Millisecond))
 				}
 				slices.Sort(pauses)

@@ -1,9 +1,10 @@
 package simulation
 
 import (
-	"strconv"
 	"testing"
 	"time"
+
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 func TestClocksThatAreWrongInTurnExpireNothing(t *testing.T) {
@@ -12,7 +13,10 @@ func TestClocksThatAreWrongInTurnExpireNothing(t *testing.T) {
 		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
 		for index, m := range []*Machine{s.follower, s.leader, s.other, s.follower, s.other, s.leader} {
 			m.SetClockOffset(offset)
-			s.executeOnce(s.leader, NewPut(leftKey, strconv.Itoa(index)))
+			// Like a blind write, this entry raises log time and waits for no clock.
+			s.executeCommandThrough(s.leader, &peerpb.Command{
+				ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: 1<<62 + uint64(index)},
+			})
 			s.RunFor(s.DrawDuration(0, 2*time.Second))
 			m.SetClockOffset(0)
 			s.RunFor(10 * maxLinkDelay) // longer than a round trip

@@ -51,10 +51,14 @@ type workload struct {
 }
 
 // StartWorkload starts clients that read and write until Check.
-func (c *Cluster) StartWorkload() {
+func (c *Cluster) StartWorkload() { c.StartWorkloadThrough(nil) }
+
+// StartWorkloadThrough is StartWorkload with clients that each use only one of gateways, unless that is empty.
+func (c *Cluster) StartWorkloadThrough(gateways []*Machine) {
 	w := &workload{Cluster: c, lastSeen: map[string]*pb.Record{}}
 	for range clientCount {
 		client := c.NewClient()
+		client.Gateway = drawElement(c, gateways)
 		for range loopsPerClient {
 			w.scheduleOperation(client)
 		}

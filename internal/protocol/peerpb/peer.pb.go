@@ -72,7 +72,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // In the order of an attempt.
@@ -132,14 +132,16 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24, 0}
 }
 
-// Message is one-way. Besides disk_epoch, exactly one field is set.
+// Message is one-way. Besides disk_epoch and carried_ping, exactly one field is set.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch of the sender's disk, on the messages that an old copy of it must not send.
 	DiskEpoch uint64 `protobuf:"fixed64,12,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	// A ping that costs no packet of its own. Its reply may wait for another message.
+	CarriedPing *Ping `protobuf:"bytes,11,opt,name=carried_ping,json=carriedPing,proto3" json:"carried_ping,omitempty"`
 	// Control lane.
 	Replica *ReplicaMessage `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Ping    *Ping           `protobuf:"bytes,2,opt,name=ping,proto3" json:"ping,omitempty"`
@@ -194,6 +196,13 @@ func (x *Message) GetDiskEpoch() uint64 {
 		return x.DiskEpoch
 	}
 	return 0
+}
+
+func (x *Message) GetCarriedPing() *Ping {
+	if x != nil {
+		return x.CarriedPing
+	}
+	return nil
 }
 
 func (x *Message) GetReplica() *ReplicaMessage {
@@ -267,10 +276,12 @@ func (x *Message) GetDirectory() []byte {
 }
 
 type MessageBatch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Messages      []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
+	// The batch has no messages, and only shows that its sender reads the connection.
+	IsAcknowledgement bool `protobuf:"varint,2,opt,name=is_acknowledgement,json=isAcknowledgement,proto3" json:"is_acknowledgement,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MessageBatch) Reset() {
@@ -310,6 +321,13 @@ func (x *MessageBatch) GetMessages() []*Message {
 	return nil
 }
 
+func (x *MessageBatch) GetIsAcknowledgement() bool {
+	if x != nil {
+		return x.IsAcknowledgement
+	}
+	return false
+}
+
 // ReplicaMessage passes between two replicas of a shard. One body field is set.
 type ReplicaMessage struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -321,6 +339,7 @@ type ReplicaMessage struct {
 	RecoveryQuery *RecoveryQuery         `protobuf:"bytes,6,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
 	RecoveryReply *RecoveryReply         `protobuf:"bytes,7,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
 	Absence       *Absence               `protobuf:"bytes,8,opt,name=absence,proto3" json:"absence,omitempty"`
+	Wake          *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +426,13 @@ func (x *ReplicaMessage) GetRecoveryReply() *RecoveryReply {
 func (x *ReplicaMessage) GetAbsence() *Absence {
 	if x != nil {
 		return x.Absence
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetWake() *Wake {
+	if x != nil {
+		return x.Wake
 	}
 	return nil
 }
@@ -903,6 +929,52 @@ func (x *DescriptorExchange) GetShard() *v1.Shard {
 	return nil
 }
 
+// Wake restarts the receiver's timers. A leader answers with a heartbeat.
+type Wake struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// If set, the sender has stopped leading this term, and knows no successor.
+	ResignedTerm  uint64 `protobuf:"varint,1,opt,name=resigned_term,json=resignedTerm,proto3" json:"resigned_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Wake) Reset() {
+	*x = Wake{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Wake) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Wake) ProtoMessage() {}
+
+func (x *Wake) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Wake.ProtoReflect.Descriptor instead.
+func (*Wake) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Wake) GetResignedTerm() uint64 {
+	if x != nil {
+		return x.ResignedTerm
+	}
+	return 0
+}
+
 // Absence says that the addressed replica does not run on the node.
 type Absence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -913,7 +985,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -925,7 +997,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -938,7 +1010,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -964,13 +1036,21 @@ type Ping struct {
 	// As in Hello.
 	MaxClusterVersion uint32        `protobuf:"varint,7,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	Health            *HealthSample `protobuf:"bytes,8,opt,name=health,proto3" json:"health,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The sender refuses client writes.
+	IsDiskFull bool `protobuf:"varint,9,opt,name=is_disk_full,json=isDiskFull,proto3" json:"is_disk_full,omitempty"`
+	// In a reply: how long the request waited for a message to carry the reply.
+	HeldNanos int64 `protobuf:"varint,10,opt,name=held_nanos,json=heldNanos,proto3" json:"held_nanos,omitempty"`
+	// In a reply: the sent_nanos of a request in the other direction, if any.
+	RequestNanos int64 `protobuf:"varint,11,opt,name=request_nanos,json=requestNanos,proto3" json:"request_nanos,omitempty"`
+	// That request must not wait for a message to carry its reply.
+	NeedsReply    bool `protobuf:"varint,12,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -982,7 +1062,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -995,7 +1075,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1054,6 +1134,34 @@ func (x *Ping) GetHealth() *HealthSample {
 	return nil
 }
 
+func (x *Ping) GetIsDiskFull() bool {
+	if x != nil {
+		return x.IsDiskFull
+	}
+	return false
+}
+
+func (x *Ping) GetHeldNanos() int64 {
+	if x != nil {
+		return x.HeldNanos
+	}
+	return 0
+}
+
+func (x *Ping) GetRequestNanos() int64 {
+	if x != nil {
+		return x.RequestNanos
+	}
+	return 0
+}
+
+func (x *Ping) GetNeedsReply() bool {
+	if x != nil {
+		return x.NeedsReply
+	}
+	return false
+}
+
 // HealthSample holds the sender's recent local delays.
 type HealthSample struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1065,7 +1173,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1077,7 +1185,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1090,7 +1198,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -1125,7 +1233,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1245,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1258,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -1200,7 +1308,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1212,7 +1320,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1225,7 +1333,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -1275,7 +1383,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1287,7 +1395,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1300,7 +1408,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -1419,7 +1527,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1431,7 +1539,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1444,7 +1552,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -1463,7 +1571,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1583,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1596,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -1532,7 +1640,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1544,7 +1652,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1557,7 +1665,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1607,7 +1715,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1727,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1740,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -1707,7 +1815,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1827,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1840,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -1808,7 +1916,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1820,7 +1928,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1833,7 +1941,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -1862,7 +1970,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1874,7 +1982,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1887,7 +1995,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -1921,7 +2029,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1933,7 +2041,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1946,7 +2054,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -1977,7 +2085,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1989,7 +2097,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2002,7 +2110,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2065,10 +2173,11 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xe7\x04\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xa1\x05\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
-	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x129\n" +
+	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x128\n" +
+	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x129\n" +
 	"\areplica\x18\x01 \x01(\v2\x1f.splitkv.peer.v1.ReplicaMessageR\areplica\x12)\n" +
 	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +
 	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +
@@ -2078,9 +2187,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +
-	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"D\n" +
+	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"s\n" +
 	"\fMessageBatch\x124\n" +
-	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\"\xa5\x03\n" +
+	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xd0\x03\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2089,7 +2199,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fsplit_report\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SplitReportR\vsplitReport\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1e.splitkv.peer.v1.RecoveryQueryR\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
-	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\"\xc5\x03\n" +
+	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\x12)\n" +
+	"\x04wake\x18\f \x01(\v2\x15.splitkv.peer.v1.WakeR\x04wake\"\xc5\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2134,13 +2245,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12DescriptorExchange\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12'\n" +
-	"\x05shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\x8c\x01\n" +
+	"\x05shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"+\n" +
+	"\x04Wake\x12#\n" +
+	"\rresigned_term\x18\x01 \x01(\x04R\fresignedTerm\"\x8c\x01\n" +
 	"\aAbsence\x127\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1f.splitkv.peer.v1.Absence.ReasonR\x06reason\"H\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
-	"\x0eREASON_RETIRED\x10\x02\"\xae\x02\n" +
+	"\x0eREASON_RETIRED\x10\x02\"\xb5\x03\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -2152,7 +2265,15 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vis_draining\x18\x06 \x01(\bR\n" +
 	"isDraining\x12.\n" +
 	"\x13max_cluster_version\x18\a \x01(\rR\x11maxClusterVersion\x125\n" +
-	"\x06health\x18\b \x01(\v2\x1d.splitkv.peer.v1.HealthSampleR\x06health\"`\n" +
+	"\x06health\x18\b \x01(\v2\x1d.splitkv.peer.v1.HealthSampleR\x06health\x12 \n" +
+	"\fis_disk_full\x18\t \x01(\bR\n" +
+	"isDiskFull\x12\x1d\n" +
+	"\n" +
+	"held_nanos\x18\n" +
+	" \x01(\x03R\theldNanos\x12#\n" +
+	"\rrequest_nanos\x18\v \x01(\x03R\frequestNanos\x12\x1f\n" +
+	"\vneeds_reply\x18\f \x01(\bR\n" +
+	"needsReply\"`\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x12(\n" +
 	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xc6\x01\n" +
@@ -2255,7 +2376,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -2268,72 +2389,75 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*RecoveryQuery)(nil),         // 8: splitkv.peer.v1.RecoveryQuery
 	(*RecoveryReply)(nil),         // 9: splitkv.peer.v1.RecoveryReply
 	(*DescriptorExchange)(nil),    // 10: splitkv.peer.v1.DescriptorExchange
-	(*Absence)(nil),               // 11: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 12: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 13: splitkv.peer.v1.HealthSample
-	(*Forward)(nil),               // 14: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 15: splitkv.peer.v1.ForwardReply
-	(*Command)(nil),               // 16: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 17: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 18: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 19: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 20: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 21: splitkv.peer.v1.SnapshotOffer
-	(*SnapshotFile)(nil),          // 22: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 23: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 24: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 25: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 26: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 27: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 28: splitkv.v1.Request
-	(*v1.Response)(nil),           // 29: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 30: splitkv.v1.SplitShardRequest
-	(*v1.ShardStatus)(nil),        // 31: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 32: splitkv.v1.SplitShardResponse
+	(*Wake)(nil),                  // 11: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 12: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 13: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 14: splitkv.peer.v1.HealthSample
+	(*Forward)(nil),               // 15: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 16: splitkv.peer.v1.ForwardReply
+	(*Command)(nil),               // 17: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 18: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 19: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 20: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 21: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 22: splitkv.peer.v1.SnapshotOffer
+	(*SnapshotFile)(nil),          // 23: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 24: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 25: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 26: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 27: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 28: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 29: splitkv.v1.Request
+	(*v1.Response)(nil),           // 30: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 31: splitkv.v1.SplitShardRequest
+	(*v1.ShardStatus)(nil),        // 32: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 33: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	4,  // 0: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	12, // 1: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	10, // 2: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	10, // 3: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	25, // 4: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	14, // 5: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	15, // 6: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	20, // 7: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	2,  // 8: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	5,  // 9: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	7,  // 10: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	8,  // 11: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	9,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	11, // 13: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	6,  // 14: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	26, // 15: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	27, // 16: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	27, // 17: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 18: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	13, // 19: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	28, // 20: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	16, // 21: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	29, // 22: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	19, // 23: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	17, // 24: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	30, // 25: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	18, // 26: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	31, // 27: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	32, // 28: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	21, // 29: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	23, // 30: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	23, // 31: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	24, // 32: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	27, // 33: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	22, // 34: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 35: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	31, // 36: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	13, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	4,  // 1: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
+	13, // 2: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	10, // 3: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	10, // 4: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	26, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	15, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	16, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	21, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	2,  // 9: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	5,  // 10: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	7,  // 11: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	8,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	9,  // 13: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	12, // 14: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	11, // 15: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	6,  // 16: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	27, // 17: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	28, // 18: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	28, // 19: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 20: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	14, // 21: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	29, // 22: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	17, // 23: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	30, // 24: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	20, // 25: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	18, // 26: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	31, // 27: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	19, // 28: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	32, // 29: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	33, // 30: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	22, // 31: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	24, // 32: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	24, // 33: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	25, // 34: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	28, // 35: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	23, // 36: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 37: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	32, // 38: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2341,7 +2465,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[15].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -2355,7 +2479,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

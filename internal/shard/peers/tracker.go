@@ -40,6 +40,7 @@ type Tracker struct {
 	Options
 	bootID     uint64
 	isDraining atomic.Bool
+	isDiskFull atomic.Bool
 	// clusterOffset is cluster time minus the monotonic clock, if known.
 	clusterOffset atomic.Int64
 
@@ -61,6 +62,7 @@ type peer struct {
 	clockOffset ids.Timestamp
 	roundTrips  roundTrips
 	isDraining  bool
+	isDiskFull  bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
@@ -121,6 +123,25 @@ func (t *Tracker) IsLive(node ids.NodeID) bool {
 // BeginDrain tells the peers, at the next Tick, that this node is about to stop.
 func (t *Tracker) BeginDrain() {
 	t.isDraining.Store(true)
+	t.announce()
+}
+
+// SetDiskFull tells the peers, at the next Tick, whether this node refuses client writes.
+func (t *Tracker) SetDiskFull(isFull bool) {
+	if t.isDiskFull.Swap(isFull) != isFull {
+		t.announce()
+	}
+}
+
+// HasDiskSpace reports whether node is another one that is live, and would accept client writes.
+func (t *Tracker) HasDiskSpace(node ids.NodeID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return p != nil && p.isLive() && !p.isDiskFull
+}
+
+func (t *Tracker) announce() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range t.peers {
@@ -179,7 +200,7 @@ func (t *Tracker) stampPingLocked() time.Duration {
 }
 
 func (t *Tracker) sendPingLocked(to ids.NodeID, sent time.Duration) {
-	ping := &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load()}
+	ping := &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load()}
 	t.runAfterUnlock(func() { t.Send(to, ping) })
 }
 
@@ -206,7 +227,7 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	if !ping.IsReply {
 		t.Send(from, &peerpb.Ping{
 			BootId: t.bootID, SentNanos: ping.SentNanos, RequesterBootId: ping.BootId,
-			IsReply: true, WallMicros: int64(t.Runtime.Now()), IsDraining: t.isDraining.Load(),
+			IsReply: true, WallMicros: int64(t.Runtime.Now()), IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load(),
 		})
 	}
 	changed := false
@@ -214,7 +235,7 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 	switch p := t.peers[from]; {
 	case p == nil:
 	case !ping.IsReply:
-		p.isDraining = ping.IsDraining
+		p.isDraining, p.isDiskFull = ping.IsDraining, ping.IsDiskFull
 		// Only a reply shows that both directions work, so ask for one now.
 		if !p.isLive() || p.bootID != ping.BootId {
 			p.sincePing = pingInterval
@@ -223,11 +244,11 @@ func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
 		wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
 		p.roundTrips.observe(sent, received)
 		changed = !p.isLive() || p.bootID != ping.BootId
-		p.silence, p.bootID, p.isDraining = 0, ping.BootId, ping.IsDraining
+		p.silence, p.bootID, p.isDraining, p.isDiskFull = 0, ping.BootId, ping.IsDraining, ping.IsDiskFull
 		p.clockOffset = wall.Add(-received)
 		t.addReadingLocked(from, sent, newReading(wall, sent, received))
 	}
-	t.mu.Unlock()
+	t.unlock()
 	if changed {
 		t.OnChange(from)
 	}

@@ -100,7 +100,7 @@ func (l *leader) admit(calls []Call) {
 		case !request.IsWrite():
 			l.reads.admit(call)
 		case isDiskFull:
-			l.reject(diskFull, call)
+			l.reject(l.describeFullDisk(), call)
 		case !l.clockGate.holdWrite(call):
 			l.writes.admit(call)
 		}
@@ -214,6 +214,7 @@ func (l *leader) close() {
 	l.replica.shedder.publish(false, false)
 	l.replica.quiescent.Store(l.replica.closed)
 	l.replica.election.reset()
+	l.announceResignation()
 	l.clockGate.rerouteAll()
 	l.writes.close()
 	l.reads.close()

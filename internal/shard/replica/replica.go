@@ -156,6 +156,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		switch {
 		case message.Raft != nil:
 			r.receiveRaft(sender, message.Raft)
+		case message.Wake != nil:
+			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:
 			r.reporter.receive(sender, message.SplitReport)
 		case message.RecoveryQuery != nil:

@@ -47,6 +47,9 @@ func (t *leaderTransfer) listSuccessors() (successors []ids.ReplicaID) {
 			successors = append(successors, id)
 		}
 	}
+	if l.hasVoterWithDiskSpace() {
+		successors = slices.DeleteFunc(successors, func(id ids.ReplicaID) bool { return !l.shared.Peers.HasDiskSpace(l.group.findNode(id)) })
+	}
 	keepLowest := func(tolerance float64, getValue func(followerUsage) float64) {
 		lowest := math.Inf(1)
 		for _, id := range successors {

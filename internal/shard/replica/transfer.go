@@ -13,10 +13,8 @@ import (
 const (
 	// transferTimeout bounds the wait for a target to become current.
 	transferTimeout = 2 * time.Second
-	// A leader whose disk is full transfers leadership after fullDiskDelay, and one that
-	// cannot apply committed entries after stalledApplyTicks.
-	fullDiskDelay     = 5 * time.Second
-	stalledApplyTicks = 20
+	// A leader transfers leadership once its store has finished no work for maxStalledTicks.
+	maxStalledTicks = 16
 )
 
 // leaderTransfer hands leadership over with no write in doubt: it holds new
@@ -80,8 +78,8 @@ func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 		l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
-// isStalled reports whether committed entries have been unapplied for stalledApplyTicks.
-func (t *leaderTransfer) isStalled() bool { return t.stalledTicks >= stalledApplyTicks }
+// isStalled reports whether entries or fetches have waited for maxStalledTicks, and nothing was applied.
+func (t *leaderTransfer) isStalled() bool { return t.stalledTicks >= maxStalledTicks }
 
 func (t *leaderTransfer) advance() {
 	l := t.leader
@@ -101,7 +99,7 @@ func (t *leaderTransfer) advance() {
 func (t *leaderTransfer) tick() {
 	l := t.leader
 	r := l.replica
-	if t.stalledTicks++; r.applied.Entry.Index != t.lastApplied || t.lastApplied >= l.group.commit {
+	if t.stalledTicks++; r.applied.Entry.Index != t.lastApplied || t.lastApplied >= l.group.commit && !l.writes.HasRunningFetches() {
 		t.lastApplied, t.stalledTicks = r.applied.Entry.Index, 0
 	}
 	switch {
@@ -111,7 +109,7 @@ func (t *leaderTransfer) tick() {
 	case t.target != 0:
 	case l.shared.Peers.IsDraining(l.shared.NodeID):
 		t.handOver()
-	case t.isStalled(), l.shared.isDiskFull() && l.now-l.start > fullDiskDelay:
+	case t.isStalled(), l.shared.isDiskFull() && l.hasVoterWithDiskSpace():
 		if t.handOver(); t.target != 0 {
 			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.target),
 				"unapplied_count", l.group.commit-t.lastApplied)

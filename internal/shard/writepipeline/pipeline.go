@@ -178,5 +178,8 @@ func (p *Pipeline[C]) IsFlowing(now time.Duration) bool { return p.pacer.isFlowi
 // HasFetches reports whether a fetch is running or unevaluated.
 func (p *Pipeline[C]) HasFetches() bool { return len(p.fetches) > 0 }
 
+// HasRunningFetches reports whether a fetch waits for the store.
+func (p *Pipeline[C]) HasRunningFetches() bool { return p.runningCount > 0 }
+
 // HasProposals reports whether an entry of writes awaits its commit.
 func (p *Pipeline[C]) HasProposals() bool { return len(p.proposals) > 0 }

@@ -133,3 +133,8 @@ func (p *process) setBlocked(inbound, outbound bool) error {
 	_, err := fmt.Fprintln(p.faultInput, inbound, outbound)
 	return err
 }
+
+// BlockInbound drops the messages that the node receives from other nodes, until Heal or a restart.
+func (c *Cluster) BlockInbound(index int) error {
+	return c.getMember(index).process.setBlocked(true, false)
+}
