@@ -140,3 +140,21 @@ func TestResumeRefusesClusterWithOtherRecord(t *testing.T) {
 		require.ErrorIs(t, verified.Resume(t.Context(), target, new(Progress)), ErrNotEmpty)
 	}
 }
+
+func TestRestoreKeepsRecordThatAnotherClientWritesMeanwhile(t *testing.T) {
+	source := newFilledCluster(t, rand.New(rand.NewPCG(1, 0)), 200)
+	directory, _ := createBackup(t, source)
+	verified, err := Verify(t.Context(), directory, new(Progress))
+	require.NoError(t, err)
+	target := newFakeCluster()
+	var sale client.Record
+	target.beforeLoad = func() error {
+		if records := source.listRecords("", ""); len(target.records) > 0 && sale.Key == "" {
+			sale = client.Record{Key: records[len(records)-1].Key, Value: []byte("sold"), Version: 1}
+			target.records[sale.Key] = sale
+		}
+		return nil
+	}
+	require.ErrorContains(t, verified.Restore(t.Context(), target, new(Progress)), "another client wrote")
+	require.Equal(t, sale, target.records[sale.Key])
+}
