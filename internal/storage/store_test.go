@@ -460,29 +460,32 @@ func TestLinkCutSharesTheLoadedTables(t *testing.T) {
 	f.close()
 }
 
-func TestMiddleKeyDividesTheRows(t *testing.T) {
+func TestSizeQuantilesDivideTheRows(t *testing.T) {
 	for _, seedBytes := range []int64{100 << 10, 20 << 20} {
 		node := storagetest.NewNode(9, sim.NewDisk())
 		workload := storagetest.NewWorkload(9, seedBytes, 0)
 		store, err := node.Engine.Create(storeDirectory, storage.Mark{}, nil, workload.WriteSeedTables(t, node.Engine, "/"))
 		require.NoError(t, err)
 		require.InEpsilon(t, seedBytes, store.DiskBytes(), 0.2)
-		middle, err := store.MiddleKey()
+		quantiles, err := store.ListSizeQuantiles(5)
 		require.NoError(t, err)
 		formatKey := func(percent int) string {
 			return string(keys.UserKey(storagetest.AppendSeedKey(nil, workload.SeedRowCount*percent/100)))
 		}
-		require.Greater(t, string(middle), formatKey(45))
-		require.Less(t, string(middle), formatKey(55))
+		require.Len(t, quantiles, 4)
+		for index, key := range quantiles {
+			require.Greater(t, string(key), formatKey(20*index+18))
+			require.Less(t, string(key), formatKey(20*index+22))
+		}
 		node.WaitForCallback(t, store.Close)
 		node.Engine.Close()
 	}
 
 	f := createFixture(t, 9)
 	defer f.close()
-	middle, err := f.store.MiddleKey()
+	quantiles, err := f.store.ListSizeQuantiles(2)
 	require.NoError(t, err)
-	require.Nil(t, middle)
+	require.Empty(t, quantiles)
 }
 
 func TestVerificationSkipsTableThatACompactionIsWriting(t *testing.T) {

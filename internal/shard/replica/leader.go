@@ -6,10 +6,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/reshard"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/splitkeys"
 )
 
 // quiesceTicks is how long a leader is idle before its group stops its timers.
@@ -62,7 +63,7 @@ func newLeader(r *Replica) *leader {
 	l.clockGate.leader, l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l, l
 	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
-	l.load = loadMonitor{leader: l, sampler: split.NewSampler(r.shared.Runtime), windowStart: l.start}
+	l.load = loadMonitor{leader: l, sampler: splitkeys.NewSampler(r.shared.Runtime), windowStart: l.start}
 	r.shared.Counters.TermsLed.Add(1)
 	r.logger.Debug("leading", "term", l.term)
 	r.quiescent.Store(false)
@@ -95,7 +96,7 @@ func (l *leader) admit(calls []Call) {
 	isDiskFull := l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard
 	for _, call := range calls {
 		request := call.Request()
-		l.load.sampler.Observe(request.FirstKey(), l.now)
+		l.load.sampler.Observe(request.FirstKey(), signals.GetRequestCost(request, 0), l.now)
 		switch {
 		case !request.IsWrite():
 			l.reads.admit(call)

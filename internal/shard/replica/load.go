@@ -8,7 +8,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/reshard"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/splitkeys"
 )
 
 const (
@@ -31,7 +31,7 @@ type loadCounts struct {
 // saturated or too large.
 type loadMonitor struct {
 	leader  *leader
-	sampler *split.Sampler
+	sampler *splitkeys.Sampler
 
 	window      loadCounts
 	windowStart time.Duration
@@ -58,7 +58,7 @@ func (m *loadMonitor) tick() {
 		WriteBytesPerSecond: float64(m.window.writeBytes) / seconds,
 		ReadsPerSecond:      float64(m.window.readCount) / seconds,
 		RejectionsPerSecond: float64(m.window.rejectionCount) / seconds,
-		HotPartitions:       m.sampler.ListHotPartitions(hotPartitionCount),
+		HotPartitions:       m.sampler.GetSamples().ListHotPartitions(hotPartitionCount),
 	}
 	m.window, m.windowStart = loadCounts{}, l.now
 	m.sampler.Adjust(m.load.OfferedPerSecond(), l.now)

@@ -1,60 +1,52 @@
 package replica
 
 import (
-	"errors"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/shard/reshard"
-	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/splitkeys"
 )
 
-// chooseKeys passes at most request.CountChildren()-1 ascending keys to done, on the Raft queue.
+// chooseKeys passes ascending keys to done, on the Raft queue. Only an automatic
+// split may get more children than request asks for.
 func (c *splitCoordinator) chooseKeys(request *pb.SplitShardRequest, automatic bool, done func([][]byte, error)) {
 	if given := request.ListKeys(); len(given) > 0 {
 		done(given, nil)
 		return
 	}
-	if request.CountChildren() > 2 {
-		done(nil, status.Error(codes.FailedPrecondition, "the leader chooses only one split key; give the keys"))
-		return
-	}
 	l := c.leader
-	applied := l.replica.applied
-	key, err := l.load.sampler.ChooseKey()
-	if err == nil && automatic {
-		err = l.load.sampler.CheckStable(key)
-	}
-	if isOversized := applied.store.DiskBytes() > l.shared.Config.AutoSplitBytes; !isOversized && !errors.Is(err, split.ErrIdle) {
-		if err != nil {
+	applied, samples := l.replica.applied, l.load.sampler.GetSamples()
+	allowExtraParts := automatic && pb.GetMaxSplitChildren(l.shared.Host.GetClusterVersion()) == pb.MaxSplitChildren
+	l.shared.Runtime.Go(func() {
+		var splitKeys [][]byte
+		var err error
+		if samples.IsIdle() || applied.store.DiskBytes() > l.shared.Config.AutoSplitBytes {
+			splitKeys, err = chooseKeysBySize(&applied, request.CountChildren())
+		} else if splitKeys, err = samples.ChooseKeys(splitkeys.Request{
+			Range: applied.Shard.Range(), PartCount: request.CountChildren(), AllowExtraParts: allowExtraParts,
+			EstimateBytes: func(keyRange keys.Range) int64 {
+				byteCount, _ := applied.store.EstimateFileBytes(keyRange) // Without an estimate, no cold range is cut off.
+				return int64(byteCount)
+			},
+		}); err != nil {
 			err = status.Error(codes.FailedPrecondition, err.Error())
 		}
-		done([][]byte{key}, err)
-		return
-	}
-	l.shared.Runtime.Go(func() {
-		middle, err := applied.store.MiddleKey()
-		key := keys.Partition(middle)
-		if err == nil && reshard.CheckKeys(applied.Shard.Range(), key) != nil {
-			err = status.Errorf(codes.FailedPrecondition, "shard %d has too little load and data to choose a split key; give one",
-				applied.Shard.Id)
-		}
-		l.replica.queue.Post(func() { done([][]byte{key}, err) })
+		l.replica.queue.Post(func() { done(splitKeys, err) })
 	})
 }
 
-// getLoadShares returns each child's fraction of recent requests, or nil if there are too few.
-func (c *splitCoordinator) getLoadShares(splitKeys [][]byte) (shares []float64) {
-	var precedingShare float64
-	for _, key := range splitKeys {
-		share, ok := c.leader.load.sampler.GetLeftShare(key)
-		if !ok {
-			return nil
-		}
-		shares, precedingShare = append(shares, share-precedingShare), share
+func chooseKeysBySize(applied *appliedReport, partCount int) ([][]byte, error) {
+	quantiles, err := applied.store.ListSizeQuantiles(partCount)
+	splitKeys := splitkeys.AlignKeys(applied.Shard.Range(), quantiles)
+	if err == nil && len(splitKeys) == 0 {
+		err = status.Errorf(codes.FailedPrecondition, "shard %d has too little load and data to choose a split key; give one", applied.Shard.Id)
 	}
-	return append(shares, 1-precedingShare)
+	return splitKeys, err
+}
+
+// getLoadShares returns each child's fraction of the recent load, or nil if the shard is idle.
+func (c *splitCoordinator) getLoadShares(splitKeys [][]byte) []float64 {
+	return c.leader.load.sampler.GetSamples().GetShares(splitKeys)
 }

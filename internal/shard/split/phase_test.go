@@ -1,8 +1,6 @@
 package split
 
 import (
-	"fmt"
-	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -31,34 +29,6 @@ func TestMeterRaisesPressure(t *testing.T) {
 	require.Nil(t, grown.SecondsLeft)
 	require.Zero(t, shrunk.Pressure)
 	require.InDelta(t, 61, shrunk.GetSecondsLeft(), 1e-9)
-}
-
-func TestSamplerChoosesOrDeclines(t *testing.T) {
-	random := rand.New(rand.NewPCG(1, 2))
-	sample := func(getPartition func(step int) int) *Sampler {
-		sampler := NewSampler(random)
-		sampler.Adjust(10_000, 0)
-		for step := range 20_000 {
-			sampler.Observe(fmt.Appendf(nil, "p%05d#%d", getPartition(step), step), 0)
-		}
-		return sampler
-	}
-	_, err := NewSampler(random).ChooseKey()
-	require.ErrorIs(t, err, ErrIdle)
-
-	uniform := sample(func(int) int { return random.IntN(1000) })
-	key, err := uniform.ChooseKey()
-	require.NoError(t, err)
-	require.True(t, "p00440#" < string(key) && string(key) < "p00560#", "key %s", key)
-	require.NoError(t, uniform.CheckStable(key))
-
-	_, err = sample(func(int) int { return 7 * min(random.IntN(50), 1) }).ChooseKey()
-	require.ErrorContains(t, err, `partition "p00007#" takes 9`)
-
-	sequential := sample(func(step int) int { return step })
-	key, err = sequential.ChooseKey()
-	require.NoError(t, err)
-	require.ErrorContains(t, sequential.CheckStable(key), "moves through the keys")
 }
 
 func TestMeterShowsArrivalAcrossFlush(t *testing.T) {
