@@ -71,11 +71,13 @@ type Omissions struct {
 }
 
 func (o *Omissions) add(other Omissions) {
-	if o.ConflictCount == 0 || other.ConflictCount > 0 && bytes.Compare(other.ConflictingKey, o.ConflictingKey) < 0 {
+	if o.ConflictingKey == nil || other.ConflictingKey != nil && bytes.Compare(other.ConflictingKey, o.ConflictingKey) < 0 {
 		o.ConflictingKey = other.ConflictingKey
 	}
 	o.ExpiredCount += other.ExpiredCount
-	o.ConflictCount += other.ConflictCount
+	if o.ConflictCount += other.ConflictCount; o.ConflictCount == 0 {
+		o.ConflictingKey = nil
+	}
 }
 
 // Import loads the JSON Lines of input, which may be compressed with gzip. Its

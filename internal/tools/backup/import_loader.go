@@ -86,8 +86,8 @@ func (l *lineLoader) addLines(records ...client.Record) error {
 	return batch.Commit(pebble.NoSync)
 }
 
-func (l *lineLoader) hasLine(digest recordDigest) (bool, error) {
-	_, closer, err := l.lines.Get(digest[:])
+func (l *lineLoader) contains(key []byte) (bool, error) {
+	_, closer, err := l.lines.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
@@ -148,16 +148,31 @@ func (l *lineLoader) resolveConflicts(
 	}
 	err = visitRecords(ctx, l.store, conflictingKeys, func(current client.Record) error {
 		record, digest := lastByKey[current.Key], hashRecord(current)
-		if current.Version != 0 && digest == hashRecord(record) {
-			return nil
+		isInInput, err := l.contains(digest[:])
+		if err != nil {
+			return err
 		}
-		isEarlierLine, err := l.hasLine(digest)
-		if isEarlierLine || current.Version == 0 {
+		if current.Version == 0 || isInInput && digest != hashRecord(record) {
 			replacements, expectedVersions[record.Key] = append(replacements, record), current.Version
-		} else {
-			omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(record.Key)})
 		}
-		return err
+		return l.setKept(current.Key, digest, current.Version != 0 && !isInInput, omissions)
 	})
 	return replacements, err
+}
+
+// setKept counts an existing record once, and only until a later line proves to
+// equal it. An interrupted import may have written lines beyond its checkpoint.
+func (l *lineLoader) setKept(key string, digest recordDigest, isKept bool, omissions *Omissions) error {
+	const keptSuffix = 1
+	marker := append(digest[:], keptSuffix)
+	switch wasKept, err := l.contains(marker); {
+	case err != nil || isKept == wasKept:
+		return err
+	case isKept:
+		omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(key)})
+		return l.lines.Set(marker, nil, pebble.NoSync)
+	default:
+		omissions.add(Omissions{ConflictCount: -1})
+		return l.lines.Delete(marker, pebble.NoSync)
+	}
 }

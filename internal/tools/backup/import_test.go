@@ -143,3 +143,12 @@ func TestInterruptedExportResumesOnlyWithItsArguments(t *testing.T) {
 	require.NoError(t, ExportFile(t.Context(), source, span, path, true, new(Progress)))
 	require.NoFileExists(t, path+UnfinishedExportSuffix)
 }
+
+func TestRepeatedImportOfRepeatedKeysReportsNoConflict(t *testing.T) {
+	input, expectedValues := newLargeInput()
+	cluster := newFakeCluster()
+	for range 2 {
+		require.NoError(t, runImport(t, cluster, strings.NewReader(input), "", new(Progress)))
+		require.Equal(t, expectedValues, cluster.getValues())
+	}
+}
