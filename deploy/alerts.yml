@@ -61,6 +61,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The split backlog of shard {{ $labels.shard }} grows on node {{ $labels.node }}."
+      - alert: SplitkvSplitNearsBufferCap
+        expr: splitkv_split_buffer_time_to_cap_seconds < 300
+        for: 15s
+        labels: {severity: warning}
+        annotations:
+          summary: "The split of shard {{ $labels.shard }} reaches its buffer cap on node {{ $labels.node }} in {{ $value | humanizeDuration }}."
       - alert: SplitkvSplitAborted
         expr: increase(splitkv_splits_aborted_total[10m]) > 0
         labels: {severity: warning}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -88,7 +90,33 @@ func (s *replicaSet) Retire(parent *replica.Replica) {
 			return
 		}
 	}
+	records.Update(nil, func(batch *catalog.Batch) {
+		if hasMissedCutover(batch, parent.ShardID(), parent) {
+			epoch := batch.GetIdentity().DiskEpoch
+			batch.Edit(parent.ShardID(), func(record *statepb.Catalog) { record.MissedCutoverEpoch = epoch })
+		}
+	})
 	s.destroy(parent, statepb.Catalog_STATE_RETIRED)
+}
+
+// hasMissedCutover reports whether the disk is known to have been current since
+// before shard's cutover, which it has not applied. That is the test by which
+// CreateChildren spares a child its recovery. r is nil unless the replica is running.
+func hasMissedCutover(batch *catalog.Batch, shard ids.ShardID, r *replica.Replica) bool {
+	record := batch.Get(shard)
+	if r == nil {
+		return record.MissedCutoverEpoch != 0 && record.MissedCutoverEpoch == batch.GetIdentity().DiskEpoch
+	}
+	return !record.Recovering && r.PrecedesCutover(ids.Index(record.RecoveredThroughIndex))
+}
+
+// hasNeverHeldLocked reports whether the node can have neither voted nor acknowledged
+// in shard: it has no record of it, and has forgotten nothing since before it existed.
+func (s *replicaSet) hasNeverHeldLocked(batch *catalog.Batch, shard *pb.Shard, recorded []ids.ShardID) bool {
+	return batch.Get(shard.ShardID()) == nil && slices.ContainsFunc(recorded, func(id ids.ShardID) bool {
+		isAncestor := id != ids.SystemShard && id < shard.ShardID() && batch.Get(id).Shard.Range().Overlaps(shard.Range())
+		return isAncestor && hasMissedCutover(batch, id, s.running[id])
+	})
 }
 
 // destroy stops r, unless it has stopped already, and records state.

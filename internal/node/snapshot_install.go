@@ -116,7 +116,7 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 	}
 }
 
-// create starts a replica from a snapshot. It starts as recovering, because
+// create starts a replica from a snapshot. It starts as recovering if
 // the node may have held and forgotten it.
 func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID, done func()) bool {
 	state := installation.State
@@ -128,7 +128,7 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	}
 	s.shared.Logger.Info("creating replica from a snapshot", "shard", shard, "index", state.Entry.Index)
 	s.changing[shard] = true
-	previous := s.shared.Catalog.Get(shard)
+	previous, recorded := s.shared.Catalog.Get(shard), s.shared.Catalog.Shards()
 	onDurable := func() {
 		s.shared.Runtime.HitFailpoint("snapshot.install.after")
 		if previous.GetState() == statepb.Catalog_STATE_DAMAGED {
@@ -143,7 +143,7 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(onDurable) }, func(batch *catalog.Batch) {
 		batch.Create(&statepb.Catalog{
 			State: statepb.Catalog_STATE_ACTIVE, Shard: state.Shard, ReplicaId: uint64(id),
-			Directory: installation.Name, Recovering: true,
+			Directory: installation.Name, Recovering: !s.hasNeverHeldLocked(batch, state.Shard, recorded),
 		}, state.Entry)
 	})
 	return true

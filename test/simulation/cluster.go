@@ -134,6 +134,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options.Log.SegmentBytes = 256 << 10
 	options.Log.CacheBytes = 8 << 10
 	options.Config.LogRetainBytes = 16 << 10
+	options.Config.RetireTimeout = 30 * time.Second
 	options.DirectoryConfig.DeadNodeTimeout = 5 * time.Second
 	if c.options.Configure != nil {
 		c.options.Configure(&options)

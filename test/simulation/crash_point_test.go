@@ -24,6 +24,8 @@ const (
 type splitRun struct {
 	cut      pb.Cut
 	isLeader bool
+	// isRepeated makes four children, and splits one again before any has flushed.
+	isRepeated bool
 }
 
 // run calls onFailpoint at each failpoint of the chosen replica during the split.
@@ -43,6 +45,13 @@ func (r splitRun) run(t *testing.T, onFailpoint func(m *Machine, failpoint strin
 		}
 	})
 	command := c.NewSplitCommand(splitKey, r.cut)
+	var releases []func()
+	if r.isRepeated {
+		command = c.newPartsCommand(4, r.cut)
+		for _, m := range c.Machines {
+			releases = append(releases, m.Stall("child.first-flush.before"))
+		}
+	}
 	command.GetSplit().CopyBytesPerSecond = 16 << 10
 	// A slow cut on the other replicas lets this one record and replay runs.
 	for _, m := range c.Machines {
@@ -50,6 +59,19 @@ func (r splitRun) run(t *testing.T, onFailpoint func(m *Machine, failpoint strin
 			c.After(time.Second, m.Stall("staging.manifest."))
 		}
 	}
+	c.sendUntilCutover(command)
+	if r.isRepeated {
+		c.sendUntilCutover(c.NewSplitCommand(splitKey, pb.Cut_CUT_LINK))
+	}
+	for _, release := range releases {
+		release()
+	}
+	c.RunFor(maxWritePause + time.Second)
+	cancel()
+	return c
+}
+
+func (c *Cluster) sendUntilCutover(command *peerpb.Command) {
 	c.waitForSuccess("the split completes", func() error {
 		// A crash may lose the command. A repetition is refused.
 		c.drawRunningMachine().SendCommand(command, func(*peerpb.CommandResult) {})
@@ -58,9 +80,6 @@ func (r splitRun) run(t *testing.T, onFailpoint func(m *Machine, failpoint strin
 		}
 		return nil
 	})
-	c.RunFor(maxWritePause + time.Second)
-	cancel()
-	return c
 }
 
 // TestCrashAtEachStepOfSplit cuts one machine's power on each side of every
@@ -68,25 +87,31 @@ func (r splitRun) run(t *testing.T, onFailpoint func(m *Machine, failpoint strin
 func TestCrashAtEachStepOfSplit(t *testing.T) {
 	for _, cut := range []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY} {
 		for _, isLeader := range []bool{true, false} {
-			r := splitRun{cut, isLeader}
-			var failpoints []string
-			counts := map[string]int{}
-			r.run(t, func(_ *Machine, failpoint string) {
-				if counts[failpoint]++; counts[failpoint] == 1 {
-					failpoints = append(failpoints, failpoint)
-				}
-			})
-			require.Subset(t, failpoints, []string{"checkpoint.before", "run.link.after", "child.first-flush.after"})
-			for _, failpoint := range failpoints {
-				runParallel(t, fmt.Sprintf("%v/leader=%t/%s", cut, isLeader, failpoint), func(t *testing.T) {
-					r.crashAt(t, failpoint, 1)
-				})
-				if last := counts[failpoint]; last > 1 {
-					runParallel(t, fmt.Sprintf("%v/leader=%t/%s/last", cut, isLeader, failpoint), func(t *testing.T) {
-						r.crashAt(t, failpoint, last)
-					})
-				}
-			}
+			splitRun{cut: cut, isLeader: isLeader}.crashAtEachStep(t)
+		}
+	}
+}
+
+func TestCrashAtEachStepOfRepeatedSplit(t *testing.T) {
+	t.Parallel()
+	splitRun{cut: pb.Cut_CUT_LINK, isLeader: true, isRepeated: true}.crashAtEachStep(t)
+	splitRun{cut: pb.Cut_CUT_COPY, isRepeated: true}.crashAtEachStep(t)
+}
+
+func (r splitRun) crashAtEachStep(t *testing.T) {
+	var failpoints []string
+	counts := map[string]int{}
+	r.run(t, func(_ *Machine, failpoint string) {
+		if counts[failpoint]++; counts[failpoint] == 1 {
+			failpoints = append(failpoints, failpoint)
+		}
+	})
+	require.Subset(t, failpoints, []string{"checkpoint.before", "run.link.after", "child.first-flush.after"})
+	for _, failpoint := range failpoints {
+		name := fmt.Sprintf("%v/leader=%t/%s", r.cut, r.isLeader, failpoint)
+		runParallel(t, name, func(t *testing.T) { r.crashAt(t, failpoint, 1) })
+		if last := counts[failpoint]; last > 1 {
+			runParallel(t, name+"/last", func(t *testing.T) { r.crashAt(t, failpoint, last) })
 		}
 	}
 }
@@ -106,5 +131,9 @@ func (r splitRun) crashAt(t *testing.T, target string, occurrence int) {
 	pause, slowest := c.History.MeasureWritePause()
 	t.Logf("longest write: %v", pause)
 	require.LessOrEqual(t, pause, maxWritePause, "slowest write: %v", slowest)
-	require.Equal(t, 1, c.Check().CompletedSplitCount)
+	splitCount := 1
+	if r.isRepeated {
+		splitCount++
+	}
+	require.Equal(t, splitCount, c.Check().CompletedSplitCount)
 }

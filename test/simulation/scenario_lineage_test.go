@@ -6,6 +6,9 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
@@ -75,6 +78,27 @@ func TestRestartRebuildsUnflushedLineage(t *testing.T) {
 	}, withShortRetireTimeout, withShortLog)
 }
 
+func TestAncestorStaysForUnflushedGrandchildren(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		releaseChildren := s.stallFlushes()
+		first := s.completeSplit()
+		s.RunFor(5 * time.Second) // both children's flushes have begun
+		s.other.Stall("child.first-flush.before")
+		s.waitForChildren(s.Split("p12#", pb.Cut_CUT_LINK))
+		s.RunFor(time.Second)
+		releaseChildren()
+		s.waitForParentDeletion(s.leader, s.follower)
+		s.RunFor(3 * shortRetireTimeout)
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.other, first.LeftId))
+		s.Equal(statepb.Catalog_STATE_PENDING_FROZEN, s.readCatalogState(s.other, first.RightId))
+
+		reboot(s.other)
+		s.other.Start()
+		s.waitUntilHealthy()
+		s.Zero(s.countSnapshots(s.other))
+	}, withShortRetireTimeout)
+}
+
 func TestSnapshotsReplaceLineageWhoseAncestorIsLost(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		release := s.stallFlushes()
@@ -113,5 +137,74 @@ func TestAbortWaitsForNoDiskWrite(t *testing.T) {
 		s.NoError(err)
 		s.executeOnce(s.leader, NewPut(leftKey, "1"))
 		s.Equal("1", string(s.executeOnce(s.leader, NewGet(leftKey)).Records[0].Value))
+	})
+}
+
+func TestNodeThatMissedSplitFormsMajorityOfChildren(t *testing.T) {
+	runScenarios(t, map[string]bool{"from snapshots": true, "from the parent's log": false}, func(s *scenario, isRetired bool) {
+		s.other.Kill()
+		s.completeSplit()
+		s.put(leftKey, "1")
+		if isRetired {
+			s.waitForParentDeletion(s.leader, s.follower)
+		}
+		s.leader.Kill()
+		s.other.Start()
+		s.RunFor(5 * time.Second)
+		s.executeOnce(s.follower, NewPut(rightKey, "1"))
+		s.requireValue(leftKey, "1")
+		s.Equal(isRetired, s.countSnapshots(s.other) > 0)
+	})
+}
+
+func TestOldDiskRecoversChildrenThatComeBySnapshot(t *testing.T) {
+	// Each variant returns a copy of other's disk that has no record of the children.
+	variants := map[string]func(*scenario) (*sim.Disk, *pb.Split){
+		"copied before the split": func(s *scenario) (*sim.Disk, *pb.Split) { return s.other.Disk.Clone(), s.completeSplit() },
+		"copied after the parent retired": func(s *scenario) (*sim.Disk, *pb.Split) {
+			s.other.Kill()
+			split := s.completeSplit()
+			s.waitForParentDeletion(s.leader, s.follower)
+			defer s.Network.Drop(isSnapshot).Release()
+			s.other.Start()
+			s.waitForParentDeletion(s.other)
+			return s.other.Disk.Clone(), split
+		},
+	}
+	runScenarios(t, variants, func(s *scenario, copyDisk func(*scenario) (*sim.Disk, *pb.Split)) {
+		oldDisk, split := copyDisk(s)
+		s.waitForParentDeletion(s.Machines...)
+		s.waitUntilHealthy()
+		s.follower.Kill()
+		s.put(leftKey, "1")
+		s.leader.Kill()
+		s.other.RestoreDisk(oldDisk)
+		s.other.Start()
+		s.follower.Start()
+		s.RunFor(10 * time.Second)
+		s.Contains(s.findUnavailableReason(s.other, split.LeftId), "may be out of date")
+	}, withShortRetireTimeout)
+}
+
+func TestFrozenParentDoesNotWaitWhileItPinsALargeLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.other.Kill()
+		s.completeSplit()
+		s.waitForParentDeletion(s.leader, s.follower)
+	}, withShortLog, withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour }))
+}
+
+func TestCopyRateRisesWhileTheCopyRuns(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putRows(32)
+		split := s.beginSlowCopy(1)
+		s.RunFor(2 * time.Second)
+		request := &pb.SetCopyRateRequest{SplitId: split.Id, CopyBytesPerSecond: 1 << 20}
+		s.executeCommandThrough(s.follower, &peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_SetCopyRate{SetCopyRate: request}})
+		start := s.Elapsed()
+		s.waitForChildren(split)
+		s.Less(s.Elapsed()-start, time.Second)
+		s.Equal(1, s.failpointCounts[s.leader]["checkpoint.before"], "the copy started over")
 	})
 }

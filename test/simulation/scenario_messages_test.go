@@ -155,8 +155,9 @@ func (s *scenario) waitForChildren(split *pb.Split, candidates ...*Machine) {
 	if len(candidates) == 0 {
 		candidates = s.Machines
 	}
-	s.waitForLeader(split.LeftId, candidates...)
-	s.waitForLeader(split.RightId, candidates...)
+	for _, child := range split.ListChildIDs() {
+		s.waitForLeader(uint64(child), candidates...)
+	}
 }
 
 func (s *scenario) completeSplit() *pb.Split {

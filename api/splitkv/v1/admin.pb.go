@@ -2196,8 +2196,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12,\n" +
 	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12N\n" +
-	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults2\xfb\n" +
-	"\n" +
+	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults2\xc8\v\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2213,7 +2212,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"ListSplits\x12\x1d.splitkv.v1.ListSplitsRequest\x1a\x1e.splitkv.v1.ListSplitsResponse\x12I\n" +
 	"\n" +
-	"AbortSplit\x12\x1d.splitkv.v1.AbortSplitRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12B\n" +
+	"AbortSplit\x12\x1d.splitkv.v1.AbortSplitRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12K\n" +
+	"\vSetCopyRate\x12\x1e.splitkv.v1.SetCopyRateRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12B\n" +
 	"\tMoveShard\x12\x1c.splitkv.v1.MoveShardRequest\x1a\x17.splitkv.v1.ShardStatus\x12L\n" +
 	"\x0eTransferLeader\x12!.splitkv.v1.TransferLeaderRequest\x1a\x17.splitkv.v1.ShardStatus\x12N\n" +
 	"\vVerifyShard\x12\x1e.splitkv.v1.VerifyShardRequest\x1a\x1f.splitkv.v1.VerifyShardResponse\x12B\n" +
@@ -2281,7 +2281,8 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*Record)(nil),                 // 40: splitkv.v1.Record
 	(*IdempotencyResult)(nil),      // 41: splitkv.v1.IdempotencyResult
 	(*SplitShardRequest)(nil),      // 42: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil),     // 43: splitkv.v1.SplitShardResponse
+	(*SetCopyRateRequest)(nil),     // 43: splitkv.v1.SetCopyRateRequest
+	(*SplitShardResponse)(nil),     // 44: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
@@ -2316,34 +2317,36 @@ var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	16, // 29: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
 	18, // 30: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
 	20, // 31: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	21, // 32: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	22, // 33: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	23, // 34: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	25, // 35: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	27, // 36: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	33, // 37: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	29, // 38: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	31, // 39: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 40: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 41: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 42: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 43: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 44: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 45: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	43, // 46: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 47: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 48: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	17, // 49: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	35, // 50: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	35, // 51: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	24, // 52: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	26, // 53: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	28, // 54: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	34, // 55: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	30, // 56: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	32, // 57: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	40, // [40:58] is the sub-list for method output_type
-	22, // [22:40] is the sub-list for method input_type
+	43, // 32: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	21, // 33: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	22, // 34: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	23, // 35: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	25, // 36: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	27, // 37: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	33, // 38: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	29, // 39: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	31, // 40: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 41: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 42: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 43: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	11, // 44: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	13, // 45: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	15, // 46: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	44, // 47: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	17, // 48: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 49: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	17, // 50: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	17, // 51: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	35, // 52: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	35, // 53: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	24, // 54: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	26, // 55: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	28, // 56: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	34, // 57: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	30, // 58: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	32, // 59: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	41, // [41:60] is the sub-list for method output_type
+	22, // [22:41] is the sub-list for method input_type
 	22, // [22:22] is the sub-list for extension type_name
 	22, // [22:22] is the sub-list for extension extendee
 	0,  // [0:22] is the sub-list for field type_name

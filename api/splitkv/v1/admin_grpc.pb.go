@@ -29,6 +29,7 @@ const (
 	Admin_GetSplit_FullMethodName       = "/splitkv.v1.Admin/GetSplit"
 	Admin_ListSplits_FullMethodName     = "/splitkv.v1.Admin/ListSplits"
 	Admin_AbortSplit_FullMethodName     = "/splitkv.v1.Admin/AbortSplit"
+	Admin_SetCopyRate_FullMethodName    = "/splitkv.v1.Admin/SetCopyRate"
 	Admin_MoveShard_FullMethodName      = "/splitkv.v1.Admin/MoveShard"
 	Admin_TransferLeader_FullMethodName = "/splitkv.v1.Admin/TransferLeader"
 	Admin_VerifyShard_FullMethodName    = "/splitkv.v1.Admin/VerifyShard"
@@ -57,6 +58,8 @@ type AdminClient interface {
 	GetSplit(ctx context.Context, in *GetSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*ListSplitsResponse, error)
 	AbortSplit(ctx context.Context, in *AbortSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
+	// SetCopyRate changes the pace of a running split's copy cut. It needs cluster version 2.
+	SetCopyRate(ctx context.Context, in *SetCopyRateRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	// MoveShard returns once the move has begun.
 	MoveShard(ctx context.Context, in *MoveShardRequest, opts ...grpc.CallOption) (*ShardStatus, error)
 	TransferLeader(ctx context.Context, in *TransferLeaderRequest, opts ...grpc.CallOption) (*ShardStatus, error)
@@ -184,6 +187,16 @@ func (c *adminClient) AbortSplit(ctx context.Context, in *AbortSplitRequest, opt
 	return out, nil
 }
 
+func (c *adminClient) SetCopyRate(ctx context.Context, in *SetCopyRateRequest, opts ...grpc.CallOption) (*GetSplitResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSplitResponse)
+	err := c.cc.Invoke(ctx, Admin_SetCopyRate_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *adminClient) MoveShard(ctx context.Context, in *MoveShardRequest, opts ...grpc.CallOption) (*ShardStatus, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ShardStatus)
@@ -291,6 +304,8 @@ type AdminServer interface {
 	GetSplit(context.Context, *GetSplitRequest) (*GetSplitResponse, error)
 	ListSplits(context.Context, *ListSplitsRequest) (*ListSplitsResponse, error)
 	AbortSplit(context.Context, *AbortSplitRequest) (*GetSplitResponse, error)
+	// SetCopyRate changes the pace of a running split's copy cut. It needs cluster version 2.
+	SetCopyRate(context.Context, *SetCopyRateRequest) (*GetSplitResponse, error)
 	// MoveShard returns once the move has begun.
 	MoveShard(context.Context, *MoveShardRequest) (*ShardStatus, error)
 	TransferLeader(context.Context, *TransferLeaderRequest) (*ShardStatus, error)
@@ -347,6 +362,9 @@ func (UnimplementedAdminServer) ListSplits(context.Context, *ListSplitsRequest) 
 }
 func (UnimplementedAdminServer) AbortSplit(context.Context, *AbortSplitRequest) (*GetSplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbortSplit not implemented")
+}
+func (UnimplementedAdminServer) SetCopyRate(context.Context, *SetCopyRateRequest) (*GetSplitResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SetCopyRate not implemented")
 }
 func (UnimplementedAdminServer) MoveShard(context.Context, *MoveShardRequest) (*ShardStatus, error) {
 	return nil, status.Error(codes.Unimplemented, "method MoveShard not implemented")
@@ -573,6 +591,24 @@ func _Admin_AbortSplit_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Admin_SetCopyRate_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SetCopyRateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).SetCopyRate(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_SetCopyRate_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).SetCopyRate(ctx, req.(*SetCopyRateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _Admin_MoveShard_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(MoveShardRequest)
 	if err := dec(in); err != nil {
@@ -756,6 +792,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AbortSplit",
 			Handler:    _Admin_AbortSplit_Handler,
+		},
+		{
+			MethodName: "SetCopyRate",
+			Handler:    _Admin_SetCopyRate_Handler,
 		},
 		{
 			MethodName: "MoveShard",

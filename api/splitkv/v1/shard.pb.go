@@ -395,9 +395,13 @@ type SplitProgress struct {
 	SecondsLeft *float64 `protobuf:"fixed64,11,opt,name=seconds_left,json=secondsLeft,proto3,oneof" json:"seconds_left,omitempty"`
 	Error       string   `protobuf:"bytes,12,opt,name=error,proto3" json:"error,omitempty"`
 	// From 0 to 1: how much the replica asks the leader to slow admission.
-	Pressure      float64 `protobuf:"fixed64,13,opt,name=pressure,proto3" json:"pressure,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Pressure float64 `protobuf:"fixed64,13,opt,name=pressure,proto3" json:"pressure,omitempty"`
+	// What the replica's current step waits for, such as "the disk". Empty once it is ready.
+	WaitingFor string `protobuf:"bytes,14,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	// When buffer_disk_bytes will reach its cap at its recent growth. Unset while it does not grow.
+	SecondsUntilCap *float64 `protobuf:"fixed64,15,opt,name=seconds_until_cap,json=secondsUntilCap,proto3,oneof" json:"seconds_until_cap,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *SplitProgress) Reset() {
@@ -517,6 +521,20 @@ func (x *SplitProgress) GetError() string {
 func (x *SplitProgress) GetPressure() float64 {
 	if x != nil {
 		return x.Pressure
+	}
+	return 0
+}
+
+func (x *SplitProgress) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
+func (x *SplitProgress) GetSecondsUntilCap() float64 {
+	if x != nil && x.SecondsUntilCap != nil {
+		return *x.SecondsUntilCap
 	}
 	return 0
 }
@@ -970,9 +988,11 @@ type SplitShardResponse struct {
 	// The fraction of recent requests that the first child would have served.
 	LeftLoadShare *float64 `protobuf:"fixed64,2,opt,name=left_load_share,json=leftLoadShare,proto3,oneof" json:"left_load_share,omitempty"`
 	// The same for each child. Empty on an idle shard.
-	LoadShares    []float64 `protobuf:"fixed64,3,rep,packed,name=load_shares,json=loadShares,proto3" json:"load_shares,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LoadShares []float64 `protobuf:"fixed64,3,rep,packed,name=load_shares,json=loadShares,proto3" json:"load_shares,omitempty"`
+	// The expected time until the cutover, from the state of the leader's disk.
+	EstimatedSeconds float64 `protobuf:"fixed64,4,opt,name=estimated_seconds,json=estimatedSeconds,proto3" json:"estimated_seconds,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *SplitShardResponse) Reset() {
@@ -1026,24 +1046,86 @@ func (x *SplitShardResponse) GetLoadShares() []float64 {
 	return nil
 }
 
+func (x *SplitShardResponse) GetEstimatedSeconds() float64 {
+	if x != nil {
+		return x.EstimatedSeconds
+	}
+	return 0
+}
+
+type SetCopyRateRequest struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	SplitId            uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
+	CopyBytesPerSecond uint64                 `protobuf:"varint,2,opt,name=copy_bytes_per_second,json=copyBytesPerSecond,proto3" json:"copy_bytes_per_second,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SetCopyRateRequest) Reset() {
+	*x = SetCopyRateRequest{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SetCopyRateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SetCopyRateRequest) ProtoMessage() {}
+
+func (x *SetCopyRateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SetCopyRateRequest.ProtoReflect.Descriptor instead.
+func (*SetCopyRateRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *SetCopyRateRequest) GetSplitId() uint64 {
+	if x != nil {
+		return x.SplitId
+	}
+	return 0
+}
+
+func (x *SetCopyRateRequest) GetCopyBytesPerSecond() uint64 {
+	if x != nil {
+		return x.CopyBytesPerSecond
+	}
+	return 0
+}
+
 // Verification is one replica's result of a split comparison or a shard checksum.
 type Verification struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	NodeId   uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	Finished bool                   `protobuf:"varint,2,opt,name=finished,proto3" json:"finished,omitempty"`
 	Index    uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	RowCount uint64                 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
+	// All stored rows, including idempotency results and expired records.
+	RowCount uint64 `protobuf:"varint,4,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
 	// Set by a shard checksum.
 	Digest []byte `protobuf:"bytes,5,opt,name=digest,proto3" json:"digest,omitempty"`
 	// The mismatch, or why the check could not run.
-	Error         string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error string `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// The records that a scan would have found.
+	RecordCount   uint64 `protobuf:"varint,7,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1137,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1150,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Verification) GetNodeId() uint64 {
@@ -1113,6 +1195,13 @@ func (x *Verification) GetError() string {
 	return ""
 }
 
+func (x *Verification) GetRecordCount() uint64 {
+	if x != nil {
+		return x.RecordCount
+	}
+	return 0
+}
+
 type Split_Parent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1123,7 +1212,7 @@ type Split_Parent struct {
 
 func (x *Split_Parent) Reset() {
 	*x = Split_Parent{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1224,7 @@ func (x *Split_Parent) String() string {
 func (*Split_Parent) ProtoMessage() {}
 
 func (x *Split_Parent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1265,7 @@ type Split_Child struct {
 
 func (x *Split_Child) Reset() {
 	*x = Split_Child{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1277,7 @@ func (x *Split_Child) String() string {
 func (*Split_Child) ProtoMessage() {}
 
 func (x *Split_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1347,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +
 	"\x0fSTATE_COMPLETED\x10\x02\x12\x11\n" +
-	"\rSTATE_ABORTED\x10\x03\"\x9c\x04\n" +
+	"\rSTATE_ABORTED\x10\x03\"\x84\x05\n" +
 	"\rSplitProgress\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x16.splitkv.v1.SplitPhaseR\x05phase\x12#\n" +
@@ -1273,8 +1362,12 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	" \x01(\x04R\x0fbufferDiskBytes\x12&\n" +
 	"\fseconds_left\x18\v \x01(\x01H\x00R\vsecondsLeft\x88\x01\x01\x12\x14\n" +
 	"\x05error\x18\f \x01(\tR\x05error\x12\x1a\n" +
-	"\bpressure\x18\r \x01(\x01R\bpressureB\x0f\n" +
-	"\r_seconds_left\"B\n" +
+	"\bpressure\x18\r \x01(\x01R\bpressure\x12\x1f\n" +
+	"\vwaiting_for\x18\x0e \x01(\tR\n" +
+	"waitingFor\x12/\n" +
+	"\x11seconds_until_cap\x18\x0f \x01(\x01H\x01R\x0fsecondsUntilCap\x88\x01\x01B\x0f\n" +
+	"\r_seconds_leftB\x14\n" +
+	"\x12_seconds_until_cap\"B\n" +
 	"\fHotPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x14\n" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\"\xc8\x02\n" +
@@ -1313,20 +1406,25 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x15copy_bytes_per_second\x18\x06 \x01(\x04R\x12copyBytesPerSecond\x12\x12\n" +
 	"\x04keys\x18\a \x03(\fR\x04keys\x12\x1d\n" +
 	"\n" +
-	"part_count\x18\b \x01(\rR\tpartCount\"\x9f\x01\n" +
+	"part_count\x18\b \x01(\rR\tpartCount\"\xcc\x01\n" +
 	"\x12SplitShardResponse\x12'\n" +
 	"\x05split\x18\x01 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12+\n" +
 	"\x0fleft_load_share\x18\x02 \x01(\x01H\x00R\rleftLoadShare\x88\x01\x01\x12\x1f\n" +
 	"\vload_shares\x18\x03 \x03(\x01R\n" +
-	"loadSharesB\x12\n" +
-	"\x10_left_load_share\"\xa4\x01\n" +
+	"loadShares\x12+\n" +
+	"\x11estimated_seconds\x18\x04 \x01(\x01R\x10estimatedSecondsB\x12\n" +
+	"\x10_left_load_share\"b\n" +
+	"\x12SetCopyRateRequest\x12\x19\n" +
+	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x121\n" +
+	"\x15copy_bytes_per_second\x18\x02 \x01(\x04R\x12copyBytesPerSecond\"\xc7\x01\n" +
 	"\fVerification\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1a\n" +
 	"\bfinished\x18\x02 \x01(\bR\bfinished\x12\x14\n" +
 	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x1b\n" +
 	"\trow_count\x18\x04 \x01(\x04R\browCount\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05error\x18\x06 \x01(\tR\x05error*6\n" +
+	"\x05error\x18\x06 \x01(\tR\x05error\x12!\n" +
+	"\frecord_count\x18\a \x01(\x04R\vrecordCount*6\n" +
 	"\x03Cut\x12\x13\n" +
 	"\x0fCUT_UNSPECIFIED\x10\x00\x12\f\n" +
 	"\bCUT_LINK\x10\x01\x12\f\n" +
@@ -1353,7 +1451,7 @@ func file_api_splitkv_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(Cut)(0),                   // 0: splitkv.v1.Cut
 	(SplitPhase)(0),            // 1: splitkv.v1.SplitPhase
@@ -1366,19 +1464,20 @@ var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(*ShardStatus)(nil),        // 8: splitkv.v1.ShardStatus
 	(*SplitShardRequest)(nil),  // 9: splitkv.v1.SplitShardRequest
 	(*SplitShardResponse)(nil), // 10: splitkv.v1.SplitShardResponse
-	(*Verification)(nil),       // 11: splitkv.v1.Verification
-	(*Split_Parent)(nil),       // 12: splitkv.v1.Split.Parent
-	(*Split_Child)(nil),        // 13: splitkv.v1.Split.Child
-	(*Route)(nil),              // 14: splitkv.v1.Route
+	(*SetCopyRateRequest)(nil), // 11: splitkv.v1.SetCopyRateRequest
+	(*Verification)(nil),       // 12: splitkv.v1.Verification
+	(*Split_Parent)(nil),       // 13: splitkv.v1.Split.Parent
+	(*Split_Child)(nil),        // 14: splitkv.v1.Split.Child
+	(*Route)(nil),              // 15: splitkv.v1.Route
 }
 var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Split.cut:type_name -> splitkv.v1.Cut
 	2,  // 1: splitkv.v1.Split.state:type_name -> splitkv.v1.Split.State
-	12, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
-	13, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
+	13, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
+	14, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
 	1,  // 4: splitkv.v1.SplitProgress.phase:type_name -> splitkv.v1.SplitPhase
 	5,  // 5: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
-	14, // 6: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
+	15, // 6: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
 	6,  // 7: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
 	7,  // 8: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
 	3,  // 9: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
@@ -1406,7 +1505,7 @@ func file_api_splitkv_v1_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_shard_proto_rawDesc), len(file_api_splitkv_v1_shard_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

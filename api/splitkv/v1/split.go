@@ -3,6 +3,7 @@ package splitkvv1
 import (
 	"errors"
 	fmt "fmt"
+	math "math"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 )
@@ -71,6 +72,8 @@ func (r *SplitShardRequest) Validate() error {
 		return fmt.Errorf("part_count is 1; expected 2 to %d", MaxSplitChildren)
 	case r.CountChildren() > MaxSplitChildren:
 		return fmt.Errorf("a split into %d children exceeds the limit of %d", r.CountChildren(), MaxSplitChildren)
+	case r.CopyBytesPerSecond > math.MaxInt64:
+		return fmt.Errorf("copy_bytes_per_second is %d; the limit is %d", r.CopyBytesPerSecond, int64(math.MaxInt64))
 	case Cut_name[int32(r.Cut)] == "":
 		return fmt.Errorf("cut is %d; expected CUT_LINK or CUT_COPY", r.Cut)
 	}

@@ -231,3 +231,20 @@ func (s *Service) AbortSplit(ctx context.Context, request *pb.AbortSplitRequest)
 		return nil, cmp.Or(abortErr, status.Errorf(codes.Unavailable, "the abort of split %d has not taken effect yet", split.Id))
 	}
 }
+
+// SetCopyRate implements pb.AdminServer.
+func (s *Service) SetCopyRate(ctx context.Context, request *pb.SetCopyRateRequest) (*pb.GetSplitResponse, error) {
+	query := &pb.GetSplitRequest{SplitId: request.SplitId}
+	response, err := s.GetSplit(ctx, query)
+	if err != nil {
+		return nil, err
+	}
+	if err := reshard.CheckCopyRate(response.Split, request, s.node.Load().GetClusterVersion()); err != nil {
+		return nil, err
+	}
+	command := &peerpb.Command{ShardId: response.Split.ParentId, Action: &peerpb.Command_SetCopyRate{SetCopyRate: request}}
+	if _, err := s.execute(ctx, command); err != nil {
+		return nil, err
+	}
+	return s.GetSplit(ctx, query)
+}

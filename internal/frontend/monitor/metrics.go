@@ -1,7 +1,9 @@
 package monitor
 
 import (
+	"cmp"
 	"maps"
+	"math"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -133,6 +135,8 @@ func collectShard(out emitter, status *pb.ShardStatus) {
 			float64(progress.ArrivalBytesPerSecond))
 		out.emitGauge("split_replay_bytes_per_second", "Rate at which changes reach the children.",
 			float64(progress.ReplayBytesPerSecond))
+		out.emitGauge("split_buffer_time_to_cap_seconds", "Time until a replica's change buffer reaches its cap.",
+			*cmp.Or(progress.SecondsUntilCap, new(math.Inf(1))))
 		out.emitGauge("split_buffer_memory_bytes", "Memory of a replica's change buffer.", float64(progress.BufferMemoryBytes))
 		out.emitGauge("split_buffer_disk_bytes", "Disk space that counts against a replica's change buffer cap.",
 			float64(progress.BufferDiskBytes))

@@ -56,6 +56,7 @@ var accessTable = map[string]access{
 	pb.Admin_SetAutomation_FullMethodName:  operateAccess,
 	pb.Admin_SplitShard_FullMethodName:     operateAccess,
 	pb.Admin_AbortSplit_FullMethodName:     operateAccess,
+	pb.Admin_SetCopyRate_FullMethodName:    operateAccess,
 	pb.Admin_MoveShard_FullMethodName:      operateAccess,
 	pb.Admin_TransferLeader_FullMethodName: operateAccess,
 	pb.Admin_VerifyShard_FullMethodName:    operateAccess,

@@ -1376,6 +1376,7 @@ type Command struct {
 	//	*Command_Move
 	//	*Command_TransferLeaderNodeId
 	//	*Command_ChecksumId
+	//	*Command_SetCopyRate
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1479,6 +1480,15 @@ func (x *Command) GetChecksumId() uint64 {
 	return 0
 }
 
+func (x *Command) GetSetCopyRate() *v1.SetCopyRateRequest {
+	if x != nil {
+		if x, ok := x.Action.(*Command_SetCopyRate); ok {
+			return x.SetCopyRate
+		}
+	}
+	return nil
+}
+
 type isCommand_Action interface {
 	isCommand_Action()
 }
@@ -1507,6 +1517,10 @@ type Command_ChecksumId struct {
 	ChecksumId uint64 `protobuf:"varint,7,opt,name=checksum_id,json=checksumId,proto3,oneof"`
 }
 
+type Command_SetCopyRate struct {
+	SetCopyRate *v1.SetCopyRateRequest `protobuf:"bytes,12,opt,name=set_copy_rate,json=setCopyRate,proto3,oneof"`
+}
+
 func (*Command_GetStatus) isCommand_Action() {}
 
 func (*Command_Split) isCommand_Action() {}
@@ -1518,6 +1532,8 @@ func (*Command_Move) isCommand_Action() {}
 func (*Command_TransferLeaderNodeId) isCommand_Action() {}
 
 func (*Command_ChecksumId) isCommand_Action() {}
+
+func (*Command_SetCopyRate) isCommand_Action() {}
 
 type GetStatus struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2287,7 +2303,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
 	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12.\n" +
-	"\x13cluster_time_micros\x18\x04 \x01(\x03R\x11clusterTimeMicros\"\xd3\x02\n" +
+	"\x13cluster_time_micros\x18\x04 \x01(\x03R\x11clusterTimeMicros\"\x99\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +
@@ -2297,7 +2313,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04move\x18\x05 \x01(\v2\x15.splitkv.peer.v1.MoveH\x00R\x04move\x127\n" +
 	"\x17transfer_leader_node_id\x18\x06 \x01(\x04H\x00R\x14transferLeaderNodeId\x12!\n" +
 	"\vchecksum_id\x18\a \x01(\x04H\x00R\n" +
-	"checksumIdB\b\n" +
+	"checksumId\x12D\n" +
+	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\b\n" +
 	"\x06action\"\v\n" +
 	"\tGetStatus\"~\n" +
 	"\x04Move\x12 \n" +
@@ -2410,8 +2427,9 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*v1.Request)(nil),            // 29: splitkv.v1.Request
 	(*v1.Response)(nil),           // 30: splitkv.v1.Response
 	(*v1.SplitShardRequest)(nil),  // 31: splitkv.v1.SplitShardRequest
-	(*v1.ShardStatus)(nil),        // 32: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 33: splitkv.v1.SplitShardResponse
+	(*v1.SetCopyRateRequest)(nil), // 32: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 33: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 34: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
@@ -2443,21 +2461,22 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	18, // 26: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
 	31, // 27: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
 	19, // 28: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	32, // 29: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	33, // 30: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	22, // 31: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	24, // 32: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	24, // 33: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	25, // 34: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	28, // 35: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	23, // 36: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 37: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	32, // 38: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	32, // 29: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	33, // 30: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	34, // 31: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	22, // 32: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	24, // 33: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	24, // 34: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	25, // 35: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	28, // 36: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	23, // 37: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 38: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	33, // 39: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	40, // [40:40] is the sub-list for method output_type
+	40, // [40:40] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2472,6 +2491,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Command_Move)(nil),
 		(*Command_TransferLeaderNodeId)(nil),
 		(*Command_ChecksumId)(nil),
+		(*Command_SetCopyRate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -486,6 +486,21 @@ func (m *Command_ChecksumId) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_SetCopyRate) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_SetCopyRate)(nil)
+	}
+	r := new(Command_SetCopyRate)
+	if rhs := m.SetCopyRate; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.SetCopyRateRequest }); ok {
+			r.SetCopyRate = vtpb.CloneVT()
+		} else {
+			r.SetCopyRate = proto.Clone(rhs).(*v1.SetCopyRateRequest)
+		}
+	}
+	return r
+}
+
 func (m *GetStatus) CloneVT() *GetStatus {
 	if m == nil {
 		return (*GetStatus)(nil)
@@ -1430,6 +1445,37 @@ func (this *Command_ChecksumId) EqualVT(thatIface isCommand_Action) bool {
 	}
 	if this.ChecksumId != that.ChecksumId {
 		return false
+	}
+	return true
+}
+
+func (this *Command_SetCopyRate) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_SetCopyRate)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetCopyRate, that.SetCopyRate; p != q {
+		if p == nil {
+			p = &v1.SetCopyRateRequest{}
+		}
+		if q == nil {
+			q = &v1.SetCopyRateRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.SetCopyRateRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
 	}
 	return true
 }
@@ -3067,6 +3113,37 @@ func (m *Command_ChecksumId) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x38
 	return len(dAtA) - i, nil
 }
+func (m *Command_SetCopyRate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetCopyRate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetCopyRate != nil {
+		if vtmsg, ok := interface{}(m.SetCopyRate).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SetCopyRate)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
 func (m *GetStatus) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4253,6 +4330,24 @@ func (m *Command_ChecksumId) SizeVT() (n int) {
 	var l int
 	_ = l
 	n += 1 + protohelpers.SizeOfVarint(uint64(m.ChecksumId))
+	return n
+}
+func (m *Command_SetCopyRate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetCopyRate != nil {
+		if size, ok := interface{}(m.SetCopyRate).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SetCopyRate)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	return n
 }
 func (m *GetStatus) SizeVT() (n int) {
@@ -7539,6 +7634,63 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Action = &Command_ChecksumId{ChecksumId: v}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetCopyRate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_SetCopyRate); ok {
+				if unmarshal, ok := interface{}(oneof.SetCopyRate).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetCopyRate); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.SetCopyRateRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Action = &Command_SetCopyRate{SetCopyRate: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12079,6 +12231,63 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Action = &Command_ChecksumId{ChecksumId: v}
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetCopyRate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Action.(*Command_SetCopyRate); ok {
+				if unmarshal, ok := interface{}(oneof.SetCopyRate).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetCopyRate); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.SetCopyRateRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Action = &Command_SetCopyRate{SetCopyRate: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

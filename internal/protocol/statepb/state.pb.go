@@ -205,6 +205,7 @@ type Control struct {
 	//	*Control_SplitAbort
 	//	*Control_ChecksumId
 	//	*Control_Membership
+	//	*Control_SetCopyRate
 	Command       isControl_Command `protobuf_oneof:"command"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -292,6 +293,15 @@ func (x *Control) GetMembership() *v1.Shard {
 	return nil
 }
 
+func (x *Control) GetSetCopyRate() *v1.SetCopyRateRequest {
+	if x != nil {
+		if x, ok := x.Command.(*Control_SetCopyRate); ok {
+			return x.SetCopyRate
+		}
+	}
+	return nil
+}
+
 type isControl_Command interface {
 	isControl_Command()
 }
@@ -318,6 +328,11 @@ type Control_Membership struct {
 	Membership *v1.Shard `protobuf:"bytes,5,opt,name=membership,proto3,oneof"`
 }
 
+type Control_SetCopyRate struct {
+	// Cluster version 2.
+	SetCopyRate *v1.SetCopyRateRequest `protobuf:"bytes,10,opt,name=set_copy_rate,json=setCopyRate,proto3,oneof"`
+}
+
 func (*Control_SplitBegin) isControl_Command() {}
 
 func (*Control_SplitCommit) isControl_Command() {}
@@ -327,6 +342,8 @@ func (*Control_SplitAbort) isControl_Command() {}
 func (*Control_ChecksumId) isControl_Command() {}
 
 func (*Control_Membership) isControl_Command() {}
+
+func (*Control_SetCopyRate) isControl_Command() {}
 
 type SplitCommit struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -468,9 +485,12 @@ type Catalog struct {
 	// so its children start as recovering.
 	RecoveredThroughIndex uint64 `protobuf:"varint,8,opt,name=recovered_through_index,json=recoveredThroughIndex,proto3" json:"recovered_through_index,omitempty"`
 	// The latest descriptor applied, for when the store is corrupt.
-	Shard         *v1.Shard `protobuf:"bytes,9,opt,name=shard,proto3" json:"shard,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Shard *v1.Shard `protobuf:"bytes,9,opt,name=shard,proto3" json:"shard,omitempty"`
+	// For a replica that retired without reaching its cutover: the disk epoch in which
+	// it did, if it had recovered. In that epoch, the disk has forgotten no descendant.
+	MissedCutoverEpoch uint64 `protobuf:"fixed64,10,opt,name=missed_cutover_epoch,json=missedCutoverEpoch,proto3" json:"missed_cutover_epoch,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -564,6 +584,13 @@ func (x *Catalog) GetShard() *v1.Shard {
 		return x.Shard
 	}
 	return nil
+}
+
+func (x *Catalog) GetMissedCutoverEpoch() uint64 {
+	if x != nil {
+		return x.MissedCutoverEpoch
+	}
+	return 0
 }
 
 // Identity is a node's durable record of itself.
@@ -720,7 +747,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x05split\x18\x05 \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12\x1f\n" +
 	"\vretry_table\x18\x06 \x01(\fR\n" +
 	"retryTable\x120\n" +
-	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\"\xa7\x02\n" +
+	"\x14latest_expiry_micros\x18\a \x01(\x03R\x12latestExpiryMicros\"\xed\x02\n" +
 	"\aControl\x124\n" +
 	"\vsplit_begin\x18\x01 \x01(\v2\x11.splitkv.v1.SplitH\x00R\n" +
 	"splitBegin\x12B\n" +
@@ -731,7 +758,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"checksumId\x123\n" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x11.splitkv.v1.ShardH\x00R\n" +
-	"membershipB\t\n" +
+	"membership\x12D\n" +
+	"\rset_copy_rate\x18\n" +
+	" \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\t\n" +
 	"\acommand\"\xc2\x01\n" +
 	"\vSplitCommit\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x123\n" +
@@ -741,7 +770,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\x95\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc7\x04\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -754,7 +783,9 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"recovering\x12&\n" +
 	"\x0fvote_floor_term\x18\a \x01(\x04R\rvoteFloorTerm\x126\n" +
 	"\x17recovered_through_index\x18\b \x01(\x04R\x15recoveredThroughIndex\x12'\n" +
-	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"\xa8\x01\n" +
+	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x120\n" +
+	"\x14missed_cutover_epoch\x18\n" +
+	" \x01(\x06R\x12missedCutoverEpoch\"\xa8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
@@ -794,32 +825,34 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
-	(Catalog_State)(0),  // 0: splitkv.state.v1.Catalog.State
-	(*Applied)(nil),     // 1: splitkv.state.v1.Applied
-	(*Control)(nil),     // 2: splitkv.state.v1.Control
-	(*SplitCommit)(nil), // 3: splitkv.state.v1.SplitCommit
-	(*SplitAbort)(nil),  // 4: splitkv.state.v1.SplitAbort
-	(*Catalog)(nil),     // 5: splitkv.state.v1.Catalog
-	(*Identity)(nil),    // 6: splitkv.state.v1.Identity
-	(*PeerEpoch)(nil),   // 7: splitkv.state.v1.PeerEpoch
-	(*v1.Shard)(nil),    // 8: splitkv.v1.Shard
-	(*v1.Split)(nil),    // 9: splitkv.v1.Split
+	(Catalog_State)(0),            // 0: splitkv.state.v1.Catalog.State
+	(*Applied)(nil),               // 1: splitkv.state.v1.Applied
+	(*Control)(nil),               // 2: splitkv.state.v1.Control
+	(*SplitCommit)(nil),           // 3: splitkv.state.v1.SplitCommit
+	(*SplitAbort)(nil),            // 4: splitkv.state.v1.SplitAbort
+	(*Catalog)(nil),               // 5: splitkv.state.v1.Catalog
+	(*Identity)(nil),              // 6: splitkv.state.v1.Identity
+	(*PeerEpoch)(nil),             // 7: splitkv.state.v1.PeerEpoch
+	(*v1.Shard)(nil),              // 8: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 9: splitkv.v1.Split
+	(*v1.SetCopyRateRequest)(nil), // 10: splitkv.v1.SetCopyRateRequest
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	8, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	9, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	9, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	3, // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	4, // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	8, // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	0, // 6: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	8, // 7: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	7, // 8: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	8,  // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	9,  // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	9,  // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	3,  // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	4,  // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	8,  // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	10, // 6: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	0,  // 7: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
+	8,  // 8: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	7,  // 9: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -833,6 +866,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 		(*Control_SplitAbort)(nil),
 		(*Control_ChecksumId)(nil),
 		(*Control_Membership)(nil),
+		(*Control_SetCopyRate)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

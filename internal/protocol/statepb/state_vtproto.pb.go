@@ -137,6 +137,21 @@ func (m *Control_Membership) CloneVT() isControl_Command {
 	return r
 }
 
+func (m *Control_SetCopyRate) CloneVT() isControl_Command {
+	if m == nil {
+		return (*Control_SetCopyRate)(nil)
+	}
+	r := new(Control_SetCopyRate)
+	if rhs := m.SetCopyRate; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.SetCopyRateRequest }); ok {
+			r.SetCopyRate = vtpb.CloneVT()
+		} else {
+			r.SetCopyRate = proto.Clone(rhs).(*v1.SetCopyRateRequest)
+		}
+	}
+	return r
+}
+
 func (m *SplitCommit) CloneVT() *SplitCommit {
 	if m == nil {
 		return (*SplitCommit)(nil)
@@ -192,6 +207,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.Recovering = m.Recovering
 	r.VoteFloorTerm = m.VoteFloorTerm
 	r.RecoveredThroughIndex = m.RecoveredThroughIndex
+	r.MissedCutoverEpoch = m.MissedCutoverEpoch
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -456,6 +472,37 @@ func (this *Control_Membership) EqualVT(thatIface isControl_Command) bool {
 	return true
 }
 
+func (this *Control_SetCopyRate) EqualVT(thatIface isControl_Command) bool {
+	that, ok := thatIface.(*Control_SetCopyRate)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.SetCopyRate, that.SetCopyRate; p != q {
+		if p == nil {
+			p = &v1.SetCopyRateRequest{}
+		}
+		if q == nil {
+			q = &v1.SetCopyRateRequest{}
+		}
+		if equal, ok := interface{}(p).(interface {
+			EqualVT(*v1.SetCopyRateRequest) bool
+		}); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *SplitCommit) EqualVT(that *SplitCommit) bool {
 	if this == that {
 		return true
@@ -547,6 +594,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Shard, that.Shard) {
+		return false
+	}
+	if this.MissedCutoverEpoch != that.MissedCutoverEpoch {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -887,6 +937,37 @@ func (m *Control_Membership) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Control_SetCopyRate) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Control_SetCopyRate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.SetCopyRate != nil {
+		if vtmsg, ok := interface{}(m.SetCopyRate).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.SetCopyRate)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
+	}
+	return len(dAtA) - i, nil
+}
 func (m *SplitCommit) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1029,6 +1110,12 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MissedCutoverEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissedCutoverEpoch))
+		i--
+		dAtA[i] = 0x51
 	}
 	if m.Shard != nil {
 		if vtmsg, ok := interface{}(m.Shard).(interface {
@@ -1348,6 +1435,24 @@ func (m *Control_Membership) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Control_SetCopyRate) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.SetCopyRate != nil {
+		if size, ok := interface{}(m.SetCopyRate).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.SetCopyRate)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *SplitCommit) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1431,6 +1536,9 @@ func (m *Catalog) SizeVT() (n int) {
 			l = proto.Size(m.Shard)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MissedCutoverEpoch != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1977,6 +2085,63 @@ func (m *Control) UnmarshalVT(dAtA []byte) error {
 					}
 				}
 				m.Command = &Control_Membership{Membership: v}
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetCopyRate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_SetCopyRate); ok {
+				if unmarshal, ok := interface{}(oneof.SetCopyRate).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetCopyRate); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.SetCopyRateRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Control_SetCopyRate{SetCopyRate: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -2526,6 +2691,16 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedCutoverEpoch", wireType)
+			}
+			m.MissedCutoverEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedCutoverEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3327,6 +3502,63 @@ func (m *Control) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Command = &Control_Membership{Membership: v}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetCopyRate", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Command.(*Control_SetCopyRate); ok {
+				if unmarshal, ok := interface{}(oneof.SetCopyRate).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.SetCopyRate); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &v1.SetCopyRateRequest{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Command = &Control_SetCopyRate{SetCopyRate: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3882,6 +4114,16 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 10:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MissedCutoverEpoch", wireType)
+			}
+			m.MissedCutoverEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MissedCutoverEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

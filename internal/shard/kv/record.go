@@ -13,6 +13,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // record is a decoded row. The zero record is an absent key.
@@ -52,4 +53,12 @@ func (r record) asOf(logTime ids.Timestamp) record {
 
 func (r record) toProto(key []byte) *pb.Record {
 	return &pb.Record{Key: key, Value: r.value, Version: uint64(r.version), ExpiresAtMicros: int64(r.expiry)}
+}
+
+var recordSpan = keys.Range{}.RecordSpan()
+
+// IsLiveRecord reports whether a scan at logTime would return the stored row.
+func IsLiveRecord(storeKey, row []byte, logTime ids.Timestamp) bool {
+	decoded, err := decodeRecord(row)
+	return err == nil && recordSpan.Contains(storeKey) && decoded.asOf(logTime).isPresent()
 }

@@ -18,7 +18,7 @@ type Config struct {
 	LogRetainBytes int64
 	// SnapshotBytesPerSecond paces each incoming snapshot.
 	SnapshotBytesPerSecond int64
-	// RetireTimeout is how long a frozen parent waits for its last replica.
+	// RetireTimeout is the longest that a frozen parent waits for its last replica.
 	RetireTimeout time.Duration
 	// SweepInterval is the least time between two purges of expired rows.
 	SweepInterval time.Duration
@@ -33,7 +33,7 @@ func (c Config) WithDefaults() Config {
 		DiskReserveBytes:       cmp.Or(c.DiskReserveBytes, 512<<20),
 		LogRetainBytes:         cmp.Or(c.LogRetainBytes, 512<<20),
 		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
-		RetireTimeout:          cmp.Or(c.RetireTimeout, 30*time.Second),
+		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),
 		SweepInterval:          cmp.Or(c.SweepInterval, 5*time.Minute),
 	}
 }

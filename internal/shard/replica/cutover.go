@@ -17,6 +17,12 @@ func (a *applier) enterSplitState(control *statepb.Control) {
 	logger := a.replica.logger.With("split", a.Split.Id, "index", a.Entry.Index)
 	switch a.Split.State {
 	case pb.Split_STATE_RUNNING:
+		if control.GetSetCopyRate() != nil {
+			if a.staging != nil {
+				a.staging.SetCopyRate(int64(a.Split.CopyBytesPerSecond))
+			}
+			return
+		}
 		logger.Info("split began", "key", string(a.Split.Key), "children", a.Split.ListChildIDs(), "cut", a.Split.Cut)
 		a.shared.Runtime.HitFailpoint("begin.apply.before")
 		if a.mustFlushBeforeCut() {

@@ -47,6 +47,7 @@ const (
 // the store so that a later call can go further.
 func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
 	r.post(func() {
+		r.reporter.pinsLog.Store(retention != RetainForAll && (r.applied.isFrozen() || r.group.leaderID == 0))
 		// A restart rebuilds a pending child at its cutover, whatever its store holds.
 		if r.applier.isPending() {
 			return

@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
+	"github.com/finchline/splitkv/internal/shard/split"
 )
 
 // lostMemberTimeout is how long a split waits for a silent member that it needs for a majority.
@@ -54,6 +55,7 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 		if response.LoadShares != nil {
 			response.LeftLoadShare = &response.LoadShares[0]
 		}
+		response.EstimatedSeconds = split.EstimateSeconds(record, l.replica.applied.store.DiskBytes(), l.shared.Host.GetResourceSignals())
 		if request.DryRun {
 			finish(response, nil)
 			return
@@ -143,6 +145,21 @@ func (c *splitCoordinator) abort(id uint64, reason string, done func(error)) {
 		case applied:
 			done(status.Errorf(codes.FailedPrecondition, "split %d is not running on shard %d", id, r.shardID))
 		default:
+			done(errNotLeader)
+		}
+	})
+}
+
+func (c *splitCoordinator) setCopyRate(request *pb.SetCopyRateRequest, done func(error)) {
+	l := c.leader
+	if err := reshard.CheckCopyRate(l.replica.applied.Split, request, l.shared.Host.GetClusterVersion()); err != nil {
+		done(err)
+		return
+	}
+	l.submitControl(&statepb.Control{Command: &statepb.Control_SetCopyRate{SetCopyRate: request}}, nil, func(applied bool) {
+		if applied {
+			done(nil)
+		} else {
 			done(errNotLeader)
 		}
 	})

@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -26,6 +28,8 @@ type splitReporter struct {
 	frozenTicks int
 	// isRetired is set once another member has retired the shard.
 	isRetired bool
+	// pinsLog is set while the replica holds up the release of a log that is too large. Any task may read it.
+	pinsLog atomic.Bool
 }
 
 func (s *splitReporter) tick() {
@@ -88,10 +92,29 @@ func (s *splitReporter) tickFrozen() {
 		}
 	}
 	s.frozenTicks++
-	isOverdue := s.frozenTicks >= int(r.shared.Config.RetireTimeout/TickInterval)
+	isOverdue := s.frozenTicks >= int(r.GetRetireTimeout()/TickInterval)
 	if count := 1 + len(s.cutOver); count == len(members) || isOverdue && count > len(members)/2 {
 		r.shared.LifeCycle.Retire(r)
 	}
+}
+
+// GetRetireTimeout returns how long the replica stays, once its shard has split, for
+// a cutover that spares a member whole snapshots. It does not stay at the cost of the node's disk.
+func (r *Replica) GetRetireTimeout() time.Duration {
+	if r.reporter.pinsLog.Load() {
+		return 0
+	}
+	return r.shared.Config.RetireTimeout
+}
+
+// PrecedesCutover reports whether the shard's cutover, if it has one, comes after index.
+func (r *Replica) PrecedesCutover(index ids.Index) bool {
+	snapshot, err := r.openSnapshot(r.store.Load())
+	if err != nil {
+		return false
+	}
+	defer snapshot.Close()
+	return snapshot.Mark().Index >= index
 }
 
 func (s *splitReporter) receive(sender ids.ReplicaID, report *peerpb.SplitReport) {

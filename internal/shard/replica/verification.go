@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -48,6 +49,12 @@ func (r *Replica) prepareVerification(
 	}
 }
 
+func countRow(result *pb.Verification, snapshot *storage.Snapshot, key, row []byte) {
+	if result.RowCount++; kv.IsLiveRecord(key, row, snapshot.Mark().LogTime) {
+		result.RecordCount++
+	}
+}
+
 // prepareSplitVerification returns the task that compares the frozen parent with the
 // children that it built, which have not applied any entry yet. A child that differs is rebuilt.
 func (r *Replica) prepareSplitVerification(record *pb.Split, parent *storage.Store, children []*storage.Store, states []*State) func() {
@@ -61,8 +68,7 @@ func (r *Replica) prepareSplitVerification(record *pb.Split, parent *storage.Sto
 	check := func(snapshots []*storage.Snapshot, result *pb.Verification) error {
 		var mismatch, failure error
 		for index, shard := range shards {
-			rowCount, err := split.Verify(snapshots[0], snapshots[1+index], shard.Range())
-			result.RowCount += uint64(rowCount)
+			err := split.Verify(snapshots[0], snapshots[1+index], shard.Range(), func(key, row []byte) { countRow(result, snapshots[0], key, row) })
 			if failure = cmp.Or(failure, err); errors.Is(err, split.ErrMismatch) {
 				mismatch = fmt.Errorf("shard %d: %w", shard.Id, err)
 				r.shared.LifeCycle.MarkLineageCorrupt(shard.ShardID(), mismatch)
@@ -89,7 +95,7 @@ func (a *applier) startChecksum(id uint64) {
 				buffer = binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(row)))
 				buffer = append(append(buffer, key...), row...)
 				digest.Write(buffer)
-				result.RowCount++
+				countRow(result, snapshots[0], key, row)
 				return true
 			}); err != nil {
 				return err

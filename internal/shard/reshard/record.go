@@ -14,6 +14,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -60,6 +61,13 @@ func Transition(shard *pb.Shard, current *pb.Split, control *statepb.Control, in
 		return end(command.SplitCommit.SplitId, pb.Split_STATE_COMPLETED, "")
 	case *statepb.Control_SplitAbort:
 		return end(command.SplitAbort.SplitId, pb.Split_STATE_ABORTED, command.SplitAbort.Reason)
+	case *statepb.Control_SetCopyRate:
+		if !IsRunning(current) || current.Id != command.SetCopyRate.SplitId {
+			return current
+		}
+		next := current.CloneVT()
+		next.CopyBytesPerSecond = command.SetCopyRate.CopyBytesPerSecond
+		return next
 	default:
 		return current
 	}
@@ -86,10 +94,27 @@ func CheckRequest(request *pb.SplitShardRequest, version ids.ClusterVersion) err
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	if request.CountChildren() > pb.GetMaxSplitChildren(version) {
-		return status.Errorf(codes.FailedPrecondition, "a split into %d children needs cluster version %d, and the cluster is at version %d",
-			request.CountChildren(), ids.ClusterVersion2, version)
+		return newVersionError(fmt.Sprintf("a split into %d children", request.CountChildren()), version)
 	}
 	return nil
+}
+
+// CheckCopyRate returns, as a gRPC status, why request cannot change record at the given cluster version.
+func CheckCopyRate(record *pb.Split, request *pb.SetCopyRateRequest, version ids.ClusterVersion) error {
+	switch rate := request.CopyBytesPerSecond; {
+	case rate == 0 || rate > math.MaxInt64:
+		return status.Errorf(codes.InvalidArgument, "copy_bytes_per_second is %d; expected 1 to %d", rate, int64(math.MaxInt64))
+	case !IsRunning(record) || record.Id != request.SplitId || record.Cut != pb.Cut_CUT_COPY:
+		return status.Errorf(codes.FailedPrecondition, "split %d is not running a copy cut", request.SplitId)
+	case version < ids.ClusterVersion2:
+		return newVersionError("a change of the copy rate", version)
+	}
+	return nil
+}
+
+func newVersionError(subject string, version ids.ClusterVersion) error {
+	return status.Errorf(codes.FailedPrecondition, "%s needs cluster version %d, and the cluster is at version %d",
+		subject, ids.ClusterVersion2, version)
 }
 
 // CheckKeys returns why splitKeys cannot be the first keys of all but the first of parent's children.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -17,9 +18,24 @@ const (
 	// I/O queue, and how much work a crash loses.
 	copyFilesPerSecond = 4
 	maxCopyFileBytes   = 16 << 20
-	// maxCopyLag bounds the delay, mostly behind flushes, that later steps make up.
+	// maxCopyLag bounds the delay that later steps make up.
 	maxCopyLag = time.Second
 )
+
+// copyPacer spaces the files of a copy cut.
+type copyPacer struct {
+	bytesPerSecond atomic.Int64
+	// The last file was due at fileTime, and had fileBytes of rows.
+	fileTime  time.Duration
+	fileBytes int64
+}
+
+func (p *copyPacer) getDueTime() time.Duration {
+	return p.fileTime + time.Duration(p.fileBytes)*time.Second/time.Duration(p.bytesPerSecond.Load())
+}
+
+// SetCopyRate changes the pace of a copy cut. bytesPerSecond must be positive.
+func (s *Staging) SetCopyRate(bytesPerSecond int64) { s.copyPacer.bytesPerSecond.Store(bytesPerSecond) }
 
 func (s *Staging) makeSourcePath() string { return s.makePath(copyName, "source") }
 
@@ -48,14 +64,25 @@ func (s *Staging) copyNextFile() error {
 	s.updateProgress(func(p *Progress) {
 		p.CutBytes, p.CutTotalBytes = s.manifest.CopiedBytes, max(s.manifest.CopiedBytes, s.source.FileBytes())
 	})
+	now, dueTime := s.options.Runtime.Elapsed(), s.copyPacer.getDueTime()
+	if now < dueTime {
+		// The rate may rise meanwhile.
+		s.postStepAfter(min(dueTime-now, time.Second/copyFilesPerSecond), s.copyNextFile)
+		return nil
+	}
 	childIndex, span, found := s.findCopySpan()
 	if !found {
+		s.setBottleneck(bottleneckDisk)
 		return s.completeCopy()
 	}
-	earliest := s.options.Runtime.Elapsed() - maxCopyLag
-	start := max(s.nextCopyTime, earliest)
+	isLate := now-dueTime > maxCopyLag
+	if isLate {
+		s.setBottleneck(bottleneckDisk)
+	} else {
+		s.setBottleneck(bottleneckCopyRate)
+	}
 	// A copy that keeps its rate leaves room for the compactions that the parent's scans need.
-	s.deferCompactions(start == earliest)
+	s.deferCompactions(isLate)
 	s.options.Runtime.HitFailpoint("copy.file.before")
 	path := s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex])
 	byteCount, nextKey, err := s.writeCopyFile(path, span)
@@ -78,8 +105,8 @@ func (s *Staging) copyNextFile() error {
 			return err
 		}
 	}
-	s.nextCopyTime = start + time.Duration(byteCount)*time.Second/time.Duration(s.options.CopyBytesPerSecond)
-	s.postStepAfter(max(0, s.nextCopyTime-s.options.Runtime.Elapsed()), s.copyNextFile)
+	s.copyPacer.fileTime, s.copyPacer.fileBytes = max(dueTime, now-maxCopyLag), byteCount
+	s.postStep(s.copyNextFile)
 	return nil
 }
 
@@ -91,7 +118,7 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 		return 0, nil, err
 	}
 	defer snapshot.Close()
-	maxBytes := min(max(s.options.CopyBytesPerSecond/copyFilesPerSecond, 1), maxCopyFileBytes)
+	maxBytes := min(max(s.copyPacer.bytesPerSecond.Load()/copyFilesPerSecond, 1), maxCopyFileBytes)
 	byteCount, nextKey, err = copyRows(s.options.Engine, snapshot, span, path, maxBytes)
 	return byteCount, nextKey, errors.Join(err, diskio.SyncDirectory(s.options.FS, s.makePath(copyName)))
 }

@@ -20,6 +20,7 @@ const (
 // Meter turns successive readings of one Staging into a report with rates.
 type Meter struct {
 	readings []reading // the last meterWindow, oldest first
+	initial  reading
 	// The smallest backlog since replay began, and when it was reached.
 	leastBacklog   int64
 	leastBacklogAt time.Duration
@@ -33,7 +34,9 @@ type reading struct {
 // Report records progress at the monotonic time elapsed. diskCap is the limit
 // on progress.DiskBytes.
 func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) *pb.SplitProgress {
-	m.readings = append(m.readings, reading{elapsed, progress})
+	if m.readings = append(m.readings, reading{elapsed, progress}); len(m.readings) == 1 {
+		m.initial = m.readings[0]
+	}
 	for len(m.readings) > 2 && elapsed-m.readings[1].elapsed >= meterWindow {
 		m.readings = m.readings[1:]
 	}
@@ -41,7 +44,7 @@ func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) 
 	getRate := func(before, after int64) float64 {
 		return float64(max(after-before, 0)) / max((elapsed-first.elapsed).Seconds(), 0.001)
 	}
-	arrivalRate := getRate(first.RecordedBytes, progress.RecordedBytes)
+	arrivalRate := getRate(first.ArrivedBytes, progress.ArrivedBytes)
 	replayRate := getRate(first.ReplayedBytes, progress.ReplayedBytes)
 	backlog := max(progress.RecordedBytes-progress.ReplayedBytes, 0)
 
@@ -53,6 +56,12 @@ func (m *Meter) Report(progress Progress, elapsed time.Duration, diskCap int64) 
 		ReplayBytesPerSecond:  uint64(replayRate),
 		BufferMemoryBytes:     uint64(progress.MemoryBytes),
 		BufferDiskBytes:       uint64(progress.DiskBytes),
+		WaitingFor:            string(progress.Bottleneck),
+	}
+	// A flush replaces log with a smaller run, so one window can show no growth in a buffer that grows.
+	meanGrowth := float64(progress.DiskBytes-m.initial.DiskBytes) / max(elapsed-m.initial.elapsed, meterWindow).Seconds()
+	if growth := max(meanGrowth, getRate(first.DiskBytes, progress.DiskBytes)); growth > 0 && progress.Stage < StageReady {
+		report.SecondsUntilCap = new(float64(max(diskCap-progress.DiskBytes, 0)) / growth)
 	}
 	estimate := func(remaining int64, rate float64) {
 		if rate > 0 {

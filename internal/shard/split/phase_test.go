@@ -18,9 +18,11 @@ func TestMeterRaisesPressure(t *testing.T) {
 	var grown, shrunk *pb.SplitProgress
 	for second := range int64(40) {
 		elapsed := time.Duration(second) * time.Second
-		grown = growing.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 5 * second},
+		grown = growing.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ArrivedBytes: 10 * second,
+			ReplayedBytes: 5 * second},
 			elapsed, 100)
-		shrunk = shrinking.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ReplayedBytes: 20 * second},
+		shrunk = shrinking.Report(Progress{Stage: StageReplaying, RecordedBytes: 1000 + 10*second, ArrivedBytes: 10 * second,
+			ReplayedBytes: 20 * second},
 			elapsed, 100)
 		require.Zero(t, empty.Report(Progress{Stage: StageReplaying, RecordedBytes: second, ReplayedBytes: second},
 			elapsed, 100).Pressure)
@@ -38,7 +40,7 @@ func TestMeterShowsArrivalAcrossFlush(t *testing.T) {
 		meter.Report(Progress{Stage: StageCutting, MemoryBytes: memoryBytes, RecordedBytes: 300 * int64(second/2)},
 			time.Duration(second)*time.Second, 1<<30)
 	}
-	report := meter.Report(Progress{Stage: StageCutting, MemoryBytes: 600, RecordedBytes: 600}, 3*time.Second, 1<<30)
+	report := meter.Report(Progress{Stage: StageCutting, MemoryBytes: 600, RecordedBytes: 600, ArrivedBytes: 600}, 3*time.Second, 1<<30)
 	require.EqualValues(t, 200, report.ArrivalBytesPerSecond)
 	require.EqualValues(t, 600, report.BacklogBytes)
 }

@@ -56,10 +56,11 @@ func (s *Staging) replayBacklog() error {
 	case len(s.backlog) > 0:
 		s.postStep(s.replayBacklog)
 	case excess > 0:
+		s.setBottleneck(bottleneckCompactions)
 		s.postStepAfter(pollInterval, s.replayBacklog)
 		return nil
 	default:
-		s.updateProgress(func(p *Progress) { p.Stage = StageReady })
+		s.updateProgress(func(p *Progress) { p.Stage, p.Bottleneck = StageReady, "" })
 	}
 	return s.updateDiskBytes()
 }

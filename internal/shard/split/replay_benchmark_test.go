@@ -176,9 +176,7 @@ func benchmarkReplayByRun(b *testing.B) {
 	}
 	var rowCount int64
 	for index, child := range p.Children {
-		childRowCount, err := Verify(snapshots[2], snapshots[index], child.Range)
-		require.NoError(b, err)
-		rowCount += childRowCount
+		require.NoError(b, Verify(snapshots[2], snapshots[index], child.Range, func(_, _ []byte) { rowCount++ }))
 	}
 	b.ReportMetric(float64(rowCount), "verified-rows")
 }

@@ -48,34 +48,6 @@ type StagingOptions struct {
 	Deferred bool
 }
 
-// Stage is how far one replica has built the children's stores.
-type Stage int
-
-// A Staging passes through the stages in order, and may fail in any of them.
-const (
-	StageCutting Stage = iota
-	StageReplaying
-	StageReady
-	StageFailed
-)
-
-// Progress describes a Staging.
-type Progress struct {
-	Stage Stage
-	// Err is the cause of StageFailed. Activate still works.
-	Err                     error
-	CutBytes, CutTotalBytes int64
-	// RecordedBytes and ReplayedBytes are cumulative sizes of applied rows, and
-	// their difference is the backlog. Runs that still slow the children's reads
-	// count as not replayed. Once the cut is complete, rows in the parent's
-	// memory count as replayed, because the children inherit them.
-	RecordedBytes, ReplayedBytes int64
-	// DiskBytes is the size of the runs and of the files that only the cut retains.
-	DiskBytes int64
-	// MemoryBytes is the size of the parent's unflushed tables.
-	MemoryBytes int64
-}
-
 // Staging builds the children's stores on one replica while the parent serves.
 // It cuts the parent's files, records each later flush as a run, and replays
 // the runs. Once it is ready, each flush reaches the parent and the children
@@ -91,7 +63,7 @@ type Staging struct {
 	manifest      manifest
 	source        *storage.Store   // the checkpoint that a copy cut reads
 	children      []*storage.Store // set once the cut is complete
-	nextCopyTime  time.Duration
+	copyPacer     copyPacer
 	backlog       []run
 	pendingRun    *run // linked, but not ingested by the parent yet
 	ingestedBytes int64
@@ -120,46 +92,12 @@ const pollInterval = 20 * time.Millisecond
 // over if there is none that is usable. It returns at once.
 func StartStaging(options StagingOptions) *Staging {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("directory", options.Directory)
-	options.CopyBytesPerSecond = cmp.Or(options.CopyBytesPerSecond, defaultCopyBytesPerSecond)
-	s := &Staging{options: options}
+	s := &Staging{options: options, progress: Progress{Bottleneck: bottleneckDisk}}
+	s.SetCopyRate(cmp.Or(options.CopyBytesPerSecond, defaultCopyBytesPerSecond))
 	if !options.Deferred {
 		s.postStep(s.begin)
 	}
 	return s
-}
-
-// Progress returns the current progress.
-func (s *Staging) Progress() Progress {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	progress := s.progress
-	appliedBytes, memoryBytes := s.options.Parent.AppliedBytes()
-	progress.MemoryBytes = memoryBytes
-	if s.isRecording && progress.Stage != StageFailed {
-		progress.RecordedBytes = appliedBytes + s.recordedOffset
-	}
-	// Replay does not wait for the table indexes: its next step would follow the
-	// parent's next flush, whose run brings new files to load.
-	if progress.Stage == StageReady && !s.isWarm {
-		if s.isWarm = s.warmingCount.Load() == 0; !s.isWarm {
-			progress.Stage = StageReplaying
-		}
-	}
-	switch progress.Stage {
-	case StageReplaying:
-		progress.ReplayedBytes = min(progress.ReplayedBytes+memoryBytes, progress.RecordedBytes)
-	case StageReady:
-		progress.ReplayedBytes = progress.RecordedBytes
-	}
-	return progress
-}
-
-func (s *Staging) updateProgress(update func(*Progress)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.progress.Stage != StageFailed {
-		update(&s.progress)
-	}
 }
 
 // postStep runs step on the I/O queue, unless the staging has stopped by then.
@@ -255,9 +193,11 @@ func (s *Staging) stopAndRemove() {
 func (s *Staging) begin() error {
 	s.deferCompactions(true)
 	if s.options.WaitsForFlush && s.options.Parent.DurableIndex() < s.options.BeginIndex {
+		s.setBottleneck(bottleneckFlush)
 		s.postStepAfter(pollInterval, s.begin)
 		return nil
 	}
+	s.setBottleneck(bottleneckDisk)
 	if err := s.resume(); err != nil {
 		if !errors.Is(err, errNoManifest) {
 			s.options.Logger.Warn("a split's staging files are unusable; cutting again", "error", err)
@@ -270,7 +210,7 @@ func (s *Staging) begin() error {
 
 	s.startRecording()
 	if s.source != nil {
-		s.nextCopyTime = s.options.Runtime.Elapsed()
+		s.copyPacer.fileTime = s.options.Runtime.Elapsed()
 		return s.copyNextFile()
 	}
 	return s.startReplay()

@@ -108,8 +108,7 @@ func (f *stagingFixture) activate(states []StateEncoder) (children []*storage.St
 		snapshot, err := child.Snapshot()
 		require.NoError(f.t, err)
 		f.log.RequireRows(f.t, snapshot, f.options.Children[index].Range)
-		_, err = Verify(parent, snapshot, f.options.Children[index].Range)
-		require.NoError(f.t, err)
+		require.NoError(f.t, Verify(parent, snapshot, f.options.Children[index].Range, func(_, _ []byte) {}))
 		snapshot.Close()
 	}
 	return children

@@ -277,8 +277,9 @@ func TestVerifyFindsEachKindOfDifference(t *testing.T) {
 		return snapshot
 	}
 	parent := createSnapshot("a", large, "c", "1", "e", "2", "x", "3")
-	verify := func(rows ...string) (int64, error) {
-		return Verify(parent, createSnapshot(rows...), keys.Range{End: []byte("m")})
+	verify := func(rows ...string) (rowCount int64, err error) {
+		err = Verify(parent, createSnapshot(rows...), keys.Range{End: []byte("m")}, func(_, _ []byte) { rowCount++ })
+		return rowCount, err
 	}
 	rowCount, err := verify("a", large, "c", "1", "e", "2")
 	require.NoError(t, err)

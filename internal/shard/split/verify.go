@@ -17,29 +17,32 @@ const verifyPageBytes = 1 << 20
 var ErrMismatch = errors.New("the child differs from its parent")
 
 // Verify checks that child holds exactly the parent's rows in childRange. It
-// returns the number of rows compared, and blocks until it is done.
-func Verify(parent, child *storage.Snapshot, childRange keys.Range) (rowCount int64, err error) {
+// passes each matching row to visit, and blocks until it is done.
+func Verify(parent, child *storage.Snapshot, childRange keys.Range, visit func(key, value []byte)) error {
 	spans := childRange.Spans()
 	if key, err := child.FindKeyOutside(spans); key != nil || err != nil {
-		return 0, cmp.Or(err, fmt.Errorf("%w: key %q is outside the range", ErrMismatch, key))
+		return cmp.Or(err, fmt.Errorf("%w: key %q is outside the range", ErrMismatch, key))
 	}
 	for _, span := range spans {
 		for rest := span; rest.Start != nil; {
 			rows, nextKey, err := readPage(parent, rest)
 			if err != nil {
-				return 0, err
+				return err
 			}
 			page := rest
 			if nextKey != nil {
 				page.End = nextKey
 			}
 			if err := comparePage(child, page, rows); err != nil {
-				return 0, err
+				return err
 			}
-			rowCount, rest.Start = rowCount+int64(len(rows)), nextKey
+			for _, row := range rows {
+				visit(row.key, row.value)
+			}
+			rest.Start = nextKey
 		}
 	}
-	return rowCount, nil
+	return nil
 }
 
 type verifiedRow struct{ key, value []byte }

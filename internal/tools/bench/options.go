@@ -54,6 +54,8 @@ type Options struct {
 	// AllowSlowSeconds makes FindCapacity limit only the p99 of the whole surge.
 	AllowSlowSeconds bool
 
+	// PartCount is the number of children to ask for; zero means 2.
+	PartCount          uint32
 	NoSplit            bool
 	Cut                pb.Cut
 	CopyBytesPerSecond int64
@@ -153,6 +155,8 @@ func (o Options) Validate() error {
 		return errors.New("--p99-limit, --split-timeout and --fault-duration must be positive, and --fault-delay not negative")
 	case o.Unary && o.NaiveClients:
 		return errors.New("--naive-clients needs --interface stream, because unary clients do not retry")
+	case o.PartCount == 1 || o.PartCount > pb.MaxSplitChildren:
+		return fmt.Errorf("--parts is %d; expected 2 to %d", o.PartCount, pb.MaxSplitChildren)
 	}
 	return o.validateLocal()
 }

@@ -71,6 +71,7 @@ type SplitResult struct {
 	ID                   uint64  `json:"id"`
 	ParentID             uint64  `json:"parent_id"`
 	ParentDiskBytes      uint64  `json:"parent_disk_bytes"`
+	ChildCount           int     `json:"child_count"`
 	Key                  string  `json:"key"`
 	State                string  `json:"state"`
 	Reason               string  `json:"reason,omitempty"`

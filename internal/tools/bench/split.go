@@ -87,6 +87,8 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 			}
 			if needsKey {
 				request.Key = sale.FindMiddleKey(shard.Route.Shard.Range())
+			} else {
+				request.PartCount = r.options.PartCount
 			}
 			var response *pb.SplitShardResponse
 			response, err = r.cluster.admin.SplitShard(ctx, request)
@@ -95,8 +97,8 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 		switch code := status.Code(err); {
 		case err == nil:
 			split.ID, split.ParentID, split.Key, split.IsAutomatic = begun.Id, begun.ParentId, string(begun.Key), begun.Automatic
-			split.ParentDiskBytes = shard.Load.GetDiskBytes()
-			r.options.reportEvent("Split %d of shard %d began at key %q", begun.Id, begun.ParentId, begun.Key)
+			split.ParentDiskBytes, split.ChildCount = shard.Load.GetDiskBytes(), len(begun.ListChildIDs())
+			r.options.reportEvent("Split %d of shard %d into %d children began at key %q", begun.Id, begun.ParentId, split.ChildCount, begun.Key)
 			return shard.Route, nil
 		case code == codes.FailedPrecondition && !needsKey:
 			// With one hot partition no key divides the load, so divide the data.

@@ -7,6 +7,7 @@ package cli
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"os"
@@ -48,16 +49,27 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintln(stderr, "Error:", describeError(err))
-	switch {
-	case !started:
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
-		return exitUsage
-	case ctx.Err() != nil:
-		return getExitCode(err, exitInterrupted)
-	default:
-		return getExitCode(err, exitFailure)
+	exitCode := getExitCode(err, exitFailure)
+	if !started {
+		exitCode = exitUsage
+	} else if ctx.Err() != nil {
+		exitCode = getExitCode(err, exitInterrupted)
 	}
+	if root.Flag("output").Value.String() == outputJSON {
+		_ = json.NewEncoder(stderr).Encode(jsonError{describeError(err), exitCode}) // no other output is left
+		return exitCode
+	}
+	fmt.Fprintln(stderr, "Error:", describeError(err))
+	if !started {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return exitCode
+}
+
+// jsonError is the last line on standard error of a command that fails under --output json.
+type jsonError struct {
+	Error    string `json:"error"`
+	ExitCode int    `json:"exit_code"`
 }
 
 func newRootCommand() *cobra.Command {

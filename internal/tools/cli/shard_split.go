@@ -70,7 +70,7 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 	command.MarkFlagsMutuallyExclusive("at", "parts")
 	flags.StringVar(&cut, "cut", "link", "link shares the parent's files; copy rewrites its rows")
 	flags.Var(&copyRate, "copy-rate", "bytes per second of a copy cut on each replica")
-	flags.BoolVar(&request.DryRun, "dry-run", false, "run the checks and show the keys, but change nothing")
+	flags.BoolVar(&request.DryRun, "dry-run", false, "run the checks and show the keys and the expected duration, but change nothing")
 	flags.BoolVar(&request.Verify, "verify", false, "compare the children with the parent, row by row, on every replica")
 	flags.BoolVar(&detach, "detach", false, "return once the split has begun")
 	encoding = addEncodingFlag(command)
@@ -105,6 +105,9 @@ func printSplitPlan(output io.Writer, response *pb.SplitShardResponse, isDryRun 
 	} else {
 		fmt.Fprintf(output, "Split %d of shard %d began at %s. Follow it with: splitkv split status %[1]d --wait\n",
 			split.Id, split.ParentId, describeSplitKeys(split))
+	}
+	if response.EstimatedSeconds > 0 {
+		fmt.Fprintf(output, "It should take about %s.\n", formatSeconds(&response.EstimatedSeconds))
 	}
 	if len(split.Children) > 2 {
 		printRow(output, "CHILD START", "RECENT LOAD")

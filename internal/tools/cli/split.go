@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,8 +18,9 @@ import (
 )
 
 func newSplitCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "split", Short: "Inspect and abort splits"}
-	command.AddCommand(newSplitStatusCommand(options), newSplitAbortCommand(options), newSplitListCommand(options))
+	command := &cobra.Command{Use: "split", Short: "Inspect, pace and abort splits"}
+	command.AddCommand(newSplitStatusCommand(options), newSplitAbortCommand(options), newSplitListCommand(options),
+		newSplitUpdateCommand(options))
 	return command
 }
 
@@ -78,6 +80,29 @@ func newSplitAbortCommand(options *globalOptions) *cobra.Command {
 			return printSplit(command, options, response)
 		}),
 	}
+}
+
+func newSplitUpdateCommand(options *globalOptions) *cobra.Command {
+	var copyRate byteSize
+	command := &cobra.Command{
+		Use:   "update SPLIT_ID --copy-rate RATE",
+		Short: "Change the pace of a running copy cut",
+		Args:  cobra.ExactArgs(1),
+		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
+			splitID, err := parseID("SPLIT_ID", arguments[0])
+			if err != nil {
+				return err
+			}
+			response, err := admin.SetCopyRate(command.Context(), &pb.SetCopyRateRequest{SplitId: splitID, CopyBytesPerSecond: uint64(copyRate)})
+			if err != nil {
+				return err
+			}
+			return printSplit(command, options, response)
+		}),
+	}
+	command.Flags().Var(&copyRate, "copy-rate", "bytes per second of the copy on each replica")
+	command.MarkFlagsOneRequired("copy-rate")
+	return command
 }
 
 func newSplitListCommand(options *globalOptions) *cobra.Command {
@@ -157,10 +182,16 @@ func describeSplitProgress(response *pb.GetSplitResponse) string {
 		}
 	}
 	leader := response.Progress[0]
+	if leader.WaitingFor != "" {
+		prefix += "waiting for " + leader.WaitingFor + "; "
+	}
+	if leader.SecondsUntilCap != nil && *leader.SecondsUntilCap < leader.GetSecondsLeft() {
+		prefix += "the buffer's cap will abort it in " + formatSeconds(leader.SecondsUntilCap) + "; "
+	}
 	return prefix + fmt.Sprintf("%s, backlog %s, replay %s against arrival %s, %d of %d replicas ready, time left %s",
 		formatPhase(leader), humanize.IBytes(leader.BacklogBytes), formatByteRate(leader.ReplayBytesPerSecond),
 		formatByteRate(leader.ArrivalBytesPerSecond), readyCount, max(len(split.NodeIds), len(response.Progress)),
-		formatTimeLeft(leader))
+		formatSeconds(leader.SecondsLeft))
 }
 
 func printSplit(command *cobra.Command, options *globalOptions, response *pb.GetSplitResponse) error {
@@ -178,13 +209,13 @@ func printSplit(command *cobra.Command, options *globalOptions, response *pb.Get
 		}
 		if len(response.Progress) > 0 {
 			printRow(output, "NODE", "PHASE", "BACKLOG", "REPLAY", "ARRIVAL", "BUFFER MEMORY",
-				"BUFFER DISK", "TIME LEFT", "ERROR")
+				"BUFFER DISK", "TIME LEFT", "TIME TO CAP", "WAITING FOR", "ERROR")
 		}
 		for _, progress := range response.Progress {
 			printRow(output, progress.NodeId, formatPhase(progress), humanize.IBytes(progress.BacklogBytes),
 				formatByteRate(progress.ReplayBytesPerSecond), formatByteRate(progress.ArrivalBytesPerSecond),
 				humanize.IBytes(progress.BufferMemoryBytes), humanize.IBytes(progress.BufferDiskBytes),
-				formatTimeLeft(progress), progress.Error)
+				formatSeconds(progress.SecondsLeft), formatSeconds(progress.SecondsUntilCap), cmp.Or(progress.WaitingFor, "-"), progress.Error)
 		}
 		printVerifications(output, response.Verifications)
 	})
@@ -214,11 +245,17 @@ func formatPhase(progress *pb.SplitProgress) string {
 	return strings.TrimPrefix(formatEnum(progress.Phase), "phase ")
 }
 
-func formatTimeLeft(progress *pb.SplitProgress) string {
-	if progress.SecondsLeft == nil {
+// maxEstimate is far below the longest time.Duration.
+const maxEstimate = 1000 * time.Hour
+
+func formatSeconds(estimate *float64) string {
+	switch {
+	case estimate == nil:
 		return "unknown"
+	case *estimate > maxEstimate.Seconds():
+		return fmt.Sprintf("over %.0fh", maxEstimate.Hours())
 	}
-	return time.Duration(*progress.SecondsLeft * float64(time.Second)).Round(100 * time.Millisecond).String()
+	return time.Duration(*estimate * float64(time.Second)).Round(100 * time.Millisecond).String()
 }
 
 func formatSplitDuration(split *pb.Split) string {

@@ -9,7 +9,7 @@ import (
 
 func printVerifications(output io.Writer, verifications []*pb.Verification) {
 	if len(verifications) > 0 {
-		printRow(output, "NODE", "INDEX", "ROWS", "VERIFICATION")
+		printRow(output, "NODE", "INDEX", "RECORDS", "STORED ROWS", "VERIFICATION")
 	}
 	for _, verification := range verifications {
 		result := "ok"
@@ -21,7 +21,7 @@ func printVerifications(output io.Writer, verifications []*pb.Verification) {
 		case len(verification.Digest) > 0:
 			result = fmt.Sprintf("digest %x", verification.Digest)
 		}
-		printRow(output, verification.NodeId, verification.Index, verification.RowCount, result)
+		printRow(output, verification.NodeId, verification.Index, verification.RecordCount, verification.RowCount, result)
 	}
 }
 

@@ -1,0 +1,38 @@
+package split
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/sim"
+)
+
+func TestProgressShowsBacklogWhileACopyWaitsForTheFlush(t *testing.T) {
+	f := createStagingFixture(t, 1, true)
+	f.Disk.SetFreeBytes(0)
+	f.start()
+	before := f.staging.Progress()
+	f.applyThrough(f.applied+20, 10*time.Millisecond)
+	progress := f.staging.Progress()
+	require.Equal(t, bottleneckFlush, progress.Bottleneck)
+	require.Greater(t, progress.RecordedBytes, before.RecordedBytes)
+	require.Greater(t, progress.ArrivedBytes, before.ArrivedBytes)
+
+	f.Disk.SetFreeBytes(sim.DiskBytes)
+	f.WaitUntil(t, func() bool { return f.staging.Progress().Bottleneck == bottleneckCopyRate })
+	f.waitForStage(StageReady)
+	require.Empty(t, f.staging.Progress().Bottleneck)
+	f.finish()
+}
+
+func TestMeterPredictsTheCapAcrossAFlush(t *testing.T) {
+	var meter Meter
+	require.Nil(t, meter.Report(Progress{}, 0, 1000).SecondsUntilCap)
+	for second := range int64(19) {
+		report := meter.Report(Progress{DiskBytes: 10 * (second + 1)}, time.Duration(second+1)*time.Second, 1000)
+		require.InDelta(t, 99-second, report.GetSecondsUntilCap(), 1e-9)
+	}
+	require.InDelta(t, 180, meter.Report(Progress{DiskBytes: 100}, 20*time.Second, 1000).GetSecondsUntilCap(), 1e-9)
+}
