@@ -1586,11 +1586,16 @@ type Request struct {
 	Get  *BatchGetRequest `protobuf:"bytes,3,opt,name=get,proto3" json:"get,omitempty"`
 	Scan *ScanRequest     `protobuf:"bytes,4,opt,name=scan,proto3" json:"scan,omitempty"`
 	Load *LoadRequest     `protobuf:"bytes,5,opt,name=load,proto3" json:"load,omitempty"`
+	// Answered in Response.routes from the receiving node's cache, at most 1024 at a time.
+	GetRoutes *GetRoutesRequest `protobuf:"bytes,9,opt,name=get_routes,json=getRoutes,proto3" json:"get_routes,omitempty"`
 	// The generation of the route that the caller used; zero if it keeps none.
 	Generation uint64 `protobuf:"varint,6,opt,name=generation,proto3" json:"generation,omitempty"`
 	// How much longer the caller waits for this attempt; zero if it does not say.
 	// A node refuses an attempt that it cannot start within three quarters of this.
-	RemainingMs   uint32 `protobuf:"varint,7,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	RemainingMs uint32 `protobuf:"varint,7,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
+	// The ID of the RelayAdvice that the caller follows for this shard; 1 if it has
+	// none, and zero if it takes none.
+	RelayAdviceId uint32 `protobuf:"varint,8,opt,name=relay_advice_id,json=relayAdviceId,proto3" json:"relay_advice_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1660,6 +1665,13 @@ func (x *Request) GetLoad() *LoadRequest {
 	return nil
 }
 
+func (x *Request) GetGetRoutes() *GetRoutesRequest {
+	if x != nil {
+		return x.GetRoutes
+	}
+	return nil
+}
+
 func (x *Request) GetGeneration() uint64 {
 	if x != nil {
 		return x.Generation
@@ -1670,6 +1682,13 @@ func (x *Request) GetGeneration() uint64 {
 func (x *Request) GetRemainingMs() uint32 {
 	if x != nil {
 		return x.RemainingMs
+	}
+	return 0
+}
+
+func (x *Request) GetRelayAdviceId() uint32 {
+	if x != nil {
+		return x.RelayAdviceId
 	}
 	return 0
 }
@@ -1691,7 +1710,8 @@ type Response struct {
 	// Load: the conditional records of that prefix whose keys had another version.
 	ConflictingIndexes []uint32 `protobuf:"varint,20,rep,packed,name=conflicting_indexes,json=conflictingIndexes,proto3" json:"conflicting_indexes,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
-	Routes      []*Route     `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Set when the leader's advice differs from the request's relay_advice_id.
 	RelayAdvice *RelayAdvice `protobuf:"bytes,11,opt,name=relay_advice,json=relayAdvice,proto3" json:"relay_advice,omitempty"`
 	// As in WriteResponse.
 	Replayed      bool `protobuf:"varint,12,opt,name=replayed,proto3" json:"replayed,omitempty"`
@@ -1822,8 +1842,11 @@ func (x *Response) GetReplayed() bool {
 
 // RelayAdvice names the nodes through which clients should reach a busy leader.
 type RelayAdvice struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Relays        []*Relay               `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if clients should send to the leader.
+	Relays []*Relay `protobuf:"bytes,1,rep,name=relays,proto3" json:"relays,omitempty"`
+	// Depends only on relays, so it stays the same under another leader.
+	Id            uint32 `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1863,6 +1886,13 @@ func (x *RelayAdvice) GetRelays() []*Relay {
 		return x.Relays
 	}
 	return nil
+}
+
+func (x *RelayAdvice) GetId() uint32 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
 }
 
 type Relay struct {
@@ -2501,17 +2531,20 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
 	"\x06result\x18\x03 \x01(\fR\x06result\x12*\n" +
-	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\x8f\x02\n" +
+	"\x11expires_at_micros\x18\x04 \x01(\x03R\x0fexpiresAtMicros\"\xf4\x02\n" +
 	"\aRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12(\n" +
 	"\x03txn\x18\x02 \x01(\v2\x16.splitkv.v1.TxnRequestR\x03txn\x12-\n" +
 	"\x03get\x18\x03 \x01(\v2\x1b.splitkv.v1.BatchGetRequestR\x03get\x12+\n" +
 	"\x04scan\x18\x04 \x01(\v2\x17.splitkv.v1.ScanRequestR\x04scan\x12+\n" +
-	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x12\x1e\n" +
+	"\x04load\x18\x05 \x01(\v2\x17.splitkv.v1.LoadRequestR\x04load\x12;\n" +
+	"\n" +
+	"get_routes\x18\t \x01(\v2\x1c.splitkv.v1.GetRoutesRequestR\tgetRoutes\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
-	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\"\x80\x04\n" +
+	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\x80\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2527,9 +2560,10 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
-	"\breplayed\x18\f \x01(\bR\breplayed\"8\n" +
+	"\breplayed\x18\f \x01(\bR\breplayed\"H\n" +
 	"\vRelayAdvice\x12)\n" +
-	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\"R\n" +
+	"\x06relays\x18\x01 \x03(\v2\x11.splitkv.v1.RelayR\x06relays\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\rR\x02id\"R\n" +
 	"\x05Relay\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x16\n" +
@@ -2667,42 +2701,43 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	8,  // 22: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
 	10, // 23: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
 	21, // 24: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	0,  // 25: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	5,  // 26: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	19, // 27: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	5,  // 28: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	31, // 29: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	25, // 30: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	26, // 31: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	23, // 32: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	24, // 33: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	4,  // 34: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	29, // 35: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	30, // 36: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	31, // 37: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	6,  // 38: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	8,  // 39: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	10, // 40: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	15, // 41: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	16, // 42: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	17, // 43: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	18, // 44: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	32, // 45: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	27, // 46: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	7,  // 47: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	9,  // 48: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	11, // 49: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	20, // 50: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	20, // 51: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	20, // 52: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	20, // 53: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	33, // 54: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	28, // 55: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	47, // [47:56] is the sub-list for method output_type
-	38, // [38:47] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	32, // 25: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	0,  // 26: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	5,  // 27: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	19, // 28: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	5,  // 29: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	31, // 30: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	25, // 31: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	26, // 32: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	23, // 33: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	24, // 34: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	4,  // 35: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	29, // 36: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	30, // 37: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	31, // 38: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	6,  // 39: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	8,  // 40: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	10, // 41: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	15, // 42: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	16, // 43: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	17, // 44: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	18, // 45: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	32, // 46: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	27, // 47: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	7,  // 48: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	9,  // 49: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	11, // 50: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	20, // 51: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	20, // 52: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	20, // 53: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	20, // 54: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	33, // 55: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	28, // 56: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	48, // [48:57] is the sub-list for method output_type
+	39, // [39:48] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }

@@ -544,8 +544,10 @@ func (m *Request) CloneVT() *Request {
 	r.Get = m.Get.CloneVT()
 	r.Scan = m.Scan.CloneVT()
 	r.Load = m.Load.CloneVT()
+	r.GetRoutes = m.GetRoutes.CloneVT()
 	r.Generation = m.Generation
 	r.RemainingMs = m.RemainingMs
+	r.RelayAdviceId = m.RelayAdviceId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -615,6 +617,7 @@ func (m *RelayAdvice) CloneVT() *RelayAdvice {
 		return (*RelayAdvice)(nil)
 	}
 	r := new(RelayAdvice)
+	r.Id = m.Id
 	if rhs := m.Relays; rhs != nil {
 		tmpContainer := make([]*Relay, len(rhs))
 		for k, v := range rhs {
@@ -1475,6 +1478,12 @@ func (this *Request) EqualVT(that *Request) bool {
 	if this.RemainingMs != that.RemainingMs {
 		return false
 	}
+	if this.RelayAdviceId != that.RelayAdviceId {
+		return false
+	}
+	if !this.GetRoutes.EqualVT(that.GetRoutes) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1602,6 +1611,9 @@ func (this *RelayAdvice) EqualVT(that *RelayAdvice) bool {
 				return false
 			}
 		}
+	}
+	if this.Id != that.Id {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3056,6 +3068,21 @@ func (m *Request) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GetRoutes != nil {
+		size, err := m.GetRoutes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4a
+	}
+	if m.RelayAdviceId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RelayAdviceId))
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.RemainingMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RemainingMs))
 		i--
@@ -3310,6 +3337,11 @@ func (m *RelayAdvice) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Id != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Id))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Relays) > 0 {
 		for iNdEx := len(m.Relays) - 1; iNdEx >= 0; iNdEx-- {
@@ -4255,6 +4287,13 @@ func (m *Request) SizeVT() (n int) {
 	if m.RemainingMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RemainingMs))
 	}
+	if m.RelayAdviceId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RelayAdviceId))
+	}
+	if m.GetRoutes != nil {
+		l = m.GetRoutes.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4337,6 +4376,9 @@ func (m *RelayAdvice) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Id != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Id))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7742,6 +7784,61 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayAdviceId", wireType)
+			}
+			m.RelayAdviceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayAdviceId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetRoutes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GetRoutes == nil {
+				m.GetRoutes = &GetRoutesRequest{}
+			}
+			if err := m.GetRoutes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8338,6 +8435,25 @@ func (m *RelayAdvice) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12586,6 +12702,61 @@ func (m *Request) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelayAdviceId", wireType)
+			}
+			m.RelayAdviceId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RelayAdviceId |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetRoutes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.GetRoutes == nil {
+				m.GetRoutes = &GetRoutesRequest{}
+			}
+			if err := m.GetRoutes.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13179,6 +13350,25 @@ func (m *RelayAdvice) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Id", wireType)
+			}
+			m.Id = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Id |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

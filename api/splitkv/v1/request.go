@@ -2,6 +2,12 @@ package splitkvv1
 
 import "time"
 
+// DirectAdviceID is the ID of the RelayAdvice that names no relay.
+const DirectAdviceID = 1
+
+// IsRelayed reports whether the request's sender follows advice that names relays.
+func (r *Request) IsRelayed() bool { return r.RelayAdviceId > DirectAdviceID }
+
 // FirstKey returns the key whose owner serves the request, which must be valid.
 func (r *Request) FirstKey() []byte {
 	switch {
@@ -13,6 +19,8 @@ func (r *Request) FirstKey() []byte {
 		return r.Load.IdempotencyResults[0].Partition
 	case r.Load != nil:
 		return r.Load.ListRecords()[0].Key
+	case r.GetRoutes != nil:
+		return r.GetRoutes.Start
 	default:
 		return r.Scan.Start
 	}
