@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -125,7 +124,7 @@ func (h *housekeeper) removeStaleReplicas() {
 			if r != nil { // A damaged parent can neither reach the cutover nor help another member to.
 				delay += h.shared.Config.RetireTimeout
 			}
-		case route == nil && h.isAbsentFromSuccessors(record):
+		case route == nil && h.node.replicas.IsAbsentFromSuccessors(record.Shard, ids.ReplicaID(record.ReplicaId), h.shared.NodeID):
 			// It left before the split, or the children have had leaders that removed it.
 		case route == nil || route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)) != nil ||
 			record.ReplicaId >= route.Shard.NextReplicaId:
@@ -160,13 +159,4 @@ func (h *housekeeper) hasEstablishedSuccessors(shard *pb.Shard) bool {
 		}
 	}
 	return true
-}
-
-// isAbsentFromSuccessors reports whether other shards own all the keys of
-// record's shard, and none lists its replica. Children keep their parent's replica IDs.
-func (h *housekeeper) isAbsentFromSuccessors(record *statepb.Catalog) bool {
-	return h.node.routes.IsSuperseded(record.Shard) &&
-		!slices.ContainsFunc(h.node.routes.List(record.Shard.Range()), func(route *pb.Route) bool {
-			return route.Shard.FindReplica(ids.ReplicaID(record.ReplicaId)).NodeID() == h.shared.NodeID
-		})
 }

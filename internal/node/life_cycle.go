@@ -99,6 +99,13 @@ func (s *replicaSet) Retire(parent *replica.Replica) {
 	s.destroy(parent, statepb.Catalog_STATE_RETIRED)
 }
 
+// IsAbsentFromSuccessors implements replica.LifeCycle. Children keep their parent's replica IDs.
+func (s *replicaSet) IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool {
+	return s.node.routes.IsSuperseded(shard) && !slices.ContainsFunc(s.node.routes.List(shard.Range()), func(route *pb.Route) bool {
+		return route.Shard.FindReplica(id).NodeID() == node
+	})
+}
+
 // hasMissedCutover reports whether the disk is known to have been current since
 // before shard's cutover, which it has not applied. That is the test by which
 // CreateChildren spares a child its recovery. r is nil unless the replica is running.

@@ -124,7 +124,9 @@ func waitUntil(t *testing.T, description string, check func() error) {
 type splitPlan struct {
 	cut               pb.Cut
 	isSlow, isAborted bool
-	fault             *fault
+	// extraChildCount adds that many children to the usual two.
+	extraChildCount int
+	fault           *fault
 	// targetsLeader selects the parent's leader, or else one of its followers.
 	targetsLeader bool
 	trigger       trigger
@@ -162,7 +164,7 @@ func (a *audit) runSplit(plan splitPlan) (result splitResult) {
 	if target < 0 && plan.fault != nil {
 		target = a.chooseTarget(plan.targetsLeader)
 	}
-	a.beginSplit(plan, []byte(formatSlot(middleSlot)))
+	a.beginSplit(plan, middleSlot)
 	appliedCount := a.history.getCount(eventApplied)
 	if plan.isAborted {
 		// The abort races the commit and the fault, so it may fail.
@@ -243,15 +245,25 @@ func (a *audit) chooseTarget(isLeader bool) int {
 	return chooseOne(candidates...)
 }
 
+// listExtraKeys returns count keys that divide the active slots below middleSlot.
+func listExtraKeys(middleSlot, count int) (splitKeys [][]byte) {
+	const slotCount = activeSlotCount / 2
+	for index := range count {
+		splitKeys = append(splitKeys, fmt.Appendf(nil, "%s!%02d", formatSlot(middleSlot-slotCount+index*slotCount/count), index))
+	}
+	return splitKeys
+}
+
 // beginSplit retries through moves and elections. A request that failed may still have begun the split.
-func (a *audit) beginSplit(plan splitPlan, key []byte) {
-	request := &pb.SplitShardRequest{Key: key, Cut: plan.cut, Verify: true}
+func (a *audit) beginSplit(plan splitPlan, middleSlot int) {
+	key, request := []byte(formatSlot(middleSlot)), &pb.SplitShardRequest{Cut: plan.cut, Verify: true}
+	request.SetKeys(append(listExtraKeys(middleSlot, plan.extraChildCount), key))
 	if plan.cut == pb.Cut_CUT_COPY && plan.isSlow {
 		request.CopyBytesPerSecond = slowCopyBytesPerSecond
 	}
 	waitUntil(a.t, "the split begins", func() error {
 		owner := a.getOwner(key)
-		if slices.Equal(owner.Split.GetKey(), key) {
+		if slices.Equal(owner.Split.GetKey(), request.ListKeys()[0]) {
 			a.split = owner.Split
 			return nil
 		}

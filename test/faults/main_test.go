@@ -19,6 +19,7 @@ var (
 	splitCount      = flag.Int("splits", 12, "splits in TestConsecutiveSplits")
 	faultInterval   = flag.Int("fault-interval", 6, "splits for each fault in TestConsecutiveSplits")
 	pauseTrialCount = flag.Int("pause-trials", 0, "trials of each fault and role in TestCutoverPause")
+	pausePartCount  = flag.Int("pause-parts", 2, "children of each split in TestCutoverPause")
 	keepsLogs       = flag.Bool("keep-logs", false, "keep the node logs of a run that passes")
 )
 
@@ -65,15 +66,25 @@ func TestEachFault(t *testing.T) {
 }
 
 // TestConsecutiveSplits races splits against aborts, moves and random faults.
-func TestConsecutiveSplits(t *testing.T) {
+func TestConsecutiveSplits(t *testing.T) { runConsecutiveSplits(t, 0) }
+
+// TestConsecutiveSplitsIntoParts is TestConsecutiveSplits with up to eight children in each split.
+func TestConsecutiveSplitsIntoParts(t *testing.T) { runConsecutiveSplits(t, 6) }
+
+func runConsecutiveSplits(t *testing.T, maxExtraChildCount int) {
 	t.Parallel()
+	newPlan := func(f *fault) splitPlan {
+		plan := newRandomPlan(f)
+		plan.extraChildCount = rand.IntN(maxExtraChildCount + 1)
+		return plan
+	}
 	a := startAudit(t)
 	for index := 1; a.splitCount < *splitCount; index++ {
 		if rand.IntN(10) == 0 {
 			a.startMove()
 		}
 		if index%*faultInterval != 0 {
-			a.runSplit(newRandomPlan(nil))
+			a.runSplit(newPlan(nil))
 			continue
 		}
 		// A fault that loses data is drawn less often, because its repair verifies every shard twice.
@@ -81,7 +92,7 @@ func TestConsecutiveSplits(t *testing.T) {
 		if f.losesData {
 			f = chooseOne(allFaults...)
 		}
-		a.runUntilHit(newRandomPlan(&f))
+		a.runUntilHit(newPlan(&f))
 	}
 	a.finish()
 }
@@ -104,6 +115,7 @@ func TestCutoverPause(t *testing.T) {
 						cut:     []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index/2%2],
 						trigger: []trigger{atProposal, atEnd}[index%2],
 						fault:   &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second,
+						extraChildCount: *pausePartCount - 2,
 					}).Round(time.Millisecond))
 				}
 				slices.Sort(pauses)

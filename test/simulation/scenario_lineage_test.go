@@ -195,6 +195,15 @@ func TestFrozenParentDoesNotWaitWhileItPinsALargeLog(t *testing.T) {
 	}, withShortLog, withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour }))
 }
 
+func TestFrozenParentDoesNotWaitForAReplacedMember(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.other.WipeDisk()
+		s.completeSplit()
+		s.SetAutomation(true)
+		s.waitForParentDeletion(s.leader, s.follower)
+	}, withNodeCount(4), withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour }))
+}
+
 func TestCopyRateRisesWhileTheCopyRuns(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.putRows(32)

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -81,8 +82,8 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 }
 
 // tickFrozen keeps the parent serving its log to members that have not reached
-// the cutover. After a timeout they must take snapshots of the children, which
-// is safe only once a majority has created those.
+// the cutover, and that a child still lists. After a timeout they must take
+// snapshots of the children, which is safe only once a majority has created those.
 func (s *splitReporter) tickFrozen() {
 	r := s.replica
 	members := r.applied.Shard.Replicas
@@ -92,7 +93,11 @@ func (s *splitReporter) tickFrozen() {
 		}
 	}
 	s.frozenTicks++
-	isOverdue := s.frozenTicks >= int(r.GetRetireTimeout()/TickInterval)
+	isAwaited := func(member *pb.Replica) bool {
+		id := member.ReplicaID()
+		return id != r.id && !s.cutOver[id] && !r.shared.LifeCycle.IsAbsentFromSuccessors(r.applied.Shard, id, member.NodeID())
+	}
+	isOverdue := s.frozenTicks >= int(r.GetRetireTimeout()/TickInterval) || !slices.ContainsFunc(members, isAwaited)
 	if count := 1 + len(s.cutOver); count == len(members) || isOverdue && count > len(members)/2 {
 		r.shared.LifeCycle.Retire(r)
 	}
