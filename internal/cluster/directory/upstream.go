@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,57 +10,73 @@ import (
 )
 
 const (
-	// heartbeatInterval is the longest gap between reports. A node under
-	// pressure, or with an unanswered report, sends one every tick.
+	// heartbeatInterval is the longest gap between reports.
 	heartbeatInterval = time.Second
+	// A node under pressure, or with an unanswered report, sends one every tick, unless
+	// all nodes together would then exceed urgentReportsPerSecond.
+	urgentReportsPerSecond = 1000
 	// replyTimeout is how long a report may go unanswered before the node looks elsewhere.
-	replyTimeout = 750 * time.Millisecond
-	// outsiderProbeTicks spaces out probes of nodes outside the system shard, each of which opens a connection.
-	outsiderProbeTicks = 4
-	// relayRetryDelay is how long a node avoids a relay that has failed it.
-	relayRetryDelay = 30 * time.Second
+	// It doubles with each silent relay, up to maxReplyTimeout, as the network is then the likelier cause.
+	replyTimeout    = 750 * time.Millisecond
+	maxReplyTimeout = 3 * time.Second
+	// relayRetryInterval spaces out the copies of a report that test a skipped relay.
+	relayRetryInterval = 5 * time.Second
 	// maxRelayedBytes keeps a batch of reports within the payload limit of Host.Send.
 	maxRelayedBytes = 1 << 20
 )
 
-// upstream sends reports toward the leader, and finds the leader when they go unanswered.
+// upstream sends this node's reports, and those that it relays, toward the leader.
 type upstream struct {
 	service *Service
 
-	relayID       ids.NodeID // zero if reports go straight to the leader
-	failedRelayID ids.NodeID
-	failedUntil   time.Duration
+	selector relaySelector
+	// selectorVersion is the version of the address book from which the relays were listed.
+	selectorVersion uint64
+	nextRetryTime   time.Duration
+	search          leaderSearch
 
 	// relayed holds the reports of other nodes that wait for the next batch.
 	relayed      []*directorypb.Report
 	relayedBytes int
 
-	nextReportTime time.Duration
-	// isWaiting means that no report has been accepted since waitStart.
-	isWaiting  bool
-	waitStart  time.Duration
-	probeCount int
+	// leaderTime is the latest reading of the leader's clock that has arrived.
+	leaderTime *directorypb.LeaderTime
+	reportTime time.Duration
+	// unanswered and unaccepted run from the first report that has had no such reply.
+	unanswered, unaccepted stopwatch
+	timeout                time.Duration
 }
 
-func (u *upstream) tick() {
+// stopwatch measures the time since its first start. Its zero value is stopped.
+type stopwatch struct {
+	isRunning bool
+	startTime time.Duration
+}
+
+func (w *stopwatch) start(now time.Duration) {
+	if !w.isRunning {
+		*w = stopwatch{isRunning: true, startTime: now}
+	}
+}
+
+func (w *stopwatch) hasReached(limit, now time.Duration) bool {
+	return w.isRunning && now-w.startTime >= limit
+}
+
+func newUpstream(service *Service) *upstream {
+	return &upstream{service: service, selector: relaySelector{states: map[ids.NodeID]relayState{}}, timeout: replyTimeout}
+}
+
+// getRelayID returns zero if reports go straight to the leader.
+func (u *upstream) getRelayID() ids.NodeID {
 	s := u.service
-	if u.getWaitDuration() >= replyTimeout {
-		if u.relayID != 0 {
-			u.abandonRelay()
-		} else {
-			u.probe()
-		}
+	if version := s.cache.addresses.registryVersion.Load(); version != u.selectorVersion {
+		u.selector.relays, u.selectorVersion = listRelays(s.cache.addresses.listNodes(), s.options.Self), version
 	}
-	if u.isWaiting || len(u.relayed) > 0 || s.getElapsed() >= u.nextReportTime || s.reporter.isUrgent() {
-		u.sendReport()
-	}
-}
-
-func (u *upstream) getWaitDuration() time.Duration {
-	if !u.isWaiting {
+	if s.leader != nil {
 		return 0
 	}
-	return u.service.getElapsed() - u.waitStart
+	return u.selector.getSelected()
 }
 
 // getLeaderID returns the node that is believed to lead the system shard, or zero.
@@ -70,24 +87,54 @@ func (u *upstream) getLeaderID() ids.NodeID {
 	return ids.NodeID(u.service.cache.getSystemRoute().GetLeaderNodeId())
 }
 
-func (u *upstream) sendReport() {
+func (u *upstream) tick() {
 	s, now := u.service, u.service.getElapsed()
-	if s.leader != nil {
-		u.relayID = 0
+	switch relayID := u.getRelayID(); {
+	case relayID != 0 && u.unanswered.hasReached(u.timeout, now):
+		u.selector.states[relayID], u.timeout = relaySilent, min(2*u.timeout, maxReplyTimeout)
+		u.changeTarget()
+	case relayID == 0 && u.unaccepted.hasReached(replyTimeout, now):
+		for _, id := range u.search.takeTargets(s.cache, now) {
+			s.sendMessage(id, &directorypb.Message{Reports: u.newBatch()})
+		}
 	}
+	// Half a tick early, so that timer jitter does not delay a report by a tick.
+	sinceReport := now - u.reportTime + tickInterval/2
+	urgentInterval := time.Duration(s.cache.addresses.countNodes()) * time.Second / urgentReportsPerSecond
+	if len(u.relayed) > 0 || sinceReport >= heartbeatInterval ||
+		sinceReport >= max(tickInterval, urgentInterval) && (u.unaccepted.isRunning || s.reporter.isUrgent()) {
+		u.sendReport()
+	}
+}
+
+// changeTarget reports to a newly selected relay, or to the leader.
+func (u *upstream) changeTarget() {
+	u.unanswered, u.unaccepted = stopwatch{}, stopwatch{}
+	u.nextRetryTime = u.service.getElapsed() + relayRetryInterval
+	u.sendReport()
+}
+
+func (u *upstream) sendReport() {
+	s, now, relayID := u.service, u.service.getElapsed(), u.getRelayID()
+	report := s.reporter.buildReport(len(s.cache.feed.entries))
+	report.MadeAfter = u.leaderTime
+	u.sendReports(relayID, append(u.relayed, report))
+	u.relayed, u.relayedBytes, u.reportTime = nil, 0, now
+	u.unanswered.start(now)
+	u.unaccepted.start(now)
+	if now >= u.nextRetryTime {
+		u.nextRetryTime = now + relayRetryInterval
+		if skippedID := u.selector.takeRetry(); skippedID != 0 {
+			u.sendReports(skippedID, []*directorypb.Report{report})
+		}
+	}
+}
+
+// sendReports addresses the leader if relayID is zero.
+func (u *upstream) sendReports(relayID ids.NodeID, reports []*directorypb.Report) {
 	batch := u.newBatch()
-	batch.Reports, batch.ForRelay = append(u.relayed, s.reporter.buildReport(len(s.cache.feed.entries))), u.relayID != 0
-	u.relayed, u.relayedBytes = nil, 0
-	// Half a tick early, so that timer jitter does not delay the heartbeat by a tick.
-	u.nextReportTime = now + heartbeatInterval - tickInterval/2
-	if !u.isWaiting {
-		u.isWaiting, u.waitStart = true, now
-	}
-	to := u.relayID
-	if to == 0 {
-		to = u.getLeaderID()
-	}
-	s.sendMessage(to, &directorypb.Message{Reports: batch})
+	batch.Reports, batch.ForRelay = reports, relayID != 0
+	u.service.sendMessage(cmp.Or(relayID, u.getLeaderID()), &directorypb.Message{Reports: batch})
 }
 
 // newBatch returns a batch without reports, which only asks for what this node lacks.
@@ -100,35 +147,10 @@ func (u *upstream) newBatch() *directorypb.ReportBatch {
 	return batch
 }
 
-// probe asks the system shard's members for a newer route, and at times a
-// random node, because every member may have moved while this node was away.
-func (u *upstream) probe() {
-	s := u.service
-	var targets []ids.NodeID
-	for _, replica := range s.cache.getSystemRoute().GetShard().GetReplicas() {
-		targets = append(targets, replica.NodeID())
-	}
-	u.probeCount++
-	if len(targets) > 0 {
-		targets = []ids.NodeID{targets[u.probeCount%len(targets)]}
-	}
-	if u.probeCount%outsiderProbeTicks == 0 && u.getWaitDuration() >= liveTimeout {
-		known := s.cache.addresses.listLearned()
-		for _, node := range s.cache.addresses.listNodes() {
-			known = append(known, ids.NodeID(node.Id))
-		}
-		if len(known) > 0 {
-			targets = append(targets, known[s.options.Runtime.Uint64()%uint64(len(known))])
-		}
-	}
-	for _, id := range targets {
-		s.sendMessage(id, &directorypb.Message{Reports: u.newBatch()})
-	}
+// isCutOff reports that no path from this node to the leader has worked for longer than an election.
+func (u *upstream) isCutOff() bool {
+	return u.unaccepted.hasReached(liveTimeout, u.service.getElapsed())
 }
-
-// canRelay reports whether this node has a working path of one hop to the leader.
-// It stays true through an election, so that the group does not fall back on the leader.
-func (u *upstream) canRelay() bool { return u.relayID == 0 && u.getWaitDuration() < liveTimeout }
 
 func (u *upstream) relayReports(reports []*directorypb.Report) {
 	for _, report := range reports {
@@ -139,14 +161,9 @@ func (u *upstream) relayReports(reports []*directorypb.Report) {
 	}
 }
 
-func (u *upstream) abandonRelay() {
-	u.failedRelayID, u.failedUntil = u.relayID, u.service.getElapsed()+relayRetryDelay
-	u.relayID, u.isWaiting, u.nextReportTime = 0, false, 0
-}
-
 func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 	s := u.service
-	leaderID := u.getLeaderID()
+	leaderID, relayID := u.getLeaderID(), u.getRelayID()
 	s.options.Routes.Update(update.SystemRoute)
 	if s.cache.applyPage(update.Page) {
 		s.downstream.pushIfDue()
@@ -154,17 +171,9 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 			s.sendMessage(from, &directorypb.Message{Reports: u.newBatch()})
 		}
 	}
-
-	switch isFromRelay := from == u.relayID; {
-	case update.Verdict == directorypb.Update_VERDICT_ACCEPTED && (u.relayID == 0 || isFromRelay):
-		u.isWaiting, u.relayID = false, ids.NodeID(update.RelayNodeId)
-		if s.GetAddress(u.relayID) == "" || u.relayID == u.failedRelayID && s.getElapsed() < u.failedUntil {
-			u.relayID = 0
-		}
-	case update.Verdict == directorypb.Update_VERDICT_RELAYED && isFromRelay:
-		u.isWaiting = false
-	case update.Verdict == directorypb.Update_VERDICT_REFUSED && isFromRelay:
-		u.abandonRelay()
+	u.search.recordReply(s.cache, from)
+	if update.Verdict != directorypb.Update_VERDICT_UNSPECIFIED {
+		u.recordVerdict(from, relayID, update)
 	}
 
 	hasNewLeader := u.getLeaderID() != leaderID
@@ -172,10 +181,27 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 		s.caller.resendAll()
 	}
 	s.downstream.requestFullReports(update.ResendNodeIds)
-	if slices.Contains(update.ResendNodeIds, uint64(s.selfID)) {
-		s.reporter.needsFullReport = true
+	needsFullReport := slices.Contains(update.ResendNodeIds, uint64(s.selfID))
+	s.reporter.needsFullReport = s.reporter.needsFullReport || needsFullReport
+	if u.getRelayID() != relayID {
+		u.changeTarget()
+	} else if needsFullReport || hasNewLeader {
 		u.sendReport()
-	} else if hasNewLeader {
-		u.sendReport()
+	}
+}
+
+// recordVerdict takes a reply to reports while relayID is selected.
+func (u *upstream) recordVerdict(from, relayID ids.NodeID, update *directorypb.Update) {
+	isRefused := update.Verdict == directorypb.Update_VERDICT_REFUSED
+	if isRefused && slices.Contains(u.selector.relays, from) {
+		u.selector.states[from] = relayRefusing
+	} else {
+		delete(u.selector.states, from)
+	}
+	if from == relayID || relayID == 0 && update.Verdict == directorypb.Update_VERDICT_ACCEPTED {
+		u.unanswered, u.timeout = stopwatch{}, replyTimeout
+		if !isRefused {
+			u.unaccepted, u.search, u.leaderTime = stopwatch{}, leaderSearch{}, update.LeaderTime
+		}
 	}
 }

@@ -250,7 +250,7 @@ func (r *run) offerLoad(ctx context.Context, result *Result) error {
 	for index, t := range r.traffic {
 		group.Go(func() error {
 			return driver.Run(ctx, driver.Options{
-				Sales: t.sales, Clients: t.connections.listClients(), Recorder: t.recorder,
+				Generators: driver.ListGenerators(t.sales), Clients: t.connections.listClients(), Recorder: t.recorder,
 				BaseRate: t.mix.GetRequestRate(t.baseRate), SurgeRate: t.mix.GetRequestRate(t.rate), SurgeTime: r.options.SurgeAt,
 				Timeout: r.options.RequestTimeout, MaxInFlight: r.options.MaxInFlight,
 				Seed: r.options.Seed + uint64(index), GetTime: r.getTime,

@@ -23,7 +23,7 @@ const (
 
 func newBenchCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "bench", Short: "Measure a cluster under a checked workload"}
-	command.AddCommand(newBenchOnSaleCommand(options))
+	command.AddCommand(newBenchOnSaleCommand(options), newBenchSpreadCommand(options))
 	return command
 }
 

@@ -36,10 +36,27 @@ type Client interface {
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }
 
+// Generator makes requests and checks their responses. Times count from the start of the run.
+type Generator interface {
+	BeginOperation(start time.Duration) *workload.Operation
+	EndOperation(operation *workload.Operation, response *pb.Response, end time.Duration)
+}
+
+// ListGenerators returns the Options.Generators of sales.
+func ListGenerators(sales []*workload.Sale) (generators []Generator) {
+	for _, sale := range sales {
+		for _, generator := range sale.Generators {
+			generators = append(generators, generator)
+		}
+	}
+	return generators
+}
+
 // Options describe a run. Rates are requests per second on each sale.
 type Options struct {
-	Sales   []*workload.Sale
-	Clients []Client
+	// Generators holds workload.GeneratorCount for each sale.
+	Generators []Generator
+	Clients    []Client
 	// BaseRate applies before SurgeTime and SurgeRate from then on.
 	BaseRate, SurgeRate float64
 	SurgeTime           time.Duration
@@ -56,13 +73,13 @@ type Options struct {
 // Run offers load until stop is closed or ctx ends. It returns once every
 // request has been checked and recorded, or at once if ctx ends.
 func Run(ctx context.Context, options Options, stop <-chan struct{}) error {
-	laneCount := len(options.Sales) * workload.GeneratorCount
+	laneCount := len(options.Generators)
 	var group errgroup.Group
 	for index := range laneCount {
 		saleIndex := index / workload.GeneratorCount
 		l := &lane{
 			options:     &options,
-			generator:   options.Sales[saleIndex].Generators[index%workload.GeneratorCount],
+			generator:   options.Generators[index],
 			firstRegion: saleIndex * workload.RegionCount,
 			source:      *rand.NewPCG(^options.Seed, uint64(index)),
 			maxInFlight: max(1, options.MaxInFlight/laneCount),
@@ -80,7 +97,7 @@ func Run(ctx context.Context, options Options, stop <-chan struct{}) error {
 // generator and its checker stay on one goroutine.
 type lane struct {
 	options     *Options
-	generator   *workload.Generator
+	generator   Generator
 	clients     []Client
 	firstRegion int
 	source      rand.PCG // by value, as in a Generator

@@ -1,0 +1,135 @@
+// Package spread offers conditional writes evenly to every shard of a cluster,
+// and checks every answer. Such a load fills no batch, so it measures what one
+// write costs by itself.
+package spread
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/bench/driver"
+	"github.com/finchline/splitkv/internal/tools/bench/workload"
+)
+
+const (
+	maxInFlight = 1 << 16
+	// checkTimeout bounds the final reads. No row expires before it ends.
+	checkTimeout = time.Hour
+	// checkBatchSize keys are read at a time by each generator.
+	checkBatchSize      = 512
+	maxListedViolations = 20
+)
+
+// Options describes a run.
+type Options struct {
+	// Rate is the number of writes a second over all shards.
+	Rate              float64
+	Duration, Timeout time.Duration
+	// Seed also names the run's keys, so concurrent runs need different ones.
+	Seed uint64
+}
+
+// Interval describes the writes of a run, or of one of its seconds.
+type Interval struct {
+	AppliedCount int64   `json:"applied_count"`
+	FailedCount  int64   `json:"failed_count"`
+	UnknownCount int64   `json:"unknown_count"`
+	P50Ms        float64 `json:"p50_ms"`
+	P99Ms        float64 `json:"p99_ms"`
+}
+
+// Result is the outcome of a run.
+type Result struct {
+	Seed       uint64 `json:"seed"`
+	ShardCount int    `json:"shard_count"`
+	Interval
+	Seconds         []Interval                `json:"seconds"`
+	Failures        map[string]driver.Failure `json:"failures"`
+	CheckedKeyCount int                       `json:"checked_key_count"`
+	ViolationCount  int                       `json:"violation_count"`
+	Violations      []string                  `json:"violations"`
+}
+
+// Store is the part of a client.Client that a run uses.
+type Store interface {
+	driver.Client
+	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
+}
+
+// Run writes just after the first key of each of routes, and then reads every key that it wrote.
+func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) (*Result, error) {
+	prefixes := make([]string, len(routes))
+	for index, route := range routes {
+		prefixes[index] = fmt.Sprintf("%s\x00spread/%x/", route.Shard.Start, options.Seed)
+	}
+	start, stop := time.Now(), make(chan struct{})
+	load := driver.Options{
+		Clients: []driver.Client{store}, SurgeRate: options.Rate, Timeout: options.Timeout, MaxInFlight: maxInFlight,
+		Seed: options.Seed, GetTime: func() time.Duration { return time.Since(start) },
+		Recorder: driver.NewRecorder(options.Timeout),
+	}
+	generators := make([]*generator, workload.GeneratorCount)
+	for index := range generators {
+		generators[index] = newGenerator(index, prefixes, options.Duration+checkTimeout, options.Seed)
+		load.Generators = append(load.Generators, generators[index])
+	}
+	ctx, cancel := context.WithTimeout(ctx, options.Duration+checkTimeout)
+	defer cancel()
+	time.AfterFunc(options.Duration, func() { close(stop) })
+	if err := driver.Run(ctx, load, stop); err != nil {
+		return nil, err
+	}
+	var group errgroup.Group
+	for _, g := range generators {
+		group.Go(func() error { return checkFinalState(ctx, store, g) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, fmt.Errorf("read the final state: %w", err)
+	}
+
+	result := &Result{
+		Seed: options.Seed, ShardCount: len(routes), Failures: load.Recorder.ListFailures(),
+		Interval: newInterval(load.Recorder.Summarize(0, time.Since(start)+time.Second)),
+	}
+	for second := time.Duration(0); second < options.Duration; second += time.Second {
+		result.Seconds = append(result.Seconds, newInterval(load.Recorder.Summarize(second, second+time.Second)))
+	}
+	for _, g := range generators {
+		result.CheckedKeyCount += len(g.registers)
+		result.Violations = append(result.Violations, g.violations...)
+	}
+	result.ViolationCount = len(result.Violations)
+	result.Violations = result.Violations[:min(result.ViolationCount, maxListedViolations)]
+	return result, nil
+}
+
+func checkFinalState(ctx context.Context, store Store, g *generator) error {
+	slices.SortFunc(g.registers, func(a, b *register) int { return a.shardIndex - b.shardIndex })
+	for batch := range slices.Chunk(g.registers, checkBatchSize) {
+		keys := make([]string, len(batch))
+		for index, r := range batch {
+			keys[index] = r.key
+		}
+		records, err := store.BatchGet(ctx, keys...)
+		if err != nil {
+			return err
+		}
+		for index, r := range batch {
+			g.checkFinalRecord(r, records[index])
+		}
+	}
+	return nil
+}
+
+func newInterval(summary driver.Summary) Interval {
+	return Interval{
+		AppliedCount: summary.AppliedCount, FailedCount: summary.FailedCount, UnknownCount: summary.UnknownCount,
+		P50Ms: summary.P50.Seconds() * 1000, P99Ms: summary.P99.Seconds() * 1000,
+	}
+}
