@@ -221,7 +221,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		"tls", d.credentials != nil, "version", buildinfo.GetVersion())
 	if wasMember {
 		if err = d.start(); err == nil {
-			d.learnAddresses(ctx)
+			go d.bootstrap.FollowJoinAddresses(ctx, d.node.Directory())
 		}
 	} else {
 		config.Logger.Info("waiting for cluster init, or to join", "join", config.JoinAddresses)
@@ -252,16 +252,6 @@ func (d *daemon) start() error {
 	d.admin.Start(d.node)
 	d.config.Logger.Info("node started", "cluster", clusterID, "node", nodeID)
 	return nil
-}
-
-// learnAddresses replaces the stored addresses of the nodes at the join
-// addresses. Without it, nodes that have all moved could not find each other.
-func (d *daemon) learnAddresses(ctx context.Context) {
-	clusterID, _ := d.node.Identity()
-	peers, _ := bootstrap.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
-	for id, address := range peers {
-		d.node.Directory().LearnAddress(id, address)
-	}
 }
 
 // stop hands over leaderships while clients are still served, so that their

@@ -90,10 +90,10 @@ func (n *fakeNode) wipe(joinAddresses ...string) {
 	n.restart(joinAddresses...)
 }
 
-// startNodes returns three empty nodes, the index of the one that Init founds first, and a request to found all.
-func startNodes(t *testing.T) (nodes []*fakeNode, arbiter int, request *pb.InitClusterRequest) {
+// startNodes returns count empty nodes, the index of the one that Init founds first, and a request to found all.
+func startNodes(t *testing.T, count int) (nodes []*fakeNode, arbiter int, request *pb.InitClusterRequest) {
 	request = &pb.InitClusterRequest{SplitKeys: [][]byte{[]byte("m")}}
-	for index := range 3 {
+	for index := range count {
 		address, err := localcluster.FindFreeAddress()
 		require.NoError(t, err)
 		node := &fakeNode{t: t, address: address, directory: t.TempDir()}
@@ -116,7 +116,7 @@ func requireFounded(t *testing.T, nodes []*fakeNode, clusterID string) {
 }
 
 func TestInterruptedInitRefusesOtherSplitKeys(t *testing.T) {
-	nodes, _, request := startNodes(t)
+	nodes, _, request := startNodes(t, 3)
 	nodes[1].failedMethod.Store(formationpb.Formation_Complete_FullMethodName)
 	_, err := nodes[0].Init(t.Context(), request)
 	require.ErrorContains(t, err, "injected failure")
@@ -128,7 +128,7 @@ func TestInterruptedInitRefusesOtherSplitKeys(t *testing.T) {
 func TestInterruptedInitCanBeRepeatedThroughAnyNode(t *testing.T) {
 	for _, method := range []string{formationpb.Formation_Found_FullMethodName, formationpb.Formation_Complete_FullMethodName} {
 		for failed := range 3 {
-			nodes, _, request := startNodes(t)
+			nodes, _, request := startNodes(t, 3)
 			nodes[failed].failedMethod.Store(method)
 			_, err := nodes[0].Init(t.Context(), request)
 			require.ErrorContains(t, err, "injected failure")
@@ -146,8 +146,22 @@ func TestInterruptedInitCanBeRepeatedThroughAnyNode(t *testing.T) {
 	}
 }
 
+func TestInterruptedInitThroughTreeCanBeRepeated(t *testing.T) {
+	for _, method := range []string{formationpb.Formation_Broadcast_FullMethodName, formationpb.Formation_Complete_FullMethodName} {
+		nodes, _, request := startNodes(t, 2*fanOut+1)
+		const firstOfSecondPart = 3
+		nodes[firstOfSecondPart].failedMethod.Store(method)
+		_, err := nodes[0].Init(t.Context(), request)
+		require.ErrorContains(t, err, "injected failure")
+		nodes[firstOfSecondPart].restart()
+		response, err := nodes[1].Init(t.Context(), request)
+		require.NoError(t, err)
+		requireFounded(t, nodes, response.ClusterId)
+	}
+}
+
 func TestRestartFinishesOwnFounding(t *testing.T) {
-	nodes, arbiter, request := startNodes(t)
+	nodes, arbiter, request := startNodes(t, 3)
 	nodes[arbiter].isCrashing.Store(true)
 	_, err := nodes[0].Init(t.Context(), request)
 	require.ErrorContains(t, err, "crashed")
@@ -157,7 +171,7 @@ func TestRestartFinishesOwnFounding(t *testing.T) {
 
 func TestWipedFounderNeverRegainsItsID(t *testing.T) {
 	for _, isInterrupted := range []bool{false, true} {
-		nodes, _, request := startNodes(t)
+		nodes, _, request := startNodes(t, 3)
 		if isInterrupted {
 			nodes[0].failedMethod.Store(formationpb.Formation_Complete_FullMethodName)
 		}
@@ -176,7 +190,7 @@ func TestWipedFounderNeverRegainsItsID(t *testing.T) {
 }
 
 func TestJoiningFounderTakesItsPlannedID(t *testing.T) {
-	nodes, arbiter, request := startNodes(t)
+	nodes, arbiter, request := startNodes(t, 3)
 	missed := (arbiter + 1) % len(nodes)
 	nodes[missed].failedMethod.Store(formationpb.Formation_Found_FullMethodName)
 	_, err := nodes[0].Init(t.Context(), request)
@@ -187,7 +201,7 @@ func TestJoiningFounderTakesItsPlannedID(t *testing.T) {
 }
 
 func TestConcurrentInitsFoundOneCluster(t *testing.T) {
-	nodes, _, request := startNodes(t)
+	nodes, _, request := startNodes(t, 3)
 	responses := make([]*pb.InitClusterResponse, len(nodes))
 	var group sync.WaitGroup
 	for index, node := range nodes {

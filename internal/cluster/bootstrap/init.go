@@ -6,10 +6,7 @@ import (
 	"crypto/rand"
 	"slices"
 	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -19,12 +16,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 )
 
-const (
-	// startTimeout is how long Init waits for a founder to listen.
-	startTimeout     = 10 * time.Second
-	maxParallelCalls = 64
-	clusterIDLength  = 16
-)
+const clusterIDLength = 16
 
 // Init founds a cluster on request.Addresses, this node and its join
 // addresses, or completes the founding that an earlier Init left unfinished.
@@ -43,28 +35,19 @@ func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb
 		return nil, err
 	}
 	addresses := listFounderAddresses(founding, plan, descriptions)
-	found := func(ctx context.Context, _ int, address string) error {
-		response, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Found, founding)
-		if response.GetIsOtherDisk() {
-			s.options.Logger.Warn("founder has a new disk and must join under a new ID", "address", address)
-		}
-		return err
-	}
+	found := &formationpb.BroadcastRequest_Found{Found: founding}
+	complete := &formationpb.BroadcastRequest_Complete{Complete: &formationpb.CompleteRequest{ClusterId: founding.ClusterId}}
 	// Concurrent Inits of the same nodes meet at the lowest disk ID, where all but one are refused.
 	arbiter := slices.Index(founding.DiskIds, slices.Min(founding.DiskIds))
-	if err := found(ctx, arbiter, addresses[arbiter]); err != nil {
-		return nil, err
-	}
-	if err := forEachAddress(ctx, addresses, found); err != nil {
-		return nil, err
-	}
-	err = forEachAddress(ctx, addresses, func(ctx context.Context, _ int, address string) error {
-		_, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Complete,
-			&formationpb.CompleteRequest{ClusterId: founding.ClusterId})
-		return err
-	})
-	if err != nil {
-		return nil, err
+	for index, step := range []*formationpb.BroadcastRequest{
+		{Addresses: addresses[arbiter : arbiter+1], Step: found},
+		{Addresses: addresses, Step: found},
+		{Addresses: addresses, Step: complete},
+	} {
+		s.options.Logger.Info("initializing the cluster", "step", index+1, "node_count", len(step.Addresses))
+		if _, err := s.Broadcast(ctx, step); err != nil {
+			return nil, err
+		}
 	}
 	// The plan also holds the system shard.
 	return &pb.InitClusterResponse{
@@ -74,13 +57,8 @@ func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb
 
 // describeAll returns one description for each distinct node, in the order of addresses.
 func (s *Service) describeAll(ctx context.Context, addresses []string) ([]*formationpb.Description, error) {
-	all := make([]*formationpb.Description, len(addresses))
-	err := forEachAddress(ctx, addresses, func(ctx context.Context, index int, address string) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, startTimeout)
-		defer cancel()
-		all[index], err = callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Describe,
-			&formationpb.DescribeRequest{}, grpc.WaitForReady(true))
-		return err
+	all, err := s.Broadcast(ctx, &formationpb.BroadcastRequest{
+		Addresses: addresses, Step: &formationpb.BroadcastRequest_Describe{Describe: &formationpb.DescribeRequest{}},
 	})
 	if err != nil {
 		// That the cluster exists is the better explanation, whoever is down.
@@ -90,7 +68,7 @@ func (s *Service) describeAll(ctx context.Context, addresses []string) ([]*forma
 		return nil, status.Errorf(codes.Unavailable, "every founding node must answer: %s", status.Convert(err).Message())
 	}
 	var distinct []*formationpb.Description
-	for _, description := range all {
+	for _, description := range all.Descriptions {
 		diskID, address := description.Record.GetDiskId(), description.Node.GetAddress()
 		index := slices.IndexFunc(distinct, func(other *formationpb.Description) bool {
 			return other.Record.GetDiskId() == diskID || other.Node.GetAddress() == address
@@ -190,16 +168,4 @@ func listFounderAddresses(
 		}
 	}
 	return addresses
-}
-
-// forEachAddress makes every call, even after one has failed, and returns the first error.
-func forEachAddress(
-	ctx context.Context, addresses []string, call func(ctx context.Context, index int, address string) error,
-) error {
-	var group errgroup.Group
-	group.SetLimit(maxParallelCalls)
-	for index, address := range addresses {
-		group.Go(func() error { return call(ctx, index, address) })
-	}
-	return group.Wait()
 }

@@ -7,20 +7,57 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (
-	joinTimeout     = 5 * time.Second
-	joinInterval    = 250 * time.Millisecond
-	joinLogInterval = 10 * time.Second
-	describeTimeout = time.Second
+	joinTimeout      = 5 * time.Second
+	joinLogInterval  = 10 * time.Second
+	describeTimeout  = time.Second
+	maxParallelCalls = 64
+	// All nodes may share their join addresses, so the calls to those back off.
+	minRetryInterval = 250 * time.Millisecond
+	maxRetryInterval = 30 * time.Second
 )
+
+// retryBackoff spaces out attempts. The first one does not wait.
+type retryBackoff struct{ interval time.Duration }
+
+// wait returns false if ctx ends first.
+func (b *retryBackoff) wait(ctx context.Context) bool {
+	delay := b.interval - rand.N(b.interval/2+1)
+	b.interval = min(max(b.interval*3/2, minRetryInterval), maxRetryInterval)
+	select {
+	case <-time.After(delay):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// FollowJoinAddresses tells the directory which members are at the join addresses:
+// at once, and again while it is cut off, until ctx ends. Nodes that have all moved
+// could not find each other otherwise.
+func (s *Service) FollowJoinAddresses(ctx context.Context, service *directory.Service) {
+	var backoff retryBackoff
+	for isFirst := true; backoff.wait(ctx); isFirst = false {
+		if !isFirst && !service.IsCutOff() {
+			backoff.interval = describeTimeout
+			continue
+		}
+		peers, _ := FindPeers(ctx, s.options.Dial, s.record.Load().ClusterId, s.options.JoinAddresses)
+		for id, address := range peers {
+			service.LearnAddress(id, address)
+		}
+	}
+}
 
 // JoinCluster asks the join addresses in turn until the node is a member, in
 // whichever way, or ctx ends. It returns an error only for a refusal that a
@@ -33,7 +70,7 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 		Node: s.options.Self, DiskId: s.record.Load().DiskId, Token: rand.Uint64(), ClusterId: s.options.ClusterID,
 	}
 	nextLog := time.Now().Add(joinLogInterval)
-	for len(addresses) > 0 && !s.isMember() {
+	for backoff := (retryBackoff{}); len(addresses) > 0 && backoff.wait(ctx) && !s.isMember(); {
 		isLogged := time.Now().After(nextLog)
 		if isLogged {
 			nextLog = time.Now().Add(joinLogInterval)
@@ -54,11 +91,6 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 				isLogged = discoveryErr == nil
 			}
 		}
-		select {
-		case <-time.After(joinInterval):
-		case <-ctx.Done():
-			return nil
-		}
 	}
 	return nil
 }
@@ -73,8 +105,7 @@ func (s *Service) discoverCluster(ctx context.Context) (string, error) {
 	defer cancel()
 	pin, addresses := rpc.NewClusterPin(""), s.options.JoinAddresses
 	err := pin.Discover(ctx, addresses, func(ctx context.Context, index int) (rpc.Identity, error) {
-		description, err := callNode(ctx, s.options.Dial, addresses[index], formationpb.FormationClient.Describe,
-			&formationpb.DescribeRequest{})
+		description, err := identifyNode(ctx, s.options.Dial, addresses[index])
 		identity := rpc.Identity{ClusterID: description.GetRecord().GetClusterId(), NodeID: ids.NodeID(description.GetNode().GetId())}
 		if err == nil && identity.ClusterID == "" {
 			err = errors.New("the node belongs to no cluster yet")
@@ -121,11 +152,15 @@ func FindPeers(ctx context.Context, dial Dialer, clusterID string, addresses []s
 	defer cancel()
 	descriptions := make([]*formationpb.Description, len(addresses))
 	// A node that does not answer says nothing about the cluster, so no call fails.
-	_ = forEachAddress(ctx, addresses, func(ctx context.Context, index int, address string) error {
-		descriptions[index], _ = callNode(ctx, dial, address, formationpb.FormationClient.Describe,
-			&formationpb.DescribeRequest{})
-		return nil
-	})
+	var calls errgroup.Group
+	calls.SetLimit(maxParallelCalls)
+	for index, address := range addresses {
+		calls.Go(func() error {
+			descriptions[index], _ = identifyNode(ctx, dial, address)
+			return nil
+		})
+	}
+	_ = calls.Wait()
 	peers := map[ids.NodeID]string{}
 	var mismatch error
 	for index, description := range descriptions {

@@ -33,7 +33,7 @@ func (p *Prober) Probe(clusterID, address string) (member *pb.Node, hasAnswered 
 func (p *Prober) describe(address string) {
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
-	if description, err := callNode(ctx, p.Dial, address, formationpb.FormationClient.Describe, &formationpb.DescribeRequest{}); err == nil {
+	if description, err := identifyNode(ctx, p.Dial, address); err == nil {
 		p.descriptions.Store(address, description)
 	} else {
 		p.descriptions.Delete(address)

@@ -130,10 +130,14 @@ func (s *Service) saveCluster(clusterID string, founding *formationpb.Founding) 
 }
 
 // Describe implements formationpb.FormationServer.
-func (s *Service) Describe(context.Context, *formationpb.DescribeRequest) (*formationpb.Description, error) {
+func (s *Service) Describe(_ context.Context, request *formationpb.DescribeRequest) (*formationpb.Description, error) {
 	node := s.options.Self.CloneVT()
 	node.Id = uint64(s.options.Member.GetID())
-	return &formationpb.Description{Record: s.record.Load(), Node: node, MaxOpenFiles: s.options.MaxOpenFiles}, nil
+	record := s.record.Load()
+	if request.GetOmitsFounding() {
+		record = &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId}
+	}
+	return &formationpb.Description{Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles}, nil
 }
 
 // Found implements formationpb.FormationServer. It only stores the plan; Complete creates the replicas.
@@ -215,6 +219,11 @@ func (s *Service) Join(ctx context.Context, request *formationpb.JoinRequest) (*
 func newAlreadyInitializedError(address, clusterID string) error {
 	return status.Errorf(codes.AlreadyExists, "node %s is already initialized, in cluster %s; add empty nodes with --join",
 		address, clusterID)
+}
+
+// identifyNode returns the description of the node at address, without its Founding.
+func identifyNode(ctx context.Context, dial Dialer, address string) (*formationpb.Description, error) {
+	return callNode(ctx, dial, address, formationpb.FormationClient.Describe, &formationpb.DescribeRequest{OmitsFounding: true})
 }
 
 // callNode makes one call on a channel of its own, because each is rare.

@@ -67,10 +67,11 @@ var accessTable = map[string]access{
 	pb.Admin_ReadShard_FullMethodName:      operateAccess,
 
 	// Nodes poll Describe and Join while they wait for a cluster.
-	formationpb.Formation_Describe_FullMethodName: {role: security.RoleNode},
-	formationpb.Formation_Join_FullMethodName:     {role: security.RoleNode},
-	formationpb.Formation_Found_FullMethodName:    {role: security.RoleNode, audited: true},
-	formationpb.Formation_Complete_FullMethodName: {role: security.RoleNode, audited: true},
+	formationpb.Formation_Describe_FullMethodName:  {role: security.RoleNode},
+	formationpb.Formation_Join_FullMethodName:      {role: security.RoleNode},
+	formationpb.Formation_Found_FullMethodName:     {role: security.RoleNode, audited: true},
+	formationpb.Formation_Broadcast_FullMethodName: {role: security.RoleNode, audited: true},
+	formationpb.Formation_Complete_FullMethodName:  {role: security.RoleNode, audited: true},
 }
 
 func authorize(identity security.Identity, action string, required security.Role) error {

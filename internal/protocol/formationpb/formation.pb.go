@@ -159,6 +159,7 @@ func (x *Founding) GetDiskIds() []string {
 
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	OmitsFounding bool                   `protobuf:"varint,1,opt,name=omits_founding,json=omitsFounding,proto3" json:"omits_founding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -191,6 +192,13 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DescribeRequest) GetOmitsFounding() bool {
+	if x != nil {
+		return x.OmitsFounding
+	}
+	return false
 }
 
 type Description struct {
@@ -380,6 +388,157 @@ func (*CompleteResponse) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{6}
 }
 
+type BroadcastRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Addresses []string               `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// Types that are valid to be assigned to Step:
+	//
+	//	*BroadcastRequest_Describe
+	//	*BroadcastRequest_Found
+	//	*BroadcastRequest_Complete
+	Step          isBroadcastRequest_Step `protobuf_oneof:"step"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BroadcastRequest) Reset() {
+	*x = BroadcastRequest{}
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BroadcastRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BroadcastRequest) ProtoMessage() {}
+
+func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
+func (*BroadcastRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BroadcastRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *BroadcastRequest) GetStep() isBroadcastRequest_Step {
+	if x != nil {
+		return x.Step
+	}
+	return nil
+}
+
+func (x *BroadcastRequest) GetDescribe() *DescribeRequest {
+	if x != nil {
+		if x, ok := x.Step.(*BroadcastRequest_Describe); ok {
+			return x.Describe
+		}
+	}
+	return nil
+}
+
+func (x *BroadcastRequest) GetFound() *Founding {
+	if x != nil {
+		if x, ok := x.Step.(*BroadcastRequest_Found); ok {
+			return x.Found
+		}
+	}
+	return nil
+}
+
+func (x *BroadcastRequest) GetComplete() *CompleteRequest {
+	if x != nil {
+		if x, ok := x.Step.(*BroadcastRequest_Complete); ok {
+			return x.Complete
+		}
+	}
+	return nil
+}
+
+type isBroadcastRequest_Step interface {
+	isBroadcastRequest_Step()
+}
+
+type BroadcastRequest_Describe struct {
+	Describe *DescribeRequest `protobuf:"bytes,2,opt,name=describe,proto3,oneof"`
+}
+
+type BroadcastRequest_Found struct {
+	Found *Founding `protobuf:"bytes,3,opt,name=found,proto3,oneof"`
+}
+
+type BroadcastRequest_Complete struct {
+	Complete *CompleteRequest `protobuf:"bytes,4,opt,name=complete,proto3,oneof"`
+}
+
+func (*BroadcastRequest_Describe) isBroadcastRequest_Step() {}
+
+func (*BroadcastRequest_Found) isBroadcastRequest_Step() {}
+
+func (*BroadcastRequest_Complete) isBroadcastRequest_Step() {}
+
+type BroadcastResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// For describe: one for each address, in order. Only the first of a cluster has its Founding.
+	Descriptions  []*Description `protobuf:"bytes,1,rep,name=descriptions,proto3" json:"descriptions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BroadcastResponse) Reset() {
+	*x = BroadcastResponse{}
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BroadcastResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BroadcastResponse) ProtoMessage() {}
+
+func (x *BroadcastResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BroadcastResponse.ProtoReflect.Descriptor instead.
+func (*BroadcastResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BroadcastResponse) GetDescriptions() []*Description {
+	if x != nil {
+		return x.Descriptions
+	}
+	return nil
+}
+
 type JoinRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Node   *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -394,7 +553,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -406,7 +565,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -419,7 +578,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -463,7 +622,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -475,7 +634,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -488,7 +647,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *JoinResponse) GetFounding() *Founding {
@@ -534,8 +693,9 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\fR\x04plan\x12\x19\n" +
-	"\bdisk_ids\x18\x03 \x03(\tR\adiskIds\"\x11\n" +
-	"\x0fDescribeRequest\"\x8f\x01\n" +
+	"\bdisk_ids\x18\x03 \x03(\tR\adiskIds\"8\n" +
+	"\x0fDescribeRequest\x12%\n" +
+	"\x0eomits_founding\x18\x01 \x01(\bR\romitsFounding\"\x8f\x01\n" +
 	"\vDescription\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.splitkv.formation.v1.RecordR\x06record\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12$\n" +
@@ -545,7 +705,15 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\x0fCompleteRequest\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"\x12\n" +
-	"\x10CompleteResponse\"\x81\x01\n" +
+	"\x10CompleteResponse\"\xfa\x01\n" +
+	"\x10BroadcastRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12C\n" +
+	"\bdescribe\x18\x02 \x01(\v2%.splitkv.formation.v1.DescribeRequestH\x00R\bdescribe\x126\n" +
+	"\x05found\x18\x03 \x01(\v2\x1e.splitkv.formation.v1.FoundingH\x00R\x05found\x12C\n" +
+	"\bcomplete\x18\x04 \x01(\v2%.splitkv.formation.v1.CompleteRequestH\x00R\bcompleteB\x06\n" +
+	"\x04step\"Z\n" +
+	"\x11BroadcastResponse\x12E\n" +
+	"\fdescriptions\x18\x01 \x03(\v2!.splitkv.formation.v1.DescriptionR\fdescriptions\"\x81\x01\n" +
 	"\vJoinRequest\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x14\n" +
@@ -557,12 +725,13 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x0fdirectory_state\x18\x04 \x01(\fR\x0edirectoryState2\xd9\x02\n" +
+	"\x0fdirectory_state\x18\x04 \x01(\fR\x0edirectoryState2\xb7\x03\n" +
 	"\tFormation\x12T\n" +
 	"\bDescribe\x12%.splitkv.formation.v1.DescribeRequest\x1a!.splitkv.formation.v1.Description\x12L\n" +
 	"\x05Found\x12\x1e.splitkv.formation.v1.Founding\x1a#.splitkv.formation.v1.FoundResponse\x12Y\n" +
 	"\bComplete\x12%.splitkv.formation.v1.CompleteRequest\x1a&.splitkv.formation.v1.CompleteResponse\x12M\n" +
-	"\x04Join\x12!.splitkv.formation.v1.JoinRequest\x1a\".splitkv.formation.v1.JoinResponseB<Z:github.com/finchline/splitkv/internal/protocol/formationpbb\x06proto3"
+	"\x04Join\x12!.splitkv.formation.v1.JoinRequest\x1a\".splitkv.formation.v1.JoinResponse\x12\\\n" +
+	"\tBroadcast\x12&.splitkv.formation.v1.BroadcastRequest\x1a'.splitkv.formation.v1.BroadcastResponseB<Z:github.com/finchline/splitkv/internal/protocol/formationpbb\x06proto3"
 
 var (
 	file_internal_protocol_formationpb_formation_proto_rawDescOnce sync.Once
@@ -576,38 +745,46 @@ func file_internal_protocol_formationpb_formation_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_formationpb_formation_proto_rawDescData
 }
 
-var file_internal_protocol_formationpb_formation_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
+var file_internal_protocol_formationpb_formation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_protocol_formationpb_formation_proto_goTypes = []any{
-	(*Record)(nil),           // 0: splitkv.formation.v1.Record
-	(*Founding)(nil),         // 1: splitkv.formation.v1.Founding
-	(*DescribeRequest)(nil),  // 2: splitkv.formation.v1.DescribeRequest
-	(*Description)(nil),      // 3: splitkv.formation.v1.Description
-	(*FoundResponse)(nil),    // 4: splitkv.formation.v1.FoundResponse
-	(*CompleteRequest)(nil),  // 5: splitkv.formation.v1.CompleteRequest
-	(*CompleteResponse)(nil), // 6: splitkv.formation.v1.CompleteResponse
-	(*JoinRequest)(nil),      // 7: splitkv.formation.v1.JoinRequest
-	(*JoinResponse)(nil),     // 8: splitkv.formation.v1.JoinResponse
-	(*v1.Node)(nil),          // 9: splitkv.v1.Node
+	(*Record)(nil),            // 0: splitkv.formation.v1.Record
+	(*Founding)(nil),          // 1: splitkv.formation.v1.Founding
+	(*DescribeRequest)(nil),   // 2: splitkv.formation.v1.DescribeRequest
+	(*Description)(nil),       // 3: splitkv.formation.v1.Description
+	(*FoundResponse)(nil),     // 4: splitkv.formation.v1.FoundResponse
+	(*CompleteRequest)(nil),   // 5: splitkv.formation.v1.CompleteRequest
+	(*CompleteResponse)(nil),  // 6: splitkv.formation.v1.CompleteResponse
+	(*BroadcastRequest)(nil),  // 7: splitkv.formation.v1.BroadcastRequest
+	(*BroadcastResponse)(nil), // 8: splitkv.formation.v1.BroadcastResponse
+	(*JoinRequest)(nil),       // 9: splitkv.formation.v1.JoinRequest
+	(*JoinResponse)(nil),      // 10: splitkv.formation.v1.JoinResponse
+	(*v1.Node)(nil),           // 11: splitkv.v1.Node
 }
 var file_internal_protocol_formationpb_formation_proto_depIdxs = []int32{
-	1, // 0: splitkv.formation.v1.Record.founding:type_name -> splitkv.formation.v1.Founding
-	0, // 1: splitkv.formation.v1.Description.record:type_name -> splitkv.formation.v1.Record
-	9, // 2: splitkv.formation.v1.Description.node:type_name -> splitkv.v1.Node
-	9, // 3: splitkv.formation.v1.JoinRequest.node:type_name -> splitkv.v1.Node
-	1, // 4: splitkv.formation.v1.JoinResponse.founding:type_name -> splitkv.formation.v1.Founding
-	2, // 5: splitkv.formation.v1.Formation.Describe:input_type -> splitkv.formation.v1.DescribeRequest
-	1, // 6: splitkv.formation.v1.Formation.Found:input_type -> splitkv.formation.v1.Founding
-	5, // 7: splitkv.formation.v1.Formation.Complete:input_type -> splitkv.formation.v1.CompleteRequest
-	7, // 8: splitkv.formation.v1.Formation.Join:input_type -> splitkv.formation.v1.JoinRequest
-	3, // 9: splitkv.formation.v1.Formation.Describe:output_type -> splitkv.formation.v1.Description
-	4, // 10: splitkv.formation.v1.Formation.Found:output_type -> splitkv.formation.v1.FoundResponse
-	6, // 11: splitkv.formation.v1.Formation.Complete:output_type -> splitkv.formation.v1.CompleteResponse
-	8, // 12: splitkv.formation.v1.Formation.Join:output_type -> splitkv.formation.v1.JoinResponse
-	9, // [9:13] is the sub-list for method output_type
-	5, // [5:9] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	1,  // 0: splitkv.formation.v1.Record.founding:type_name -> splitkv.formation.v1.Founding
+	0,  // 1: splitkv.formation.v1.Description.record:type_name -> splitkv.formation.v1.Record
+	11, // 2: splitkv.formation.v1.Description.node:type_name -> splitkv.v1.Node
+	2,  // 3: splitkv.formation.v1.BroadcastRequest.describe:type_name -> splitkv.formation.v1.DescribeRequest
+	1,  // 4: splitkv.formation.v1.BroadcastRequest.found:type_name -> splitkv.formation.v1.Founding
+	5,  // 5: splitkv.formation.v1.BroadcastRequest.complete:type_name -> splitkv.formation.v1.CompleteRequest
+	3,  // 6: splitkv.formation.v1.BroadcastResponse.descriptions:type_name -> splitkv.formation.v1.Description
+	11, // 7: splitkv.formation.v1.JoinRequest.node:type_name -> splitkv.v1.Node
+	1,  // 8: splitkv.formation.v1.JoinResponse.founding:type_name -> splitkv.formation.v1.Founding
+	2,  // 9: splitkv.formation.v1.Formation.Describe:input_type -> splitkv.formation.v1.DescribeRequest
+	1,  // 10: splitkv.formation.v1.Formation.Found:input_type -> splitkv.formation.v1.Founding
+	5,  // 11: splitkv.formation.v1.Formation.Complete:input_type -> splitkv.formation.v1.CompleteRequest
+	9,  // 12: splitkv.formation.v1.Formation.Join:input_type -> splitkv.formation.v1.JoinRequest
+	7,  // 13: splitkv.formation.v1.Formation.Broadcast:input_type -> splitkv.formation.v1.BroadcastRequest
+	3,  // 14: splitkv.formation.v1.Formation.Describe:output_type -> splitkv.formation.v1.Description
+	4,  // 15: splitkv.formation.v1.Formation.Found:output_type -> splitkv.formation.v1.FoundResponse
+	6,  // 16: splitkv.formation.v1.Formation.Complete:output_type -> splitkv.formation.v1.CompleteResponse
+	10, // 17: splitkv.formation.v1.Formation.Join:output_type -> splitkv.formation.v1.JoinResponse
+	8,  // 18: splitkv.formation.v1.Formation.Broadcast:output_type -> splitkv.formation.v1.BroadcastResponse
+	14, // [14:19] is the sub-list for method output_type
+	9,  // [9:14] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_formationpb_formation_proto_init() }
@@ -615,13 +792,18 @@ func file_internal_protocol_formationpb_formation_proto_init() {
 	if File_internal_protocol_formationpb_formation_proto != nil {
 		return
 	}
+	file_internal_protocol_formationpb_formation_proto_msgTypes[7].OneofWrappers = []any{
+		(*BroadcastRequest_Describe)(nil),
+		(*BroadcastRequest_Found)(nil),
+		(*BroadcastRequest_Complete)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_formationpb_formation_proto_rawDesc), len(file_internal_protocol_formationpb_formation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   9,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,10 +19,11 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Formation_Describe_FullMethodName = "/splitkv.formation.v1.Formation/Describe"
-	Formation_Found_FullMethodName    = "/splitkv.formation.v1.Formation/Found"
-	Formation_Complete_FullMethodName = "/splitkv.formation.v1.Formation/Complete"
-	Formation_Join_FullMethodName     = "/splitkv.formation.v1.Formation/Join"
+	Formation_Describe_FullMethodName  = "/splitkv.formation.v1.Formation/Describe"
+	Formation_Found_FullMethodName     = "/splitkv.formation.v1.Formation/Found"
+	Formation_Complete_FullMethodName  = "/splitkv.formation.v1.Formation/Complete"
+	Formation_Join_FullMethodName      = "/splitkv.formation.v1.Formation/Join"
+	Formation_Broadcast_FullMethodName = "/splitkv.formation.v1.Formation/Broadcast"
 )
 
 // FormationClient is the client API for Formation service.
@@ -38,6 +39,8 @@ type FormationClient interface {
 	// starts as a member, and then forgets the Founding so that it is never used again.
 	Complete(ctx context.Context, in *CompleteRequest, opts ...grpc.CallOption) (*CompleteResponse, error)
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
+	// Broadcast makes one of the first three calls on many nodes, through a tree of them.
+	Broadcast(ctx context.Context, in *BroadcastRequest, opts ...grpc.CallOption) (*BroadcastResponse, error)
 }
 
 type formationClient struct {
@@ -88,6 +91,16 @@ func (c *formationClient) Join(ctx context.Context, in *JoinRequest, opts ...grp
 	return out, nil
 }
 
+func (c *formationClient) Broadcast(ctx context.Context, in *BroadcastRequest, opts ...grpc.CallOption) (*BroadcastResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BroadcastResponse)
+	err := c.cc.Invoke(ctx, Formation_Broadcast_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FormationServer is the server API for Formation service.
 // All implementations must embed UnimplementedFormationServer
 // for forward compatibility.
@@ -101,6 +114,8 @@ type FormationServer interface {
 	// starts as a member, and then forgets the Founding so that it is never used again.
 	Complete(context.Context, *CompleteRequest) (*CompleteResponse, error)
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
+	// Broadcast makes one of the first three calls on many nodes, through a tree of them.
+	Broadcast(context.Context, *BroadcastRequest) (*BroadcastResponse, error)
 	mustEmbedUnimplementedFormationServer()
 }
 
@@ -122,6 +137,9 @@ func (UnimplementedFormationServer) Complete(context.Context, *CompleteRequest) 
 }
 func (UnimplementedFormationServer) Join(context.Context, *JoinRequest) (*JoinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Join not implemented")
+}
+func (UnimplementedFormationServer) Broadcast(context.Context, *BroadcastRequest) (*BroadcastResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Broadcast not implemented")
 }
 func (UnimplementedFormationServer) mustEmbedUnimplementedFormationServer() {}
 func (UnimplementedFormationServer) testEmbeddedByValue()                   {}
@@ -216,6 +234,24 @@ func _Formation_Join_Handler(srv interface{}, ctx context.Context, dec func(inte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Formation_Broadcast_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BroadcastRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FormationServer).Broadcast(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Formation_Broadcast_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FormationServer).Broadcast(ctx, req.(*BroadcastRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Formation_ServiceDesc is the grpc.ServiceDesc for Formation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -238,6 +274,10 @@ var Formation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Join",
 			Handler:    _Formation_Join_Handler,
+		},
+		{
+			MethodName: "Broadcast",
+			Handler:    _Formation_Broadcast_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
