@@ -443,7 +443,7 @@ func (x *InitClusterResponse) GetShardCount() uint32 {
 
 type GetClusterRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Also ask every shard's leader, and fill unavailable_shards and degraded_shard_count.
+	// Also get every shard's status, and fill unavailable_shards and degraded_shard_count.
 	CheckShards   bool `protobuf:"varint,1,opt,name=check_shards,json=checkShards,proto3" json:"check_shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -501,8 +501,10 @@ type GetClusterResponse struct {
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Why cluster_version is below the highest that the system shard's leader can run.
 	UpgradeBlockedReason string `protobuf:"bytes,13,opt,name=upgrade_blocked_reason,json=upgradeBlockedReason,proto3" json:"upgrade_blocked_reason,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// With check_shards: the highest age_seconds of a shard's status.
+	ShardStatusAgeSeconds float32 `protobuf:"fixed32,14,opt,name=shard_status_age_seconds,json=shardStatusAgeSeconds,proto3" json:"shard_status_age_seconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetClusterResponse) Reset() {
@@ -596,6 +598,13 @@ func (x *GetClusterResponse) GetUpgradeBlockedReason() string {
 		return x.UpgradeBlockedReason
 	}
 	return ""
+}
+
+func (x *GetClusterResponse) GetShardStatusAgeSeconds() float32 {
+	if x != nil {
+		return x.ShardStatusAgeSeconds
+	}
+	return 0
 }
 
 type GetNodeRequest struct {
@@ -2090,7 +2099,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\vshard_count\x18\x03 \x01(\rR\n" +
 	"shardCount\"6\n" +
 	"\x11GetClusterRequest\x12!\n" +
-	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xbb\x03\n" +
+	"\fcheck_shards\x18\x01 \x01(\bR\vcheckShards\"\xf4\x03\n" +
 	"\x12GetClusterResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -2103,7 +2112,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	" \x03(\v2\x17.splitkv.v1.ShardStatusR\x11unavailableShards\x120\n" +
 	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x124\n" +
-	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\"9\n" +
+	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\x127\n" +
+	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xb8\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +

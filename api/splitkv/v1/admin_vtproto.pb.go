@@ -171,6 +171,7 @@ func (m *GetClusterResponse) CloneVT() *GetClusterResponse {
 	r.DegradedShardCount = m.DegradedShardCount
 	r.ClusterVersion = m.ClusterVersion
 	r.UpgradeBlockedReason = m.UpgradeBlockedReason
+	r.ShardStatusAgeSeconds = m.ShardStatusAgeSeconds
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*NodeStatus, len(rhs))
 		for k, v := range rhs {
@@ -1009,6 +1010,9 @@ func (this *GetClusterResponse) EqualVT(that *GetClusterResponse) bool {
 		return false
 	}
 	if this.UpgradeBlockedReason != that.UpgradeBlockedReason {
+		return false
+	}
+	if this.ShardStatusAgeSeconds != that.ShardStatusAgeSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2139,6 +2143,12 @@ func (m *GetClusterResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ShardStatusAgeSeconds != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.ShardStatusAgeSeconds))))
+		i--
+		dAtA[i] = 0x75
 	}
 	if len(m.UpgradeBlockedReason) > 0 {
 		i -= len(m.UpgradeBlockedReason)
@@ -3703,6 +3713,9 @@ func (m *GetClusterResponse) SizeVT() (n int) {
 	l = len(m.UpgradeBlockedReason)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ShardStatusAgeSeconds != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5287,6 +5300,17 @@ func (m *GetClusterResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UpgradeBlockedReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardStatusAgeSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ShardStatusAgeSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9224,6 +9248,17 @@ func (m *GetClusterResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UpgradeBlockedReason = stringValue
 			iNdEx = postIndex
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardStatusAgeSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.ShardStatusAgeSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -60,3 +60,13 @@ func (l *ShardLoad) AdmittedPerSecond() float64 {
 func (l *ShardLoad) OfferedPerSecond() float64 {
 	return l.AdmittedPerSecond() + l.GetRejectionsPerSecond()
 }
+
+// HasLaggingVoter reports whether the leader sees a voter that is down or catching up.
+func (s *ShardStatus) HasLaggingVoter() bool {
+	for _, replica := range s.GetReplicas() {
+		if !replica.Current && s.Route.Shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter() {
+			return true
+		}
+	}
+	return false
+}

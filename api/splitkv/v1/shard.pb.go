@@ -778,7 +778,12 @@ type ShardStatus struct {
 	// Why the shard cannot serve, if it cannot.
 	UnavailableReason string `protobuf:"bytes,8,opt,name=unavailable_reason,json=unavailableReason,proto3" json:"unavailable_reason,omitempty"`
 	// Whether a membership change is in progress.
-	Moving        bool `protobuf:"varint,9,opt,name=moving,proto3" json:"moving,omitempty"`
+	Moving bool `protobuf:"varint,9,opt,name=moving,proto3" json:"moving,omitempty"`
+	// Whether a voter is down or catching up.
+	Degraded bool `protobuf:"varint,10,opt,name=degraded,proto3" json:"degraded,omitempty"`
+	// Zero if the leader was asked. Otherwise the status is from its reports to the system
+	// shard's leader, and at most this old, apart from small changes of the load and the indexes.
+	AgeSeconds    float32 `protobuf:"fixed32,11,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +879,20 @@ func (x *ShardStatus) GetMoving() bool {
 		return x.Moving
 	}
 	return false
+}
+
+func (x *ShardStatus) GetDegraded() bool {
+	if x != nil {
+		return x.Degraded
+	}
+	return false
+}
+
+func (x *ShardStatus) GetAgeSeconds() float32 {
+	if x != nil {
+		return x.AgeSeconds
+	}
+	return 0
 }
 
 type SplitShardRequest struct {
@@ -1386,7 +1405,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"matchIndex\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12%\n" +
 	"\x0esnapshot_bytes\x18\x04 \x01(\x04R\rsnapshotBytes\x120\n" +
-	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\"\xa3\x03\n" +
+	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\"\xe0\x03\n" +
 	"\vShardStatus\x12'\n" +
 	"\x05route\x18\x01 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12)\n" +
 	"\x04load\x18\x02 \x01(\v2\x15.splitkv.v1.ShardLoadR\x04load\x12#\n" +
@@ -1396,7 +1415,11 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x0esplit_progress\x18\x06 \x03(\v2\x19.splitkv.v1.SplitProgressR\rsplitProgress\x122\n" +
 	"\x15split_declined_reason\x18\a \x01(\tR\x13splitDeclinedReason\x12-\n" +
 	"\x12unavailable_reason\x18\b \x01(\tR\x11unavailableReason\x12\x16\n" +
-	"\x06moving\x18\t \x01(\bR\x06moving\"\xfa\x01\n" +
+	"\x06moving\x18\t \x01(\bR\x06moving\x12\x1a\n" +
+	"\bdegraded\x18\n" +
+	" \x01(\bR\bdegraded\x12\x1f\n" +
+	"\vage_seconds\x18\v \x01(\x02R\n" +
+	"ageSeconds\"\xfa\x01\n" +
 	"\x11SplitShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +

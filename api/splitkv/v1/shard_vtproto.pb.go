@@ -238,6 +238,8 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.SplitDeclinedReason = m.SplitDeclinedReason
 	r.UnavailableReason = m.UnavailableReason
 	r.Moving = m.Moving
+	r.Degraded = m.Degraded
+	r.AgeSeconds = m.AgeSeconds
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -746,6 +748,12 @@ func (this *ShardStatus) EqualVT(that *ShardStatus) bool {
 		return false
 	}
 	if this.Moving != that.Moving {
+		return false
+	}
+	if this.Degraded != that.Degraded {
+		return false
+	}
+	if this.AgeSeconds != that.AgeSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1502,6 +1510,22 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AgeSeconds != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.AgeSeconds))))
+		i--
+		dAtA[i] = 0x5d
+	}
+	if m.Degraded {
+		i--
+		if m.Degraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+	}
 	if m.Moving {
 		i--
 		if m.Moving {
@@ -2150,6 +2174,12 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.Moving {
 		n += 2
+	}
+	if m.Degraded {
+		n += 2
+	}
+	if m.AgeSeconds != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4046,6 +4076,37 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Moving = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Degraded = bool(v != 0)
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.AgeSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6559,6 +6620,37 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Moving = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Degraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Degraded = bool(v != 0)
+		case 11:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeSeconds", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.AgeSeconds = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

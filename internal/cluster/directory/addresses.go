@@ -13,6 +13,8 @@ import (
 // addressBook maps node IDs to addresses. It is safe for concurrent use.
 type addressBook struct {
 	learnCount atomic.Uint64
+	// registryVersion changes with each registry record.
+	registryVersion atomic.Uint64
 
 	mu    sync.RWMutex
 	nodes map[ids.NodeID]*pb.Node // the registry
@@ -52,6 +54,23 @@ func (b *addressBook) register(node *pb.Node) {
 		delete(b.learned, id)
 	}
 	b.nodes[id] = node
+	b.registryVersion.Add(1)
+}
+
+func (b *addressBook) countNodes() int {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return len(b.nodes)
+}
+
+// listKnownIDs returns, in order, the nodes that have an address and are not known to be removed.
+func (b *addressBook) listKnownIDs() []ids.NodeID {
+	known := b.listLearned()
+	for _, node := range b.listNodes() {
+		known = append(known, ids.NodeID(node.Id))
+	}
+	slices.Sort(known)
+	return slices.Compact(known)
 }
 
 func (b *addressBook) listLearned() []ids.NodeID {

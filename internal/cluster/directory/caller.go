@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"math/bits"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -32,9 +33,10 @@ type caller struct {
 }
 
 type pendingCall struct {
-	call     *directorypb.Call
-	deadline time.Duration
-	done     func(*directorypb.Answer, error)
+	call      *directorypb.Call
+	deadline  time.Duration
+	tickCount int
+	done      func(*directorypb.Answer, error)
 }
 
 func (c *caller) send(call *directorypb.Call) {
@@ -53,10 +55,14 @@ func (c *caller) tick() {
 		if now >= pending.deadline {
 			pending.done(nil, status.Error(codes.Unavailable,
 				"the system shard's leader did not answer; the request may still take effect"))
+			return false
 		}
-		return now < pending.deadline
+		// The gaps double, because a leader that is only slow answers every repeat.
+		if pending.tickCount++; bits.OnesCount(uint(pending.tickCount)) == 1 {
+			c.send(pending.call)
+		}
+		return true
 	})
-	c.resendAll()
 }
 
 func (c *caller) failAll() {

@@ -53,6 +53,8 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 	switch request := call.Request.(type) {
 	case *directorypb.Call_GetCluster:
 		return &directorypb.Answer{Cluster: l.describeCluster(now)}
+	case *directorypb.Call_ReadShardReports:
+		return &directorypb.Answer{Shards: l.readShardReports(request.ReadShardReports, now)}
 	case *directorypb.Call_ListSplits:
 		return &directorypb.Answer{Splits: l.splits.list()}
 	case *directorypb.Call_GetSplitId:

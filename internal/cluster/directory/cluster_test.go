@@ -39,7 +39,8 @@ type clusterOptions struct {
 	// backgroundRate is the mean of every shard's reads per second, which fluctuate by 30%.
 	backgroundRate float64
 	// sharesMemory makes nodes share decoded messages, and each relay group one route cache.
-	sharesMemory bool
+	sharesMemory  bool
+	hasPacketCost bool
 }
 
 func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
@@ -67,7 +68,7 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 			c.start(n)
 			continue
 		}
-		group := relayGroup{record.Zone, record.Id / relayGroupSpan}
+		group := getRelayGroup(record)
 		sharedRoutes[group] = cmp.Or(sharedRoutes[group], routing.NewTable())
 		n.service = newService(n.newOptions(sharedRoutes[group]), state)
 		n.service.send = n.sendShared
@@ -84,7 +85,10 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 
 func (c *testCluster) newRecord(index int) *pb.Node {
 	machine := index / max(c.nodesPerMachine, 1)
-	record := &pb.Node{Address: fmt.Sprintf("node-%d.test:7400", index), Machine: fmt.Sprint("machine-", machine)}
+	record := &pb.Node{
+		Address: fmt.Sprintf("node-%d.test:7400", index), Machine: fmt.Sprint("machine-", machine),
+		MaxClusterVersion: uint32(ids.MaxClusterVersion),
+	}
 	if c.zoneCount > 0 {
 		record.Zone = fmt.Sprint("zone-", machine%c.zoneCount)
 	}

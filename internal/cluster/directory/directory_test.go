@@ -331,20 +331,20 @@ func TestScatterSpreadsARangeWhileFrozen(t *testing.T) {
 	}
 }
 
-func TestRelayThatBecomesLeaderHandsOverItsGroup(t *testing.T) {
-	c := newTestCluster(t, clusterOptions{nodeCount: minRelayedNodes + 8, shardCount: 4})
+func TestRelayThatBecomesLeaderGetsFullReports(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: directReporterCount + 8, shardCount: 4})
 	c.setFrozen(true)
 	system := c.shards.get(ids.SystemShard)
 	relay := c.getNode(c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
-		return n.service.upstream.relayID != 0
-	})].service.upstream.relayID)
+		return n.service.upstream.getRelayID() != 0
+	})].service.upstream.getRelayID())
 	system.execute(&peerpb.Command{Action: &peerpb.Command_Move{Move: &peerpb.Move{ToNodeId: relay.record.Id}}})
 	c.scheduler.RunFor(modelCopyDuration + time.Second)
 	system.setLeader(relay)
 	c.scheduler.RunFor(liveTimeout)
 	require.Len(t, slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool {
-		return n.service.upstream.relayID != 0
-	}), 2, "only the leader and one relay report directly")
+		return n.service.upstream.getRelayID() != 0
+	}), directReporterCount, "no further node reports directly")
 	for _, m := range relay.service.leader.registry.members {
 		require.True(t, m.isSynchronized)
 	}
@@ -376,7 +376,7 @@ func TestSeedReplays(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	// Every fourth cluster is large enough for relays.
 	c := newTestCluster(t, clusterOptions{
-		seed: seed, nodeCount: []int{3, 5, 9, minRelayedNodes + 4}[seed%4], shardCount: 8, zoneCount: int(seed % 3 * 2),
+		seed: seed, nodeCount: []int{3, 5, 9, directReporterCount + 4}[seed%4], shardCount: 8, zoneCount: int(seed % 3 * 2),
 	})
 	c.faultRate = 0.05
 	random := c.scheduler.Rand()

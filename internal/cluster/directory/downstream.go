@@ -65,12 +65,15 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 	case len(batch.Reports) == 0:
 	case s.leader.isReady():
 		update.Verdict = directorypb.Update_VERDICT_ACCEPTED
-		s.leader.handleReports(from, batch.Reports, update)
-		if update.RelayNodeId == 0 && from != s.selfID {
+		s.leader.handleReports(batch.Reports, update)
+		if from != s.selfID {
 			d.subscribe(from)
 		}
-	case batch.ForRelay && s.upstream.canRelay():
-		update.Verdict = directorypb.Update_VERDICT_RELAYED
+	case batch.ForRelay:
+		update.Verdict, update.LeaderTime = directorypb.Update_VERDICT_RELAYED, s.upstream.leaderTime
+		if s.upstream.isCutOff() {
+			update.Verdict = directorypb.Update_VERDICT_REFUSED
+		}
 		s.upstream.relayReports(batch.Reports)
 		d.subscribe(from)
 	default:

@@ -41,6 +41,7 @@ type testNode struct {
 	queueingDelay time.Duration
 
 	usage usage
+	cost  packetCost
 }
 
 // usage is what a node's Service has cost since the last reset.
@@ -86,6 +87,7 @@ func (n *testNode) canReach(other *testNode) bool {
 
 func (n *testNode) newOptions(routes *routing.Table) Options {
 	n.process, n.routes = n.cluster.scheduler.NewProcess(fmt.Sprint("node ", n.record.Id)), routes
+	n.cost = packetCost{connectTimes: map[*packetCost]time.Duration{}}
 	n.usage = usage{contactTimes: map[ids.NodeID]time.Duration{}}
 	return Options{
 		Runtime:   meteredRuntime{n.process, n},
@@ -130,7 +132,11 @@ func (n *testNode) transmit(to ids.NodeID, size int, deliver func(*Service)) {
 	}
 	address := n.record.Address
 	for isDue := true; isDue; isDue = c.draw(c.faultRate) {
-		c.scheduler.After(c.drawDelay(), func() {
+		delay := c.drawDelay()
+		if c.hasPacketCost {
+			delay += c.chargeMessage(&n.cost, &receiver.cost) - c.scheduler.Elapsed()
+		}
+		c.scheduler.After(delay, func() {
 			if n.canReach(receiver) {
 				receiver.usage.receivedBytes += size
 				n.usage.contactTimes[to], receiver.usage.contactTimes[n.getID()] = c.scheduler.Elapsed(), c.scheduler.Elapsed()

@@ -41,11 +41,9 @@ type leader struct {
 func startLeader(service *Service, term ids.Term) *leader {
 	store := &store{service: service, term: term}
 	l := &leader{
-		service: service,
-		store:   store,
-		registry: registry{
-			store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout, relays: map[relayGroup]*member{},
-		},
+		service:    service,
+		store:      store,
+		registry:   registry{store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout},
 		splits:     splitHistory{store: store},
 		settings:   &directorypb.Settings{},
 		controller: placement.NewController(),
@@ -85,7 +83,7 @@ func (l *leader) load(stored *contents) {
 func (l *leader) isReady() bool { return l != nil && l.isLoaded && !l.store.isClosed }
 
 // handleReports applies reports, and adds the leader's instructions to reply.
-func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, reply *directorypb.Update) {
+func (l *leader) handleReports(reports []*directorypb.Report, reply *directorypb.Update) {
 	now := l.service.getElapsed()
 	for _, report := range reports {
 		m := l.registry.find(ids.NodeID(report.NodeId))
@@ -94,6 +92,7 @@ func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, r
 		if m == nil || isOutdated || !l.registry.recordReport(m, report, now) {
 			continue
 		}
+		m.earliestReportTime = l.getEarliestReportTime(report, now)
 		if !m.isSynchronized {
 			reply.ResendNodeIds = append(reply.ResendNodeIds, m.Id)
 		}
@@ -109,9 +108,7 @@ func (l *leader) handleReports(from ids.NodeID, reports []*directorypb.Report, r
 			l.shards.recordResignation(ids.NodeID(m.Id), ids.ShardID(id))
 		}
 	}
-	if m := l.registry.find(from); m != nil && from != l.service.selfID {
-		reply.RelayNodeId = uint64(l.registry.assignRelay(m, len(reports) > 1, now))
-	}
+	reply.LeaderTime = l.readClock(now)
 }
 
 // getLeaderID returns the live node that claims to lead the shard, or zero. A

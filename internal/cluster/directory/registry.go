@@ -15,11 +15,6 @@ const (
 	liveTimeout = 4 * time.Second
 	// recoveryGrace is how long nodes that fell silent together are spared once one of them is back.
 	recoveryGrace = 10 * time.Second
-	// A cluster of more than minRelayedNodes nodes reports through relays: one
-	// for the nodes of each zone among relayGroupSpan consecutive IDs. A group
-	// stays within a zone so that a lost zone takes no other zone's relay.
-	minRelayedNodes = 32
-	relayGroupSpan  = 128
 )
 
 // registry is the leader's table of nodes and of their liveness.
@@ -28,7 +23,6 @@ type registry struct {
 	deadNodeTimeout time.Duration
 	// members is indexed by ID - 1. A removed node keeps its record, so no ID is reused.
 	members []*member
-	relays  map[relayGroup]*member
 }
 
 type member struct {
@@ -51,15 +45,12 @@ type member struct {
 	// hasPeerReport means that another node has reported when it last heard this one.
 	hasPeerReport bool
 	// Until the first report, reportTime is the latest time that a peer reported, or else startTime.
-	reportTime, directReportTime time.Duration
-	liveSince, graceUntil        time.Duration
+	reportTime time.Duration
+	// earliestReportTime is at or before the time at which the node made its last report.
+	earliestReportTime    time.Duration
+	liveSince, graceUntil time.Duration
 	// isReplaced means that an empty node has joined at the same address or machine since the last report.
 	isReplaced bool
-}
-
-type relayGroup struct {
-	zone  string
-	block uint64
 }
 
 func (r *registry) load(entry *directorypb.Entry, now time.Duration) {
@@ -177,22 +168,4 @@ func (r *registry) getHealth(m *member, now time.Duration) placement.Health {
 	default:
 		return placement.Suspect
 	}
-}
-
-// assignRelay returns the node through which m, which has just reported
-// directly, should report from now on, or zero. isRelaying means that m already
-// carries the reports of others, as it may have for the previous leader.
-func (r *registry) assignRelay(m *member, isRelaying bool, now time.Duration) ids.NodeID {
-	m.directReportTime = now
-	if len(r.members) <= minRelayedNodes {
-		return 0
-	}
-	group := relayGroup{m.Zone, m.Id / relayGroupSpan}
-	relay := r.relays[group]
-	if relay == nil || relay == m || now-relay.directReportTime > heartbeatInterval+tickInterval ||
-		isRelaying && m.Id < relay.Id {
-		r.relays[group] = m
-		return 0
-	}
-	return ids.NodeID(relay.Id)
 }

@@ -98,6 +98,7 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
 		placement.IsOverloaded(old.Load) != placement.IsOverloaded(current.Load) ||
 		old.Load.GetSaturated() != current.Load.GetSaturated() ||
+		old.HasLaggingVoter() != current.HasLaggingVoter() || len(current.SplitProgress) > 0 ||
 		hasRateJumped(old.Load, current.Load)
 }
 

@@ -44,7 +44,7 @@ func TestScaleLosingAZone(t *testing.T) {
 			t.Logf("repaired in %v, of which %v is the dead-node timeout, with %d moves and %d commands",
 				repairDuration, DefaultDeadNodeTimeout, c.moveCount, c.commandCount)
 			require.LessOrEqual(t, c.moveCount, len(c.shards.keys)*11/10, "about one move for each lost replica")
-			require.LessOrEqual(t, max(steady.leaderPeerCount, repair.leaderPeerCount), max(minRelayedNodes, nodeCount/10))
+			require.LessOrEqual(t, max(steady.leaderPeerCount, repair.leaderPeerCount), max(directReporterCount, nodeCount/10))
 			for _, s := range c.shards.values {
 				machines := map[string]bool{}
 				for _, n := range s.listVoters() {

@@ -22,8 +22,9 @@
 // the repair of a gap, or a full copy, and any node can answer it. Revisions
 // are durable, so a new leader resends nothing.
 //
-// In a large cluster one node of each group relays for the others, so the
-// leader's connections and fan-out grow with the number of groups.
+// A few nodes of each group relay for the others, so the leader's connections and
+// fan-out grow only with the number of groups. The relays follow from the
+// registry, so a node needs no answer from the leader to find one.
 //
 // All state belongs to one env.Queue, except where a field says otherwise.
 package directory
@@ -117,6 +118,7 @@ type Service struct {
 
 	isClosed       atomic.Bool
 	isChangePosted atomic.Bool
+	isCutOff       atomic.Bool
 
 	cache      *cache
 	reporter   *reporter
@@ -145,7 +147,7 @@ func newService(options Options, state *directorypb.State) *Service {
 	s.send = func(to ids.NodeID, message *directorypb.Message) { options.Host.Send(to, encode(message)) }
 	s.cache = newCache(&s.options, state)
 	s.reporter = newReporter(&s.options)
-	s.upstream = &upstream{service: s}
+	s.upstream = newUpstream(s)
 	s.downstream = &downstream{service: s}
 	s.caller = &caller{service: s, lastID: options.Runtime.Uint64() >> 1}
 	return s
@@ -187,6 +189,9 @@ func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.li
 // LearnAddress records the address that a node gave in a connection handshake.
 func (s *Service) LearnAddress(id ids.NodeID, address string) { s.cache.addresses.learn(id, address) }
 
+// IsCutOff reports that this node has had no path to the system shard's leader for several seconds.
+func (s *Service) IsCutOff() bool { return s.isCutOff.Load() }
+
 // IsAutomationFrozen reports the newest setting that this node knows.
 func (s *Service) IsAutomationFrozen() bool { return s.cache.settings.Load().GetAutomationFrozen() }
 
@@ -209,6 +214,7 @@ func (s *Service) tick() {
 		s.leader.tick()
 	}
 	s.upstream.tick()
+	s.isCutOff.Store(s.upstream.isCutOff())
 	s.downstream.tick()
 	s.caller.tick()
 	s.cache.saveIfDue()

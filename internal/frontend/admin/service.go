@@ -3,13 +3,13 @@
 // The service keeps no state that matters. Each shard's leader is the authority
 // on that shard and is asked afresh; the directory is the authority on nodes and
 // remembers splits whose parent is gone. Whatever a leader can answer is
-// therefore answered while the system shard is down.
+// therefore answered while the system shard is down. A listing that would contact
+// many nodes reads the leaders' reports from the directory instead.
 package admin
 
 import (
 	"context"
 	"os"
-	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/procfs"
@@ -112,31 +112,26 @@ func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest)
 	if err != nil || !request.CheckShards {
 		return cluster, err
 	}
-	shards, err := s.listRange(ctx, keys.Range{})
+	shards, err := s.listRange(ctx, keys.Range{}, true)
 	if err != nil {
 		return nil, err
 	}
 	cluster = cluster.CloneVT()
 	cluster.ShardCount = uint32(len(shards))
 	for _, shard := range shards {
+		cluster.ShardStatusAgeSeconds = max(cluster.ShardStatusAgeSeconds, shard.AgeSeconds)
 		if shard.UnavailableReason != "" {
 			cluster.UnavailableShards = append(cluster.UnavailableShards, shard)
-		} else if isDegraded(shard) {
+		} else if shard.Degraded {
 			cluster.DegradedShardCount++
 		}
 	}
 	if cluster.SystemLeaderNodeId != 0 {
-		if system, err := s.getStatus(ctx, ids.SystemShard); err != nil || isDegraded(system) {
+		if system, err := s.getStatus(ctx, ids.SystemShard); err != nil || system.Degraded {
 			cluster.DegradedShardCount++
 		}
 	}
 	return cluster, nil
-}
-
-func isDegraded(shard *pb.ShardStatus) bool {
-	return slices.ContainsFunc(shard.Replicas, func(replica *pb.ReplicaStatus) bool {
-		return !replica.Current && shard.Route.Shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter()
-	})
 }
 
 // GetNode implements pb.AdminServer.

@@ -39,19 +39,19 @@ func (s *Service) getStatus(ctx context.Context, shardID ids.ShardID) (*pb.Shard
 	if err != nil {
 		return nil, err
 	}
-	return withAddresses(s.node.Load(), result.Status), nil
+	return completeStatus(s.node.Load(), result.Status), nil
 }
 
-func withAddresses(n *node.Node, shard *pb.ShardStatus) *pb.ShardStatus {
+func completeStatus(n *node.Node, shard *pb.ShardStatus) *pb.ShardStatus {
 	shard = shard.CloneVT()
-	shard.Route = n.WithAddresses(shard.Route)
+	shard.Route, shard.Degraded = n.WithAddresses(shard.Route), shard.Degraded || shard.HasLaggingVoter()
 	return shard
 }
 
 // ListShards implements pb.AdminServer.
 func (s *Service) ListShards(ctx context.Context, request *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
 	if request.ShardId == 0 {
-		shards, err := s.listRange(ctx, keys.Range{Start: request.Start, End: request.End})
+		shards, err := s.listRange(ctx, keys.Range{Start: request.Start, End: request.End}, false)
 		return &pb.ListShardsResponse{Shards: shards}, err
 	}
 	shardID := ids.ShardID(request.ShardId)
@@ -64,8 +64,9 @@ func (s *Service) ListShards(ctx context.Context, request *pb.ListShardsRequest)
 	return &pb.ListShardsResponse{Shards: []*pb.ShardStatus{shard}}, err
 }
 
-// listRange asks the leader of each shard that overlaps span.
-func (s *Service) listRange(ctx context.Context, span keys.Range) ([]*pb.ShardStatus, error) {
+// listRange returns the status of each shard that overlaps span. If isBrief is set,
+// a status may say only whether the shard serves and is degraded.
+func (s *Service) listRange(ctx context.Context, span keys.Range, isBrief bool) ([]*pb.ShardStatus, error) {
 	started, err := s.GetStartedNode()
 	if err != nil {
 		return nil, err
@@ -81,7 +82,7 @@ func (s *Service) listRange(ctx context.Context, span keys.Range) ([]*pb.ShardSt
 		unasked := slices.DeleteFunc(slices.Clone(routes), func(route *pb.Route) bool {
 			return results[route.Shard.ShardID()] != nil
 		})
-		queryLeaders(ctx, started, unasked, results)
+		collectStatuses(ctx, started, unasked, isBrief, results)
 		if isCovered(span, routes) && !slices.ContainsFunc(routes, hasSplit) || time.Now().After(deadline) {
 			break
 		}
@@ -93,7 +94,7 @@ func (s *Service) listRange(ctx context.Context, span keys.Range) ([]*pb.ShardSt
 	shards := make([]*pb.ShardStatus, len(routes))
 	for index, route := range routes {
 		if result := results[route.Shard.ShardID()]; result.Code == uint32(codes.OK) {
-			shards[index] = withAddresses(started, result.Status)
+			shards[index] = completeStatus(started, result.Status)
 		} else {
 			shards[index] = describeUnavailable(started, route, result.Message, localReasons)
 		}

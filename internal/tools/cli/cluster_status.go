@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -54,13 +55,18 @@ func getClusterStatus(
 	}
 	progress := newProgressPrinter(command)
 	defer progress.clear()
+	start := time.Now()
 	err = adminclient.Poll(command.Context(), func() (bool, error) {
+		elapsed := time.Since(start)
 		if cluster, err = admin.GetCluster(command.Context(), request); err != nil {
 			return false, err
 		}
 		reason := adminclient.DescribeUnavailability(cluster)
 		if reason == "" && cluster.DegradedShardCount > 0 {
 			reason = fmt.Sprintf("shards with a voter that is down or catching up: %d", cluster.DegradedShardCount)
+		}
+		if reason == "" && float64(cluster.ShardStatusAgeSeconds) > elapsed.Seconds() {
+			reason = "some shards' reports may predate this command"
 		}
 		if reason != "" {
 			progress.print(reason)
@@ -81,6 +87,9 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	printRow(output, "Cluster:", cluster.ClusterId)
 	printRow(output, "Shards:", fmt.Sprintf("%d, of which %d do not serve", cluster.ShardCount, len(cluster.UnavailableShards)))
 	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is down or catching up", cluster.DegradedShardCount))
+	if cluster.ShardStatusAgeSeconds > 0 {
+		printRow(output, "Reports:", fmt.Sprintf("at most %.1f s old", cluster.ShardStatusAgeSeconds))
+	}
 	printRow(output, "System shard:", systemState)
 	printRow(output, "Automation:", automation)
 	version := fmt.Sprint(ids.DecodeClusterVersion(cluster.ClusterVersion))

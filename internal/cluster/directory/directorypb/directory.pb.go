@@ -30,7 +30,7 @@ const (
 	Update_VERDICT_UNSPECIFIED Update_Verdict = 0
 	// The sender is the leader.
 	Update_VERDICT_ACCEPTED Update_Verdict = 1
-	// The sender is not the leader, or cannot relay.
+	// The sender is not the leader, or is a relay that cannot reach it.
 	Update_VERDICT_REFUSED Update_Verdict = 2
 	// The sender will pass the reports on.
 	Update_VERDICT_RELAYED Update_Verdict = 3
@@ -76,7 +76,7 @@ func (x Update_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Verdict.Descriptor instead.
 func (Update_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // Plan is the initial layout of a cluster.
@@ -735,7 +735,9 @@ type Report struct {
 	// In a full report: the nodes that share a shard with this one, and have ever sent it a message.
 	PeerSilences []*PeerSilence `protobuf:"bytes,8,rep,name=peer_silences,json=peerSilences,proto3" json:"peer_silences,omitempty"`
 	// No release below this cluster version can open the node's data directory.
-	DiskVersion   uint32 `protobuf:"varint,9,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
+	DiskVersion uint32 `protobuf:"varint,9,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
+	// The latest Update.leader_time that the node had received.
+	MadeAfter     *LeaderTime `protobuf:"bytes,10,opt,name=made_after,json=madeAfter,proto3" json:"made_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -833,6 +835,66 @@ func (x *Report) GetDiskVersion() uint32 {
 	return 0
 }
 
+func (x *Report) GetMadeAfter() *LeaderTime {
+	if x != nil {
+		return x.MadeAfter
+	}
+	return nil
+}
+
+// LeaderTime is a reading of the monotonic clock of one term's leader.
+type LeaderTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Term          uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Millis        int64                  `protobuf:"varint,2,opt,name=millis,proto3" json:"millis,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaderTime) Reset() {
+	*x = LeaderTime{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaderTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaderTime) ProtoMessage() {}
+
+func (x *LeaderTime) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
+func (*LeaderTime) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LeaderTime) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *LeaderTime) GetMillis() int64 {
+	if x != nil {
+		return x.Millis
+	}
+	return 0
+}
+
 // PeerSilence is the time since a node's last message to the reporter.
 type PeerSilence struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -844,7 +906,7 @@ type PeerSilence struct {
 
 func (x *PeerSilence) Reset() {
 	*x = PeerSilence{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -856,7 +918,7 @@ func (x *PeerSilence) String() string {
 func (*PeerSilence) ProtoMessage() {}
 
 func (x *PeerSilence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -869,7 +931,7 @@ func (x *PeerSilence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSilence.ProtoReflect.Descriptor instead.
 func (*PeerSilence) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PeerSilence) GetNodeId() uint64 {
@@ -894,17 +956,17 @@ type Update struct {
 	Page    *Page          `protobuf:"bytes,2,opt,name=page,proto3" json:"page,omitempty"`
 	// Set if the receiver's is older.
 	SystemRoute *v1.Route `protobuf:"bytes,3,opt,name=system_route,json=systemRoute,proto3" json:"system_route,omitempty"`
-	// From the leader: the node through which the receiver should report.
-	RelayNodeId uint64 `protobuf:"varint,4,opt,name=relay_node_id,json=relayNodeId,proto3" json:"relay_node_id,omitempty"`
 	// Nodes that must send a full report.
 	ResendNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=resend_node_ids,json=resendNodeIds,proto3" json:"resend_node_ids,omitempty"`
+	// With a verdict: the latest reading that the sender knows.
+	LeaderTime    *LeaderTime `protobuf:"bytes,6,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -916,7 +978,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -929,7 +991,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Update) GetVerdict() Update_Verdict {
@@ -953,16 +1015,16 @@ func (x *Update) GetSystemRoute() *v1.Route {
 	return nil
 }
 
-func (x *Update) GetRelayNodeId() uint64 {
-	if x != nil {
-		return x.RelayNodeId
-	}
-	return 0
-}
-
 func (x *Update) GetResendNodeIds() []uint64 {
 	if x != nil {
 		return x.ResendNodeIds
+	}
+	return nil
+}
+
+func (x *Update) GetLeaderTime() *LeaderTime {
+	if x != nil {
+		return x.LeaderTime
 	}
 	return nil
 }
@@ -982,6 +1044,7 @@ type Call struct {
 	//	*Call_GetCluster
 	//	*Call_ListSplits
 	//	*Call_GetSplitId
+	//	*Call_ReadShardReports
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -989,7 +1052,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1001,7 +1064,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1014,7 +1077,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1112,6 +1175,15 @@ func (x *Call) GetGetSplitId() uint64 {
 	return 0
 }
 
+func (x *Call) GetReadShardReports() *ReadShardReports {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ReadShardReports); ok {
+			return x.ReadShardReports
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1152,6 +1224,10 @@ type Call_GetSplitId struct {
 	GetSplitId uint64 `protobuf:"varint,10,opt,name=get_split_id,json=getSplitId,proto3,oneof"`
 }
 
+type Call_ReadShardReports struct {
+	ReadShardReports *ReadShardReports `protobuf:"bytes,11,opt,name=read_shard_reports,json=readShardReports,proto3,oneof"`
+}
+
 func (*Call_Join) isCall_Request() {}
 
 func (*Call_AllocateSplit) isCall_Request() {}
@@ -1170,6 +1246,60 @@ func (*Call_ListSplits) isCall_Request() {}
 
 func (*Call_GetSplitId) isCall_Request() {}
 
+func (*Call_ReadShardReports) isCall_Request() {}
+
+type ReadShardReports struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	ShardIds      []uint64               `protobuf:"varint,1,rep,packed,name=shard_ids,json=shardIds,proto3" json:"shard_ids,omitempty"`
+	IsBrief       bool                   `protobuf:"varint,2,opt,name=is_brief,json=isBrief,proto3" json:"is_brief,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadShardReports) Reset() {
+	*x = ReadShardReports{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadShardReports) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadShardReports) ProtoMessage() {}
+
+func (x *ReadShardReports) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadShardReports.ProtoReflect.Descriptor instead.
+func (*ReadShardReports) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ReadShardReports) GetShardIds() []uint64 {
+	if x != nil {
+		return x.ShardIds
+	}
+	return nil
+}
+
+func (x *ReadShardReports) GetIsBrief() bool {
+	if x != nil {
+		return x.IsBrief
+	}
+	return false
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Node          *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -1180,7 +1310,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1192,7 +1322,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1205,7 +1335,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Join) GetNode() *v1.Node {
@@ -1234,7 +1364,7 @@ type AllocateSplit struct {
 
 func (x *AllocateSplit) Reset() {
 	*x = AllocateSplit{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1246,7 +1376,7 @@ func (x *AllocateSplit) String() string {
 func (*AllocateSplit) ProtoMessage() {}
 
 func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1259,7 +1389,7 @@ func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateSplit.ProtoReflect.Descriptor instead.
 func (*AllocateSplit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AllocateSplit) GetParentId() uint64 {
@@ -1287,20 +1417,22 @@ type Answer struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
 	// A gRPC status code; zero on success.
-	Code          uint32                 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
-	Message       string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
-	Node          *v1.NodeStatus         `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
-	Cluster       *v1.GetClusterResponse `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
-	Splits        []*v1.Split            `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
-	PendingCount  uint32                 `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
-	Split         *v1.Split              `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
+	Code         uint32                 `protobuf:"varint,2,opt,name=code,proto3" json:"code,omitempty"`
+	Message      string                 `protobuf:"bytes,3,opt,name=message,proto3" json:"message,omitempty"`
+	Node         *v1.NodeStatus         `protobuf:"bytes,4,opt,name=node,proto3" json:"node,omitempty"`
+	Cluster      *v1.GetClusterResponse `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
+	Splits       []*v1.Split            `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
+	PendingCount uint32                 `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	Split        *v1.Split              `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
+	// For a prefix of ReadShardReports.shard_ids.
+	Shards        []*v1.ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1444,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1457,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1384,6 +1516,13 @@ func (x *Answer) GetSplit() *v1.Split {
 	return nil
 }
 
+func (x *Answer) GetShards() []*v1.ShardStatus {
+	if x != nil {
+		return x.Shards
+	}
+	return nil
+}
+
 var File_internal_cluster_directory_directorypb_directory_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
@@ -1436,7 +1575,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\brevision\x18\x03 \x01(\x04R\brevision\x12+\n" +
 	"\x11system_generation\x18\x04 \x01(\x04R\x10systemGeneration\x12\x1f\n" +
 	"\vsystem_term\x18\x05 \x01(\x04R\n" +
-	"systemTerm\"\xf0\x02\n" +
+	"systemTerm\"\xb1\x03\n" +
 	"\x06Report\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\aR\x06bootId\x12\x1a\n" +
@@ -1446,21 +1585,29 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06shards\x18\x06 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12,\n" +
 	"\x12resigned_shard_ids\x18\a \x03(\x04R\x10resignedShardIds\x12F\n" +
 	"\rpeer_silences\x18\b \x03(\v2!.splitkv.directory.v1.PeerSilenceR\fpeerSilences\x12!\n" +
-	"\fdisk_version\x18\t \x01(\rR\vdiskVersion\"@\n" +
+	"\fdisk_version\x18\t \x01(\rR\vdiskVersion\x12?\n" +
+	"\n" +
+	"made_after\x18\n" +
+	" \x01(\v2 .splitkv.directory.v1.LeaderTimeR\tmadeAfter\"8\n" +
+	"\n" +
+	"LeaderTime\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
+	"\x06millis\x18\x02 \x01(\x03R\x06millis\"@\n" +
 	"\vPeerSilence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xde\x02\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\x83\x03\n" +
 	"\x06Update\x12>\n" +
 	"\averdict\x18\x01 \x01(\x0e2$.splitkv.directory.v1.Update.VerdictR\averdict\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
-	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12\"\n" +
-	"\rrelay_node_id\x18\x04 \x01(\x04R\vrelayNodeId\x12&\n" +
-	"\x0fresend_node_ids\x18\x05 \x03(\x04R\rresendNodeIds\"b\n" +
+	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12&\n" +
+	"\x0fresend_node_ids\x18\x05 \x03(\x04R\rresendNodeIds\x12A\n" +
+	"\vleader_time\x18\x06 \x01(\v2 .splitkv.directory.v1.LeaderTimeR\n" +
+	"leaderTime\"b\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03\"\xb9\x04\n" +
+	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x91\x05\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
@@ -1476,8 +1623,12 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"listSplits\x12\"\n" +
 	"\fget_split_id\x18\n" +
 	" \x01(\x04H\x00R\n" +
-	"getSplitIdB\t\n" +
-	"\arequest\"B\n" +
+	"getSplitId\x12V\n" +
+	"\x12read_shard_reports\x18\v \x01(\v2&.splitkv.directory.v1.ReadShardReportsH\x00R\x10readShardReportsB\t\n" +
+	"\arequest\"J\n" +
+	"\x10ReadShardReports\x12\x1b\n" +
+	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12\x19\n" +
+	"\bis_brief\x18\x02 \x01(\bR\aisBrief\"B\n" +
 	"\x04Join\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\x06R\x05token\"k\n" +
@@ -1485,7 +1636,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
 	"\vchild_count\x18\x03 \x01(\rR\n" +
-	"childCount\"\xa5\x02\n" +
+	"childCount\"\xd6\x02\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -1494,7 +1645,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\acluster\x18\x05 \x01(\v2\x1e.splitkv.v1.GetClusterResponseR\acluster\x12)\n" +
 	"\x06splits\x18\x06 \x03(\v2\x11.splitkv.v1.SplitR\x06splits\x12#\n" +
 	"\rpending_count\x18\a \x01(\rR\fpendingCount\x12'\n" +
-	"\x05split\x18\b \x01(\v2\x11.splitkv.v1.SplitR\x05splitBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
+	"\x05split\x18\b \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12/\n" +
+	"\x06shards\x18\t \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shardsBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
 
 var (
 	file_internal_cluster_directory_directorypb_directory_proto_rawDescOnce sync.Once
@@ -1509,7 +1661,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 }
 
 var file_internal_cluster_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(Update_Verdict)(0),             // 0: splitkv.directory.v1.Update.Verdict
 	(*Plan)(nil),                    // 1: splitkv.directory.v1.Plan
@@ -1522,66 +1674,72 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Message)(nil),                 // 8: splitkv.directory.v1.Message
 	(*ReportBatch)(nil),             // 9: splitkv.directory.v1.ReportBatch
 	(*Report)(nil),                  // 10: splitkv.directory.v1.Report
-	(*PeerSilence)(nil),             // 11: splitkv.directory.v1.PeerSilence
-	(*Update)(nil),                  // 12: splitkv.directory.v1.Update
-	(*Call)(nil),                    // 13: splitkv.directory.v1.Call
-	(*Join)(nil),                    // 14: splitkv.directory.v1.Join
-	(*AllocateSplit)(nil),           // 15: splitkv.directory.v1.AllocateSplit
-	(*Answer)(nil),                  // 16: splitkv.directory.v1.Answer
-	(*v1.Node)(nil),                 // 17: splitkv.v1.Node
-	(*v1.Shard)(nil),                // 18: splitkv.v1.Shard
-	(*v1.Route)(nil),                // 19: splitkv.v1.Route
-	(*v1.NodeLoad)(nil),             // 20: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 21: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 22: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 23: splitkv.v1.SetAutomationRequest
-	(*v1.ScatterRequest)(nil),       // 24: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 25: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 26: splitkv.v1.ListSplitsRequest
-	(*v1.NodeStatus)(nil),           // 27: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 28: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 29: splitkv.v1.Split
+	(*LeaderTime)(nil),              // 11: splitkv.directory.v1.LeaderTime
+	(*PeerSilence)(nil),             // 12: splitkv.directory.v1.PeerSilence
+	(*Update)(nil),                  // 13: splitkv.directory.v1.Update
+	(*Call)(nil),                    // 14: splitkv.directory.v1.Call
+	(*ReadShardReports)(nil),        // 15: splitkv.directory.v1.ReadShardReports
+	(*Join)(nil),                    // 16: splitkv.directory.v1.Join
+	(*AllocateSplit)(nil),           // 17: splitkv.directory.v1.AllocateSplit
+	(*Answer)(nil),                  // 18: splitkv.directory.v1.Answer
+	(*v1.Node)(nil),                 // 19: splitkv.v1.Node
+	(*v1.Shard)(nil),                // 20: splitkv.v1.Shard
+	(*v1.Route)(nil),                // 21: splitkv.v1.Route
+	(*v1.NodeLoad)(nil),             // 22: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 23: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 24: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 25: splitkv.v1.SetAutomationRequest
+	(*v1.ScatterRequest)(nil),       // 26: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 27: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 28: splitkv.v1.ListSplitsRequest
+	(*v1.NodeStatus)(nil),           // 29: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 30: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 31: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
-	17, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
-	18, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
-	17, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
-	19, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
+	19, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
+	20, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
+	19, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
+	21, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
 	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
 	2,  // 5: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
 	6,  // 6: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
 	4,  // 7: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	19, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	17, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	21, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	19, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
 	9,  // 10: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
-	12, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
-	13, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	16, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	13, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
+	14, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
+	18, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
 	10, // 14: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	17, // 15: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	20, // 16: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	21, // 17: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	11, // 18: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
-	0,  // 19: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 20: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	19, // 21: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	14, // 22: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	15, // 23: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	22, // 24: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	23, // 25: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	24, // 26: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	25, // 27: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	26, // 28: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	17, // 29: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	27, // 30: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	28, // 31: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	29, // 32: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	29, // 33: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	34, // [34:34] is the sub-list for method output_type
-	34, // [34:34] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	19, // 15: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	22, // 16: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	23, // 17: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	12, // 18: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
+	11, // 19: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
+	0,  // 20: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 21: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	21, // 22: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	11, // 23: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
+	16, // 24: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	17, // 25: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	24, // 26: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	25, // 27: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	26, // 28: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	27, // 29: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	28, // 30: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	15, // 31: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	19, // 32: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	29, // 33: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	30, // 34: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	31, // 35: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	31, // 36: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	23, // 37: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	38, // [38:38] is the sub-list for method output_type
+	38, // [38:38] is the sub-list for method input_type
+	38, // [38:38] is the sub-list for extension type_name
+	38, // [38:38] is the sub-list for extension extendee
+	0,  // [0:38] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -1589,7 +1747,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 	if File_internal_cluster_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12].OneofWrappers = []any{
+	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13].OneofWrappers = []any{
 		(*Call_Join)(nil),
 		(*Call_AllocateSplit)(nil),
 		(*Call_SetNodeState)(nil),
@@ -1599,6 +1757,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Call_GetCluster)(nil),
 		(*Call_ListSplits)(nil),
 		(*Call_GetSplitId)(nil),
+		(*Call_ReadShardReports)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1606,7 +1765,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -40,6 +40,8 @@ type Client interface {
 type Generator interface {
 	BeginOperation(start time.Duration) *workload.Operation
 	EndOperation(operation *workload.Operation, response *pb.Response, end time.Duration)
+	// ReleaseOperation lets the Generator reuse an ended operation.
+	ReleaseOperation(operation *workload.Operation)
 }
 
 // ListGenerators returns the Options.Generators of sales.

@@ -114,6 +114,9 @@ func (g *generator) EndOperation(operation *workload.Operation, response *pb.Res
 	g.idle[r.shardIndex] = append(g.idle[r.shardIndex], r)
 }
 
+// ReleaseOperation implements driver.Generator.
+func (*generator) ReleaseOperation(*workload.Operation) {}
+
 // checkFinalRecord expects the last applied write, or a later one that ended as unknown.
 func (g *generator) checkFinalRecord(r *register, record client.Record) {
 	version := ids.Version(record.Version)

@@ -1,0 +1,96 @@
+package directory
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// packetCost models machines that handle 4,000 packets a second, on a network
+// that delays the first packet between two of them.
+type packetCost struct {
+	busyUntil time.Duration
+	// connectTimes holds when each peer's connection is established.
+	connectTimes map[*packetCost]time.Duration
+}
+
+// chargeMessage returns the time at which receiver has handled a message sent now.
+func (c *testCluster) chargeMessage(sender, receiver *packetCost) time.Duration {
+	const messageDuration, connectionDuration, maxConnectDelay = 500 * time.Microsecond, 3 * time.Millisecond, 2 * time.Second
+	now, duration := c.scheduler.Elapsed(), messageDuration
+	if _, isConnected := sender.connectTimes[receiver]; !isConnected && sender != receiver {
+		duration += connectionDuration
+		sender.connectTimes[receiver] = now + c.scheduler.DrawDuration(0, maxConnectDelay)
+		receiver.connectTimes[sender] = sender.connectTimes[receiver]
+	}
+	sender.busyUntil = max(sender.busyUntil, now) + duration
+	receiver.busyUntil = max(receiver.busyUntil, now) + duration
+	return max(sender.busyUntil, receiver.busyUntil, sender.connectTimes[receiver])
+}
+
+func (c *testCluster) countSynchronizedNodes() (count int) {
+	service := c.getSystemLeader().service
+	for _, m := range service.leader.registry.members {
+		if m.isSynchronized && m.isLive(service.getElapsed()) {
+			count++
+		}
+	}
+	return count
+}
+
+// getMaxContactCount returns the most nodes that any one has ever exchanged a message with.
+func (c *testCluster) getMaxContactCount() (count int) {
+	for _, n := range c.nodes {
+		count = max(count, len(n.cost.connectTimes))
+	}
+	return count
+}
+
+func TestNoNodeIsContactedByAllOnCostlyNetwork(t *testing.T) {
+	const nodeCount = 900
+	c := newTestCluster(t, clusterOptions{
+		nodeCount: nodeCount, shardCount: 100, nodesPerMachine: 3, zoneCount: 3, sharesMemory: true, hasPacketCost: true,
+	})
+	isSynchronized := func() bool { return c.countSynchronizedNodes() == nodeCount }
+	duration := c.waitUntil("every node reports after a cold start", 15*time.Second, isSynchronized)
+	t.Logf("cold start: %v, at most %d contacts", duration, c.getMaxContactCount())
+
+	members := c.shards.get(ids.SystemShard).listVoters()
+	c.partition(members...)
+	c.scheduler.RunFor(40 * time.Second)
+	c.partition()
+	duration = c.waitUntil("every node reports after an outage", 15*time.Second, isSynchronized)
+	t.Logf("after an outage of the system shard: %v, at most %d contacts", duration, c.getMaxContactCount())
+	require.Less(t, c.getMaxContactCount(), nodeCount/6)
+}
+
+func TestGroupStaysLiveWhenItsRelayFails(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 100, shardCount: 1})
+	relay := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
+		return len(n.service.downstream.subscribers.keys) > 0 && c.countReplicas(n) == 0
+	})]
+	c.kill(relay)
+	for range 10 * time.Second / tickInterval {
+		c.scheduler.RunFor(tickInterval)
+		for _, status := range c.getCluster(c.getSystemLeader()).Nodes {
+			require.True(t, status.Live || status.Node.Id == relay.record.Id)
+		}
+	}
+	c.start(relay)
+	c.waitUntil("every node is back at its first relay", 2*relayRetryInterval, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.service.upstream.selector.getSkippedCount() > 0 })
+	})
+}
+
+func TestSelectorSkipsEverySilentRelayButFewRefusingOnes(t *testing.T) {
+	s := relaySelector{relays: []ids.NodeID{1, 2, 3, 4}, states: map[ids.NodeID]relayState{1: relayRefusing, 2: relaySilent}}
+	require.EqualValues(t, 3, s.getSelected())
+	s.states[3], s.states[4] = relayRefusing, relayRefusing
+	require.EqualValues(t, 4, s.getSelected())
+	s.states[4] = relaySilent
+	require.Zero(t, s.getSelected())
+}
