@@ -3,6 +3,8 @@ package data_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -16,59 +18,109 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-func createBackup(t *testing.T, cluster *localcluster.Cluster, flags ...string) (directory string) {
+func createBackup(t testing.TB, cluster *localcluster.Cluster, flags ...string) (directory string) {
 	directory = t.TempDir()
 	harness.RunOn(t, cluster, append([]string{"backup", directory}, flags...)...).RequireSuccess(t)
 	return directory
 }
 
-func restoreIntoNewCluster(t *testing.T, directory string, splitKeys ...string) *client.Client {
+func restoreIntoNewCluster(t testing.TB, directory string, splitKeys ...string) *client.Client {
 	target := startCluster(t, 1, splitKeys...)
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
 	return connect(t, target.Endpoints()...)
 }
 
-func TestBackupHoldsNoSoldSeatWithoutItsOrder(t *testing.T) {
-	const bucketCount = 8
+// salesLoad writes orders, and sells a seat for each once the order is acknowledged.
+type salesLoad struct {
+	cluster   *localcluster.Cluster
+	buyers    errgroup.Group
+	saleCount atomic.Int64
+	isStopped atomic.Bool
+}
+
+// startSalesLoad starts a cluster with an empty shard, and then bucketCount shards each of orders and of seats.
+func startSalesLoad(t testing.TB, bucketCount int) *salesLoad {
 	var splitKeys []string
 	for _, prefix := range []string{"order", "seat"} {
 		for bucket := range bucketCount {
-			splitKeys = append(splitKeys, fmt.Sprintf("%s/%d", prefix, bucket))
+			splitKeys = append(splitKeys, fmt.Sprintf("%s/%03d", prefix, bucket))
 		}
 	}
-	cluster := startCluster(t, 3, splitKeys...)
-	store := connect(t, cluster.Endpoints()...)
-	var buyers errgroup.Group
-	var saleCount atomic.Int64
-	var isStopped atomic.Bool
+	load := &salesLoad{cluster: startCluster(t, 3, splitKeys...)}
+	store := connect(t, load.cluster.Endpoints()...)
+	drawKey := func(prefix string) string {
+		return fmt.Sprintf("%s/%03d/%x", prefix, rand.IntN(bucketCount), rand.Uint64())
+	}
 	for range 32 {
-		buyers.Go(func() error {
-			for ; !isStopped.Load(); saleCount.Add(1) {
-				orderKey := fmt.Sprintf("order/%d/%x", rand.IntN(bucketCount), rand.Uint64())
-				if _, err := store.Put(t.Context(), orderKey, nil); err != nil {
-					return err
-				}
-				if _, err := store.Put(t.Context(), fmt.Sprintf("seat/%d/%x", rand.IntN(bucketCount), rand.Uint64()), []byte(orderKey)); err != nil {
-					return err
+		load.buyers.Go(func() (err error) {
+			for ; err == nil && !load.isStopped.Load(); load.saleCount.Add(1) {
+				orderKey := drawKey("order")
+				if _, err = store.Put(t.Context(), orderKey, nil); err == nil {
+					_, err = store.Put(t.Context(), drawKey("seat"), []byte(orderKey))
 				}
 			}
-			return nil
+			return err
 		})
 	}
-	const minSaleCount = 200
-	require.Eventually(t, func() bool { return saleCount.Load() >= minSaleCount }, harness.Timeout, time.Millisecond)
-	directory := createBackup(t, cluster)
-	isStopped.Store(true)
-	require.NoError(t, buyers.Wait())
+	return load
+}
 
-	isPresent, seatCount := map[string]bool{}, 0
-	for _, record := range scanAll(t, restoreIntoNewCluster(t, directory)) {
+func (l *salesLoad) stop(t testing.TB) {
+	l.isStopped.Store(true)
+	require.NoError(t, l.buyers.Wait())
+}
+
+func countRestoredSeats(t testing.TB, directory string) (seatCount, withoutOrderCount int) {
+	isPresent := map[string]bool{}
+	for record, err := range restoreIntoNewCluster(t, directory).Scan(t.Context(), "order/", "") {
+		require.NoError(t, err)
 		if isPresent[record.Key] = true; strings.HasPrefix(record.Key, "seat/") {
-			require.True(t, isPresent[string(record.Value)], "%s is sold without %s", record.Key, record.Value)
-			seatCount++
+			if seatCount++; !isPresent[string(record.Value)] {
+				withoutOrderCount++
+			}
 		}
 	}
+	return seatCount, withoutOrderCount
+}
+
+func TestBackupHoldsNoSoldSeatWithoutItsOrder(t *testing.T) {
+	const minSaleCount = 200
+	load := startSalesLoad(t, 8)
+	require.Eventually(t, func() bool { return load.saleCount.Load() >= minSaleCount }, harness.Timeout, time.Millisecond)
+	directory := createBackup(t, load.cluster)
+	load.stop(t)
+	seatCount, withoutOrderCount := countRestoredSeats(t, directory)
 	require.GreaterOrEqual(t, seatCount, minSaleCount)
+	require.Zero(t, withoutOrderCount)
+}
+
+// BenchmarkBackupDuringOnSale backs up 129 shards, of which one takes 60,000 writes a second. Use -benchtime 1x.
+func BenchmarkBackupDuringOnSale(b *testing.B) {
+	for b.Loop() {
+		load := startSalesLoad(b, 64)
+		harness.RunOn(b, load.cluster, "cluster", "freeze").RequireSuccess(b)
+		onSale := make(chan harness.Result)
+		go func() {
+			onSale <- harness.RunOn(b, load.cluster, "bench", "onsale", "--duration", "12s", "--shard-size", "32MiB", "--no-split", "-o", "json")
+		}()
+		time.Sleep(7 * time.Second)
+		startedAt := time.Now()
+		directory := createBackup(b, load.cluster)
+		b.ReportMetric(time.Since(startedAt).Seconds(), "backup-seconds")
+		result := decodeObject(b, (<-onSale).RequireSuccess(b))
+		load.stop(b)
+		for _, name := range []string{"failed_count", "unknown_count", "max_write_pause_ms", "max_ms", "worst_second_p99_ms"} {
+			b.ReportMetric(result[name].(float64), name)
+		}
+		seatCount, withoutOrderCount := countRestoredSeats(b, directory)
+		b.ReportMetric(float64(seatCount), "seats")
+		b.ReportMetric(float64(withoutOrderCount), "seats-without-order")
+		for index := range load.cluster.Endpoints() {
+			log, err := os.ReadFile(load.cluster.LogPath(index))
+			require.NoError(b, err)
+			b.Logf("%s", regexp.MustCompile(`captured? the cluster.*`).FindAll(log, -1))
+		}
+	}
 }
 
 func TestVersionFromAfterBackupNeverMatchesAfterRestore(t *testing.T) {
