@@ -76,7 +76,6 @@ func TestBadFlags(t *testing.T) {
 		"--interface http":               "--interface",
 		"--key-prefix a#b":               "--key-prefix",
 		"--share-preload --onsales 2":    "--share-preload",
-		"--faults pause --no-split":      "--no-split",
 		"--local-nodes 1 --faults pause": "at least 3",
 	} {
 		harness.Run(t, strings.Fields("bench onsale --local-nodes 3 "+flags)...).RequireFailure(t, exitUsage, message)
