@@ -1,6 +1,7 @@
 package daemon
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -9,6 +10,10 @@ import (
 	"os"
 	"strconv"
 	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 // Config holds the settings of one node process. A zero size or duration selects the default.
@@ -28,6 +33,8 @@ type Config struct {
 	// Machine defaults to the host name.
 	Machine, Zone string
 
+	// MemoryLimitBytes defaults to the limit of the cgroup, or the memory of the machine.
+	MemoryLimitBytes       int64
 	CacheBytes             int64
 	TableIndexBytes        int64
 	DiskBytesPerSecond     int64
@@ -42,6 +49,9 @@ type Config struct {
 	// inbound and outbound peer messages.
 	FaultInput io.Reader
 	Logger     *slog.Logger
+
+	// Complete sets Budget.
+	Budget *budget.Budget
 }
 
 // Complete checks the configuration and fills in the defaults that depend on the host.
@@ -84,7 +94,18 @@ func (c *Config) Complete() error {
 		port == "" || net.ParseIP(host).IsUnspecified() {
 		return fmt.Errorf("--advertise is %q; expected the host:port at which other nodes reach this one", c.AdvertiseAddress)
 	}
-	return nil
+	return c.divideResources(budget.ReadProcessLimits())
+}
+
+func (c *Config) divideResources(limits budget.Limits) error {
+	if c.MemoryLimitBytes > limits.MemoryBytes {
+		return fmt.Errorf("--memory-limit is %s, but the cgroup or the machine has %s",
+			humanize.IBytes(uint64(c.MemoryLimitBytes)), humanize.IBytes(uint64(limits.MemoryBytes)))
+	}
+	limits.MemoryBytes = cmp.Or(c.MemoryLimitBytes, limits.MemoryBytes)
+	limits.CacheBytes, limits.TableIndexBytes = c.CacheBytes, c.TableIndexBytes
+	c.Budget = budget.New(limits)
+	return c.Budget.Validate()
 }
 
 func (c *Config) resolveListenAddress(flagName, address string) (*net.TCPAddr, error) {

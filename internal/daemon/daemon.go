@@ -12,7 +12,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -36,6 +35,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/transport"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // shutdownTimeout bounds the wait for clients' requests during a graceful stop.
@@ -45,9 +45,8 @@ const shutdownTimeout = 5 * time.Second
 var ErrWrongCluster = errors.New("refusing to start")
 
 type daemon struct {
-	config       Config
-	credentials  *security.NodeCredentials
-	maxOpenFiles uint64
+	config      Config
+	credentials *security.NodeCredentials
 
 	transport *transport.Transport
 	node      *node.Node
@@ -60,12 +59,8 @@ type daemon struct {
 // Run runs a node until ctx ends, then stops it gracefully. config must be
 // complete. If the node can no longer trust its disk, Run ends the process.
 func Run(ctx context.Context, config Config) (err error) {
-	var openFiles syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles); err != nil {
-		return err
-	}
 	diskio.GrowFileTable()
-	d := &daemon{config: config, maxOpenFiles: openFiles.Cur}
+	d := &daemon{config: config}
 	if config.CertsDirectory != "" {
 		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {
 			return err
@@ -76,7 +71,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	runtime := env.NewSystem()
 	defer runtime.Close()
-	usage := startUsageMonitor()
+	usage := startUsageMonitor(config.Budget.Limits.CoreCount)
 	defer usage.stop()
 	d.transport = transport.New(transport.Options{
 		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress,
@@ -142,12 +137,13 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 				CPUUtilization: usage.getCPUUtilization(), RunQueueDelay: usage.getRunQueueDelay(), DiskUtilization: fs.GetUtilization(),
 			}
 		},
-		MaxOpenFiles: d.maxOpenFiles,
-		OnFailure:    d.exit,
+		Budget:    config.Budget,
+		OnFailure: d.exit,
 		Storage: storage.Options{
-			BlockCacheBytes: config.CacheBytes / 5, RowCacheBytes: config.CacheBytes / 5 * 4,
-			TableIndexBytes: config.TableIndexBytes,
+			BlockCacheBytes: config.Budget.BlockCacheBytes, RowCacheBytes: config.Budget.RowCacheBytes,
+			TableIndexBytes: config.Budget.TableIndexBytes, MemoryBytes: config.Budget.MemoryTableBytes,
 		},
+		Log: raftlog.Options{CacheBytes: config.Budget.LogCacheBytes},
 		Config: replica.Config{
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
 			AutoSplitBytes:         config.AutoSplitBytes,
@@ -185,7 +181,7 @@ func (d *daemon) serve(ctx context.Context) error {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 	}
 	d.server = server.New(server.Options{
-		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
+		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity, Budget: config.Budget,
 	})
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial,
@@ -196,7 +192,8 @@ func (d *daemon) serve(ctx context.Context) error {
 	wasMember := d.GetID() != 0
 	d.bootstrap, err = bootstrap.Open(bootstrap.Options{
 		Member: d, Dial: d.dial, Logger: config.Logger, DataDirectory: config.DataDirectory,
-		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID, MaxOpenFiles: d.maxOpenFiles,
+		Self: self, JoinAddresses: config.JoinAddresses, ClusterID: config.ClusterID,
+		MaxOpenFiles: config.Budget.Limits.OpenFileCount,
 	})
 	if err != nil {
 		return err
@@ -206,7 +203,7 @@ func (d *daemon) serve(ctx context.Context) error {
 
 	if httpListener != nil {
 		stopMonitor := monitor.Start(httpListener, monitor.Options{
-			Logger: config.Logger, Credentials: d.credentials,
+			Logger: config.Logger, Credentials: d.credentials, Budget: config.Budget,
 			GetNode: d.admin.GetStartedNode, Server: d.server, Transport: d.transport, Admin: d.admin,
 		})
 		defer stopMonitor()

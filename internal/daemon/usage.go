@@ -26,10 +26,10 @@ type usageMonitor struct {
 	stop           func()
 }
 
-func startUsageMonitor() *usageMonitor {
+func startUsageMonitor(coreCount float64) *usageMonitor {
 	ctx, cancel := context.WithCancel(context.Background())
 	monitor := &usageMonitor{stop: cancel}
-	go monitor.run(ctx)
+	go monitor.run(ctx, coreCount)
 	return monitor
 }
 
@@ -41,7 +41,7 @@ func (m *usageMonitor) getCPUUtilization() float64 {
 // getRunQueueDelay returns the p99 of the goroutines' waits for a core in the last half second.
 func (m *usageMonitor) getRunQueueDelay() time.Duration { return time.Duration(m.runQueueDelay.Load()) }
 
-func (m *usageMonitor) run(ctx context.Context) {
+func (m *usageMonitor) run(ctx context.Context, coreCount float64) {
 	type usageSample struct {
 		time    time.Time
 		cpuTime time.Duration
@@ -57,11 +57,10 @@ func (m *usageMonitor) run(ctx context.Context) {
 			return
 		case <-ticker.C:
 		}
-		coreCount := runtime.GOMAXPROCS(0)
 		latest := readSample()
 		m.runQueueDelay.Store(int64(latest.delays.GetP99Since(window[max(0, len(window)-delaySampleCount)].delays)))
 		window = append(window[max(0, len(window)-samplesPerSecond):], latest)
-		utilization := float64(latest.cpuTime-window[0].cpuTime) / float64(latest.time.Sub(window[0].time)) / float64(coreCount)
+		utilization := float64(latest.cpuTime-window[0].cpuTime) / float64(latest.time.Sub(window[0].time)) / min(coreCount, float64(runtime.GOMAXPROCS(0)))
 		m.cpuUtilization.Store(math.Float64bits(min(utilization, 1)))
 	}
 }

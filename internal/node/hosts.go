@@ -35,18 +35,24 @@ func (h replicaHost) GetResourceSignals() signals.Resources {
 
 func (h replicaHost) Fail(err error) { h.options.OnFailure(err) }
 
-func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
-	storeCount := addedCount + h.shared.Snapshots.GetIncomingCount()
-	for _, r := range h.replicas.list() {
+// CountStores returns the number of stores that have files open.
+func (n *Node) CountStores() int {
+	storeCount := n.shared.Snapshots.GetIncomingCount()
+	for _, r := range n.replicas.list() {
 		storeCount++
 		if record := r.View().Split; reshard.IsRunning(record) {
 			storeCount += len(record.ListChildIDs()) // the staging children
 		}
 	}
+	return storeCount
+}
+
+func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
+	storeCount, limit := h.CountStores()+addedCount, h.options.Budget.Limits.OpenFileCount
 	// The reserve is for stores that the node cannot refuse: the children of
 	// splits that other nodes lead.
-	reserve := h.options.MaxOpenFiles / 10
-	if err := diskio.CheckOpenFileLimit(uint64(storeCount), h.options.MaxOpenFiles-reserve); err != nil {
+	reserve := limit / 10
+	if err := diskio.CheckOpenFileLimit(uint64(storeCount), limit-reserve); err != nil {
 		return fmt.Errorf("node %d %w", h.shared.NodeID, err)
 	}
 	return nil

@@ -22,6 +22,8 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
@@ -61,8 +63,8 @@ type Options struct {
 	Address, Machine, Zone string
 	// GetResourceSignals supplies every signal but DiskFreeBytes, which the node measures.
 	GetResourceSignals func() signals.Resources
-	// MaxOpenFiles is the process's limit, or zero if it has none.
-	MaxOpenFiles uint64
+	// Budget defaults to that of a small machine.
+	Budget *budget.Budget
 	// MaxClusterVersion, if set, makes the node act as a release that knows no higher version.
 	MaxClusterVersion ids.ClusterVersion
 	// OnFailure reports an error after which the process must exit.
@@ -105,6 +107,7 @@ type Node struct {
 // Open locks the data directory, creating it if needed, and reads the log.
 func Open(options Options) (_ *Node, err error) {
 	options.MaxClusterVersion = cmp.Or(options.MaxClusterVersion, ids.MaxClusterVersion)
+	options.Budget = cmp.Or(options.Budget, budget.New(budget.Limits{MemoryBytes: 8 << 30, CoreCount: 4}))
 	layout := catalog.Layout(options.Directory)
 	n := &Node{options: options, routes: routing.NewTable(), preparedStores: make(map[ids.ShardID]replica.Options)}
 	n.isNewDirectory = isNewDirectory(options.FS, layout)
@@ -122,6 +125,7 @@ func Open(options Options) (_ *Node, err error) {
 	n.shared = &replica.Shared{
 		Config: options.Config.WithDefaults(), Runtime: options.Runtime, Logger: options.Logger,
 		FS: options.FS, Layout: layout, Host: replicaHost{n},
+		Budget: options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits.CoreCount),
 	}
 
 	logOptions := options.Log
@@ -167,10 +171,8 @@ func (n *Node) Execute(requests []*pb.Request, responder gateway.Responder) {
 	n.gateway.Execute(requests, responder)
 }
 
-// ShedWrite reports whether a write to key is refused as overloaded, and then counts it.
-func (n *Node) ShedWrite(key []byte, generation uint64, isLate bool) bool {
-	return n.gateway.ShedWrite(key, generation, isLate)
-}
+// ShedWrite returns why write is refused, and then counts it, or nil.
+func (n *Node) ShedWrite(write admission.EncodedWrite) *pb.Failure { return n.gateway.ShedWrite(write) }
 
 // ExecuteCommand runs command on its shard's leader.
 func (n *Node) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {

@@ -3,9 +3,7 @@ package operations_test
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,24 +16,13 @@ import (
 func TestNodeNearOpenFileLimitRefusesSplitsAndReplicas(t *testing.T) {
 	t.Parallel()
 	// The founder can hold 60 replicas and grows to 54; the node that joins grows to 27.
-	const script = "#!/bin/sh\ncase \"$*\" in */node0\\ *) ulimit -n 600 ;; *) ulimit -n 300 ;; esac\nexec '%s' \"$@\"\n"
 	options := localcluster.Options{
-		NodeCount: 1, Binary: filepath.Join(t.TempDir(), "splitkv"),
-		OnExit: func(index int, err error) { t.Errorf("node %d exited: %v", index, err) },
+		NodeCount: 1, Binary: harness.WrapBinary(t, `case "$*" in */node0\ *) ulimit -n 600 ;; *) ulimit -n 300 ;; esac`),
 	}
-	content := fmt.Appendf(nil, script, harness.GetBinary(t))
-	// A process that another test forks meanwhile would inherit the descriptor, and make the file busy.
-	syscall.ForkLock.RLock()
-	writeErr := os.WriteFile(options.Binary, content, 0o700)
-	syscall.ForkLock.RUnlock()
-	require.NoError(t, writeErr)
 	for index := range 51 {
 		options.SplitKeys = append(options.SplitKeys, fmt.Appendf(nil, "key%02d", index))
 	}
-	started, err := localcluster.Start(harness.NewContext(t), options)
-	require.NoError(t, err)
-	t.Cleanup(func() { require.NoError(t, started.Destroy()) })
-	cluster := testCluster{started, t}
+	cluster := testCluster{harness.StartCluster(t, options), t}
 
 	cluster.run("shard", "split", firstShard, "--at", "b").RequireFailure(t, exitConflict,
 		"node 1 would hold 55 replicas, which need 550 open files")

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -38,7 +39,7 @@ func TestQueueReturnsEachItemOnceAndServesNoneLate(t *testing.T) {
 				pushCount++
 				deadline := NewDeadline(now, rapid.Uint32Range(0, 5000).Draw(t, "remainingMs"))
 				item := testItem{deadline, pushCount, rapid.IntRange(0, 30<<10).Draw(t, "size")}
-				if queue.Update(now); queue.Push(item) == Admitted {
+				if queue.Update(now); queue.Push(item) == nil {
 					model = append(model, item)
 				}
 				require.NotEmpty(t, model, "an empty queue must admit")
@@ -71,7 +72,7 @@ type loadModel struct {
 }
 
 type loadResult struct {
-	verdictCounts             [3]int
+	failureCounts             map[*pb.Failure]int
 	servedCount, expiredCount int
 	maxDelay                  time.Duration
 }
@@ -81,10 +82,11 @@ func newLoadModel(timeout time.Duration, poolBytes int64) *loadModel {
 }
 
 func (m *loadModel) run(duration time.Duration, arrivalRate, serviceRate int) (result loadResult) {
+	result.failureCounts = map[*pb.Failure]int{}
 	for end := m.now + duration; m.now < end; m.now += time.Millisecond {
 		m.queue.Update(m.now)
 		for range arrivalRate {
-			result.verdictCounts[m.queue.Push(testItem{Deadline: Deadline{m.now, m.timeout}})]++
+			result.failureCounts[m.queue.Push(testItem{Deadline: Deadline{m.now, m.timeout}})]++
 		}
 		served, _, expired := m.queue.Pop(serviceRate, math.MaxInt, m.now)
 		result.expiredCount += len(expired)
@@ -107,10 +109,10 @@ func TestDrainingBacklogIsNoOverload(t *testing.T) {
 func TestFullQueueIsNoOverloadUntilItOutlastsTheTimeout(t *testing.T) {
 	m := newLoadModel(10*time.Second, 1<<20)
 	early := m.run(9*time.Second, 20, 1)
-	require.Positive(t, early.verdictCounts[Full])
-	require.Zero(t, early.verdictCounts[Overloaded])
+	require.Positive(t, early.failureCounts[FullFailure])
+	require.Zero(t, early.failureCounts[OverloadedFailure])
 	require.Less(t, m.queue.Len()*RequestOverheadBytes, 1<<20)
-	require.Positive(t, m.run(2*time.Second, 20, 1).verdictCounts[Overloaded])
+	require.Positive(t, m.run(2*time.Second, 20, 1).failureCounts[OverloadedFailure])
 }
 
 func TestOverloadKeepsGoodputAndShortDelayAndEndsAtOnce(t *testing.T) {
@@ -124,7 +126,7 @@ func TestOverloadKeepsGoodputAndShortDelayAndEndsAtOnce(t *testing.T) {
 			require.Less(t, overload.maxDelay, min(max(timeout, unstatedTimeout)/4, 220*time.Millisecond))
 
 			m.run(50*time.Millisecond, 5, 10)
-			require.Zero(t, m.run(time.Second, 5, 10).verdictCounts[Overloaded])
+			require.Zero(t, m.run(time.Second, 5, 10).failureCounts[OverloadedFailure])
 			require.Zero(t, m.run(time.Second, 5, 10).maxDelay)
 		}
 	}

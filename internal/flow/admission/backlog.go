@@ -45,7 +45,7 @@ type backlog struct {
 
 // update takes the queue's size and the wait of its oldest request.
 func (b *backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
-	b.servedBytes *= float64(rateWindow) / float64(rateWindow+now-b.updateTime)
+	b.servedBytes = decayCount(b.servedBytes, now-b.updateTime)
 	b.updateTime, b.peakBytes = now, max(b.peakBytes, queuedBytes)
 	if isDraining := delay < standingDelay || queuedBytes < b.peakBytes/4*3; isDraining && now >= b.refusingUntil {
 		b.start, b.peakBytes = now, queuedBytes
@@ -59,4 +59,8 @@ func (b *backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
 		return Threshold(now - b.start)
 	}
 	return Threshold(min(now-b.start, overloadWaitDivisor*time.Duration(expectedWait)))
+}
+
+func decayCount(count float64, duration time.Duration) float64 {
+	return count * float64(rateWindow) / float64(rateWindow+duration)
 }

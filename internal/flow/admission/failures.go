@@ -18,12 +18,12 @@ var (
 		Reason: pb.Failure_REASON_OVERLOADED, Message: "request waited too long to be served in time",
 		RetryDelayMs: RetryDelayMs, Transient: true,
 	}
-)
-
-// GetFailure returns the failure of a request that was not admitted.
-func (v Verdict) GetFailure() *pb.Failure {
-	if v == Full {
-		return FullFailure
+	UnreadFailure = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Message: "too many bytes of responses are waiting to be read",
+		RetryDelayMs: RetryDelayMs, Transient: true,
 	}
-	return OverloadedFailure
-}
+	TooSlowFailure = &pb.Failure{
+		Reason: pb.Failure_REASON_OVERLOADED, Message: "the shard's writes take too long for the request's timeout",
+		RetryDelayMs: RetryDelayMs, Transient: true,
+	}
+)

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
@@ -13,18 +14,6 @@ const RequestOverheadBytes = 640
 
 // maxIdleCapacity bounds the array that an empty Queue keeps.
 const maxIdleCapacity = 4096
-
-// Verdict is a Queue's answer to a new request.
-type Verdict int
-
-const (
-	// Admitted means that the request is in the queue.
-	Admitted Verdict = iota
-	// Full means that the queue has no memory left. A later attempt may well succeed.
-	Full
-	// Overloaded means that the backlog has outlasted the request's timeout.
-	Overloaded
-)
 
 // Item is a request that waits in a Queue.
 type Item interface {
@@ -55,10 +44,6 @@ type entry[T Item] struct {
 	size            int
 }
 
-func newEntry[T Item](item T, deadline Deadline) entry[T] {
-	return entry[T]{item, deadline.Arrival, deadline.GetExpiry(), item.GetSize()}
-}
-
 // NewQueue returns an empty Queue whose memory comes from pool.
 func NewQueue[T Item](pool *budget.Pool) *Queue[T] { return &Queue[T]{account: pool.NewAccount()} }
 
@@ -83,37 +68,43 @@ func (q *Queue[T]) Update(now time.Duration) Threshold {
 	return q.threshold
 }
 
-// Push appends item, unless it must be refused.
-func (q *Queue[T]) Push(item T) Verdict {
-	deadline := item.GetDeadline()
-	if q.threshold.refusesDeadline(deadline) {
-		q.RecordRefusal()
-		return Overloaded
+// Pause marks the present delay as deliberate, so that it starts no overload.
+func (q *Queue[T]) Pause(now time.Duration) {
+	if now >= q.backlog.refusingUntil {
+		q.backlog.start = now
 	}
-	if q.isFull {
-		return Full
-	}
-	q.entries = append(q.entries, q.countEntry(newEntry(item, deadline)))
-	return Admitted
 }
 
-// RecordRefusal notes that a request was refused by the queue's Threshold.
-func (q *Queue[T]) RecordRefusal() { q.backlog.refusingUntil = q.backlog.updateTime + refusalMemory }
+// Push appends item, or returns why it is refused.
+func (q *Queue[T]) Push(item T) *pb.Failure { return q.push(item, item.GetDeadline(), item.GetSize()) }
 
-// IsOverloaded reports whether the queue has recently refused by its Threshold.
-func (q *Queue[T]) IsOverloaded() bool { return q.backlog.updateTime < q.backlog.refusingUntil }
+func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
+	if q.threshold.refusesDeadline(deadline) {
+		q.recordRefusal()
+		return OverloadedFailure
+	}
+	if q.isFull {
+		return FullFailure
+	}
+	q.entries = append(q.entries, q.addEntry(item, deadline, size))
+	return nil
+}
+
+func (q *Queue[T]) recordRefusal() { q.backlog.refusingUntil = q.backlog.updateTime + refusalMemory }
 
 // Requeue returns items that Pop gave out, and that were not served, to the head.
 func (q *Queue[T]) Requeue(items []T) {
 	entries, previousBytes := make([]entry[T], len(items)), q.byteCount
 	for index, item := range items {
-		entries[index] = q.countEntry(newEntry(item, item.GetDeadline()))
+		entries[index] = q.addEntry(item, item.GetDeadline(), item.GetSize())
 	}
 	q.entries = slices.Insert(q.entries, 0, entries...)
 	q.backlog.servedBytes = max(q.backlog.servedBytes-float64(q.byteCount-previousBytes), 0)
 }
 
-func (q *Queue[T]) countEntry(added entry[T]) entry[T] {
+// addEntry counts an entry, which the caller must insert.
+func (q *Queue[T]) addEntry(item T, deadline Deadline, size int) entry[T] {
+	added := entry[T]{item, deadline.Arrival, deadline.GetExpiry(), size}
 	q.byteCount += added.size + RequestOverheadBytes
 	q.nextExpiry = min(q.nextExpiry, added.expiry)
 	return added

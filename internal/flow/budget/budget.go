@@ -49,6 +49,8 @@ type Budget struct {
 	// Queues covers the requests that wait for a shard. It is smaller than Requests,
 	// so a stalled shard refuses its requests before connections stop reading for all shards.
 	Queues *Pool
+	// Retries covers the replicas' retry tables. A leader holds a second copy of its own.
+	Retries *Pool
 }
 
 // New divides limits. A share stops growing where more memory gains little.
@@ -66,6 +68,7 @@ func New(limits Limits) *Budget {
 		Requests:         NewPool(getShare(12, 1<<30)),
 		Responses:        NewPool(getShare(7, 512<<20)),
 		Queues:           NewPool(getShare(8, 512<<20)),
+		Retries:          NewPool(getShare(5, 1<<30)),
 	}
 }
 
@@ -93,6 +96,9 @@ func (b *Budget) GetHeapLimitBytes() int64 { return b.Limits.MemoryBytes / 5 * 4
 
 // GetTableFileLimit returns how many table files may be open.
 func (b *Budget) GetTableFileLimit() int { return b.getOpenFileLimit() / 4 }
+
+// GetHTTPConnectionLimit returns how many connections the HTTP endpoints may hold.
+func (b *Budget) GetHTTPConnectionLimit() int { return min(16+b.getOpenFileLimit()/32, 1024) }
 
 // GetConnectionLimit returns how many accepted connections fit beside replicaCount
 // replicas. A file that cannot be opened stops the node, so connections yield to files.

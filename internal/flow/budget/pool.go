@@ -26,9 +26,6 @@ func NewPool(limitBytes int64) *Pool { return &Pool{limitBytes: limitBytes} }
 // GetUsage returns the bytes that Accounts hold, and the limit.
 func (p *Pool) GetUsage() (usedBytes, limitBytes int64) { return p.usedBytes.Load(), p.limitBytes }
 
-// IsScarce reports that over half of the pool is used.
-func (p *Pool) IsScarce() bool { return p.usedBytes.Load() > p.limitBytes/2 }
-
 // NewAccount returns an empty Account.
 func (p *Pool) NewAccount() *Account { return &Account{pool: p} }
 
@@ -57,6 +54,12 @@ func (a *Account) updatePool(previous, next int64) {
 
 // GetUsedBytes returns the bytes that the account holds.
 func (a *Account) GetUsedBytes() int { return int(max(a.usedBytes.Load(), 0)) }
+
+// GetLimitBytes returns the account's fair part of the pool, given what the others hold.
+func (a *Account) GetLimitBytes() int {
+	availableBytes := a.pool.limitBytes - a.pool.usedBytes.Load() + int64(a.GetUsedBytes())
+	return int(max(availableBytes/(freeMultiple+1)*freeMultiple, allowanceBytes))
+}
 
 // IsCharged reports whether the account holds bytes of its pool.
 func (a *Account) IsCharged() bool { return a.usedBytes.Load() >= allowanceBytes }

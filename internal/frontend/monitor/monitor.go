@@ -20,7 +20,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/net/netutil"
 
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/frontend/dashboard"
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
@@ -38,10 +40,12 @@ type Options struct {
 	Server    *server.Server
 	Transport *transport.Transport
 	Admin     dashboard.Source
+	Budget    *budget.Budget
 }
 
 // Start serves HTTP on listener, or HTTPS if there are credentials, until stop is called.
 func Start(listener net.Listener, options Options) (stop func()) {
+	listener = netutil.LimitListener(listener, options.Budget.GetHTTPConnectionLimit())
 	if options.Credentials != nil {
 		listener = tls.NewListener(listener, options.Credentials.ServerTLS(tls.VerifyClientCertIfGiven))
 	}

@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -24,7 +25,8 @@ const (
 	// handshakeTimeout allows for thousands of clients that connect together.
 	handshakeTimeout = 10 * time.Second
 	// acceptRetryDelay follows a failed accept, such as at the descriptor limit.
-	acceptRetryDelay = 50 * time.Millisecond
+	acceptRetryDelay     = 50 * time.Millisecond
+	maxKernelUnsentBytes = 256 << 10
 )
 
 // Serve accepts TCP connections until Shutdown, and then returns nil. It closes
@@ -37,11 +39,13 @@ func (s *Server) Serve(listener net.Listener) error {
 		// The only possible error says that Shutdown came first.
 		_ = s.grpc.Serve(handoff)
 	}()
+	go s.sweepConnections()
 	for {
 		connection, err := listener.Accept()
 		switch {
 		case err == nil:
-			go s.serveConnection(eventloop.NewSocket(connection.(*net.TCPConn)), handoff)
+			limitUnsentBytes(connection.(*net.TCPConn))
+			go s.serveConnection(s.connections.add(eventloop.NewSocket(connection.(*net.TCPConn))), handoff)
 		case s.draining.Err() != nil:
 			return nil
 		case errors.Is(err, net.ErrClosed):
@@ -53,10 +57,36 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 }
 
-func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) {
+// limitUnsentBytes keeps a client that does not read from holding megabytes of the
+// kernel's memory, which counts against the node's cgroup.
+func limitUnsentBytes(connection *net.TCPConn) {
+	raw, _ := connection.SyscallConn() // Fails only for a nil connection.
+	_ = raw.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxKernelUnsentBytes)
+	})
+}
+
+func (s *Server) sweepConnections() {
+	ticks := time.Tick(sweepInterval)
+	for {
+		select {
+		case <-s.draining.Done():
+			return
+		case <-ticks:
+		}
+		storeCount := 0
+		if node := s.node.Load(); node != nil {
+			storeCount = (*node).CountStores()
+		}
+		s.connections.sweep(storeCount)
+	}
+}
+
+func (s *Server) serveConnection(accepted *connection, handoff *handoffListener) {
+	connection := accepted.socket
 	cancelTimeout := time.AfterFunc(handshakeTimeout, func() { connection.Close() }).Stop
 	cancelDrain := context.AfterFunc(s.draining, func() { connection.Close() })
-	serve, err := s.performHandshake(connection, handoff)
+	serve, err := s.performHandshake(accepted, handoff)
 	cancelTimeout()
 	cancelDrain()
 	if err == nil {
@@ -64,6 +94,7 @@ func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) 
 		return
 	}
 	connection.Close()
+	accepted.release()
 	// A port probe, or a caller that came too early or too late, is routine.
 	if !errors.Is(err, io.EOF) && status.Code(err) != codes.Unavailable && s.draining.Err() == nil {
 		s.counters.refusedConnections.Add(1)
@@ -73,8 +104,8 @@ func (s *Server) serveConnection(connection net.Conn, handoff *handoffListener) 
 
 // performHandshake authenticates the caller, and returns the function that serves
 // its protocol and closes the connection.
-func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener) (serve func(), err error) {
-	identity := security.InsecureIdentity
+func (s *Server) performHandshake(accepted *connection, handoff *handoffListener) (serve func(), err error) {
+	connection, identity := accepted.socket, security.InsecureIdentity
 	if s.tlsConfig != nil {
 		secured := tls.Server(connection, s.tlsConfig)
 		if err := secured.Handshake(); err != nil {
@@ -87,8 +118,9 @@ func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener)
 	if err != nil {
 		return nil, err
 	}
+	caller := &authenticatedConn{Conn: connection, connection: accepted, identity: identity}
 	if protocol == rpc.ProtocolGRPC {
-		return func() { handoff.offer(&authenticatedConn{Conn: connection, identity: identity}) }, nil
+		return func() { handoff.offer(caller) }, nil
 	}
 	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) (rpc.Identity, error) {
 		// The check comes first, because a node that passes it has its identity.
@@ -96,9 +128,13 @@ func (s *Server) performHandshake(connection net.Conn, handoff *handoffListener)
 		return s.options.GetIdentity(), err
 	})
 	if protocol == rpc.ProtocolPeer {
-		return func() { s.options.Peers.ServeConn(conn, hello) }, err
+		accepted.isPeer.Store(true)
+		return func() {
+			defer accepted.release()
+			s.options.Peers.ServeConn(conn, hello)
+		}, err
 	}
-	return func() { s.serveFrames(conn, identity) }, err
+	return func() { s.serveFrames(conn, caller) }, err
 }
 
 func (s *Server) checkHello(protocol rpc.Protocol, identity security.Identity, hello *peerpb.Hello) error {

@@ -18,6 +18,7 @@ import (
 	"go.uber.org/goleak"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
 )
@@ -72,7 +73,7 @@ func runChildServer(certsDirectory string) (err error) {
 	// A node's heap is large, so its collections are rare.
 	debug.SetGCPercent(-1)
 	debug.SetMemoryLimit(1 << 30)
-	options := Options{Logger: slog.Default()}
+	options := Options{Logger: slog.Default(), Budget: newTestBudget(), GetIdentity: func() rpc.Identity { return rpc.Identity{} }}
 	if certsDirectory != "" {
 		if options.Credentials, err = security.LoadNodeCredentials(certsDirectory, options.Logger); err != nil {
 			return err

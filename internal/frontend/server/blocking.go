@@ -9,14 +9,24 @@ import (
 
 	"google.golang.org/grpc"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
-	"github.com/finchline/splitkv/internal/protocol/security"
 )
 
-type grpcBatchConn struct{ grpc.ServerStream }
+type grpcBatchConn struct {
+	grpc.ServerStream
+	caller *authenticatedConn
+}
 
-func (c grpcBatchConn) Send(message rpc.Message) error    { return c.SendMsg(message) }
-func (c grpcBatchConn) Receive(message rpc.Message) error { return c.RecvMsg(message) }
+func (c grpcBatchConn) Send(message rpc.Message) error {
+	return c.SendMsg(c.caller.chargeUntilSent(message))
+}
+
+func (c grpcBatchConn) Receive(message rpc.Message) error {
+	err := c.RecvMsg(message)
+	c.caller.countMessage(message.SizeVT())
+	return err
+}
 
 // blockingStream drives a stream with a reading and a writing goroutine.
 type blockingStream struct {
@@ -26,9 +36,9 @@ type blockingStream struct {
 	readerDone chan struct{}
 }
 
-func (s *Server) newBlockingStream(conn batchConn, identity security.Identity) (*blockingStream, error) {
+func (s *Server) newBlockingStream(conn batchConn, caller *authenticatedConn) (*blockingStream, error) {
 	wakeup := make(chan struct{}, 1)
-	stream, err := s.newStream(conn, identity, func() {
+	stream, err := s.newStream(conn, caller, func() {
 		select {
 		case wakeup <- struct{}{}:
 		default:
@@ -41,14 +51,14 @@ func (s *Server) newBlockingStream(conn batchConn, identity security.Identity) (
 }
 
 // serveFramesBlocking is for systems without event loops.
-func (s *Server) serveFramesBlocking(frames *rpc.Conn, identity security.Identity) {
-	stream, err := s.newBlockingStream(frames, identity)
+func (s *Server) serveFramesBlocking(frames *rpc.Conn, caller *authenticatedConn) {
+	stream, err := s.newBlockingStream(frames, caller)
 	if err != nil || !s.addTask() {
-		frames.Close()
+		caller.Close()
 		return
 	}
 	defer s.tasks.Done()
-	defer frames.Close()
+	defer caller.Close()
 	// Nothing else ends a write to a client that does not read.
 	defer context.AfterFunc(s.stopped, func() { frames.Socket.Close() })()
 	stream.window.requestClock()
@@ -70,6 +80,7 @@ func (s *blockingStream) serve() (err error) {
 		// The task that woke this goroutine is probably answering more requests.
 		runtime.Gosched()
 		err = s.sendResponses()
+		s.markSent()
 	}
 	s.window.abort(err)
 	if errors.Is(err, io.EOF) {
@@ -80,15 +91,14 @@ func (s *blockingStream) serve() (err error) {
 
 func (s *blockingStream) readUntilError() {
 	defer close(s.readerDone)
-	for {
-		requests, err := s.receiveRequests()
-		if err != nil {
-			s.window.endReading(err)
-			return
-		}
-		// Refused writes fill the window too.
-		for s.window.waitForRoom(); len(requests) > 0; s.window.waitForRoom() {
-			requests = s.admitRequests(requests, s.node.Execute)
+	execute := func(requests []*pb.Request, batch *admittedBatch) { s.node.Execute(requests, batch) }
+	var err error
+	for err == nil {
+		if s.window.waitForRoom(); s.hasRequests() {
+			err = s.admitRequests(execute)
+		} else {
+			err = s.receiveBatch()
 		}
 	}
+	s.window.endReading(err)
 }

@@ -1,86 +1,139 @@
 package server
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // Field numbers of RequestBatch, Request and TxnRequest.
 const (
-	batchRequestsField = 1
+	batchRequestsField    = 1
+	batchClusterTimeField = 2
 
-	requestIDField         = 1
-	requestTxnField        = 2
-	requestGenerationField = 6
+	requestIDField          = 1
+	requestTxnField         = 2
+	requestGenerationField  = 6
+	requestRemainingField   = 7
+	requestRelayAdviceField = 8
 
 	txnMutationsField = 2
 	txnWriteIDField   = 4
 )
 
-// batchDecoder is an rpc.Message that decodes a RequestBatch, except for the
-// writes that their shard refuses. Those cost no allocation, so a node can refuse
+// maxDecodedRequests divides a large batch. The window then applies within it, and
+// a frame of tiny requests cannot take many times its size in memory.
+const maxDecodedRequests = 1024
+
+// batchDecoder is an rpc.Message that decodes a RequestBatch in parts, except for the
+// writes that are refused. Those cost no allocation, so a node can refuse
 // faster than requests arrive. Otherwise they would queue in the sockets, and the
 // leader would serve only requests whose callers have given up.
 type batchDecoder struct {
+	// RequestBatch holds the current part, without the requests of refusals.
 	pb.RequestBatch
+	refusals []refusal
+	// undecoded is the rest of the batch, and sentTime its cluster_time_micros.
+	undecoded []byte
+	sentTime  ids.Timestamp
+
 	storms *stormDetector
 	// shedWrite is Node.ShedWrite, or nil if the caller may not write.
-	shedWrite func(key []byte, generation uint64, isLate bool) bool
+	shedWrite func(admission.EncodedWrite) *pb.Failure
 	// isLate says that the requests have waited in a standing queue.
-	isLate bool
-	// refusedIDs are the requests left out of RequestBatch.
-	refusedIDs  []uint64
+	isLate      bool
 	lastRefused writeIdentity
 }
 
+type refusal struct {
+	requestID uint64
+	failure   *pb.Failure
+}
+
+// UnmarshalVTUnsafe only keeps data for decodePart.
+func (d *batchDecoder) UnmarshalVTUnsafe(data []byte) error {
+	d.undecoded, d.sentTime = data, 0
+	for f := (field{}); len(data) > 0 && d.sentTime == 0; {
+		if f, data = cutField(data); f.number == batchClusterTimeField {
+			d.sentTime = ids.Timestamp(f.varint)
+		}
+	}
+	return nil
+}
+
+func (d *batchDecoder) SizeVT() int { return len(d.undecoded) }
+
 func (d *batchDecoder) reset() {
 	clear(d.Requests)
-	d.RequestBatch, d.refusedIDs = pb.RequestBatch{Requests: d.Requests[:0]}, d.refusedIDs[:0]
+	d.RequestBatch, d.refusals = pb.RequestBatch{Requests: d.Requests[:0]}, d.refusals[:0]
 }
 
-func (d *batchDecoder) UnmarshalVTUnsafe(data []byte) error {
-	now := d.storms.readClock()
+// decodePart decodes the next requests, whose way to the node took transit, and returns their encoded size.
+func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err error) {
+	d.reset()
+	now, data := d.storms.readClock(), d.undecoded
 	// A stream pays for the extra pass only while it is being refused.
 	mayShed := d.shedWrite != nil && d.storms.hasRecentRefusal(now)
-	for mayShed && len(data) > 0 && len(d.refusedIDs) < maxWindowRequests {
-		element, rest := cutField(data)
-		if element.number != batchRequestsField || element.bytes == nil {
-			break
+	start, end := 0, 0 // of the requests that wait for the full decoder
+	for count := 0; err == nil && end < len(data) && count < maxDecodedRequests; count++ {
+		_, _, length := protowire.ConsumeField(data[end:])
+		if length < 0 {
+			return 0, protowire.ParseError(length)
 		}
-		if !d.shedRequest(element.bytes, now) {
-			if err := d.decodeRequests(data[:len(data)-len(rest)], now); err != nil {
-				return err
-			}
+		if mayShed && d.shedRequest(data[end:end+length], transit, now) {
+			err, start = d.RequestBatch.UnmarshalVTUnsafe(data[start:end]), end+length
 		}
-		data = rest
+		end += length
 	}
-	return d.decodeRequests(data, now)
-}
-
-func (d *batchDecoder) decodeRequests(data []byte, now time.Duration) error {
-	decodedCount := len(d.Requests)
-	err := d.RequestBatch.UnmarshalVTUnsafe(data)
-	for _, request := range d.Requests[decodedCount:] {
+	if d.undecoded = data[end:]; end == len(data) {
+		d.undecoded = nil
+	}
+	if err = cmp.Or(err, d.RequestBatch.UnmarshalVTUnsafe(data[start:end])); err != nil {
+		return 0, err
+	}
+	for _, request := range d.Requests {
 		d.storms.countAttempt(request.WriteID(), now)
 	}
-	return err
+	if transit >= time.Millisecond {
+		d.deductTransit(transit)
+	}
+	return end, nil
 }
 
-// shedRequest reports whether it has refused the request. It leaves anything but
-// a plain transaction to the full decoder.
-func (d *batchDecoder) shedRequest(request []byte, now time.Duration) bool {
-	var id, generation uint64
+func (d *batchDecoder) deductTransit(transit time.Duration) {
+	d.Requests = slices.DeleteFunc(d.Requests, func(request *pb.Request) (isExpired bool) {
+		if request.RemainingMs, isExpired = admission.DeductTransit(request.RemainingMs, transit); isExpired {
+			d.refusals = append(d.refusals, refusal{request.Id, admission.ExpiredFailure})
+		}
+		return isExpired
+	})
+}
+
+// shedRequest reports whether it has refused the request in one field of a batch.
+// It leaves anything but a plain transaction to the full decoder.
+func (d *batchDecoder) shedRequest(element []byte, transit, now time.Duration) bool {
+	f, _ := cutField(element)
+	if f.number != batchRequestsField {
+		return false
+	}
+	var id uint64
 	var txn, mutation, writeID []byte
-	var f field
-	for len(request) > 0 {
+	write := admission.EncodedWrite{Size: len(f.bytes), IsLate: d.isLate}
+	for request := f.bytes; len(request) > 0; {
 		switch f, request = cutField(request); {
 		case f.number == requestIDField && f.bytes == nil:
 			id = f.varint
 		case f.number == requestGenerationField && f.bytes == nil:
-			generation = f.varint
+			write.Generation = f.varint
+		case f.number == requestRemainingField && f.bytes == nil:
+			write.RemainingMs = uint32(f.varint)
+		case f.number == requestRelayAdviceField && f.bytes == nil:
 		case f.number == requestTxnField && f.bytes != nil && txn == nil:
 			txn = f.bytes
 		default:
@@ -99,13 +152,19 @@ func (d *batchDecoder) shedRequest(request []byte, now time.Duration) bool {
 	}
 	var first pb.Mutation
 	var attempt pb.WriteID
-	if mutation == nil || first.UnmarshalVTUnsafe(mutation) != nil || attempt.UnmarshalVTUnsafe(writeID) != nil ||
-		!d.shedWrite(first.Key, generation, d.isLate) {
+	if mutation == nil || first.UnmarshalVTUnsafe(mutation) != nil || attempt.UnmarshalVTUnsafe(writeID) != nil {
 		return false
 	}
-	d.storms.countAttempt(&attempt, now)
-	d.refusedIDs, d.lastRefused = append(d.refusedIDs, id), getWriteIdentity(&attempt)
-	return true
+	failure := admission.ExpiredFailure
+	if remainingMs, isExpired := admission.DeductTransit(write.RemainingMs, transit); !isExpired {
+		write.Key, write.RemainingMs = first.Key, remainingMs
+		failure = d.shedWrite(write)
+	}
+	if failure != nil {
+		d.storms.countAttempt(&attempt, now)
+		d.refusals, d.lastRefused = append(d.refusals, refusal{id, failure}), getWriteIdentity(&attempt)
+	}
+	return failure != nil
 }
 
 // field is a varint if bytes is nil. The zero field is malformed, or of another wire type.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
-	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 func isHotKey(key []byte) bool { return bytes.HasPrefix(key, []byte("hot")) }
@@ -19,12 +19,24 @@ func isHotKey(key []byte) bool { return bytes.HasPrefix(key, []byte("hot")) }
 func newSheddingDecoder() *batchDecoder {
 	storms := &stormDetector{start: time.Now()}
 	storms.refusedUntil.Store(int64(24 * time.Hour))
-	return &batchDecoder{storms: storms, shedWrite: func(key []byte, _ uint64, _ bool) bool { return isHotKey(key) }}
+	return &batchDecoder{storms: storms, shedWrite: func(write admission.EncodedWrite) *pb.Failure {
+		if isHotKey(write.Key) {
+			return admission.OverloadedFailure
+		}
+		return nil
+	}}
+}
+
+func (d *batchDecoder) decodeFirstPart(data []byte) error {
+	_ = d.UnmarshalVTUnsafe(data) // cannot fail
+	_, err := d.decodePart(0)
+	return err
 }
 
 func newHotPut(id uint64) *pb.Request {
 	request := newPut(id, make([]byte, 256))
 	request.Generation, request.Txn.Mutations[0].Key = 1, []byte("hot#1")
+	request.RemainingMs, request.RelayAdviceId = 1000, 1
 	request.Txn.Conditions = []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: []byte("hot#1")}}
 	request.Txn.WriteId = &pb.WriteID{ClientHigh: 1, ClientLow: 1, Sequence: id, Watermark: 1, DeadlineMicros: 1 << 50}
 	return request
@@ -44,24 +56,24 @@ func FuzzBatchDecoder(f *testing.F) {
 	f.Add(encodeBatch(f, newHotPut(1), newHotPut(2))[:400])
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoder, expected := newSheddingDecoder(), &pb.RequestBatch{}
-		err := decoder.UnmarshalVTUnsafe(data)
-		if expected.UnmarshalVT(data) != nil {
+		err := decoder.decodeFirstPart(data)
+		if expected.UnmarshalVT(data) != nil || proto.Unmarshal(data, &pb.RequestBatch{}) != nil || len(data) > 2*maxDecodedRequests {
 			return // The malformed part may be in a refused request.
 		}
 		require.NoError(t, err)
-		decoded, refusedIDs := decoder.Requests, decoder.refusedIDs
+		decoded, refusals := decoder.Requests, decoder.refusals
 		for _, request := range expected.Requests {
 			if len(decoded) > 0 && decoded[0].EqualVT(request) {
 				decoded = decoded[1:]
 				continue
 			}
-			require.NotEmpty(t, refusedIDs)
-			require.Equal(t, request.Id, refusedIDs[0])
+			require.NotEmpty(t, refusals)
+			require.Equal(t, request.Id, refusals[0].requestID)
 			require.True(t, request.Txn != nil && request.Get == nil && isHotKey(request.FirstKey()))
-			refusedIDs = refusedIDs[1:]
+			refusals = refusals[1:]
 		}
 		require.Empty(t, decoded)
-		require.Empty(t, refusedIDs)
+		require.Empty(t, refusals)
 	})
 }
 
@@ -69,16 +81,16 @@ func TestShedWritesAllocateNothing(t *testing.T) {
 	decoder, data := newSheddingDecoder(), encodeBatch(t, newHotPut(1), newHotPut(2))
 	require.Zero(t, testing.AllocsPerRun(100, func() {
 		decoder.reset()
-		_ = decoder.UnmarshalVTUnsafe(data)
+		_ = decoder.decodeFirstPart(data)
 	}))
-	require.Equal(t, []uint64{1, 2}, decoder.refusedIDs)
+	require.Equal(t, []refusal{{1, admission.OverloadedFailure}, {2, admission.OverloadedFailure}}, decoder.refusals)
 }
 
 // startShedding makes node refuse one write, after which the stream asks shedWrite.
 func startShedding(t *testing.T, node *fakeNode, stream testStream, shedWrite func(key []byte, isLate bool) bool) {
 	node.mutex.Lock()
 	node.shedWrite = shedWrite
-	node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded}
+	node.writeResponse = &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure}
 	node.mutex.Unlock()
 	sendRequests(t, stream, newPut(0, nil))
 	receiveResponses(t, stream, 1)
@@ -142,7 +154,7 @@ func BenchmarkRefusal(b *testing.B) {
 	data := encodeBatch(b, requests...)
 	for name, isShed := range map[string]bool{"shed": true, "decoded": false} {
 		b.Run(name, func(b *testing.B) {
-			decoder, w := newSheddingDecoder(), newWindow(&histogram.Durations{}, func() {})
+			decoder, w := newSheddingDecoder(), newTestWindow()
 			if !isShed {
 				decoder.shedWrite = nil
 			}
@@ -150,15 +162,19 @@ func BenchmarkRefusal(b *testing.B) {
 			b.ReportAllocs()
 			for b.Loop() {
 				decoder.reset()
-				_ = decoder.UnmarshalVTUnsafe(bytes.Clone(data))
-				w.refuseWrites(decoder.refusedIDs, writeIdentity{})
-				admitted := w.admit(decoder.Requests)
+				_ = decoder.decodeFirstPart(bytes.Clone(data))
+				w.refuseWrites(decoder.refusals, writeIdentity{})
+				var admitted *admittedBatch
+				if !isShed {
+					admitted = w.admit(decoder.Requests, len(data))
+				}
 				for _, request := range decoder.Requests {
 					_ = request.Validate()
-					admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded})
+					admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
 				}
 				batch.Responses, _, _ = w.takeResponses(batch.Responses[:0])
 				_, _ = batch.MarshalVT()
+				w.markSent()
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchLength), "ns/write")
 		})

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // The refusals of a storm wait between delayStepCount-1 and delayStepCount times
@@ -25,15 +25,23 @@ type delayedRefusals struct {
 }
 
 // refuseWrites answers writes that were shed before admission. last is one of them.
-func (w *window) refuseWrites(requestIDs []uint64, last writeIdentity) {
-	w.durations.Observe(0, len(requestIDs))
-	failure, isStorm := w.storms.countRefusals(len(requestIDs), last, replica.Overloaded)
+func (w *window) refuseWrites(refusals []refusal, last writeIdentity) {
+	w.durations.Observe(0, len(refusals))
+	failure, isStorm := w.storms.countRefusals(len(refusals), last, admission.OverloadedFailure)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if isStorm {
-		w.delayRefusals(requestIDs...)
-	} else {
-		w.enqueueRefusals(requestIDs, failure)
+	responses := make([]pb.Response, len(refusals))
+	for index, refused := range refusals {
+		response := &responses[index]
+		response.Id, response.Outcome, response.Failure = refused.requestID, pb.Outcome_OUTCOME_REJECTED, refused.failure
+		if !refused.failure.Transient {
+			response.Failure = failure
+		}
+		if isStorm {
+			w.delayRefusals(refused.requestID)
+		} else {
+			w.enqueueResponse(newQueuedResponse(response))
+		}
 	}
 }
 

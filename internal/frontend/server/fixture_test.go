@@ -16,8 +16,11 @@ import (
 	"google.golang.org/grpc"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/histogram"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -81,10 +84,21 @@ func (n *fakeNode) Execute(requests []*pb.Request, responder Responder) {
 	}
 }
 
-func (n *fakeNode) ShedWrite(key []byte, _ uint64, isLate bool) bool {
+func (n *fakeNode) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return n.shedWrite != nil && n.shedWrite(key, isLate)
+	if n.shedWrite != nil && n.shedWrite(write.Key, write.IsLate) {
+		return admission.OverloadedFailure
+	}
+	return nil
+}
+
+func (*fakeNode) CountStores() int { return 0 }
+
+func newTestBudget() *budget.Budget { return budget.New(budget.Limits{MemoryBytes: 8 << 30}) }
+
+func newTestWindow() *window {
+	return newWindow(newConnectionSet(newTestBudget(), refusalLog{}).add(nil), &histogram.Durations{}, func() {})
 }
 
 func (n *fakeNode) evaluate(request *pb.Request) *pb.Response {
@@ -179,7 +193,7 @@ func startServer(t testing.TB, node Node, credentials *security.NodeCredentials,
 	require.NoError(t, err)
 	s := &testServer{address: listener.Addr().String()}
 	s.Server = New(Options{
-		Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{},
+		Logger: slog.New(slog.NewTextHandler(&s.log, nil)), Credentials: credentials, Peers: acceptingPeers{}, Budget: newTestBudget(),
 		GetIdentity: func() rpc.Identity { return testIdentity },
 	})
 	pb.RegisterAdminServer(s, pb.UnimplementedAdminServer{})

@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"net"
 	"runtime"
 	"slices"
 	"time"
@@ -10,7 +11,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
-	"github.com/finchline/splitkv/internal/protocol/security"
 )
 
 const (
@@ -27,7 +27,7 @@ type frameLoops struct {
 }
 
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
-func newFrameLoops(execute executeFunc) frameLoops {
+func newFrameLoops(execute func([]*pb.Request, Responder)) frameLoops {
 	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	return frameLoops{eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() }), mergers}
 }
@@ -40,8 +40,10 @@ type frameStream struct {
 	merger  *requestMerger
 	release func()
 
-	// waiting has been received, and waits for room in the window.
-	waiting   []*pb.Request
+	// frameBytes are charged for the frame that is being received or admitted.
+	frameBytes int
+	// pollTime is when the last timer that polls for room fires.
+	pollTime  time.Time
 	readError error
 	// undrainedSince is the end of the first turn that left bytes in the socket, or zero.
 	undrainedSince time.Time
@@ -49,17 +51,36 @@ type frameStream struct {
 	lingerDeadline time.Time
 }
 
-func (s *Server) serveFramesOnLoop(frames *rpc.Conn, identity security.Identity) {
-	stream, err := s.newStream(frames, identity, frames.Socket.Wake)
+func (s *Server) serveFramesOnLoop(frames *rpc.Conn, caller *authenticatedConn) {
+	stream, err := s.newStream(frames, caller, frames.Socket.Wake)
 	if err != nil || !s.addTask() {
-		frames.Close()
+		caller.Close()
 		return
 	}
-	if err = s.loops.Adopt(frames.Socket, (&frameStream{stream: stream, frames: frames}).handleReadiness); err != nil {
+	f := &frameStream{stream: stream, frames: frames}
+	frames.Reserve = f.reserveFrame
+	if err = s.loops.Adopt(frames.Socket, f.handleReadiness); err != nil {
 		s.refusals.warn("cannot serve a connection", "error", err)
-		frames.Close()
+		caller.Close()
 		s.tasks.Done()
 	}
+}
+
+// reserveFrame implements rpc.Conn.Reserve.
+func (f *frameStream) reserveFrame(size int) error {
+	switch connection := f.window.connection; {
+	case connection.isClosed.Load():
+		return net.ErrClosed
+	case connection.receiving.HasRoom(size):
+		connection.receiving.Add(size)
+		f.frameBytes = size
+		return nil
+	}
+	if now := time.Now(); !now.Before(f.pollTime) {
+		f.pollTime = now.Add(roomPollInterval)
+		time.AfterFunc(roomPollInterval, f.frames.Socket.Wake)
+	}
+	return eventloop.ErrWouldBlock
 }
 
 func (f *frameStream) handleReadiness(loopIndex int) (isDone bool) {
@@ -90,6 +111,7 @@ func (f *frameStream) begin(merger *requestMerger) {
 
 func (f *frameStream) exchangeBatches() error {
 	if !f.frames.Socket.HasBacklog() {
+		f.markSent()
 		if err := f.sendResponses(); errors.Is(err, errDraining) {
 			f.lingerDeadline = time.Now().Add(lingerTimeout)
 			time.AfterFunc(lingerTimeout, f.frames.Socket.Wake)
@@ -97,16 +119,22 @@ func (f *frameStream) exchangeBatches() error {
 		} else if err != nil {
 			return err
 		}
+		if f.isSending && !f.frames.Socket.HasBacklog() {
+			f.markSent()
+		}
 	}
 	for f.readError == nil && !f.window.isFull() {
 		var err error
-		if len(f.waiting) > 0 {
-			f.waiting = f.admitRequests(f.waiting, f.merger.add)
-		} else if f.waiting, err = f.receiveRequests(); errors.Is(err, eventloop.ErrWouldBlock) {
+		if f.hasRequests() {
+			err = f.admitRequests(f.merger.add)
+		} else if err = f.receiveBatch(); errors.Is(err, eventloop.ErrWouldBlock) {
 			break
-		} else if err != nil {
-			f.readError = err
+		}
+		if f.readError = err; err != nil {
 			f.window.endReading(err)
+		} else if !f.hasRequests() {
+			f.window.connection.receiving.Add(-f.frameBytes)
+			f.window.connection.receiving.recordProgress()
 		}
 	}
 	f.measureBacklog()
@@ -142,6 +170,7 @@ func (f *frameStream) end(cause error) {
 	f.server.options.Logger.Debug("client connection ended", "remote", f.frames.RemoteAddr(), "error", cause)
 	f.window.abort(cause)
 	f.release()
+	f.window.connection.release()
 	f.frames.Close()
 	f.server.tasks.Done()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 
 	"google.golang.org/grpc/credentials"
 
@@ -52,7 +53,10 @@ func (l *handoffListener) Addr() net.Addr { return l.address }
 // the AuthInfo of the calls that it carries.
 type authenticatedConn struct {
 	net.Conn
+	*connection
 	identity security.Identity
+	// releaseMutex keeps concurrent calls from releasing the same bytes.
+	releaseMutex sync.Mutex
 }
 
 func (*authenticatedConn) AuthType() string { return "splitkv" }

@@ -20,7 +20,8 @@ type kvService struct {
 }
 
 func (k *kvService) Stream(grpcStream pb.KV_StreamServer) error {
-	stream, err := k.server.newBlockingStream(grpcBatchConn{grpcStream}, getCaller(grpcStream.Context()).identity)
+	caller := getCaller(grpcStream.Context())
+	stream, err := k.server.newBlockingStream(grpcBatchConn{grpcStream, caller}, caller)
 	if err != nil {
 		return err
 	}
@@ -103,30 +104,23 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 	}, nil
 }
 
-// channelResponder needs room for every response, so that Respond never blocks.
-type channelResponder chan *pb.Response
-
-func (c channelResponder) Respond(response *pb.Response) { c <- response }
-
 // execute waits for the response to request. An invalid request is an error.
 func (k *kvService) execute(ctx context.Context, request *pb.Request) (*pb.Response, error) {
 	node, err := k.server.getNode()
 	if err != nil {
 		return nil, err
 	}
-	start, responses := time.Now(), make(channelResponder, 1)
-	node.Execute([]*pb.Request{request}, responses)
-	select {
-	case <-ctx.Done():
+	start := time.Now()
+	response := executeUnary(ctx, node, request)
+	if response == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
-	case response := <-responses:
-		k.server.counters.requestDurations.Observe(time.Since(start), 1)
-		// An unknown outcome stays a response: INVALID_ARGUMENT would say that nothing was written.
-		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_INVALID {
-			return nil, status.Error(codes.InvalidArgument, response.Failure.Message)
-		}
-		return response, nil
 	}
+	k.server.counters.requestDurations.Observe(time.Since(start), 1)
+	// An unknown outcome stays a response: INVALID_ARGUMENT would say that nothing was written.
+	if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_INVALID {
+		return nil, status.Error(codes.InvalidArgument, response.Failure.Message)
+	}
+	return response, nil
 }
 
 func validate(request *pb.Request) error { return convertInvalid(request.Validate()) }

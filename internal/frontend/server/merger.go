@@ -12,7 +12,7 @@ const maxMergedRequests = 128
 // requestMerger joins the batches of many connections into one. With thousands
 // of connections a batch holds one request, and each Execute wakes a replica.
 type requestMerger struct {
-	execute  executeFunc
+	execute  func([]*pb.Request, Responder)
 	requests []*pb.Request
 	senders  mergedSenders
 }
@@ -21,7 +21,7 @@ type requestMerger struct {
 type mergedSenders []mergedSender
 
 type mergedSender struct {
-	responder Responder
+	responder *admittedBatch
 	requestID uint64
 }
 
@@ -31,7 +31,12 @@ func (m mergedSenders) Respond(response *pb.Response) {
 	sender.responder.Respond(response)
 }
 
-func (m *requestMerger) add(requests []*pb.Request, responder Responder) {
+// HasRoom implements gateway.BoundedResponder.
+func (m mergedSenders) HasRoom(index uint64, byteCount int) bool {
+	return m[index].responder.HasRoom(m[index].requestID, byteCount)
+}
+
+func (m *requestMerger) add(requests []*pb.Request, responder *admittedBatch) {
 	for _, request := range requests {
 		m.senders = append(m.senders, mergedSender{responder, request.Id})
 		request.Id = uint64(len(m.requests))

@@ -65,6 +65,8 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 	}
 	records := make([]*pb.Record, len(request.Keys))
 	var totalBytes atomic.Int64
+	unsent := getCaller(ctx).unsent.Account
+	defer func() { unsent.Add(-int(totalBytes.Load())) }()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelReads)
 	for _, indexes := range groupByShard(node.Routes(), request.Keys) {
@@ -79,7 +81,8 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 				if err != nil {
 					return err
 				}
-				if totalBytes.Add(int64(response.SizeVT())) > maxBatchGetBytes {
+				size := response.SizeVT()
+				if unsent.Add(size); totalBytes.Add(int64(size)) > maxBatchGetBytes {
 					return status.Errorf(codes.OutOfRange, "the records exceed %d bytes; ask for fewer keys", maxBatchGetBytes)
 				}
 				for position, record := range response.Records {

@@ -8,11 +8,10 @@
 // Frame connections run on event loops (see package eventloop), which merge the
 // requests of many connections into one batch. A gRPC stream has two goroutines.
 //
-// A client cannot exhaust the node's memory through one connection: a stream
-// stops reading at its limits of requests and bytes in flight, which TCP turns
-// into back-pressure. Nor can its retries exhaust the CPU: batchDecoder refuses
-// the writes of an overloaded shard without decoding them, and stormDetector
-// delays the refusals of a client that ignores the advised retry delay.
+// Clients cannot exhaust the node's memory: each connection has accounts in the
+// node's budget, and one without room is not read, which TCP turns into back-pressure.
+// Nor can their retries exhaust the CPU: batchDecoder refuses the writes of an
+// overloaded shard without decoding them.
 package server
 
 import (
@@ -29,6 +28,8 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -43,9 +44,10 @@ type Responder = interface{ Respond(*pb.Response) }
 type Node interface {
 	// Execute validates each request and answers it exactly once, within seconds.
 	Execute(requests []*pb.Request, responder Responder)
-	// ShedWrite reports whether a write to key is refused as overloaded, and then
-	// counts it. generation is the request's. isLate says that it has waited to be read.
-	ShedWrite(key []byte, generation uint64, isLate bool) bool
+	// ShedWrite returns why write is refused, and then counts it, or nil.
+	ShedWrite(write admission.EncodedWrite) *pb.Failure
+	// CountStores returns the number of stores that have files open.
+	CountStores() int
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
 	ClusterTime() ids.Timestamp
@@ -63,6 +65,7 @@ type Options struct {
 	// Credentials is nil for plaintext, where every caller has every right.
 	Credentials *security.NodeCredentials
 	Peers       Peers
+	Budget      *budget.Budget
 	// GetIdentity returns the zero Identity until the node is a member.
 	GetIdentity func() rpc.Identity
 }
@@ -82,7 +85,8 @@ type Server struct {
 	refusals  refusalLog
 	loops     frameLoops
 	// serveFrames takes ownership of a ProtocolKV connection.
-	serveFrames func(*rpc.Conn, security.Identity)
+	serveFrames func(*rpc.Conn, *authenticatedConn)
+	connections *connectionSet
 
 	// draining ends when Shutdown begins, and stopped when it waits no longer.
 	draining, stopped context.Context
@@ -99,6 +103,7 @@ func New(options Options) *Server {
 		options: options, tlsConfig: options.Credentials.ServerTLS(tls.RequireAndVerifyClientCert),
 		refusals: newRefusalLog(options.Logger),
 	}
+	s.connections = newConnectionSet(options.Budget, s.refusals)
 	s.loops = newFrameLoops(func(requests []*pb.Request, responder Responder) { (*s.node.Load()).Execute(requests, responder) })
 	s.serveFrames = s.serveFramesBlocking
 	if eventloop.IsSupported {
@@ -108,7 +113,7 @@ func New(options Options) *Server {
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)
 	s.grpc = grpc.NewServer(append(rpc.ServerOptions(),
 		grpc.Creds(acceptedCredentials{}),
-		grpc.UnaryInterceptor(s.interceptUnary),
+		grpc.ChainUnaryInterceptor(chargeUnaryCall, s.interceptUnary),
 		grpc.StreamInterceptor(s.interceptStream),
 	)...)
 	pb.RegisterKVServer(s.grpc, &kvService{server: s})

@@ -18,6 +18,9 @@ type Stats struct {
 	StreamCount int64
 	// RefusedConnectionCount counts failed TLS and frame handshakes.
 	RefusedConnectionCount uint64
+	// ConnectionCount includes peers. EvictedConnectionCount counts those closed to free descriptors or memory.
+	ConnectionCount, ConnectionLimit int
+	EvictedConnectionCount           uint64
 	// DeniedCallCount counts calls and requests that the caller's role forbids.
 	DeniedCallCount uint64
 	// RequestDurations gives every request of a batch the duration of the slowest.
@@ -26,7 +29,11 @@ type Stats struct {
 
 // Stats returns the current counters.
 func (s *Server) Stats() Stats {
+	connectionCount, connectionLimit := s.connections.getCount()
 	return Stats{
+		ConnectionCount:        connectionCount,
+		ConnectionLimit:        connectionLimit,
+		EvictedConnectionCount: s.connections.evictedCount.Load(),
 		StreamCount:            s.counters.streams.Load(),
 		RefusedConnectionCount: s.counters.refusedConnections.Load(),
 		DeniedCallCount:        s.counters.deniedCalls.Load(),

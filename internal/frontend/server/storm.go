@@ -105,7 +105,7 @@ func (d *stormDetector) countRefusals(count int, write writeIdentity, failure *p
 	}
 	d.refusalCount.Add(uint64(count))
 	d.refusedUntil.Store(int64(now + stormTimeout))
-	if int64(now) < d.excessiveUntil.Load() {
+	if int64(now) < d.excessiveUntil.Load() && !failure.Transient {
 		failure = excessiveRetries
 	}
 	if sample := d.sample.Load(); write.sequence != 0 && (sample == nil || now >= sample.earliestRetry) {

@@ -8,9 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/retry"
-	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
 // refusingStream refuses every write, before or after its admission.
@@ -23,7 +22,7 @@ func runOnEachRefusalPath(t *testing.T, test func(*testing.T, refusingStream)) {
 	for name, isShed := range map[string]bool{"shed": true, "admitted": false} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				test(t, refusingStream{newWindow(&histogram.Durations{}, func() {}), isShed})
+				test(t, refusingStream{newTestWindow(), isShed})
 			})
 		})
 	}
@@ -35,10 +34,10 @@ func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Durati
 	request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: sequence, InDoubt: inDoubt}
 	s.storms.countAttempt(request.WriteID(), s.storms.readClock())
 	if s.isShed {
-		s.refuseWrites([]uint64{sequence}, getWriteIdentity(request.WriteID()))
+		s.refuseWrites([]refusal{{sequence, admission.OverloadedFailure}}, getWriteIdentity(request.WriteID()))
 	} else {
-		s.admit([]*pb.Request{request}).Respond(
-			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: replica.Overloaded})
+		s.admit([]*pb.Request{request}, 0).Respond(
+			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
 	}
 	if responses, _, _ := s.takeResponses(nil); len(responses) > 0 {
 		return responses[0].Failure.RetryDelay()
@@ -48,7 +47,7 @@ func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Durati
 
 func TestClientWithinItsBudgetIsRefusedPromptly(t *testing.T) {
 	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
-		delay, start := replica.Overloaded.RetryDelay(), time.Now()
+		delay, start := admission.OverloadedFailure.RetryDelay(), time.Now()
 		lag := uint64(delay / time.Millisecond)
 		var budget retry.Budget
 		for sequence := uint64(1); sequence < 20_000; sequence++ {
@@ -72,7 +71,7 @@ func TestClientThatObeysDelaysWithoutBudgetIsAdvisedLongerOnes(t *testing.T) {
 		}
 		require.Equal(t, excessiveRetries.RetryDelay(), delay)
 		time.Sleep(stormTimeout)
-		require.Equal(t, replica.Overloaded.RetryDelay(), s.refuseAttempt(2, false))
+		require.Equal(t, admission.OverloadedFailure.RetryDelay(), s.refuseAttempt(2, false))
 	})
 }
 

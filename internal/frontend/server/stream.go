@@ -3,17 +3,19 @@ package server
 import (
 	"context"
 	"slices"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
 
-// maxExecuteRequests divides a large batch, so that the window applies within it.
-const maxExecuteRequests = 1024
-
 // executeFunc has the contract of Node.Execute.
-type executeFunc func([]*pb.Request, Responder)
+type executeFunc func([]*pb.Request, *admittedBatch)
 
 // batchConn is a gRPC stream or a frame connection.
 type batchConn interface {
@@ -32,18 +34,21 @@ type stream struct {
 	// requests belongs to the reader, and responses to the writer.
 	requests  batchDecoder
 	responses pb.ResponseBatch
+	// isSending lasts from a batch's Send until markSent.
+	isSending bool
 }
 
-func (s *Server) newStream(conn batchConn, identity security.Identity, wakeWriter func()) (*stream, error) {
+func (s *Server) newStream(conn batchConn, caller *authenticatedConn, wakeWriter func()) (*stream, error) {
 	node, err := s.getNode()
 	if err != nil {
 		return nil, err
 	}
 	created := &stream{
-		server: s, node: node, conn: conn, identity: identity, window: newWindow(&s.counters.requestDurations, wakeWriter),
+		server: s, node: node, conn: conn, identity: caller.identity,
+		window: newWindow(caller.connection, &s.counters.requestDurations, wakeWriter),
 	}
 	created.requests.storms = &created.window.storms
-	if identity.Role >= security.RoleReadWrite {
+	if caller.identity.Role >= security.RoleReadWrite {
 		created.requests.shedWrite = node.ShedWrite
 	}
 	return created, nil
@@ -61,28 +66,38 @@ func (s *stream) register() (unregister func()) {
 	}
 }
 
-// receiveRequests returns the next batch, which is valid until the next call,
-// without the writes that it has refused. An empty batch is a ping.
-func (s *stream) receiveRequests() ([]*pb.Request, error) {
+// receiveBatch reads the next batch for admitRequests. An empty batch is a ping.
+func (s *stream) receiveBatch() error {
 	s.requests.reset()
-	if err := s.conn.Receive(&s.requests); err != nil {
-		return nil, err
-	}
-	if len(s.requests.refusedIDs) > 0 {
-		s.window.refuseWrites(s.requests.refusedIDs, s.requests.lastRefused)
-	} else if len(s.requests.Requests) == 0 {
+	err := s.conn.Receive(&s.requests)
+	if err == nil && !s.hasRequests() {
 		s.window.requestClock()
 	}
-	return s.requests.Requests, nil
+	return err
 }
 
-// admitRequests answers the requests that the server itself rejects, and passes
-// the others to execute. It returns those beyond maxExecuteRequests, for the
-// next call. It never blocks, so the caller must first find room in the window.
-func (s *stream) admitRequests(batch []*pb.Request, execute executeFunc) (rest []*pb.Request) {
-	count := min(len(batch), maxExecuteRequests)
-	requests, rest := batch[:count], batch[count:]
-	admitted := s.window.admit(requests)
+func (s *stream) hasRequests() bool { return len(s.requests.undecoded) > 0 }
+
+// admitRequests takes the next part of the batch. It answers the requests that the server
+// itself rejects, and passes the others to execute. It never blocks, so the caller
+// must first find room in the window.
+func (s *stream) admitRequests(execute executeFunc) error {
+	var transit time.Duration
+	if s.requests.sentTime != 0 {
+		transit = admission.MeasureTransit(s.requests.sentTime, s.node.ClusterTime())
+	}
+	encodedBytes, err := s.requests.decodePart(transit)
+	if err != nil {
+		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
+	}
+	if len(s.requests.refusals) > 0 {
+		s.window.refuseWrites(s.requests.refusals, s.requests.lastRefused)
+	}
+	requests := s.requests.Requests
+	if len(requests) == 0 {
+		return nil
+	}
+	admitted := s.window.admit(requests, encodedBytes)
 	if admitted == nil {
 		return nil
 	}
@@ -90,7 +105,7 @@ func (s *stream) admitRequests(batch []*pb.Request, execute executeFunc) (rest [
 		for _, request := range requests {
 			admitted.Respond(newRejection(request.Id, pb.Failure_REASON_UNAVAILABLE, "node is stopping"))
 		}
-		return rest
+		return nil
 	}
 	if s.identity.Role < security.RoleReadWrite {
 		requests = slices.DeleteFunc(requests, func(request *pb.Request) bool {
@@ -104,7 +119,7 @@ func (s *stream) admitRequests(batch []*pb.Request, execute executeFunc) (rest [
 		})
 	}
 	execute(requests, admitted)
-	return rest
+	return nil
 }
 
 func newRejection(id uint64, reason pb.Failure_Reason, message string) *pb.Response {
@@ -120,6 +135,15 @@ func (s *stream) sendResponses() error {
 		return err
 	}
 	defer clear(responses)
+	s.isSending = true
 	s.responses.Responses, s.responses.ClusterTimeMicros = responses, int64(s.node.ClusterTime())
 	return s.conn.Send(&s.responses)
+}
+
+// markSent follows sendResponses, once the process no longer holds the batch.
+func (s *stream) markSent() {
+	if s.isSending {
+		s.isSending = false
+		s.window.markSent()
+	}
 }

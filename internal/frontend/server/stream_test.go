@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/histogram"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
 )
@@ -111,31 +110,31 @@ func TestClientThatDoesNotReadDelaysNoOther(t *testing.T) {
 
 // An event loop is both the reader and the writer, so it would wait for itself.
 func TestAdmitDoesNotBlockIfResponsesFillWindowAfterCheck(t *testing.T) {
-	w := newWindow(&histogram.Durations{}, func() {})
-	earlier := w.admit([]*pb.Request{{}})
+	w := newTestWindow()
+	earlier := w.admit([]*pb.Request{{}}, 0)
 	require.False(t, w.isFull())
 	earlier.Respond(&pb.Response{Records: []*pb.Record{{Value: make([]byte, maxWindowBytes)}}})
 	require.True(t, w.isFull())
 
-	var admitted atomic.Pointer[admission]
-	go func() { admitted.Store(w.admit([]*pb.Request{{}})) }()
+	var admitted atomic.Pointer[admittedBatch]
+	go func() { admitted.Store(w.admit([]*pb.Request{{}}, 0)) }()
 	waitUntil(t, func() bool { return admitted.Load() != nil })
 }
 
 func TestWindowBoundsQueuedResponses(t *testing.T) {
-	w := newWindow(&histogram.Durations{}, func() {})
+	w := newTestWindow()
 	requests := make([]*pb.Request, 200)
 	for index := range requests {
 		requests[index] = newGet(0, "key")
 	}
-	admitted := w.admit(requests)
+	admitted := w.admit(requests, 0)
 	record := &pb.Record{Value: make([]byte, 1<<20)}
 	for range len(requests) - 2 {
 		admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{record}})
 	}
 	admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: record})
 	admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 1})
-	require.Less(t, w.queuedBytes, maxQueuedBytes+2<<20)
+	require.Less(t, w.queuedBytes, 2*maxWindowBytes+2<<20)
 
 	var responses []*pb.Response
 	for len(responses) < len(requests) {

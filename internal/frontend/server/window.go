@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // The limits of one stream.
@@ -18,11 +19,12 @@ const (
 	maxWindowRequests = 16 << 10
 	// maxWindowBytes counts executing requests and queued responses.
 	maxWindowBytes = 32 << 20
-	// maxQueuedBytes is the hard limit of queued responses. Small requests that
-	// were admitted together can each return a megabyte.
-	maxQueuedBytes = 2 * maxWindowBytes
-	// maxSmallResponseBytes is the size of a response that maxQueuedBytes spares.
+	// maxSmallResponseBytes is the size of a response that is kept even without room.
 	maxSmallResponseBytes = 1 << 10
+	// recordOverheadBytes is the memory of a record beside its encoding.
+	recordOverheadBytes = 128
+	// chargeStepBytes saves most responses an update of the connection's account.
+	chargeStepBytes = 4 << 10
 	// maxBatchBytes bounds a batch of several responses, well below the 4 MiB
 	// that gRPC clients accept by default.
 	maxBatchBytes = 1 << 20
@@ -31,8 +33,9 @@ const (
 // window holds a stream's requests from admission until their responses are
 // taken for sending. One reader admits, one writer takes, and any goroutine may respond.
 type window struct {
-	durations *histogram.Durations
-	storms    stormDetector
+	connection *connection
+	durations  *histogram.Durations
+	storms     stormDetector
 	// wakeWriter is called, under mutex, when takeResponses has something new to say.
 	wakeWriter func()
 
@@ -41,8 +44,9 @@ type window struct {
 
 	executingCount, executingBytes int
 	queue                          []queuedResponse
-	queuedBytes                    int
-	delayed                        delayedRefusals
+	// The memory of queue, of the batch being sent, and what the connection was last charged for both.
+	queuedBytes, sendingBytes, chargedBytes int
+	delayed                                 delayedRefusals
 	// clockRequested calls for a batch even if it is empty.
 	clockRequested bool
 	// cause, once set, ends the stream as soon as the window is empty.
@@ -52,16 +56,19 @@ type window struct {
 }
 
 type queuedResponse struct {
-	response *pb.Response
-	size     int
+	response          *pb.Response
+	size, memoryBytes int
 }
 
 func newQueuedResponse(response *pb.Response) queuedResponse {
-	return queuedResponse{response, response.SizeVT()}
+	size := response.SizeVT()
+	return queuedResponse{response, size, size + recordOverheadBytes*len(response.Records)}
 }
 
-func newWindow(durations *histogram.Durations, wakeWriter func()) *window {
-	w := &window{durations: durations, storms: stormDetector{start: time.Now()}, wakeWriter: wakeWriter}
+func (q queuedResponse) isSmall() bool { return q.size <= maxSmallResponseBytes }
+
+func newWindow(connection *connection, durations *histogram.Durations, wakeWriter func()) *window {
+	w := &window{connection: connection, durations: durations, storms: stormDetector{start: time.Now()}, wakeWriter: wakeWriter}
 	w.hasRoom.L = &w.mutex
 	return w
 }
@@ -82,33 +89,55 @@ func (w *window) isFull() bool {
 	return w.isFullLocked()
 }
 
+// isFullLocked heeds an account only while the window holds part of it, because
+// only the release of that part wakes the reader.
 func (w *window) isFullLocked() bool {
-	return !w.closed && (w.executingCount+len(w.queue) >= maxWindowRequests || w.executingBytes+w.queuedBytes >= maxWindowBytes)
+	return !w.closed && (w.executingCount+len(w.queue) >= maxWindowRequests || w.executingBytes+w.queuedBytes >= maxWindowBytes ||
+		w.executingCount > 0 && !w.connection.executing.HasRoom(0) || len(w.queue) > 0 && !w.connection.unsent.HasRoom(0))
 }
 
 func (w *window) enqueueResponse(queued queuedResponse) {
 	if w.closed {
 		return
 	}
-	if queued.size > maxSmallResponseBytes && w.queuedBytes >= maxQueuedBytes {
-		queued = newQueuedResponse(newOverflowResponse(queued.response))
+	// A local read has checked for room, but a forwarded one or a conflict has not.
+	if !queued.isSmall() && (w.queuedBytes >= 2*maxWindowBytes || !w.connection.unsent.CanKeep(queued.memoryBytes)) {
+		queued = newOverflowResponse(queued.response)
 	}
 	w.queue = append(w.queue, queued)
-	w.queuedBytes += queued.size
+	if w.queuedBytes += queued.memoryBytes; w.queuedBytes+w.sendingBytes >= w.chargedBytes+chargeStepBytes {
+		w.updateCharge()
+	}
 	if len(w.queue) == 1 {
 		w.wakeWriter()
 	}
 }
 
-// newOverflowResponse replaces a response for which the queue has no room.
-func newOverflowResponse(response *pb.Response) *pb.Response {
-	replacement := newRejection(response.Id, pb.Failure_REASON_OVERLOADED,
-		"too many bytes of responses are waiting for the client to read them")
+func (w *window) updateCharge() {
+	if change := w.queuedBytes + w.sendingBytes - w.chargedBytes; change != 0 {
+		w.connection.unsent.Add(change)
+		w.chargedBytes += change
+	}
+}
+
+// newOverflowResponse replaces a response for which there is no room.
+func newOverflowResponse(response *pb.Response) queuedResponse {
+	replacement := &pb.Response{Id: response.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.UnreadFailure}
 	if len(response.Records) == 0 {
 		// Only a read is certain to have had no effect.
 		replacement.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 	}
-	return replacement
+	return newQueuedResponse(replacement)
+}
+
+// markSent releases the batch that takeResponses returned last.
+func (w *window) markSent() {
+	w.connection.unsent.recordProgress()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.sendingBytes = 0
+	w.updateCharge()
+	w.hasRoom.Signal()
 }
 
 // requestClock makes the writer send a batch.
@@ -136,9 +165,10 @@ func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDu
 		}
 		responses = append(responses, queued.response)
 		count, size = count+1, size+queued.size
+		w.queuedBytes -= queued.memoryBytes
+		w.sendingBytes += queued.memoryBytes
 	}
 	w.queue = slices.Delete(w.queue, 0, count)
-	w.queuedBytes -= size
 	w.clockRequested = false
 	w.hasRoom.Signal()
 	if isDue && (len(w.queue) > 0 || w.cause != nil) {
@@ -169,6 +199,8 @@ func (w *window) abort(cause error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.cause, w.closed = cause, true
+	w.queue, w.queuedBytes, w.sendingBytes = nil, 0, 0
+	w.updateCharge()
 	w.wakeWriter()
 	w.hasRoom.Signal()
 }

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -12,8 +13,10 @@ import (
 type origin struct {
 	gateway   *Gateway
 	responder Responder
-	arrival   time.Duration
-	isSystem  bool
+	// receiver is responder, if that can run out of room.
+	receiver BoundedResponder
+	arrival  time.Duration
+	isSystem bool
 	// isRemote is set if another node forwarded the batch.
 	isRemote bool
 }
@@ -26,6 +29,35 @@ type call struct {
 	routes []*pb.Route
 	// rejectionCount is how often another node has sent the call back.
 	rejectionCount int
+	// These spare the Raft queue a look at the request.
+	size        int
+	remainingMs uint32
+	// isDeferred is set once a read has found no room for its response.
+	isDeferred bool
+}
+
+func (c *call) GetSize() int { return c.size }
+
+func (c *call) GetDeadline() admission.Deadline {
+	return admission.NewDeadline(c.arrival, c.remainingMs)
+}
+
+func (c *call) DeferUnlessRoom() bool {
+	if c.hasRoom() {
+		return false
+	}
+	c.isDeferred = true
+	c.gateway.waiting.add([]replica.Call{c}, false)
+	return true
+}
+
+// hasRoom assumes that a get is small, so that scans cannot take the memory that gets need.
+func (c *call) hasRoom() bool {
+	byteCount := 0
+	if c.request.Scan != nil {
+		byteCount = pb.MaxSnapshotReadBytes
+	}
+	return c.receiver == nil || c.receiver.HasRoom(c.request.Id, byteCount)
 }
 
 func (c *call) Request() *pb.Request { return c.request }

@@ -67,6 +67,8 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	var waiting, outgoing []replica.Call
 	for _, element := range calls {
 		switch c := element.(*call); {
+		case now > c.GetDeadline().GetExpiry():
+			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		case expectsLeader && now-c.arrival < electionWait:
 			waiting = append(waiting, c)
 		case c.isRemote || now-c.arrival > holdTimeout:

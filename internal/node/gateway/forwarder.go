@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -36,7 +37,12 @@ type forwarder struct {
 	lastID      uint64 // starts at random, so that a reply to an earlier process matches nothing
 	pending     map[uint64]*forward
 	suspects    map[ids.NodeID]time.Duration // until when
-	lastReplies map[ids.NodeID]time.Duration
+	lastReplies map[ids.NodeID]lastReply
+}
+
+type lastReply struct {
+	time  time.Duration
+	clock admission.RemoteClock
 }
 
 type forward struct {
@@ -58,12 +64,14 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 	if uint64(node) == route.LeaderNodeId {
 		generation = route.Shard.Generation
 	}
+	now := f.gateway.Runtime.Elapsed()
 	for len(calls) > 0 {
 		message := &peerpb.Forward{System: route.Shard.ShardID() == ids.SystemShard}
 		copies := make([]pb.Request, min(len(calls), maxForwardCalls))
 		for index, size := 0, 0; index < len(copies) && size < maxForwardBytes; index++ {
 			request, copied := calls[index].Request(), &copies[index]
 			copied.Id, copied.Generation = uint64(index), generation
+			copied.RemainingMs = calls[index].GetDeadline().GetRemainingMs(now)
 			copied.Txn, copied.Get, copied.Scan, copied.Load = request.Txn, request.Get, request.Scan, request.Load
 			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
 		}
@@ -83,6 +91,8 @@ func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
 	f.lastID++
 	pending.id, pending.time, message.Id = f.lastID, f.gateway.Runtime.Elapsed(), f.lastID
 	f.pending[pending.id] = pending
+	last := f.lastReplies[pending.node]
+	message.ClockMicros = int64(last.clock.Estimate(pending.time))
 	f.mu.Unlock()
 	if f.gateway.Send(pending.node, &peerpb.Message{Forward: message}) {
 		return true
@@ -112,7 +122,9 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 		delete(f.pending, reply.Id)
 	}
 	delete(f.suspects, pending.node)
-	f.lastReplies[pending.node] = f.gateway.Runtime.Elapsed()
+	last := lastReply{time: f.gateway.Runtime.Elapsed()}
+	last.clock.Observe(ids.Timestamp(reply.ClockMicros), last.time)
+	f.lastReplies[pending.node] = last
 	f.mu.Unlock()
 
 	if pending.onResult != nil {
@@ -197,7 +209,7 @@ func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 	if !isNewer || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(pending.node) {
 		return false
 	}
-	return now-max(pending.time, f.lastReplies[pending.node]) > deposedDelay ||
+	return now-max(pending.time, f.lastReplies[pending.node].time) > deposedDelay ||
 		!slices.ContainsFunc(pending.calls, func(c replica.Call) bool { return c != nil && c.Request().IsWrite() })
 }
 

@@ -16,6 +16,8 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -24,6 +26,12 @@ import (
 // Responder receives responses, from any task. Respond must not block.
 type Responder = interface {
 	Respond(*pb.Response)
+}
+
+// BoundedResponder is a Responder with limited memory. A read waits until it has room.
+type BoundedResponder interface {
+	// HasRoom must not block.
+	HasRoom(requestID uint64, byteCount int) bool
 }
 
 // ResponderFunc adapts a function to a Responder.
@@ -37,6 +45,8 @@ type Options struct {
 	Runtime env.Runtime
 	Self    ids.NodeID
 	Routes  *routing.Table
+	// Queues is the memory for waiting requests.
+	Queues *budget.Pool
 	// GetReplica returns nil if the shard has no replica running here.
 	GetReplica func(ids.ShardID) *replica.Replica
 	// HasSplit reports whether the shard is known here to have cut over.
@@ -50,6 +60,7 @@ type Gateway struct {
 	Options
 	waiting   waitQueue
 	forwarder forwarder
+	replies   replySender
 
 	// ForwardedCount and RedirectCount are cumulative numbers of requests.
 	ForwardedCount, RedirectCount atomic.Int64
@@ -58,26 +69,28 @@ type Gateway struct {
 // New returns a Gateway.
 func New(options Options) *Gateway {
 	g := &Gateway{Options: options}
-	g.waiting.gateway = g
+	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1,
 		pending: make(map[uint64]*forward), suspects: make(map[ids.NodeID]time.Duration),
-		lastReplies: make(map[ids.NodeID]time.Duration),
+		lastReplies: make(map[ids.NodeID]lastReply),
 	}
 	return g
 }
 
 // Execute answers each of requests exactly once, within a few seconds.
 func (g *Gateway) Execute(requests []*pb.Request, responder Responder) {
-	g.execute(requests, origin{responder: responder})
+	g.execute(requests, origin{responder: responder}, 0)
 }
 
 // ExecuteSystem is Execute on the system shard's keys.
 func (g *Gateway) ExecuteSystem(request *pb.Request, responder Responder) {
-	g.execute([]*pb.Request{request}, origin{responder: responder, isSystem: true})
+	g.execute([]*pb.Request{request}, origin{responder: responder, isSystem: true}, 0)
 }
 
-func (g *Gateway) execute(requests []*pb.Request, source origin) {
+// execute deducts transit from the requests' remaining time.
+func (g *Gateway) execute(requests []*pb.Request, source origin, transit time.Duration) {
+	source.receiver, _ = source.responder.(BoundedResponder)
 	source.gateway, source.arrival = g, g.Runtime.Elapsed()
 	storage, calls := make([]call, len(requests)), make([]replica.Call, 0, len(requests))
 	for index, request := range requests {
@@ -90,21 +103,26 @@ func (g *Gateway) execute(requests []*pb.Request, source origin) {
 			})
 			continue
 		}
+		var isExpired bool
+		if request.RemainingMs, isExpired = admission.DeductTransit(request.RemainingMs, transit); isExpired {
+			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.ExpiredFailure})
+			continue
+		}
+		c.size, c.remainingMs = replica.EstimateSize(request), request.RemainingMs
 		calls = append(calls, c)
 	}
 	g.dispatch(calls)
 }
 
-// ShedWrite reports whether a write to key, not yet decoded, is refused by an
-// overloaded leader on this node. A write with a stale generation is not, because
-// its response must carry routes.
-func (g *Gateway) ShedWrite(key []byte, generation uint64, isLate bool) bool {
-	shard := g.Routes.Lookup(key).GetShard()
-	if generation != 0 && generation != shard.GetGeneration() {
-		return false
-	}
+// ShedWrite returns why a leader on this node refuses write, or nil. A write with a
+// stale generation is not refused, because its response must carry routes.
+func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
+	shard := g.Routes.Lookup(write.Key).GetShard()
 	local := g.GetReplica(shard.ShardID())
-	return local != nil && local.ShedWrite(isLate)
+	if local == nil || write.Generation != 0 && write.Generation != shard.GetGeneration() {
+		return nil
+	}
+	return local.ShedWrite(write.Size, write.RemainingMs, write.IsLate)
 }
 
 // NotifyChange retries the waiting requests, because a route or a leader has changed.
@@ -128,12 +146,13 @@ func (g *Gateway) Close() {
 func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	if message.Command != nil {
 		g.executeLocalCommand(message.Command, func(result *peerpb.CommandResult) {
-			g.Send(from, &peerpb.Message{ForwardReply: &peerpb.ForwardReply{Id: message.Id, Result: result}})
+			g.replies.send(from, &peerpb.ForwardReply{Id: message.Id, Result: result})
 		})
 		return
 	}
 	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
-	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, isRemote: true})
+	transit := admission.MeasureTransit(ids.Timestamp(message.ClockMicros), ids.Timestamp(g.Runtime.Elapsed().Microseconds()))
+	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, isRemote: true}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.

@@ -10,6 +10,8 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -41,7 +43,7 @@ func newRoute(shardID, generation, leader, term uint64, start, end string) *pb.R
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Scheduler: sim.NewScheduler(1), t: t}
 	f.Gateway = New(Options{
-		Runtime: f.NewProcess("node"), Self: 9, Routes: routing.NewTable(),
+		Runtime: f.NewProcess("node"), Self: 9, Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
 		GetReplica:    func(ids.ShardID) *replica.Replica { return nil },
 		HasSplit:      func(ids.ShardID) bool { return false },
 		WithAddresses: func(route *pb.Route) *pb.Route { return route },
@@ -208,9 +210,44 @@ func TestForwardedRequestIsSentBackNotOnward(t *testing.T) {
 func TestFullWaitQueueRefusesAtOnce(t *testing.T) {
 	f := newFixture(t)
 	f.Routes = routing.NewTable()
-	f.submit(slices.Repeat([]*pb.Request{newPut(10, "a")}, maxWaitingCalls+1)...)
-	require.Len(t, f.responses, 1)
-	require.Equal(t, pb.Failure_REASON_OVERLOADED, f.responses[0].Failure.Reason)
+	submittedCount := 0
+	for ; len(f.responses) == 0; submittedCount++ {
+		require.Less(t, submittedCount*admission.RequestOverheadBytes, 1<<20)
+		f.submit(newPut(10, "a"))
+	}
+	require.Equal(t, admission.FullFailure, f.responses[0].Failure)
 	f.Close()
-	require.Equal(t, maxWaitingCalls+1, len(f.responses))
+	require.Len(t, f.responses, submittedCount)
+}
+
+func TestForwardCarriesRemainingTime(t *testing.T) {
+	f := newFixture(t)
+	f.unreachable = []ids.NodeID{1, 2, 3}
+	short, long := newPut(10, "a"), newPut(11, "a")
+	short.RemainingMs, long.RemainingMs = 200, 1000
+	f.submit(short, long)
+	f.RunFor(190 * time.Millisecond)
+	require.Len(t, f.responses, 1)
+	require.EqualValues(t, 10, f.responses[0].Id)
+	f.unreachable = nil
+	forward := f.takeMessage(1).Forward
+	require.InDelta(t, 800, forward.Requests[0].RemainingMs, 25)
+
+	// The same forward arrives after it has waited in the network.
+	forward.ClockMicros = f.Runtime.Elapsed().Microseconds()
+	f.RunFor(700 * time.Millisecond)
+	f.ReceiveForward(5, forward)
+	require.Equal(t, admission.ExpiredFailure, f.takeMessage(5).ForwardReply.Responses[0].Failure)
+}
+
+func TestReplyWaitsForRoomInItsLane(t *testing.T) {
+	f := newFixture(t)
+	f.unreachable = []ids.NodeID{5}
+	collector := &replyCollector{gateway: f.Gateway, to: 5, id: 77, remaining: 1}
+	collector.Respond(&pb.Response{})
+	f.RunFor(time.Second)
+	require.False(t, collector.HasRoom(0, 0))
+	f.unreachable = nil
+	require.EqualValues(t, 77, f.takeMessage(5).ForwardReply.Id)
+	require.True(t, collector.HasRoom(0, 0))
 }

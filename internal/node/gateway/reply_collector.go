@@ -1,12 +1,18 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
+
+// resendInterval is short against the time that a full lane takes to drain.
+const resendInterval = 5 * time.Millisecond
 
 // replyCollector sends a forward's responses in as few messages as their size allows.
 type replyCollector struct {
@@ -25,7 +31,61 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	defer c.mu.Unlock()
 	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
 	if c.remaining--; c.remaining == 0 || c.size >= maxForwardBytes {
-		c.gateway.Send(c.to, &peerpb.Message{ForwardReply: &peerpb.ForwardReply{Id: c.id, Responses: c.responses}})
+		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses})
 		c.responses, c.size = nil, 0
 	}
+}
+
+// HasRoom makes a peer's reads wait while its lane is full.
+func (c *replyCollector) HasRoom(uint64, int) bool { return !c.gateway.replies.hasBacklog(c.to) }
+
+// replySender keeps the replies for which the network had no room, until it has.
+type replySender struct {
+	gateway *Gateway
+	// isBacklogged is set exactly while a timer is.
+	isBacklogged atomic.Bool
+
+	mu      sync.Mutex
+	backlog []unsentReply
+}
+
+type unsentReply struct {
+	to      ids.NodeID
+	message *peerpb.Message
+	time    time.Duration
+}
+
+func (s *replySender) send(to ids.NodeID, reply *peerpb.ForwardReply) {
+	g := s.gateway
+	now, message := g.Runtime.Elapsed(), &peerpb.Message{ForwardReply: reply}
+	if reply.ClockMicros = now.Microseconds(); g.Send(to, message) {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.backlog = append(s.backlog, unsentReply{to, message, now}); !s.isBacklogged.Swap(true) {
+		g.Runtime.After(resendInterval, s.resend)
+	}
+}
+
+func (s *replySender) resend() {
+	g := s.gateway
+	now := g.Runtime.Elapsed()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.backlog = slices.DeleteFunc(s.backlog, func(reply unsentReply) bool {
+		return now-reply.time > forwardTimeout || g.Send(reply.to, reply.message)
+	})
+	if s.isBacklogged.Store(len(s.backlog) > 0); len(s.backlog) > 0 {
+		g.Runtime.After(resendInterval, s.resend)
+	}
+}
+
+func (s *replySender) hasBacklog(to ids.NodeID) bool {
+	if !s.isBacklogged.Load() {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.ContainsFunc(s.backlog, func(reply unsentReply) bool { return reply.to == to })
 }

@@ -1,34 +1,28 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
-const (
-	// The queue holds a two-second pause at 60,000 writes/s.
-	maxWaitingCalls = 128 << 10
-	maxWaitingBytes = 128 << 20
-	// pollInterval covers changes on other nodes, of which no notice comes.
-	pollInterval = 20 * time.Millisecond
-)
+// pollInterval covers changes of which no notice comes, such as those on other nodes.
+const pollInterval = 20 * time.Millisecond
 
-var queueFull = &pb.Failure{
-	Reason: pb.Failure_REASON_OVERLOADED, Message: "too many requests are waiting for a leader", RetryDelayMs: 200,
-}
-
-// waitQueue holds calls that have no leader to go to yet.
+// waitQueue holds calls that have no leader to go to yet, and reads that have no room for their responses.
 type waitQueue struct {
 	gateway     *Gateway
 	changeCount atomic.Uint64
 
 	mu                   sync.Mutex
 	calls                []replica.Call
-	size                 int
+	account              *budget.Account
 	isTimerSet, isPosted bool
 	closed               bool
 }
@@ -39,9 +33,13 @@ func (q *waitQueue) add(calls []replica.Call, isUrgent bool) {
 		return
 	}
 	q.mu.Lock()
-	for len(calls) > 0 && !q.closed && len(q.calls) < maxWaitingCalls && q.size < maxWaitingBytes {
-		q.calls, q.size = append(q.calls, calls[0]), q.size+calls[0].Request().SizeVT()
-		calls = calls[1:]
+	if !q.closed && q.account.HasRoom(0) {
+		byteCount := len(calls) * admission.RequestOverheadBytes
+		for _, c := range calls {
+			byteCount += c.GetSize()
+		}
+		q.account.Add(byteCount)
+		q.calls, calls = append(q.calls, calls...), nil
 	}
 	if isUrgent {
 		q.postRetry()
@@ -49,7 +47,7 @@ func (q *waitQueue) add(calls []replica.Call, isUrgent bool) {
 		q.isTimerSet = true
 		q.gateway.Runtime.After(pollInterval, func() { q.retry(&q.isTimerSet) })
 	}
-	failure := queueFull
+	failure := admission.FullFailure
 	if q.closed {
 		failure = noLeader
 	}
@@ -77,9 +75,24 @@ func (q *waitQueue) postRetry() {
 func (q *waitQueue) retry(flag *bool) {
 	q.mu.Lock()
 	calls := q.calls
-	q.calls, q.size, *flag = nil, 0, false
+	q.calls, *flag = nil, false
+	q.account.Add(-q.account.GetUsedBytes())
 	q.mu.Unlock()
+	now := q.gateway.Runtime.Elapsed()
+	var deferred []replica.Call
+	calls = slices.DeleteFunc(calls, func(element replica.Call) bool {
+		switch c := element.(*call); {
+		case !c.isDeferred || c.hasRoom():
+			return false
+		case now > c.GetDeadline().GetExpiry():
+			c.fail(pb.Outcome_OUTCOME_REJECTED, admission.UnreadFailure)
+		default:
+			deferred = append(deferred, c)
+		}
+		return true
+	})
 	q.gateway.dispatch(calls)
+	q.add(deferred, false)
 }
 
 func (q *waitQueue) close() {

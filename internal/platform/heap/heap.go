@@ -34,6 +34,10 @@ var getHugePages = sync.OnceValue(adviseHugePages)
 // UseHugePages backs the heap with huge pages. Call it at start-up.
 func UseHugePages() { getHugePages() }
 
+// SetLimit makes the collector keep the runtime's memory below limitBytes, or below
+// GOMEMLIMIT if that is lower. Call it before UseHugePages.
+func SetLimit(limitBytes int64) { debug.SetMemoryLimit(min(limitBytes, debug.SetMemoryLimit(-1))) }
+
 // FollowAllocation calls UseHugePages. Until ctx ends, it then paces the
 // collector by the allocation rate, and populates pages ahead of the heap's growth.
 func FollowAllocation(ctx context.Context) {

@@ -32,6 +32,8 @@ func adviseHugePages() hugePages {
 	_ = unix.Sysinfo(&system)                                    // Fails only for a bad address.
 	memoryBytes := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // Totalram is a uint32 on 32-bit systems
 	pages := hugePages{start: math.MaxUint, size: min(uint64(runtime.GOMAXPROCS(0))*hugeBytesPerCore, maxHugeBytes, memoryBytes/4)}
+	// The runtime does not count the pages that are populated ahead, so they must be within its limit.
+	pages.size = min(pages.size, uint64(debug.SetMemoryLimit(-1))/4*3)
 	pages.size -= pages.size % blockBytes
 	defer debug.FreeOSMemory()
 	// A collection during the loop would free a block for the next to reuse.

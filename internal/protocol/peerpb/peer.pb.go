@@ -1225,10 +1225,10 @@ type Forward struct {
 	Requests []*v1.Request `protobuf:"bytes,3,rep,name=requests,proto3" json:"requests,omitempty"`
 	// Set in place of requests.
 	Command *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
-	// As in RequestBatch, from the last ForwardReply of the receiver.
-	ClusterTimeMicros int64 `protobuf:"varint,5,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The clock_micros of the receiver's last ForwardReply, plus the time since it arrived.
+	ClockMicros   int64 `protobuf:"varint,5,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Forward) Reset() {
@@ -1289,21 +1289,22 @@ func (x *Forward) GetCommand() *Command {
 	return nil
 }
 
-func (x *Forward) GetClusterTimeMicros() int64 {
+func (x *Forward) GetClockMicros() int64 {
 	if x != nil {
-		return x.ClusterTimeMicros
+		return x.ClockMicros
 	}
 	return 0
 }
 
 type ForwardReply struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Id                uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Responses         []*v1.Response         `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
-	Result            *CommandResult         `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
-	ClusterTimeMicros int64                  `protobuf:"varint,4,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Responses []*v1.Response         `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
+	Result    *CommandResult         `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
+	// The sender's monotonic clock.
+	ClockMicros   int64 `protobuf:"varint,4,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ForwardReply) Reset() {
@@ -1357,9 +1358,9 @@ func (x *ForwardReply) GetResult() *CommandResult {
 	return nil
 }
 
-func (x *ForwardReply) GetClusterTimeMicros() int64 {
+func (x *ForwardReply) GetClockMicros() int64 {
 	if x != nil {
-		return x.ClusterTimeMicros
+		return x.ClockMicros
 	}
 	return 0
 }
@@ -2292,18 +2293,18 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"needsReply\"`\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x12(\n" +
-	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xc6\x01\n" +
+	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xb9\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
 	"\brequests\x18\x03 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x122\n" +
-	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12.\n" +
-	"\x13cluster_time_micros\x18\x05 \x01(\x03R\x11clusterTimeMicros\"\xba\x01\n" +
+	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12!\n" +
+	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\"\xad\x01\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
-	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12.\n" +
-	"\x13cluster_time_micros\x18\x04 \x01(\x03R\x11clusterTimeMicros\"\x99\x03\n" +
+	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12!\n" +
+	"\fclock_micros\x18\x04 \x01(\x03R\vclockMicros\"\x99\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +

@@ -353,7 +353,7 @@ func (m *Forward) CloneVT() *Forward {
 	r.Id = m.Id
 	r.System = m.System
 	r.Command = m.Command.CloneVT()
-	r.ClusterTimeMicros = m.ClusterTimeMicros
+	r.ClockMicros = m.ClockMicros
 	if rhs := m.Requests; rhs != nil {
 		tmpContainer := make([]*v1.Request, len(rhs))
 		for k, v := range rhs {
@@ -383,7 +383,7 @@ func (m *ForwardReply) CloneVT() *ForwardReply {
 	r := new(ForwardReply)
 	r.Id = m.Id
 	r.Result = m.Result.CloneVT()
-	r.ClusterTimeMicros = m.ClusterTimeMicros
+	r.ClockMicros = m.ClockMicros
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*v1.Response, len(rhs))
 		for k, v := range rhs {
@@ -1229,7 +1229,7 @@ func (this *Forward) EqualVT(that *Forward) bool {
 	if !this.Command.EqualVT(that.Command) {
 		return false
 	}
-	if this.ClusterTimeMicros != that.ClusterTimeMicros {
+	if this.ClockMicros != that.ClockMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1275,7 +1275,7 @@ func (this *ForwardReply) EqualVT(that *ForwardReply) bool {
 	if !this.Result.EqualVT(that.Result) {
 		return false
 	}
-	if this.ClusterTimeMicros != that.ClusterTimeMicros {
+	if this.ClockMicros != that.ClockMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2827,8 +2827,8 @@ func (m *Forward) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClusterTimeMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
+	if m.ClockMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMicros))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -2914,8 +2914,8 @@ func (m *ForwardReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ClusterTimeMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
+	if m.ClockMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClockMicros))
 		i--
 		dAtA[i] = 0x20
 	}
@@ -4208,8 +4208,8 @@ func (m *Forward) SizeVT() (n int) {
 		l = m.Command.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ClusterTimeMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
+	if m.ClockMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4240,8 +4240,8 @@ func (m *ForwardReply) SizeVT() (n int) {
 		l = m.Result.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.ClusterTimeMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
+	if m.ClockMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClockMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7181,9 +7181,9 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
 			}
-			m.ClusterTimeMicros = 0
+			m.ClockMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7193,7 +7193,7 @@ func (m *Forward) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				m.ClockMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7348,9 +7348,9 @@ func (m *ForwardReply) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
 			}
-			m.ClusterTimeMicros = 0
+			m.ClockMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -7360,7 +7360,7 @@ func (m *ForwardReply) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				m.ClockMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11778,9 +11778,9 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
 			}
-			m.ClusterTimeMicros = 0
+			m.ClockMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11790,7 +11790,7 @@ func (m *Forward) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				m.ClockMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11945,9 +11945,9 @@ func (m *ForwardReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockMicros", wireType)
 			}
-			m.ClusterTimeMicros = 0
+			m.ClockMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11957,7 +11957,7 @@ func (m *ForwardReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.ClusterTimeMicros |= int64(b&0x7F) << shift
+				m.ClockMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

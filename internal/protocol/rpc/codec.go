@@ -14,6 +14,19 @@ type Message interface {
 	UnmarshalVTUnsafe(data []byte) error
 }
 
+// TrackedMessage reports when gRPC no longer holds its encoding. It must be larger than 1 KiB,
+// below which gRPC reports nothing. OnReleased may not run if the connection closes.
+type TrackedMessage struct {
+	Message
+	OnReleased func()
+}
+
+// Get implements mem.BufferPool. The default pool would round 33 KiB up to 1 MiB.
+func (*TrackedMessage) Get(length int) *[]byte { return new(make([]byte, length)) }
+
+// Put implements mem.BufferPool.
+func (m *TrackedMessage) Put(*[]byte) { m.OnReleased() }
+
 // codec is gRPC's "proto" codec without reflection. Messages that lack the
 // generated methods, such as the reflection service's, use the standard codec.
 type codec struct{}
@@ -27,7 +40,10 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	}
 	size := message.SizeVT()
 	var buffer mem.Buffer
-	if mem.IsBelowBufferPoolingThreshold(size) {
+	if tracked, ok := message.(*TrackedMessage); ok {
+		// The buffer must not keep the message itself alive.
+		buffer = mem.NewBuffer(tracked.Get(size), &TrackedMessage{OnReleased: tracked.OnReleased})
+	} else if mem.IsBelowBufferPoolingThreshold(size) {
 		buffer = make(mem.SliceBuffer, size)
 	} else {
 		buffer = mem.NewBuffer(mem.DefaultBufferPool().Get(size), mem.DefaultBufferPool())

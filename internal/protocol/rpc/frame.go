@@ -32,6 +32,8 @@ type Conn struct {
 	Socket *eventloop.Socket
 	// Reached is the node that accepted the connection. Only the dialer has it.
 	Reached Identity
+	// Reserve, if set, precedes the allocation for each frame. Receive returns its error.
+	Reserve func(size int) error
 	reader  *bufio.Reader
 	// payload is the received part of a frame, and its capacity the frame's size.
 	payload  []byte
@@ -101,6 +103,11 @@ func (c *Conn) receiveHeader() error {
 	size := binary.LittleEndian.Uint32(header)
 	if size > MaxMessageBytes {
 		return newFrameSizeError(int(size))
+	}
+	if c.Reserve != nil {
+		if err := c.Reserve(int(size)); err != nil {
+			return err
+		}
 	}
 	c.payload, c.checksum = make([]byte, 0, size), binary.LittleEndian.Uint32(header[4:])
 	_, _ = c.reader.Discard(frameHeaderBytes) // Cannot fail after Peek.

@@ -151,9 +151,11 @@ func AcceptFrames(
 ) (*Conn, *peerpb.Hello, error) {
 	conn := newConn(connection, protocol.getReadBufferBytes())
 	hello := &peerpb.Hello{}
+	conn.Reserve = checkHelloSize
 	if err := conn.Receive(hello); err != nil {
 		return nil, nil, err
 	}
+	conn.Reserve = nil
 	var self Identity
 	var refusal error
 	if hello.WireVersion != wireVersion {
@@ -186,4 +188,12 @@ func (c *replayConn) Read(buffer []byte) (int, error) {
 	count := copy(buffer, c.unread)
 	c.unread = c.unread[count:]
 	return count, nil
+}
+
+func checkHelloSize(size int) error {
+	const maxHelloBytes = 8 << 10
+	if size > maxHelloBytes {
+		return fmt.Errorf("hello is %d bytes; the limit is %d", size, maxHelloBytes)
+	}
+	return nil
 }

@@ -4,111 +4,71 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 const (
-	// The hard bounds hold a second of an on-sale while a cutover or a stall passes.
-	maxQueuedCalls = 64 << 10
-	maxQueuedBytes = 64 << 20
-	// A queue whose delay stays above targetDelay for burstTolerance is
-	// overloaded. It then refuses calls whenever the delay is above the target.
-	targetDelay    = 10 * time.Millisecond
-	burstTolerance = 200 * time.Millisecond
-	// callTimeout bounds each wait of a call inside the leader.
-	callTimeout = 3 * time.Second
-	retryDelay  = 50 * time.Millisecond
+	// callTimeout bounds the wait of a call for a majority.
+	callTimeout = admission.MaxWait
+	// A leader that has not heard a majority for isolationDelay refuses as unavailable.
+	isolationDelay = 200 * time.Millisecond
 )
 
 var (
-	// Overloaded is the failure of a call that admission control refuses. It must not be modified.
-	Overloaded = &pb.Failure{
-		Reason: pb.Failure_REASON_OVERLOADED, Message: "shard is overloaded", RetryDelayMs: uint32(retryDelay.Milliseconds()),
-	}
 	diskFull = &pb.Failure{
 		Reason: pb.Failure_REASON_DISK_FULL, Message: "the disk of the shard's leader is full", RetryDelayMs: 1000,
 	}
 	stalled = &pb.Failure{
-		Reason: pb.Failure_REASON_UNAVAILABLE, Message: "shard is making no progress",
-		RetryDelayMs: uint32(retryDelay.Milliseconds()),
+		Reason: pb.Failure_REASON_UNAVAILABLE, Message: "shard is making no progress", RetryDelayMs: admission.RetryDelayMs,
 	}
 	leadershipLost = &pb.Failure{
 		Reason: pb.Failure_REASON_UNAVAILABLE, Message: "leadership changed while the write was being replicated",
 	}
 )
 
-// admissionQueue holds calls in arrival order, and refuses new ones early under
-// sustained overload, so that the admitted ones keep a short delay.
-type admissionQueue struct {
-	calls []queuedCall
-	bytes int
-	// The last times at which the delay was below the target, and a call was refused.
-	lastHealthy, lastRefusal time.Duration
-}
-
-type queuedCall struct {
-	Call
-	arrival time.Duration
-	size    int
-}
-
-func (q *admissionQueue) isLate(now time.Duration) bool {
-	return len(q.calls) > 0 && now-q.calls[0].arrival >= targetDelay
-}
-
-func (q *admissionQueue) hasRefusedRecently(now time.Duration) bool {
-	return q.lastRefusal != 0 && now-q.lastRefusal < burstTolerance
-}
-
-func (q *admissionQueue) isRefusing(now time.Duration) bool {
-	isOverloaded := now-q.lastHealthy > burstTolerance || q.hasRefusedRecently(now)
-	return len(q.calls) >= maxQueuedCalls || q.bytes >= maxQueuedBytes || isOverloaded && q.isLate(now)
-}
-
-// push returns false if the call must be refused.
-func (q *admissionQueue) push(call Call, size int, now time.Duration) bool {
-	if !q.isLate(now) {
-		q.lastHealthy = now
+// EstimateSize approximates what a write adds to an entry, apart from stored
+// values, or the memory of a read's keys.
+func EstimateSize(request *pb.Request) int {
+	const resultBytes, rowBytes = 48, 24
+	size := resultBytes + len(request.Scan.GetStart()) + len(request.Scan.GetEnd())
+	for _, key := range request.Get.GetKeys() {
+		size += rowBytes + len(key)
 	}
-	if q.isRefusing(now) {
-		q.lastRefusal = now
-		return false
+	for _, mutation := range request.Txn.GetMutations() {
+		size += rowBytes + len(mutation.Key) + len(mutation.Value)
 	}
-	q.calls = append(q.calls, queuedCall{call, now, size})
-	q.bytes += size
-	return true
+	for _, condition := range request.Txn.GetConditions() {
+		size += len(condition.Value)
+	}
+	for _, record := range request.Load.GetRecords() {
+		size += rowBytes + len(record.Key) + len(record.Value)
+	}
+	for _, result := range request.Load.GetIdempotencyResults() {
+		size += rowBytes + result.SizeVT()
+	}
+	return size
 }
 
-// ignoreDelay marks the current delay as a pause, not as overload.
-func (q *admissionQueue) ignoreDelay(now time.Duration) { q.lastHealthy = now }
-
-// pop removes the oldest calls, until it has maxCount or maxBytes.
-func (q *admissionQueue) pop(maxCount, maxBytes int) (calls []Call, size int) {
-	calls = make([]Call, 0, min(maxCount, len(q.calls)))
-	for index := 0; index < cap(calls) && size < maxBytes; index++ {
-		calls, size = append(calls, q.calls[index].Call), size+q.calls[index].size
+func (l *leader) createQueues() {
+	pool := l.shared.Budget.Queues
+	l.clockGate.waiting, l.writes.queue = admission.NewQueue[Call](pool), admission.NewWriteQueue[Call](pool)
+	l.reads.unconfirmed = admission.NewQueue[Call](pool)
+	for class := range l.reads.classes {
+		l.reads.classes[class].queue = admission.NewQueue[Call](pool)
 	}
-	clear(q.calls[:len(calls)])
-	if q.bytes -= size; len(calls) == len(q.calls) {
-		q.calls = q.calls[:0]
-	} else {
-		q.calls = q.calls[len(calls):]
-	}
-	return calls, size
 }
 
-// popExpired removes the calls that have waited for callTimeout.
-func (q *admissionQueue) popExpired(now time.Duration) []Call {
-	count := 0
-	for count < len(q.calls) && now-q.calls[count].arrival > callTimeout {
-		count++
+// updateAdmission precedes each batch of calls, and follows each change of the queues.
+func (l *leader) updateAdmission() {
+	executingCount, arrival := l.writes.GetExecuting(l.now)
+	l.writes.queue.Update(executingCount, l.now-arrival, l.now)
+	// The wait for one round trip is not overload.
+	if l.reads.unconfirmed.Len() <= maxRoundCalls {
+		l.reads.unconfirmed.Pause(l.now)
 	}
-	calls, _ := q.pop(count, q.bytes+1)
-	return calls
-}
-
-func (q *admissionQueue) popAll() []Call {
-	calls, _ := q.pop(len(q.calls), q.bytes+1)
-	return calls
+	l.clockGate.waiting.Pause(l.now)
+	l.clockGate.waiting.Update(l.now)
+	l.reads.unconfirmed.Update(l.now)
 }
 
 func (l *leader) countRejections(count int) {
@@ -117,21 +77,22 @@ func (l *leader) countRejections(count int) {
 }
 
 func (l *leader) reject(failure *pb.Failure, calls ...Call) {
-	l.countRejections(len(calls))
+	if len(calls) > 0 {
+		l.countRejections(len(calls))
+	}
 	for _, call := range calls {
 		call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
 	}
 }
 
-// rejectExcess refuses a call that a queue did not admit. The queue of a leader
+// rejectExcess refuses calls for which a queue had no room or time. The queue of a leader
 // that is cut off fills too, but there "overloaded" would be wrong: clients stay
 // with an overloaded node and shed load, and they must leave this one.
-func (l *leader) rejectExcess(call Call) {
-	if l.followers.hasHeardMajority(burstTolerance) {
-		l.reject(Overloaded, call)
-	} else {
-		l.reject(stalled, call)
+func (l *leader) rejectExcess(failure *pb.Failure, calls ...Call) {
+	if len(calls) > 0 && !l.followers.hasHeardMajority(isolationDelay) {
+		failure = stalled
 	}
+	l.reject(failure, calls...)
 }
 
 func reroute(calls []Call) {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
@@ -22,7 +23,8 @@ import (
 // appliedReport is the apply queue's state, as the Raft queue last heard it.
 type appliedReport struct {
 	Applied
-	store *storage.Store
+	store      *storage.Store
+	retryBytes int
 	// staging is nil unless the replica is preparing the children of a split.
 	staging *split.Staging
 }
@@ -35,6 +37,8 @@ type applier struct {
 
 	appliedReport
 	retries *kv.RetryTable
+	// retryAccount is charged for the part of retries that no parent holds.
+	retryAccount *budget.Account
 	// sealedIndex is the index of the last seal. A snapshot only moves the store past it.
 	sealedIndex ids.Index
 	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
@@ -55,7 +59,7 @@ type applier struct {
 var errWait = errors.New("waiting for a flush")
 
 func newApplier(r *Replica) *applier {
-	a := &applier{replica: r, shared: r.shared}
+	a := &applier{replica: r, shared: r.shared, retryAccount: r.shared.Budget.Retries.NewAccount()}
 	a.queue = env.NewBatchQueue(r.shared.Runtime, a.applyPending)
 	return a
 }
@@ -125,6 +129,9 @@ func (a *applier) applyPending() {
 }
 
 func (a *applier) report(committed raftgroup.Committed) {
+	totalBytes, ownBytes := a.retries.GetSize()
+	a.retryBytes = totalBytes
+	a.retryAccount.Add(ownBytes - a.retryAccount.GetUsedBytes())
 	report, changes := a.appliedReport, a.changes
 	a.changes = nil
 	a.replica.post(func() { a.replica.receiveApplied(report, changes, committed) })
@@ -281,6 +288,7 @@ func (a *applier) releaseStore(discardStaging bool) {
 func (a *applier) close(discard bool, done func()) {
 	a.queue.Post(func() {
 		a.closed = true
+		a.retryAccount.Close()
 		a.releaseStore(discard)
 		a.runAfterRelease(done)
 	})

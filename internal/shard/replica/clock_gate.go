@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/peers"
 )
 
@@ -26,7 +27,7 @@ type clockGate struct {
 	leader *leader
 	// checking arrived before the running confirmation started, and waiting after.
 	checking []Call
-	waiting  admissionQueue
+	waiting  *admission.Queue[Call]
 	// A follower's clock has disagreed before the running confirmation started, or after.
 	isCheckingDisagreement, hasNewDisagreement bool
 	isConfirming                               bool
@@ -58,9 +59,8 @@ func (g *clockGate) holdWrite(call Call) bool {
 	if !g.dependsOnTime(request.Txn) || g.agreesWith(ids.Timestamp(request.WriteID().GetSentMicros())) {
 		return false
 	}
-	g.waiting.ignoreDelay(l.now) // a round trip is not overload
-	if !g.waiting.push(call, estimateEntryBytes(request), l.now) {
-		l.rejectExcess(call)
+	if failure := g.waiting.Push(call); failure != nil {
+		l.rejectExcess(failure, call)
 	}
 	return true
 }
@@ -87,7 +87,7 @@ func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
 // hasDisagreement reports whether reads must wait for a confirmation.
 func (g *clockGate) hasDisagreement() bool { return g.isCheckingDisagreement || g.hasNewDisagreement }
 
-func (g *clockGate) isEmpty() bool { return len(g.checking)+len(g.waiting.calls) == 0 }
+func (g *clockGate) isEmpty() bool { return len(g.checking)+g.waiting.Len() == 0 }
 
 func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 	if l := g.leader; l.now-g.boundsTime > boundsLifetime || g.latest == 0 {
@@ -98,11 +98,11 @@ func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 }
 
 func (g *clockGate) advance() {
-	if g.isConfirming || len(g.waiting.calls) == 0 && !g.hasNewDisagreement {
+	if g.isConfirming || g.waiting.Len() == 0 && !g.hasNewDisagreement {
 		return
 	}
 	l := g.leader
-	g.checking, g.isConfirming = g.waiting.popAll(), true
+	g.checking, g.isConfirming = g.waiting.RemoveAll(), true
 	g.isCheckingDisagreement, g.hasNewDisagreement = g.hasNewDisagreement, false
 	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(confirmedTime ids.Timestamp) {
 		isConfirmed := confirmedTime != 0
@@ -112,7 +112,7 @@ func (g *clockGate) advance() {
 			if !isConfirmed && g.isCheckingDisagreement {
 				// Only a confirmation ends the disagreement, so the waiting reads cannot be served.
 				g.hasNewDisagreement = true
-				l.reads.rejectReady()
+				l.reject(stalled, l.reads.removeConfirmed()...)
 			}
 			g.isConfirming, g.isCheckingDisagreement = false, false
 			if !isConfirmed {
@@ -129,7 +129,7 @@ func (g *clockGate) advance() {
 // rerouteAll ends the gate's use: the leader has closed, or its shard has frozen.
 func (g *clockGate) rerouteAll() {
 	reroute(g.checking)
-	reroute(g.waiting.popAll())
+	reroute(g.waiting.RemoveAll())
 	g.checking = nil
 }
 

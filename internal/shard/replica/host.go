@@ -8,6 +8,8 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -33,6 +35,9 @@ type Shared struct {
 	Host      Host
 	LifeCycle LifeCycle
 	Counters  Counters
+
+	Budget         *budget.Budget
+	ReadSchedulers ReadSchedulers
 }
 
 // Host is a replica's view of its node. No method blocks.
@@ -94,10 +99,15 @@ func (s *Shared) isDiskContended() bool {
 // Call is one client request. A replica ends it with exactly one call of
 // Respond or Reroute, from any task.
 type Call interface {
+	// Its GetSize is the EstimateSize of its request.
+	admission.Item
 	// Request is valid, and its first key is in the shard's range.
 	Request() *pb.Request
 	Respond(*pb.Response)
 	// Reroute returns a request that had no effect, for the shard's current
 	// leader or its children to serve.
 	Reroute()
+	// DeferUnlessRoom precedes a read. If the caller has no room for the response,
+	// it reroutes the call for later, and returns true.
+	DeferUnlessRoom() bool
 }

@@ -64,6 +64,7 @@ func newLeader(r *Replica) *leader {
 	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
 	l.load = loadMonitor{leader: l, sampler: splitkeys.NewSampler(r.shared.Runtime), windowStart: l.start}
+	l.createQueues()
 	r.shared.Counters.TermsLed.Add(1)
 	r.logger.Debug("leading", "term", l.term)
 	r.quiescent.Store(false)
@@ -94,6 +95,7 @@ func newLeader(r *Replica) *leader {
 func (l *leader) admit(calls []Call) {
 	l.now = l.shared.Runtime.Elapsed()
 	isDiskFull := l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard
+	l.updateAdmission()
 	for _, call := range calls {
 		request := call.Request()
 		l.load.sampler.Observe(request.FirstKey(), signals.GetRequestCost(request, 0), l.now)
@@ -212,7 +214,7 @@ func (l *leader) isIdle() bool {
 
 func (l *leader) close() {
 	l.closed = true
-	l.replica.shedder.publish(false, false)
+	l.replica.shedder.policy.Store(nil)
 	l.replica.quiescent.Store(l.replica.closed)
 	l.replica.election.reset()
 	l.announceResignation()

@@ -1,11 +1,11 @@
 package replica
 
 import (
-	"errors"
 	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/storage"
@@ -15,23 +15,18 @@ const (
 	// maxUnconfirmedRounds is the number of ReadIndex requests in flight.
 	maxUnconfirmedRounds = 2
 	maxRoundCalls        = 4096
-	// One task serves reads worth readTaskCost, where a key costs 1.
-	readTaskCost = 128
-	scanCost     = 16
-	maxReadTasks = 16
+	maxRoundBytes        = 4 << 20
 )
 
 // readPipeline serves linearizable reads. All reads that arrived before one
 // ReadIndex request share it. No clock is trusted.
 type readPipeline struct {
-	leader   *leader
-	queue    admissionQueue
-	barriers []func(confirmed bool)
+	leader      *leader
+	unconfirmed *admission.Queue[Call]
+	barriers    []func(confirmed bool)
 
-	rounds []*readRound // in order of their start
-	// ready holds confirmed reads that wait for a task.
-	ready     []Call
-	taskCount int
+	rounds  []*readRound // in order of their start
+	classes [readClassCount]confirmedReads
 	// due holds reads that wait for log time to advance.
 	due     []dueReads
 	settled settledIndex
@@ -54,12 +49,8 @@ type dueReads struct {
 }
 
 func (p *readPipeline) admit(call Call) {
-	size := 64
-	for _, key := range call.Request().Get.GetKeys() {
-		size += len(key)
-	}
-	if !p.queue.push(call, size, p.leader.now) {
-		p.leader.rejectExcess(call)
+	if failure := p.unconfirmed.Push(call); failure != nil {
+		p.leader.rejectExcess(failure, call)
 	}
 }
 
@@ -82,20 +73,31 @@ func (p *readPipeline) advance() {
 		p.removeCalls(reroute)
 	}
 	if !l.writes.IsStarted() {
-		p.queue.ignoreDelay(l.now)
+		p.unconfirmed.Pause(l.now)
 		return
 	}
+	for class := range p.classes {
+		p.classes[class].queue.Update(l.now)
+	}
 	for len(p.rounds) > 0 && p.rounds[0].index != 0 && p.rounds[0].index <= applied.Entry.Index {
-		p.ready = append(p.ready, p.finishRound(true)...)
+		for _, call := range p.finishRound(true) {
+			if failure := p.classes[getReadClass(call)].queue.Push(call); failure != nil {
+				l.reject(failure, call)
+			}
+		}
 	}
 	for len(p.due) > 0 && p.due[0].minIndex <= applied.Entry.Index {
-		p.startTask(p.due[0].calls, 0)
+		p.startJob(p.due[0].calls, 0)
 		p.due = p.due[1:]
 	}
-	if len(p.ready) > 0 && p.taskCount < maxReadTasks && !l.clockGate.hasDisagreement() {
-		p.startReadyTasks()
+	for class := range readClassCount {
+		if l.clockGate.hasDisagreement() {
+			p.classes[class].queue.Pause(l.now)
+		} else {
+			p.startJobs(class)
+		}
 	}
-	if len(p.queue.calls)+len(p.barriers) > 0 && p.hasRoomForRound() {
+	if p.unconfirmed.Len()+len(p.barriers) > 0 && p.hasRoomForRound() {
 		if delay := l.writes.GetReadDelay(l.now); delay > 0 {
 			l.writes.wakeAfter(delay)
 		} else {
@@ -105,7 +107,7 @@ func (p *readPipeline) advance() {
 }
 
 func (p *readPipeline) hasRoomForRound() bool {
-	callCount, unconfirmedCount := len(p.ready), 0
+	callCount, unconfirmedCount := 0, 0
 	for _, round := range p.rounds {
 		callCount += len(round.calls)
 		if round.index == 0 {
@@ -120,7 +122,9 @@ func (p *readPipeline) startRound() {
 	// A random ID cannot match a request of an earlier leader object in this term.
 	round := &readRound{id: l.shared.Runtime.Uint64(), time: l.now, barriers: p.barriers}
 	round.minIndex = p.settled.update(l.group.lastIndex, l.now)
-	round.calls, _ = p.queue.pop(maxRoundCalls, maxQueuedBytes)
+	var expired []Call
+	round.calls, _, expired = p.unconfirmed.Pop(maxRoundCalls, maxRoundBytes, l.now)
+	l.rejectExcess(admission.ExpiredFailure, expired...)
 	p.rounds, p.barriers = append(p.rounds, round), nil
 	l.load.window.readCount += len(round.calls)
 	l.group.raft.RequestRead(round.id)
@@ -134,73 +138,6 @@ func (p *readPipeline) finishRound(confirmed bool) []Call {
 		done(confirmed)
 	}
 	return round.calls
-}
-
-func (p *readPipeline) startReadyTasks() {
-	l := p.leader
-	now := l.shared.Peers.GetReadTime(l.replica.applied.Shard)
-	for len(p.ready) > 0 && p.taskCount < maxReadTasks {
-		count := 0
-		for cost := 0; count < len(p.ready) && cost < readTaskCost; count++ {
-			if get := p.ready[count].Request().Get; get != nil {
-				cost += len(get.Keys)
-			} else {
-				cost += scanCost
-			}
-		}
-		p.startTask(p.ready[:count:count], now)
-		p.ready = p.ready[count:]
-	}
-	if len(p.ready) == 0 {
-		p.ready = nil
-	}
-}
-
-func (p *readPipeline) startTask(calls []Call, now ids.Timestamp) {
-	l := p.leader
-	r := l.replica
-	store, reader := r.applied.store, kv.Reader{Range: r.applied.Shard.Range(), Now: now}
-	p.taskCount++
-	r.shared.Runtime.Go(func() {
-		r.shared.Runtime.HitFailpoint("read.before")
-		due, failed := r.serveReads(store, reader, calls)
-		r.queue.Post(func() {
-			p.taskCount--
-			l.reject(stalled, failed...)
-			if l.closed {
-				reroute(due)
-			} else if len(due) > 0 {
-				p.due = append(p.due, dueReads{minIndex: l.group.lastIndex + 1, time: l.now, calls: due})
-				l.writes.RequestEntry()
-			}
-		})
-	})
-}
-
-// serveReads runs off the Raft queue. It returns the calls that it did not end.
-func (r *Replica) serveReads(store *storage.Store, reader kv.Reader, calls []Call) (due, failed []Call) {
-	snapshot, err := r.openSnapshot(store)
-	if errors.Is(err, errNotLeader) {
-		reroute(calls)
-		return nil, nil
-	} else if err != nil {
-		return nil, calls
-	}
-	defer snapshot.Close()
-	reader.Source, reader.LogTime = snapshot, snapshot.Mark().LogTime
-	for _, call := range calls {
-		switch response, err := reader.Read(call.Request()); {
-		case err == nil:
-			call.Respond(response)
-		case errors.Is(err, kv.ErrExpiryPending):
-			due = append(due, call)
-		default:
-			r.handleStoreError(err)
-			failed = append(failed, call)
-		}
-	}
-	r.shared.Counters.Reads.Add(int64(len(calls) - len(due) - len(failed)))
-	return due, failed
 }
 
 // openSnapshot checks ownership after a read's wait: a snapshot that includes
@@ -246,7 +183,10 @@ func (r *Replica) ReadShard(done func(*kv.ShardReader, error)) {
 func (p *readPipeline) expire() {
 	l := p.leader
 	p.settled.update(l.group.lastIndex, l.now)
-	l.reject(stalled, p.queue.popExpired(l.now)...)
+	l.rejectExcess(admission.ExpiredFailure, p.unconfirmed.RemoveExpired(l.now)...)
+	for class := range p.classes {
+		l.rejectExcess(admission.ExpiredFailure, p.classes[class].queue.RemoveExpired(l.now)...)
+	}
 	for len(p.rounds) > 0 && l.now-p.rounds[0].time > callTimeout {
 		l.reject(stalled, p.finishRound(false)...)
 	}
@@ -256,15 +196,14 @@ func (p *readPipeline) expire() {
 	}
 }
 
-// rejectReady ends the confirmed reads that no task has taken.
-func (p *readPipeline) rejectReady() {
-	p.leader.reject(stalled, p.ready...)
-	p.ready = nil
+// removeConfirmed removes the confirmed reads that no job has taken.
+func (p *readPipeline) removeConfirmed() []Call {
+	return append(p.classes[cheapReads].queue.RemoveAll(), p.classes[costlyReads].queue.RemoveAll()...)
 }
 
-// removeCalls passes every call that no task holds to end.
+// removeCalls passes every call that no job holds to end.
 func (p *readPipeline) removeCalls(end func([]Call)) {
-	end(p.ready)
+	end(p.removeConfirmed())
 	for _, reads := range p.due {
 		end(reads.calls)
 	}
@@ -272,12 +211,16 @@ func (p *readPipeline) removeCalls(end func([]Call)) {
 		end(round.calls)
 		round.calls = nil
 	}
-	end(p.queue.popAll())
-	p.ready, p.due = nil, nil
+	end(p.unconfirmed.RemoveAll())
+	p.due = nil
 }
 
 func (p *readPipeline) isEmpty() bool {
-	return len(p.queue.calls)+len(p.barriers)+len(p.rounds)+len(p.ready)+len(p.due)+p.taskCount == 0
+	count := p.unconfirmed.Len() + len(p.barriers) + len(p.rounds) + len(p.due)
+	for class := range p.classes {
+		count += p.classes[class].queue.Len() + p.classes[class].jobCount
+	}
+	return count == 0
 }
 
 func (p *readPipeline) close() {

@@ -5,59 +5,66 @@ import (
 	"sync/atomic"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // writeShedder refuses writes on their submitters' tasks while the leader's
 // queue would refuse them, so that the excess costs the Raft queue nothing.
 type writeShedder struct {
-	isOn atomic.Bool
-	// isOverloaded outlasts isOn, until no write has been refused for burstTolerance.
-	isOverloaded atomic.Bool
-	shedCount    atomic.Int64
+	// policy is nil unless the leader has refused a write recently.
+	policy        atomic.Pointer[admission.WritePolicy]
+	shedCount     atomic.Int64
+	wasOverloaded atomic.Bool
 }
 
-// ShedWrite reports whether a write is refused. It then counts the refusal, and
-// the caller must answer with Overloaded. An overloaded shard refuses a write that
-// isLate even if its own queue is short, which gives the CPU to the late reader.
-func (r *Replica) ShedWrite(isLate bool) bool {
-	isShed := (r.shedder.isOn.Load() || isLate && r.shedder.isOverloaded.Load()) && !r.View().IsFrozen
-	if isShed {
+// ShedWrite returns why a write is refused, or nil. It counts the refusal, and the
+// caller must send it. The parameters are those of admission.WritePolicy.CheckWrite.
+func (r *Replica) ShedWrite(size int, remainingMs uint32, isLate bool) *pb.Failure {
+	policy := r.shedder.policy.Load()
+	if policy == nil || r.View().IsFrozen {
+		return nil
+	}
+	failure := policy.CheckWrite(size, remainingMs, isLate)
+	if failure != nil {
 		r.shedder.shedCount.Add(1)
 	}
-	return isShed
+	if failure == admission.OverloadedFailure && !r.shedder.wasOverloaded.Load() {
+		r.shedder.wasOverloaded.Store(true)
+	}
+	return failure
 }
 
 // shedWrites returns the calls that it has not refused.
-func (s *writeShedder) shedWrites(calls []Call) []Call {
-	if !s.isOn.Load() {
+func (r *Replica) shedWrites(calls []Call) []Call {
+	if r.shedder.policy.Load() == nil {
 		return calls
 	}
-	kept := slices.DeleteFunc(calls, func(call Call) bool {
-		isWrite := call.Request().IsWrite()
-		if isWrite {
-			call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: Overloaded})
+	return slices.DeleteFunc(calls, func(call Call) bool {
+		if request := call.Request(); request.IsWrite() {
+			if failure := r.ShedWrite(call.GetSize(), request.RemainingMs, false); failure != nil {
+				call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
+				return true
+			}
 		}
-		return isWrite
+		return false
 	})
-	s.shedCount.Add(int64(len(calls) - len(kept)))
-	return kept
 }
 
 func (l *leader) updateShedder() {
-	shedder, queue := &l.replica.shedder, &l.writes.queue
+	shedder := &l.replica.shedder
 	if shedder.shedCount.Load() > 0 {
 		l.countRejections(int(shedder.shedCount.Swap(0)))
-		queue.lastRefusal = l.now
+		if shedder.wasOverloaded.Swap(false) {
+			l.writes.queue.RecordOverload()
+		}
 	}
-	isRefusing, hasRefused := queue.isRefusing(l.now), queue.hasRefusedRecently(l.now)
-	hasMajority := (isRefusing || hasRefused) && l.followers.hasHeardMajority(burstTolerance)
-	shedder.publish(isRefusing && hasMajority, hasRefused && hasMajority)
-}
-
-func (s *writeShedder) publish(isOn, isOverloaded bool) {
+	l.updateAdmission()
+	policy := l.writes.queue.CopyPolicy()
+	if policy != nil && !l.followers.hasHeardMajority(isolationDelay) {
+		policy = nil
+	}
 	// A store on every call would take the cache line from the submitters.
-	if isOn != s.isOn.Load() || isOverloaded != s.isOverloaded.Load() {
-		s.isOn.Store(isOn)
-		s.isOverloaded.Store(isOverloaded)
+	if policy != shedder.policy.Load() {
+		shedder.policy.Store(policy)
 	}
 }

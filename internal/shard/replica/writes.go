@@ -2,11 +2,11 @@ package replica
 
 import (
 	"math"
-	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
@@ -25,42 +25,26 @@ type fetch = writepipeline.Fetch[Call]
 type writePipeline struct {
 	writepipeline.Pipeline[Call]
 	leader     *leader
-	queue      admissionQueue
+	queue      *admission.WriteQueue[Call]
 	isTimerSet bool
 }
 
 func (w *writePipeline) admit(call Call) {
-	if l := w.leader; !w.queue.push(call, estimateEntryBytes(call.Request()), l.now) {
-		l.rejectExcess(call)
+	if failure := w.queue.Push(call); failure != nil {
+		w.leader.rejectExcess(failure, call)
 	}
-}
-
-// estimateEntryBytes approximates what request adds to an entry, apart from stored values.
-func estimateEntryBytes(request *pb.Request) int {
-	const resultBytes, rowBytes = 48, 24
-	size := resultBytes
-	for _, mutation := range request.Txn.GetMutations() {
-		size += rowBytes + len(mutation.Key) + len(mutation.Value)
-	}
-	for _, condition := range request.Txn.GetConditions() {
-		size += len(condition.Value)
-	}
-	for _, result := range request.Load.GetIdempotencyResults() {
-		size += rowBytes + result.SizeVT()
-	}
-	for _, record := range request.Load.ListRecords() {
-		size += rowBytes + len(record.Key) + len(record.Value)
-	}
-	return size
 }
 
 func (w *writePipeline) advance() {
 	l := w.leader
 	if !l.canPropose() {
-		w.queue.ignoreDelay(l.now)
+		w.queue.Pause(l.now)
 		return
 	}
 	w.SetPressure(max(l.replica.applied.store.Pressure(), l.coordinator.pressure), l.now)
+	w.SetRetryLimit(l.replica.applier.retryAccount.GetLimitBytes())
+	// The queue refuses those that have expired, and the others are fetched again.
+	w.queue.Requeue(w.RemoveFetched(l.now))
 	for l.canPropose() && w.isProposalDue() && w.proposeEntry() {
 		continue
 	}
@@ -69,14 +53,18 @@ func (w *writePipeline) advance() {
 }
 
 func (w *writePipeline) startFetches() {
-	for len(w.queue.calls) > 0 && w.ShouldStartFetch(len(w.queue.calls), w.leader.now-w.queue.calls[0].arrival) {
-		arrival := w.queue.calls[0].arrival
-		calls, size := w.queue.pop(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes)
-		f := &fetch{Calls: calls, Arrival: arrival}
+	l := w.leader
+	for w.queue.Len() > 0 && w.ShouldStartFetch(w.queue.Len(), w.queue.GetDelay(l.now)) {
+		calls, size, expired := w.queue.Pop(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
+		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) == 0 {
+			continue
+		}
+		f := &fetch{Calls: calls, Arrival: calls[0].GetDeadline().Arrival}
 		w.startFetch(f, size, func(source kv.RowSource, _ ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
 				writes[index] = kv.Write{Request: call.Request(), RequestTime: getRequestTime(call)}
+				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
 			count, rowBytes, err := kv.Fetch(source, writes)
 			f.Writes, f.RowBytes = writes[:count], rowBytes
@@ -104,20 +92,10 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 			case l.closed:
 				reroute(w.CancelFetch(f))
 			default:
-				w.requeue(w.FinishFetch(f), f.Arrival)
+				w.queue.Requeue(w.FinishFetch(f))
 			}
 		})
 	})
-}
-
-// requeue returns calls to the head of the queue.
-func (w *writePipeline) requeue(calls []Call, arrival time.Duration) {
-	queued := make([]queuedCall, len(calls))
-	for index, call := range calls {
-		queued[index] = queuedCall{call, arrival, estimateEntryBytes(call.Request())}
-		w.queue.bytes += queued[index].size
-	}
-	w.queue.calls = slices.Insert(w.queue.calls, 0, queued...)
 }
 
 func (w *writePipeline) isProposalDue() bool {
@@ -164,6 +142,7 @@ func (w *writePipeline) respondCommitted() {
 	l := w.leader
 	for committed := w.PopCommitted(l.group.commit); committed != nil; committed = w.PopCommitted(l.group.commit) {
 		l.load.saturation.observeCommit(len(committed.Calls), l.now-committed.Arrival, l.now-committed.Time)
+		w.queue.Execution.CountFinished(len(committed.Calls))
 		if len(committed.Calls) < minHandoffCalls {
 			respondEvaluated(committed, &l.shared.Counters)
 		} else {
@@ -196,8 +175,8 @@ func respondUnknown(calls []Call, failure *pb.Failure) {
 // expire ends the calls that a stalled shard has held for too long.
 func (w *writePipeline) expire() {
 	l := w.leader
-	l.reject(stalled, w.queue.popExpired(l.now)...)
-	l.reject(stalled, w.RemoveFetched(l.now-callTimeout)...)
+	w.queue.Requeue(w.RemoveFetched(l.now))
+	l.rejectExcess(admission.ExpiredFailure, w.queue.RemoveExpired(l.now)...)
 	respondUnknown(w.AbandonProposed(l.now-callTimeout), stalled)
 }
 
@@ -205,16 +184,16 @@ func (w *writePipeline) expire() {
 // fetch follows when it ends.
 func (w *writePipeline) rerouteUnevaluated() {
 	reroute(w.RemoveFetched(math.MaxInt64))
-	reroute(w.queue.popAll())
+	reroute(w.queue.RemoveAll())
 }
 
 // isEntryImminent is false once entries have stopped, even if writes are waiting.
 func (w *writePipeline) isEntryImminent() bool {
-	return (len(w.queue.calls) > 0 || w.HasFetches()) && w.leader.canPropose() && w.IsFlowing(w.leader.now)
+	return (w.queue.Len() > 0 || w.HasFetches()) && w.leader.canPropose() && w.IsFlowing(w.leader.now)
 }
 
 func (w *writePipeline) isEmpty() bool {
-	return len(w.queue.calls) == 0 && !w.HasFetches() && !w.HasProposals()
+	return w.queue.Len() == 0 && !w.HasFetches() && !w.HasProposals()
 }
 
 func (w *writePipeline) close() {

@@ -1,11 +1,11 @@
 package writepipeline
 
 import (
-	"math"
 	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
@@ -30,6 +30,8 @@ type Fetch[C any] struct {
 	Calls []C
 	// Arrival is when the oldest call was admitted.
 	Arrival time.Duration
+	// Expiry is when the first call is too late to be evaluated. The task may lower it.
+	Expiry time.Duration
 
 	// The task sets these: the writes of a prefix of Calls and the size of their
 	// rows, or the store keys of the expired rows that a sweep found.
@@ -40,7 +42,6 @@ type Fetch[C any] struct {
 	// startIndex was applied before the fetch started. The evaluator keeps every
 	// later effect until the fetch has been evaluated.
 	startIndex ids.Index
-	startTime  time.Duration
 	// size estimates the calls' share of an entry.
 	size   int
 	isDone bool
@@ -59,7 +60,7 @@ func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Durat
 // BeginFetch registers f, whose task must read a state that includes applied.
 // size estimates what the calls add to an entry. FinishFetch or CancelFetch must follow.
 func (p *Pipeline[C]) BeginFetch(f *Fetch[C], size int, applied ids.Index, now time.Duration) {
-	f.size, f.startIndex, f.startTime = size, applied, now
+	f.size, f.startIndex, f.Expiry = size, applied, now+admission.MaxWait
 	p.fetches = append(p.fetches, f)
 	p.runningCount++
 	p.unevaluatedCalls += len(f.Calls)
@@ -87,15 +88,32 @@ func (p *Pipeline[C]) CancelFetch(f *Fetch[C]) []C {
 	return p.removeFetch(f)
 }
 
-// RemoveFetched removes the finished fetches that started before cutoff, and returns their calls.
+// RemoveFetched removes the finished fetches that expire before cutoff, and returns their calls.
 func (p *Pipeline[C]) RemoveFetched(cutoff time.Duration) (calls []C) {
-	fetched, _ := p.listFetched(math.MaxInt)
-	for _, f := range fetched {
-		if f.startTime < cutoff {
+	for index := 0; index < len(p.fetches); {
+		if f := p.fetches[index]; f.isDone && f.Expiry < cutoff {
 			calls = append(calls, p.removeFetch(f)...)
+		} else {
+			index++
 		}
 	}
 	return calls
+}
+
+// GetExecuting returns the number of unanswered calls, and the arrival of the oldest, or now.
+func (p *Pipeline[C]) GetExecuting(now time.Duration) (callCount int, arrival time.Duration) {
+	callCount, arrival = p.unevaluatedCalls, now
+	for _, f := range p.fetches {
+		if len(f.Calls) > 0 {
+			arrival = min(arrival, f.Arrival)
+		}
+	}
+	for _, proposal := range p.proposals {
+		if len(proposal.Calls) > 0 {
+			callCount, arrival = callCount+len(proposal.Calls), min(arrival, proposal.Arrival)
+		}
+	}
+	return callCount, arrival
 }
 
 func (p *Pipeline[C]) markDone(f *Fetch[C]) {

@@ -68,6 +68,9 @@ func (p *Pipeline[C]) SetPressure(pressure float64, now time.Duration) {
 	p.pacer.setPressure(pressure, now)
 }
 
+// SetRetryLimit is kv.Evaluator.SetRetryLimit.
+func (p *Pipeline[C]) SetRetryLimit(maxBytes int) { p.evaluator.SetRetryLimit(maxBytes) }
+
 // SetDiskContended makes entries save bytes rather than time.
 func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.pacer.isDiskContended = isContended }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/finchline/splitkv/internal/daemon"
 	"github.com/finchline/splitkv/internal/platform/heap"
 	"github.com/finchline/splitkv/internal/shard/replica"
-	"github.com/finchline/splitkv/internal/storage"
 )
 
 func newNodeStartCommand() *cobra.Command {
@@ -38,6 +37,7 @@ leaderships, finishes its requests and exits.`,
 			if err := errors.Join(validateAddresses("--join", config.JoinAddresses...), config.Complete()); err != nil {
 				return withExitCode(exitUsage, err)
 			}
+			heap.SetLimit(config.Budget.GetHeapLimitBytes())
 			heap.FollowAllocation(command.Context())
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
@@ -48,8 +48,6 @@ leaderships, finishes its requests and exits.`,
 	defaults := replica.Config{}.WithDefaults()
 	config.SplitBufferDiskBytes, config.AutoSplitBytes = defaults.SplitBufferDiskBytes, defaults.AutoSplitBytes
 	config.SnapshotBytesPerSecond = defaults.SnapshotBytesPerSecond
-	config.CacheBytes = storage.DefaultBlockCacheBytes + storage.DefaultRowCacheBytes
-	config.TableIndexBytes = storage.DefaultTableIndexBytes
 	flags := command.Flags()
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "directory for the node's data")
 	flags.StringVar(&config.ListenAddress, "listen", defaultAddress, "host:port for clients and other nodes")
@@ -63,9 +61,12 @@ leaderships, finishes its requests and exits.`,
 	flags.BoolVar(&config.Insecure, "insecure", false, "allow listening beyond loopback without TLS")
 	flags.StringVar(&config.Machine, "machine", "", "label of nodes that fail together (default: the host name)")
 	flags.StringVar(&config.Zone, "zone", "", "label of machines that fail together")
-	flags.Var((*byteSize)(&config.CacheBytes), "cache-size", "memory for cached rows and blocks")
+	flags.Var((*byteSize)(&config.MemoryLimitBytes), "memory-limit",
+		"memory of the whole node, at least 512MiB (default: that of its cgroup or machine)")
+	flags.Var((*byteSize)(&config.CacheBytes), "cache-size",
+		"memory for cached rows and blocks (default: 8% of --memory-limit, at most 640MiB)")
 	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size",
-		"memory for the filters and indexes of table files, about 1% of the data")
+		"memory for the filters and indexes of table files, about 1% of the data (default: 10% of --memory-limit, at most 2GiB)")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
 		"cap on the bytes written per second, to model a slow disk")
 	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")

@@ -4,11 +4,12 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
-// admission is the Responder of requests that were admitted together. Their
+// admittedBatch is the Responder of requests that were admitted together. Their
 // bytes alias one buffer, so they are released together.
-type admission struct {
+type admittedBatch struct {
 	window                                *window
 	start                                 time.Time
 	requestCount, pendingCount, byteCount int
@@ -20,12 +21,13 @@ type admission struct {
 // admit returns nil if the window has closed, and then requests must not be
 // executed. The reader checks for room first. A response can fill the window
 // after that check, but admit must not wait: an event loop is also the writer.
-func (w *window) admit(requests []*pb.Request) *admission {
-	admitted := &admission{window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests)}
-	for _, request := range requests {
-		admitted.byteCount += request.SizeVT()
-		admitted.lastRequestID, admitted.lastWrite = request.Id, getWriteIdentity(request.WriteID())
+func (w *window) admit(requests []*pb.Request, encodedBytes int) *admittedBatch {
+	admitted := &admittedBatch{
+		window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests), byteCount: encodedBytes,
 	}
+	last := requests[len(requests)-1]
+	admitted.lastRequestID, admitted.lastWrite = last.Id, getWriteIdentity(last.WriteID())
+	w.connection.recordRequest(admitted.start)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.closed {
@@ -33,18 +35,30 @@ func (w *window) admit(requests []*pb.Request) *admission {
 	}
 	w.executingCount += len(requests)
 	w.executingBytes += admitted.byteCount
+	w.connection.executing.Add(admitted.getMemoryBytes())
 	return admitted
 }
 
-func (a *admission) Respond(response *pb.Response) {
+func (a *admittedBatch) getMemoryBytes() int {
+	return a.byteCount + a.requestCount*admission.RequestOverheadBytes
+}
+
+// HasRoom implements gateway.BoundedResponder.
+func (a *admittedBatch) HasRoom(_ uint64, byteCount int) bool {
+	unsent := &a.window.connection.unsent
+	return unsent.GetUsedBytes() < maxWindowBytes && unsent.HasRoom(byteCount)
+}
+
+func (a *admittedBatch) Respond(response *pb.Response) {
 	isDelayed := a.countRefusal(response)
 	w, queued := a.window, newQueuedResponse(response)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	wasFull := w.isFullLocked()
+	wasFull := isDelayed && w.isFullLocked()
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {
 		w.executingBytes -= a.byteCount
+		w.connection.executing.Add(-a.getMemoryBytes())
 		w.durations.Observe(time.Since(a.start), a.requestCount)
 	}
 	if isDelayed {
@@ -59,7 +73,7 @@ func (a *admission) Respond(response *pb.Response) {
 }
 
 // countRefusal reports whether response is the refusal of a storm. It may replace its failure.
-func (a *admission) countRefusal(response *pb.Response) (isStorm bool) {
+func (a *admittedBatch) countRefusal(response *pb.Response) (isStorm bool) {
 	if response.Outcome != pb.Outcome_OUTCOME_REJECTED || response.Failure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return false
 	}

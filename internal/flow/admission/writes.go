@@ -1,0 +1,155 @@
+package admission
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/budget"
+)
+
+// Writes from minLargeWriteBytes on have a queue of their own, so that a bulk load delays no seat hold.
+const minLargeWriteBytes = 16 << 10
+
+const smallWrites, largeWrites = 0, 1
+
+func getWriteClass(size int) int {
+	if size >= minLargeWriteBytes {
+		return largeWrites
+	}
+	return smallWrites
+}
+
+// WriteQueue holds one shard's writes. Small and large ones get equal shares of its
+// bytes, and are refused separately. Its methods are those of a Queue.
+type WriteQueue[T Item] struct {
+	Execution ExecutionTimer
+
+	queues [2]*Queue[T]
+	// smallLead is the cost served of small writes minus that of large ones, while both wait.
+	smallLead int
+	policy    WritePolicy
+	// refusingUntil is refusalMemory after the last refusal by policy.
+	updateTime, refusingUntil time.Duration
+}
+
+// WritePolicy is the state by which a WriteQueue refuses. Other tasks apply a copy of
+// it, so that the excess of an overload never reaches the queue's own task.
+type WritePolicy struct {
+	// lateThresholds apply to writes that have waited to be read.
+	thresholds, lateThresholds [2]Threshold
+	execution                  Threshold
+}
+
+// EncodedWrite is what a server knows of a write before it decodes it.
+type EncodedWrite struct {
+	Key         []byte
+	Generation  uint64
+	Size        int
+	RemainingMs uint32
+	// IsLate says that the write has waited to be read.
+	IsLate bool
+}
+
+// CheckWrite returns why a write is refused, or nil. An overloaded shard refuses one that
+// isLate even if its own queue is short, which gives the CPU to the late reader.
+func (p *WritePolicy) CheckWrite(size int, remainingMs uint32, isLate bool) *pb.Failure {
+	switch class := getWriteClass(size); {
+	case p.thresholds[class].Refuses(remainingMs), isLate && p.lateThresholds[class].Refuses(remainingMs):
+		return OverloadedFailure
+	case remainingMs != 0 && p.execution.Refuses(remainingMs):
+		return TooSlowFailure
+	}
+	return nil
+}
+
+// NewWriteQueue returns an empty WriteQueue whose memory comes from pool.
+func NewWriteQueue[T Item](pool *budget.Pool) *WriteQueue[T] {
+	return &WriteQueue[T]{queues: [2]*Queue[T]{NewQueue[T](pool), NewQueue[T](pool)}}
+}
+
+// Len returns the number of writes.
+func (w *WriteQueue[T]) Len() int { return w.queues[smallWrites].Len() + w.queues[largeWrites].Len() }
+
+// GetDelay returns how long the oldest write has been in the node.
+func (w *WriteQueue[T]) GetDelay(now time.Duration) time.Duration {
+	return max(w.queues[smallWrites].GetDelay(now), w.queues[largeWrites].GetDelay(now))
+}
+
+// Update takes the number of writes that have left the queue and are unanswered, and the age of the oldest.
+func (w *WriteQueue[T]) Update(executingCount int, age, now time.Duration) {
+	w.updateTime, w.policy.execution = now, w.Execution.Update(executingCount, age, now)
+	for class, queue := range w.queues {
+		w.policy.thresholds[class], w.policy.lateThresholds[class] = queue.Update(now), 0
+		if now < queue.backlog.refusingUntil {
+			w.policy.lateThresholds[class] = Threshold(now - queue.backlog.start)
+		}
+	}
+}
+
+// CopyPolicy returns nil unless the queue has refused a write recently.
+func (w *WriteQueue[T]) CopyPolicy() *WritePolicy {
+	if w.updateTime >= w.refusingUntil {
+		return nil
+	}
+	return new(w.policy)
+}
+
+// RecordOverload notes that a copy of the policy has refused writes with OverloadedFailure.
+func (w *WriteQueue[T]) RecordOverload() {
+	w.refusingUntil = w.updateTime + refusalMemory
+	for class, queue := range w.queues {
+		if w.policy.thresholds[class]+w.policy.lateThresholds[class] > 0 {
+			queue.recordRefusal()
+		}
+	}
+}
+
+// Pause is Queue.Pause.
+func (w *WriteQueue[T]) Pause(now time.Duration) {
+	w.queues[smallWrites].Pause(now)
+	w.queues[largeWrites].Pause(now)
+}
+
+// Push appends item, or returns why it is refused.
+func (w *WriteQueue[T]) Push(item T) *pb.Failure {
+	failure := TooSlowFailure
+	if deadline, size := item.GetDeadline(), item.GetSize(); deadline.Timeout == 0 || !w.policy.execution.refusesDeadline(deadline) {
+		failure = w.queues[getWriteClass(size)].push(item, deadline, size)
+	}
+	if failure != nil {
+		w.refusingUntil = w.updateTime + refusalMemory
+	}
+	return failure
+}
+
+// Pop is Queue.Pop on the class whose turn it is.
+func (w *WriteQueue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, size int, expired []T) {
+	queue, sign := w.queues[smallWrites], 1
+	isContended := queue.Len() > 0 && w.queues[largeWrites].Len() > 0
+	if queue.Len() == 0 || isContended && w.smallLead > 0 {
+		queue, sign = w.queues[largeWrites], -1
+	}
+	if items, size, expired = queue.Pop(maxCount, maxSize, now); isContended {
+		w.smallLead += sign * (size + len(items)*RequestOverheadBytes)
+	} else {
+		w.smallLead = 0
+	}
+	return items, size, expired
+}
+
+// Requeue is Queue.Requeue on the class of the first item.
+func (w *WriteQueue[T]) Requeue(items []T) {
+	if len(items) > 0 {
+		w.queues[getWriteClass(items[0].GetSize())].Requeue(items)
+	}
+}
+
+// RemoveExpired is Queue.RemoveExpired.
+func (w *WriteQueue[T]) RemoveExpired(now time.Duration) []T {
+	return append(w.queues[smallWrites].RemoveExpired(now), w.queues[largeWrites].RemoveExpired(now)...)
+}
+
+// RemoveAll is Queue.RemoveAll.
+func (w *WriteQueue[T]) RemoveAll() []T {
+	return append(w.queues[smallWrites].RemoveAll(), w.queues[largeWrites].RemoveAll()...)
+}

@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/flow/budget"
+)
+
+func TestOverloadOfLargeWritesNeitherRefusesNorDelaysSmallOnes(t *testing.T) {
+	const largeBytes, bytesPerMs = 1 << 20, 100 << 10
+	queue := NewWriteQueue[testItem](budget.NewPool(1 << 30))
+	creditBytes, largeCount := 0, 0
+	for now := time.Second; now < 11*time.Second; now += time.Millisecond {
+		queue.Update(0, 0, now)
+		deadline := Deadline{now, time.Second}
+		require.Nil(t, queue.Push(testItem{Deadline: deadline, size: 10 << 10}))
+		queue.Push(testItem{Deadline: deadline, size: largeBytes})
+		for creditBytes += bytesPerMs; creditBytes > 0 && queue.Len() > 0; {
+			items, size, _ := queue.Pop(1, 1, now)
+			if creditBytes -= size; size == largeBytes {
+				largeCount++
+			} else {
+				require.Less(t, now-items[0].Arrival, 20*time.Millisecond)
+			}
+		}
+	}
+	require.InEpsilon(t, 880, largeCount, 0.02)
+	policy := queue.CopyPolicy()
+	require.Equal(t, OverloadedFailure, policy.CheckWrite(largeBytes, 1000, true))
+	require.Nil(t, policy.CheckWrite(largeBytes, 60_000, true), "the backlog has not outlasted this timeout")
+	require.Nil(t, policy.CheckWrite(100, 1000, true))
+}
+
+func TestWriteThatWouldCommitAfterItsTimeoutIsRefused(t *testing.T) {
+	queue := NewWriteQueue[testItem](budget.NewPool(1 << 30))
+	queue.Update(10_000, time.Millisecond, time.Hour)
+	require.Nil(t, queue.Push(testItem{Deadline: NewDeadline(time.Hour, 200)}), "the start of a burst")
+	require.Nil(t, queue.CopyPolicy())
+
+	queue.Update(10_000, time.Second, time.Hour+time.Second)
+	require.Equal(t, TooSlowFailure, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 1500)}))
+	require.Nil(t, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 10_000)}))
+}

@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"errors"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// readClass separates reads by cost, so that a flood of scans delays no get.
+type readClass int
+
+const (
+	// cheapReads are gets of up to maxCheapKeyCount keys.
+	cheapReads readClass = iota
+	costlyReads
+	readClassCount
+)
+
+const (
+	maxCheapKeyCount = 128
+	// maxJobBytes bounds the keys of one job to a few hundred.
+	maxJobBytes = 16 << 10
+)
+
+// A job takes up to jobCallCounts reads, and serves up to stepCallCounts before another shard's turn.
+var (
+	jobCallCounts  = [readClassCount]int{128, 4}
+	stepCallCounts = [readClassCount]int{128, 1}
+)
+
+// ReadSchedulers run the reads of all of a node's shards.
+type ReadSchedulers [readClassCount]*admission.Scheduler
+
+// NewReadSchedulers gives costly reads half of the cores; sending their responses takes
+// most of the rest. Cheap reads get more tasks than cores, because they wait for the disk.
+func NewReadSchedulers(runtime env.Runtime, coreCount float64) ReadSchedulers {
+	return ReadSchedulers{
+		cheapReads:  admission.NewScheduler(runtime, max(16, int(4*coreCount))),
+		costlyReads: admission.NewScheduler(runtime, max(1, int(coreCount/2))),
+	}
+}
+
+func getReadClass(call Call) readClass {
+	if get := call.Request().Get; get != nil && len(get.Keys) <= maxCheapKeyCount {
+		return cheapReads
+	}
+	return costlyReads
+}
+
+// confirmedReads holds one class of a leader's reads from their confirmation on.
+type confirmedReads struct {
+	queue    *admission.Queue[Call]
+	flow     admission.Flow
+	jobCount int
+}
+
+// readJob serves reads off the Raft queue.
+type readJob struct {
+	replica *Replica
+	store   *storage.Store
+	reader  kv.Reader
+	// These are left for the Raft queue to end.
+	due, expired, failed []Call
+}
+
+// startJobs keeps the class's scheduler supplied.
+func (p *readPipeline) startJobs(class readClass) {
+	l, reads := p.leader, &p.classes[class]
+	var now ids.Timestamp
+	for reads.queue.Len() > 0 && reads.jobCount < l.shared.ReadSchedulers[class].GetJobLimit() {
+		if now == 0 {
+			var isKnown bool
+			if now, _, isKnown = l.shared.Peers.BoundTime(l.replica.applied.Shard); !isKnown {
+				// One clock may make a read wait for an entry. Only a majority's can expire a record.
+				now = l.shared.Runtime.Now()
+			}
+		}
+		calls, _, expired := reads.queue.Pop(jobCallCounts[class], maxJobBytes, l.now)
+		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) > 0 {
+			p.startJob(calls, now)
+		}
+	}
+}
+
+// startJob takes calls of one class.
+func (p *readPipeline) startJob(calls []Call, now ids.Timestamp) {
+	l, class := p.leader, getReadClass(calls[0])
+	r, reads := l.replica, &p.classes[class]
+	job := &readJob{replica: r, store: r.applied.store, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now}}
+	reads.jobCount++
+	r.shared.ReadSchedulers[class].Submit(&reads.flow, func() (isDone bool) {
+		r.shared.Runtime.HitFailpoint("read.before")
+		count := min(len(calls), stepCallCounts[class])
+		job.serveCalls(calls[:count])
+		if calls = calls[count:]; len(calls) > 0 {
+			return false
+		}
+		r.queue.Post(func() {
+			reads.jobCount--
+			p.finishJob(job)
+		})
+		return true
+	})
+}
+
+func (p *readPipeline) finishJob(job *readJob) {
+	l := p.leader
+	l.reject(stalled, job.failed...)
+	l.reject(admission.ExpiredFailure, job.expired...)
+	if l.closed {
+		reroute(job.due)
+	} else if len(job.due) > 0 {
+		p.due = append(p.due, dueReads{minIndex: l.group.lastIndex + 1, time: l.now, calls: job.due})
+		l.writes.RequestEntry()
+	}
+}
+
+func (j *readJob) serveCalls(calls []Call) {
+	r := j.replica
+	snapshot, err := r.openSnapshot(j.store)
+	if errors.Is(err, errNotLeader) {
+		reroute(calls)
+		return
+	} else if err != nil {
+		j.failed = append(j.failed, calls...)
+		return
+	}
+	defer snapshot.Close()
+	snapshot.VisitsDeletions = true
+	j.reader.Source, j.reader.LogTime = snapshot, snapshot.Mark().LogTime
+	now, servedCount := r.shared.Runtime.Elapsed(), int64(0)
+	for _, call := range calls {
+		if now > call.GetDeadline().GetExpiry() {
+			j.expired = append(j.expired, call)
+			continue
+		}
+		if call.DeferUnlessRoom() {
+			continue
+		}
+		switch response, err := j.reader.Read(call.Request()); {
+		case err == nil:
+			servedCount++
+			call.Respond(response)
+		case errors.Is(err, kv.ErrExpiryPending):
+			j.due = append(j.due, call)
+		default:
+			r.handleStoreError(err)
+			j.failed = append(j.failed, call)
+		}
+	}
+	r.shared.Counters.Reads.Add(servedCount)
+}
