@@ -22,6 +22,8 @@ Only a new shard and the end of a move. That is one entry a move instead of thre
 
 ### Relays
 
+[control-plane.md](control-plane.md) has since replaced the way that relays are chosen, and the random probes.
+
 | | Leader's connections | Out during repair | CPU, steady / repair |
 |---|---|---|---|
 | Every node reports directly (`minRelayedNodes` raised) | 4,999 | 47,600 KB/s | 2.5% / 58% |
