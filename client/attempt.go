@@ -8,40 +8,32 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
 func (c *Client) sendAttempt(call *call, now time.Duration) {
-	request := call.request
-	call.route = c.findRoute(call)
-	if call.failedNode != nil {
-		// The key may belong to a child of the shard that the node failed.
-		call.failedNode.avoidForShard(call.route, now)
+	node := c.selector.Choose(&call.Call, now)
+	for node.IsReady() && c.dropIfSilent(c.connections[node.Index], now) {
+		node = c.selector.Choose(&call.Call, now)
 	}
-	node := c.chooseNode(call, now)
-	for node != nil && c.dropIfSilent(node.connection, now) {
-		node = c.chooseNode(call, now)
-	}
-	if node == nil || node.connection.isFull() {
-		c.waiting.addCall(call, now)
+	if !node.IsReady() || c.connections[node.Index].isFull() {
+		c.waiting.addCall(call, node, now)
+		if query := c.selector.TakeRouteQuery(now); query != nil {
+			c.startInternalCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout, now)
+		}
 		return
 	}
 	c.waiting.removeCall(call)
+	c.selector.BeginAttempt(&call.Call, node, now)
 
 	c.stats.AttemptCount++
-	call.connection, call.attemptID, call.sentAt = node.connection, c.stats.AttemptCount, now
-	request.Id, request.Generation = call.attemptID, unknownGeneration
-	// Any other node may have become the leader, which only a route would say.
-	isLeader := node == c.pool.getLeader(call.route)
-	if isLeader {
-		request.Generation = call.route.Shard.Generation
+	request := call.Request
+	call.connection, call.attemptID, request.Id = c.connections[node.Index], c.stats.AttemptCount, c.stats.AttemptCount
+	if request.IsRelayed() {
+		c.stats.RelayedAttemptCount++
 	}
 	inDoubt := call.retry.BeginAttempt()
-	call.timeout = call.retry.GetAttemptTimeout(c.config.AttemptTimeout)
-	if call.failedNode != nil && !isLeader {
-		// The failed node may only have been forwarding to this one, which may be cut off.
-		call.timeout = c.config.AttemptTimeout / 2
-	}
 	if call.retry.IsWrite {
 		c.stats.WriteAttemptCount++
 		if call.sequence == 0 {
@@ -61,49 +53,33 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	call.connection.enqueueRequest(request, now)
 	setWriteID(request, nil)
 	c.inFlight[call.attemptID] = call
-	c.schedule.wakeCallAt(call, now+c.getCheckInterval())
+	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
 }
 
-// findRoute returns the newest route for call's key. Each look-up in a backlog
-// misses the CPU's cache several times, so a call keeps the result.
-func (c *Client) findRoute(call *call) *pb.Route {
-	if call.newestRoute == nil || call.routeUpdateCount != c.stats.RouteUpdateCount {
-		call.newestRoute, call.routeUpdateCount = c.routes.Lookup(call.request.FirstKey()), c.stats.RouteUpdateCount
-	}
-	return call.newestRoute
+// startInternalCall starts a probe or a query for routes.
+func (c *Client) startInternalCall(selection nodeselect.Call, timeout, now time.Duration) {
+	c.sendAttempt(&call{
+		Call: selection, done: func(*pb.Response) {}, start: now, deadline: now + timeout, scheduleIndex: unscheduled,
+	}, now)
 }
 
-func (c *Client) chooseNode(call *call, now time.Duration) *node {
-	if call.suspect != nil {
-		return c.pool.chooseProbeNode(call.route, call.suspect, now)
-	}
-	return c.pool.chooseNode(call.route, now)
-}
-
-// checkAttempt runs periodically while an attempt is unanswered. It
-// tells a failed node from a busy one. Moving requests off a node that answers
-// no ping, or off a deposed leader, adds no load. Repeating requests that a busy
-// leader still holds does, so that needs budget.
+// checkAttempt runs periodically while an attempt is unanswered.
 func (c *Client) checkAttempt(call *call, now time.Duration) {
 	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
-	age, isStalled := now-call.sentAt, c.isStalled(call.connection, now)
-	switch {
-	case c.isReceiverLate(call.connection, now):
-		c.schedule.wakeCallAt(call, now+c.getCheckInterval())
-	case c.dropIfSilent(call.connection, now):
-	case (age >= c.config.AttemptTimeout || call.failedNode != nil || isStalled) && c.hasLeaderChanged(call),
-		age >= call.timeout && c.budget.Withdraw(retry.CauseFailover):
-		c.abandonAttempt(call, now)
-	default:
-		c.schedule.wakeCallAt(call, now+c.getCheckInterval())
-		if isStalled {
-			c.probeLeader(call, now)
-		}
+	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
+	if !c.isReceiverLate(call.connection, now) && !c.dropIfSilent(call.connection, now) {
+		c.applyAction(call, c.selector.CheckAttempt(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now), now)
 	}
 }
 
-func (c *Client) abandonAttempt(call *call, now time.Duration) {
-	c.endAttempt(call, retry.NewLostResponse("no response from "+call.connection.node.address), now)
+func (c *Client) applyAction(call *call, action nodeselect.Action, now time.Duration) {
+	switch action {
+	case nodeselect.Abandon:
+		c.endAttempt(call, retry.NewLostResponse("no response from "+call.Node.Address), now)
+	case nodeselect.Probe:
+		probe, timeout := c.selector.NewProbe(&call.Call)
+		c.startInternalCall(probe, timeout, now)
+	}
 }
 
 // dropIfSilent drops connection, and returns true, if its node has stopped answering.
@@ -115,45 +91,29 @@ func (c *Client) dropIfSilent(connection *connection, now time.Duration) bool {
 	return true
 }
 
-// hasLeaderChanged reports whether another leader has become known since the attempt was sent.
-func (c *Client) hasLeaderChanged(call *call) bool {
-	leader := c.findRoute(call).GetLeaderNodeId()
-	return call.route != nil && leader != 0 && leader != call.route.LeaderNodeId
-}
-
-// hasNodeBeenElected reports whether the attempt's node has become the leader
-// since the attempt was sent, and so failed only to forward it.
-func (c *Client) hasNodeBeenElected(call *call) bool {
-	route := c.findRoute(call)
-	return route.GetTerm() > call.route.GetTerm() && c.pool.getLeader(route) == call.connection.node
-}
-
 func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch) {
 	c.mutex.Lock()
 	defer c.unlock()
+	if c.connections[connection.node.Index] != connection {
+		return
+	}
 	now := readClock()
 	c.recordContact(connection, batch, now)
 	connection.countResponses(batch, now)
 	needsRecheck := false
 	for _, response := range batch.Responses {
-		for _, route := range response.Routes {
-			c.pool.learnAddresses(route)
-			if c.routes.Update(route) {
-				c.stats.RouteUpdateCount++
-				needsRecheck = true
-			}
-		}
-		// Only a leader that hears its majority refuses as overloaded.
-		if response.Failure == nil || response.Failure.Reason == ReasonOverloaded {
-			connection.unservedSince = 0
-		}
-		if call := c.inFlight[response.Id]; call != nil {
-			needsRecheck = needsRecheck || call.suspect != nil && response.Failure == nil
+		if call := c.inFlight[response.Id]; call == nil {
+			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
+		} else {
+			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
 			c.endAttempt(call, response, now)
 		}
 	}
 	if needsRecheck {
-		c.recheckStalledAttempts(now)
+		c.waiting.pollQueue(unroutedKey, now)
+		for _, call := range c.inFlight {
+			c.applyAction(call, c.selector.RecheckAttempt(&call.Call, now), now)
+		}
 	}
 }
 
@@ -169,15 +129,8 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 	if c.config.NaiveRetries {
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
-	call.failedNode = nil
-	if decision.AvoidNode && !c.hasNodeBeenElected(call) {
-		call.failedNode = call.connection.node
-		call.failedNode.avoidForShard(call.route, now)
-	}
+	c.selector.RecordRetry(&call.Call, decision.AvoidNode, now)
 	delete(c.inFlight, call.attemptID)
 	call.connection = nil
 	c.schedule.wakeCallAt(call, now+decision.Delay)
 }
-
-// getCheckInterval returns the time between two checks of an unanswered attempt.
-func (c *Client) getCheckInterval() time.Duration { return c.config.AttemptTimeout / 4 }

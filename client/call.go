@@ -3,8 +3,9 @@ package client
 import (
 	"container/list"
 	"fmt"
-	"math"
 	"time"
+
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/retry"
@@ -18,14 +19,12 @@ const (
 	maxWriteTimeout = pb.MaxWriteDeadline - 4*deadlineSlack
 	// maxReadTimeout keeps a deadline from overflowing.
 	maxReadTimeout = 24 * time.Hour
-	// unknownGeneration matches no shard, so the response carries the route.
-	unknownGeneration = math.MaxUint64
 )
 
 // call is one request, from Submit to its result. It is in flight on a
 // connection, waiting for a connection, or waiting out a retry delay.
 type call struct {
-	request         *pb.Request
+	nodeselect.Call
 	done            func(*pb.Response)
 	byteCount       int
 	start, deadline time.Duration
@@ -39,18 +38,6 @@ type call struct {
 	// The current attempt; connection is nil if there is none.
 	connection *connection
 	attemptID  uint64
-	route      *pb.Route
-	sentAt     time.Duration
-	timeout    time.Duration
-
-	// newestRoute is valid while Stats.RouteUpdateCount equals routeUpdateCount.
-	newestRoute      *pb.Route
-	routeUpdateCount uint64
-
-	// failedNode could not serve the previous attempt.
-	failedNode *node
-	// suspect is set in a probe, which must go through another node.
-	suspect *node
 
 	// waitElement is set while the call waits for a connection.
 	waitElement *list.Element
@@ -94,7 +81,7 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 	}
 	now := readClock()
 	call := &call{
-		request: request, done: done, byteCount: request.SizeVT(),
+		Call: nodeselect.Call{Request: request}, done: done, byteCount: request.SizeVT(),
 		start: now, deadline: now + min(timeout, maxReadTimeout), scheduleIndex: unscheduled,
 	}
 	call.retry.IsWrite, call.retry.IsBulk = request.IsWrite(), request.Load != nil
@@ -156,9 +143,8 @@ func (c *Client) wakeDueCalls() {
 func (c *Client) advanceCall(call *call, now time.Duration) {
 	switch {
 	case now >= call.deadline:
-		if sent := call.connection; sent != nil && sent.unservedSince != 0 &&
-			now-sent.unservedSince >= c.config.AttemptTimeout && !c.isReceiverLate(sent, now) {
-			sent.node.avoidForShard(call.route, now)
+		if call.connection != nil && !c.isReceiverLate(call.connection, now) {
+			c.selector.RecordTimeout(&call.Call, now)
 		}
 		c.abortCall(call, "timed out")
 	case call.connection == nil:
@@ -181,6 +167,11 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	c.schedule.removeCall(call)
 	if call.sequence != 0 {
 		c.window.FinishWrite(call.sequence)
+	}
+	if call.Request.GetRoutes != nil {
+		now := readClock()
+		c.selector.EndRouteQuery(result, now)
+		c.waiting.pollQueue(unroutedKey, now)
 	}
 	c.pendingBytes -= call.byteCount
 	call.result = result

@@ -28,10 +28,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/retry"
-	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -54,11 +55,10 @@ type Config struct {
 	// request past either is rejected at once. The defaults are 131,072 and 256 MiB.
 	MaxPendingRequests int
 	MaxPendingBytes    int
-	// ShareEventLoops receives on a few goroutines that all such Clients of the
-	// process share, instead of one for each connection. Set it in a process with
-	// thousands of connections, whose garbage collections otherwise stall every
-	// request. It is off because a slow Submit callback then delays other Clients
-	// too (journal/transport.md). It has an effect only on Linux.
+	// ShareEventLoops receives on a few goroutines that all Clients of the process
+	// share, instead of one for each connection. Without it, that begins at the
+	// process's 129th connection, because a goroutine's wake-up is faster while there are
+	// few (journal/transport.md). It has an effect only on Linux.
 	ShareEventLoops bool
 	// NaiveRetries retries at once, without delay, jitter or budget. It gains
 	// nothing and multiplies an overload; set it only to test a cluster against
@@ -69,31 +69,35 @@ type Config struct {
 // Stats counts a Client's work since New.
 type Stats struct {
 	// RequestCount counts accepted requests, and AttemptCount the times they
-	// were sent, plus the reads that probe for a new leader.
+	// were sent, plus probes for a new leader and queries for routes.
 	RequestCount, AttemptCount uint64
 	// WriteCount and WriteAttemptCount are the part of those that are writes.
 	WriteCount, WriteAttemptCount uint64
-	// RouteUpdateCount counts the routes adopted. They arrive with responses;
-	// the client makes no separate route look-up.
+	// RouteUpdateCount counts the routes adopted. They arrive with responses,
+	// or in pages once many requests lack one.
 	RouteUpdateCount uint64
 	// DialCount counts connection attempts.
 	DialCount uint64
+	// RelayedAttemptCount is the part of AttemptCount sent while a leader advised relays.
+	RelayedAttemptCount uint64
 }
 
 // Client is one identity with its own route cache and connections.
 type Client struct {
 	config     Config
-	routes     *routing.Table
 	pin        *rpc.ClusterPin
 	goroutines sync.WaitGroup
 	lifetime   context.Context // canceled by Close, under mutex
 	cancel     context.CancelFunc
 
-	// mutex guards the rest, and every call, node and connection. It is released
+	// mutex guards the rest, and every call and connection. It is released
 	// with unlock, which runs the callbacks of the calls that finished.
 	mutex         sync.Mutex
 	closed        bool
-	pool          pool
+	selector      *nodeselect.Selector
+	connections   []*connection // by Node.Index
+	dialTimer     *time.Timer
+	dialTime      time.Duration    // when dialTimer fires
 	schedule      schedule         // every unfinished call
 	inFlight      map[uint64]*call // by the ID of the current attempt
 	waiting       waitQueues
@@ -126,12 +130,15 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		config:    config,
 		writeID:   pb.WriteID{ClientHigh: binary.BigEndian.Uint64(id[:8]), ClientLow: binary.BigEndian.Uint64(id[8:])},
 		wallEpoch: readWallEpoch(),
-		routes:    routing.NewTable(),
+		dialTime:  nodeselect.Never,
 		pin:       rpc.NewClusterPin(config.ClusterID),
 		inFlight:  map[uint64]*call{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
-	c.pool = newPool(config.Endpoints, c.startDial)
+	c.selector = nodeselect.New(nodeselect.Options{
+		Endpoints: config.Endpoints, AttemptTimeout: config.AttemptTimeout, Budget: &c.budget, Seed: c.writeID.ClientLow,
+	})
+	c.dialTimer = time.AfterFunc(nodeselect.Never, c.startDials)
 	c.waiting = waitQueues{schedule: &c.schedule, queues: map[waitKey]*list.List{}}
 	c.schedule.onTimer = c.wakeDueCalls
 	if err := c.connectEndpoints(ctx); err != nil {
@@ -187,6 +194,7 @@ func (c *Client) Close() {
 		c.finishCall(call, call.retry.Abort(closedMessage))
 	}
 	c.schedule.stopTimer()
+	c.dialTimer.Stop()
 	c.unlock()
 	c.goroutines.Wait()
 }
@@ -198,6 +206,10 @@ const closedMessage = "the client is closed"
 func (c *Client) unlock() {
 	call, sender := c.finished.first, c.inlineSender
 	c.finished, c.inlineSender = callList{}, nil
+	if dialTime := c.selector.GetNextDialTime(); dialTime < c.dialTime && !c.closed {
+		c.dialTime = dialTime
+		c.dialTimer.Reset(dialTime - readClock())
+	}
 	if sender != nil {
 		sender.sendInline()
 	}
@@ -211,7 +223,7 @@ var clockEpoch = time.Now()
 
 // readClock reads the monotonic clock. Every instant in this package is one of
 // its readings.
-func readClock() time.Duration { return time.Since(clockEpoch) }
+var readClock = func() time.Duration { return time.Since(clockEpoch) }
 
 // readWallEpoch returns the wall clock's time when readClock returned zero.
 func readWallEpoch() ids.Timestamp {

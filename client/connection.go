@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/retry"
@@ -12,22 +14,19 @@ import (
 
 // connection is a ready connection to a node.
 type connection struct {
-	node *node
+	node *nodeselect.Node
 	sender
 
 	// The connection keeps these itself, because its calls may all have timeouts
 	// too short to see them pass. Each instant is zero until it applies.
 	unansweredSince time.Duration // the first attempt after the last batch received
-	unservedSince   time.Duration // the first attempt after the last answer of a working leader
 	pingedAt        time.Duration // the ping after the last batch received
 	// receiverLateUntil saves a system call for each unanswered attempt.
 	receiverLateUntil time.Duration
-
-	nextProbeTimes map[ids.ShardID]time.Duration
 }
 
 func (c *connection) enqueueRequest(request *pb.Request, now time.Duration) {
-	c.unansweredSince, c.unservedSince = cmp.Or(c.unansweredSince, now), cmp.Or(c.unservedSince, now)
+	c.unansweredSince = cmp.Or(c.unansweredSince, now)
 	c.sender.enqueueRequest(request, now)
 }
 
@@ -50,9 +49,9 @@ func (c *connection) checkLiveness(now, interval time.Duration) bool {
 // process has not read its socket. A process that is short of CPU would otherwise
 // replace healthy connections, and the dials would take the rest of its CPU.
 func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool {
-	isSilent := connection.unansweredSince != 0 && now-connection.unansweredSince >= c.getCheckInterval()
+	isSilent := connection.unansweredSince != 0 && now-connection.unansweredSince >= c.selector.GetCheckInterval()
 	if isSilent && now >= connection.receiverLateUntil && connection.socket.Socket.HasUnreadBytes() {
-		connection.receiverLateUntil, connection.pingedAt = now+c.getCheckInterval(), 0
+		connection.receiverLateUntil, connection.pingedAt = now+c.selector.GetCheckInterval(), 0
 	}
 	return now < connection.receiverLateUntil
 }
@@ -67,15 +66,17 @@ func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, 
 
 // dropConnection closes connection and retries its attempts, all now in doubt.
 func (c *Client) dropConnection(connection *connection, cause error, now time.Duration) {
-	if connection.node.connection != connection {
+	if c.connections[connection.node.Index] != connection {
 		return
 	}
 	connection.close()
-	lost := retry.NewLostResponse(fmt.Sprintf("connection to %s lost: %v", connection.node.address, cause))
+	lost := retry.NewLostResponse(fmt.Sprintf("connection to %s lost: %v", connection.node.Address, cause))
 	for _, call := range c.inFlight {
 		if call.connection == connection {
 			c.endAttempt(call, lost, now)
 		}
 	}
-	c.pool.markFailed(connection.node, now)
+	c.connections[connection.node.Index] = nil
+	c.selector.MarkFailed(connection.node, now)
+	c.waiting.pollAfterChange(connection.node, now)
 }

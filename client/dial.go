@@ -10,6 +10,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
@@ -29,7 +31,7 @@ func (c *Client) connectEndpoints(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, c.getTimeout(ctx))
 	defer cancel()
 	var cause error
-	for backoff := minRedialBackoff; ; backoff = min(2*backoff, maxRedialBackoff) {
+	for failureCount := 0; ; failureCount++ {
 		err := c.discoverCluster(ctx)
 		if err == nil {
 			return nil
@@ -39,7 +41,7 @@ func (c *Client) connectEndpoints(ctx context.Context) error {
 			cause = err
 		}
 		select {
-		case <-time.After(backoff/2 + rand.N(backoff)):
+		case <-time.After(nodeselect.GetRedialDelay(failureCount, rand.Float64())):
 		case <-ctx.Done():
 			message := fmt.Sprintf("cannot connect to any of %v: %v", c.config.Endpoints, cause)
 			return &RejectedError{Reason: ReasonUnavailable, Message: strings.ReplaceAll(message, "\n", "; "), cause: cause}
@@ -65,40 +67,38 @@ func (c *Client) discoverCluster(ctx context.Context) error {
 		if socket != nil && discoveryErr != nil {
 			socket.Close()
 		} else if socket != nil {
-			err = errors.Join(err, c.addConnection(c.pool.addNode(endpoints[index]), socket))
+			err = errors.Join(err, c.addConnection(c.selector.AddNode(endpoints[index]), socket))
 		}
 	}
-	if len(c.pool.ready) > 0 {
+	if c.selector.HasConnection() {
 		return nil
 	}
 	return err
 }
 
-// startDial implements pool.startDial.
-func (c *Client) startDial(n *node, delay time.Duration) func() {
-	delayContext, expedite := context.WithTimeout(c.lifetime, delay)
-	c.goroutines.Go(func() {
-		<-delayContext.Done()
-		c.connectNode(n)
-	})
-	return expedite
+// startDials runs when dialTimer fires.
+func (c *Client) startDials() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.dialTime = nodeselect.Never; !c.closed {
+		for _, node := range c.selector.TakeDials(readClock()) {
+			c.goroutines.Go(func() { c.connectNode(node) })
+		}
+	}
 }
 
-// connectNode ends with markReady or markFailed.
-func (c *Client) connectNode(n *node) {
-	c.mutex.Lock()
-	n.expediteDial = nil
-	c.unlock()
-
-	socket, err := c.openSocket(c.lifetime, n.address)
+func (c *Client) connectNode(node *nodeselect.Node) {
+	socket, err := c.openSocket(c.lifetime, node.Address)
 	c.mutex.Lock()
 	defer c.unlock()
 	if err == nil {
-		err = c.addConnection(n, socket)
+		err = c.addConnection(node, socket)
 	}
+	now := readClock()
 	if c.lastDialError = err; err != nil {
-		c.pool.markFailed(n, readClock())
+		c.selector.MarkFailed(node, now)
 	}
+	c.waiting.pollAfterChange(node, now)
 }
 
 // openSocket connects to address; ctx bounds only that.
@@ -125,22 +125,23 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 }
 
 // addConnection takes ownership of socket, and uses it if it has reached the client's cluster.
-func (c *Client) addConnection(n *node, socket *greetedSocket) error {
+func (c *Client) addConnection(node *nodeselect.Node, socket *greetedSocket) error {
 	ctx, cancel := c.newConnectionContext(socket.Conn)
 	context.AfterFunc(ctx, func() { socket.Close() })
-	connection := &connection{node: n, sender: sender{client: c, socket: socket.Conn, close: cancel}}
+	added := &connection{node: node, sender: sender{client: c, socket: socket.Conn, close: cancel}}
 	err := c.pin.Admit(socket.Reached)
 	if err == nil {
-		err = c.startReceiving(connection)
+		err = c.startReceiving(added)
 	}
 	if err != nil {
 		cancel()
-		return fmt.Errorf("%s: %w", n.address, err)
+		return fmt.Errorf("%s: %w", node.Address, err)
 	}
 	now := readClock()
-	c.recordContact(connection, &socket.greeting, now)
-	c.pool.markReady(n, connection)
-	c.waiting.pollNow(now)
+	c.recordContact(added, &socket.greeting, now)
+	c.connections = append(c.connections, make([]*connection, max(0, node.Index+1-len(c.connections)))...)
+	c.connections[node.Index] = added
+	c.selector.MarkReady(node, socket.Reached.NodeID, now)
 	return nil
 }
 

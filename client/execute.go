@@ -84,7 +84,7 @@ func (c *Client) executeByShard(keys [][]byte, executePart func(start, end int) 
 // countShardKeys returns how many of the ascending keys to send with the first.
 // It never divides a partition, whose keys must be read from one snapshot.
 func (c *Client) countShardKeys(ascending [][]byte) int {
-	if route := c.routes.Lookup(ascending[0]); route != nil {
+	if route := c.selector.Routes.Lookup(ascending[0]); route != nil {
 		return sort.Search(len(ascending), func(index int) bool { return !route.Shard.Range().Contains(ascending[index]) })
 	}
 	count := min(len(ascending), maxUnroutedKeyCount)

@@ -12,11 +12,19 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+// clockOffset advances the clock of every client, so no test may run in parallel.
+var clockOffset atomic.Int64
+
+func TestMain(m *testing.M) {
+	readClock = func() time.Duration { return time.Since(clockEpoch) + time.Duration(clockOffset.Load()) }
+	goleak.VerifyTestMain(m)
+}
 
 // testTimeout detects a hang, not slowness.
 const testTimeout = time.Minute
@@ -36,6 +44,8 @@ type mockNode struct {
 	paused   atomic.Bool
 	identity atomic.Pointer[rpc.Identity]
 	sockets  sync.Map
+	// routes, if set, answers queries for routes. Otherwise the node is of a release that knows none.
+	routes atomic.Pointer[routing.Table]
 }
 
 // exchange is one attempt as a node received it.
@@ -116,7 +126,15 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 		}
 		reply := &pb.ResponseBatch{}
 		for _, request := range batch.Requests {
-			if response := handle(exchange{request, nodeIndex, send}); response != nil {
+			var response *pb.Response
+			if routes := n.routes.Load(); request.GetRoutes == nil {
+				response = handle(exchange{request, nodeIndex, send})
+			} else if query := request.GetRoutes; routes != nil {
+				response = newApplied(routes.ListFirst(keys.Range{Start: query.Start, End: query.End}, int(query.Limit))...)
+			} else {
+				response = newRejection(ReasonInvalid, "unknown kind of request")
+			}
+			if response != nil {
 				response.Id = request.Id
 				reply.Responses = append(reply.Responses, response)
 			}
@@ -159,7 +177,7 @@ func (m *mockCluster) connect(config Config) *Client {
 		config.Timeout = testTimeout
 	}
 	if config.AttemptTimeout == 0 {
-		config.AttemptTimeout = time.Hour
+		config.AttemptTimeout = 2 * testTimeout
 	}
 	c, err := New(m.t.Context(), config)
 	require.NoError(m.t, err)

@@ -4,10 +4,17 @@ import (
 	"errors"
 	"runtime"
 	"sync"
+	"sync/atomic"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 )
+
+// maxReceiverCount connections of a process have a goroutine each. With thousands,
+// every garbage collection would stall every request.
+const maxReceiverCount = 128
+
+var receiverCount atomic.Int64
 
 // getSharedLoops returns the event loops of Config.ShareEventLoops.
 var getSharedLoops = sync.OnceValue(func() *eventloop.Group {
@@ -34,11 +41,21 @@ func (c *Client) startReceiving(connection *connection) error {
 		return true
 	}
 	c.goroutines.Add(1)
-	if !c.config.ShareEventLoops || !eventloop.IsSupported {
-		go handleReadiness(0)
-	} else if err := getSharedLoops().Adopt(connection.socket.Socket, handleReadiness); err != nil {
+	err := runReceiver(connection.socket.Socket, c.config.ShareEventLoops, handleReadiness)
+	if err != nil {
 		c.goroutines.Done()
-		return err
 	}
+	return err
+}
+
+func runReceiver(socket *eventloop.Socket, mustShare bool, handleReadiness eventloop.ReadinessHandler) error {
+	if eventloop.IsSupported && (mustShare || receiverCount.Load() >= maxReceiverCount) {
+		return getSharedLoops().Adopt(socket, handleReadiness)
+	}
+	receiverCount.Add(1)
+	go func() {
+		defer receiverCount.Add(-1)
+		handleReadiness(0)
+	}()
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
@@ -234,11 +235,9 @@ func BenchmarkSubmit(b *testing.B) {
 	const batchSize = 64
 	cluster := startMock(b, nil)
 	c := cluster.connect(Config{})
-	route := cluster.newRoute(2, 1, "", "", 0)
-	c.routes.Update(route)
-	c.pool.learnAddresses(route)
-	unsent := &connection{node: c.pool.ready[0], sender: sender{close: func() {}, isSending: true}}
-	unsent.node.connection = unsent
+	c.selector.LearnRoute(cluster.newRoute(2, 1, "", "", 0))
+	unsent := &connection{node: c.connections[0].node, sender: sender{close: func() {}, isSending: true}}
+	c.connections[0] = unsent
 	request := newPut("seat/e42/sec101#r7s12")
 	request.Txn.Mutations[0].Value = make([]byte, 256)
 	batch := &pb.ResponseBatch{}
@@ -289,18 +288,16 @@ func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
 	second := receive()
 	c.mutex.Lock()
 	defer c.unlock()
-	require.Equal(t, c.config.AttemptTimeout/2, c.inFlight[second.Id].timeout)
+	call := &c.inFlight[second.Id].Call
+	deadline := call.SentAt + c.config.AttemptTimeout/2
+	require.NotEqual(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline-1))
+	require.Equal(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline))
 }
 
-// stallCalls checks the unanswered attempts as if their connection had stalled.
+// stallCalls lets a check interval pass for the unanswered attempts.
 func stallCalls(c *Client) {
-	c.mutex.Lock()
-	defer c.unlock()
-	now := readClock()
-	for _, call := range c.schedule.listCalls() {
-		call.connection.unservedSince = -c.getCheckInterval()
-		c.checkAttempt(call, now)
-	}
+	clockOffset.Add(int64(c.selector.GetCheckInterval()))
+	c.wakeDueCalls()
 }
 
 func TestProbeMovesWritesOnlyFromDeposedLeader(t *testing.T) {
@@ -345,7 +342,7 @@ func TestProbeMovesWriteWithoutRouteFromSilentForwarder(t *testing.T) {
 	cluster, receive := startManualMock(t)
 	c := cluster.connect(Config{})
 	c.mutex.Lock()
-	c.pool.addNode(cluster.nodes[1].listener.Addr().String())
+	c.selector.AddNode(cluster.nodes[1].listener.Addr().String())
 	c.unlock()
 	submitPut(c, "z")
 	require.Equal(t, 0, receive().nodeIndex)

@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -18,7 +20,7 @@ func TestOldRedirectAfterNewOneIsIgnored(t *testing.T) {
 	cluster, receive := startManualMock(t)
 	c := cluster.connect(Config{})
 	slowResult, slow := submitPut(c, "z"), receive()
-	require.EqualValues(t, uint64(unknownGeneration), slow.Generation)
+	require.EqualValues(t, uint64(nodeselect.UnknownGeneration), slow.Generation)
 	fastResult := submitPut(c, "z")
 	receive().respond(newApplied(cluster.newRoute(9, 4, "x", "", 0)))
 	waitForValue(t, fastResult)
@@ -42,7 +44,7 @@ func TestNewLeaderIsDialedWithoutMakingRequestsWait(t *testing.T) {
 	cluster.nodes[1].paused.Store(true)
 	route.Store(cluster.newRoute(2, 1, "", "", 1))
 	c := cluster.connect(Config{})
-	for range 3 * maxForwardedCount {
+	for range 100 {
 		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
 	}
 
@@ -121,4 +123,47 @@ func TestLoadAndBatchGetWithRoutesSeveralSplitsOld(t *testing.T) {
 			require.Equal(t, expected, found[index])
 		}
 	}
+}
+
+func TestColdClientFetchesRoutesInPages(t *testing.T) {
+	const shardCount = 5000
+	store := &shardedStore{routes: routing.NewTable()}
+	cluster := startMock(t, store.handle)
+	for index := range shardCount {
+		store.routes.Update(cluster.newRoute(uint64(10+index), 1, fmt.Sprintf("%04d", index), fmt.Sprintf("%04d", index+1), index%3))
+	}
+	for _, node := range cluster.nodes {
+		node.routes.Store(store.routes)
+	}
+	c := cluster.connect(Config{})
+	var results []<-chan *pb.Response
+	for index := range shardCount {
+		results = append(results, submitPut(c, fmt.Sprintf("%04d", index*1237%shardCount)))
+	}
+	for _, result := range results {
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
+	}
+	stats := c.Stats()
+	require.EqualValues(t, shardCount, stats.WriteAttemptCount)
+	require.InDelta(t, 20, stats.AttemptCount-stats.WriteAttemptCount, 15, "pages")
+}
+
+func TestWriteLostInRelayIsRetriedThereInDoubt(t *testing.T) {
+	c, cluster, receive := connectToLeader(t)
+	result, advised := submitPut(c, "a"), newApplied()
+	advised.RelayAdvice = &pb.RelayAdvice{Id: 9, Relays: []*pb.Relay{{NodeId: 1, Weight: 1}}}
+	receive().respond(advised)
+	waitForValue(t, result)
+
+	submitPut(c, "a")
+	first := receive()
+	require.Equal(t, 0, first.nodeIndex)
+	require.EqualValues(t, 9, first.RelayAdviceId)
+	first.respond(retry.NewLostResponse("the shard's leader did not answer"))
+	second := receive()
+	require.Equal(t, 0, second.nodeIndex)
+	require.True(t, second.WriteID().InDoubt)
+
+	cluster.nodes[0].kill()
+	require.Equal(t, 1, receive().nodeIndex)
 }

@@ -172,6 +172,9 @@ func (s *sender) sendBatch() {
 	batch := s.queue[0]
 	s.queue = slices.Delete(s.queue, 0, 1)
 	s.unansweredCount += s.queuedCount
+	if s.queuedCount > 0 {
+		s.client.selector.RecordBatch(s.queuedCount)
+	}
 	s.queuedCount, s.sentAt = 0, readClock()
 	if len(batch) == 0 {
 		s.pingWrittenAt = s.sentAt

@@ -25,7 +25,7 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 	c, node := cluster.connect(Config{}), cluster.nodes[0]
 	node.paused.Store(true)
 	node.closeConnections()
-	waitUntilLocked(t, c, func() bool { return len(c.pool.ready) == 0 })
+	waitUntilLocked(t, c, func() bool { return !c.selector.HasConnection() })
 
 	const writeCount = 100
 	expired := make(chan *pb.Response, 1)
@@ -55,7 +55,7 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 // passed while no other goroutine of the client ran.
 func checkAttemptAfter(c *Client, attemptID uint64, duration time.Duration) {
 	call := c.inFlight[attemptID]
-	for now := call.sentAt; now < call.sentAt+duration && call.connection != nil; now += c.getCheckInterval() {
+	for now := call.SentAt; now < call.SentAt+duration && call.connection != nil; now += c.selector.GetCheckInterval() {
 		c.checkAttempt(call, now)
 	}
 }
@@ -78,7 +78,7 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 			waitForValue(t, stopped)
 			result, attempt := submitPut(c, "b"), receive()
 			attempt.respond(newApplied())
-			connection := c.pool.ready[0].connection
+			connection := c.connections[0]
 			waitUntilLocked(t, c, connection.socket.Socket.HasUnreadBytes)
 
 			c.mutex.Lock()

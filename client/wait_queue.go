@@ -4,12 +4,17 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// connectionPollInterval is how often the pool is asked again for a usable
-// connection, which starts the dials that have become due.
+// connectionPollInterval is how often the selector is asked again for a usable connection.
 const connectionPollInterval = 50 * time.Millisecond
+
+// maxPolledQueueCount bounds the polls that one dial causes. A new client of a
+// large cluster has thousands of both.
+const maxPolledQueueCount = 64
 
 // waitQueues holds the calls that have no usable connection. Only the first call
 // of each queue polls, so the cost of waiting does not grow with the backlog. If
@@ -19,15 +24,24 @@ type waitQueues struct {
 	queues   map[waitKey]*list.List
 }
 
-// waitKey is equal for calls for which the pool chooses alike.
+// waitKey is equal for calls that wait for one node, or for which the selector chooses alike.
 type waitKey struct {
-	shard   ids.ShardID
-	suspect *node
+	node, suspect *nodeselect.Node
+	shard         ids.ShardID
+	isRouteQuery  bool
 }
 
-// addCall queues and schedules call. A call that stays in its queue keeps its position.
-func (w *waitQueues) addCall(call *call, now time.Duration) {
-	if key := (waitKey{call.route.GetShard().ShardID(), call.suspect}); call.waitElement == nil || key != call.waitKey {
+// unroutedKey is that of the calls that wait for a route.
+var unroutedKey waitKey
+
+// addCall queues and schedules call, which waits for node unless that is nil.
+// A call that stays in its queue keeps its position.
+func (w *waitQueues) addCall(call *call, node *nodeselect.Node, now time.Duration) {
+	key := waitKey{node: node}
+	if node == nil {
+		key = waitKey{shard: call.GetShardID(), suspect: call.Suspect, isRouteQuery: call.Request.GetRoutes != nil}
+	}
+	if call.waitElement == nil || key != call.waitKey {
 		w.removeCall(call)
 		if w.queues[key] == nil {
 			w.queues[key] = list.New()
@@ -57,9 +71,18 @@ func (w *waitQueues) removeCall(waiting *call) {
 	}
 }
 
-// pollNow makes the first call of each queue due.
-func (w *waitQueues) pollNow(now time.Duration) {
-	for _, queue := range w.queues {
+// pollQueue makes the first call with key due.
+func (w *waitQueues) pollQueue(key waitKey, now time.Duration) {
+	if queue := w.queues[key]; queue != nil {
 		w.schedule.wakeCallAt(queue.Front().Value.(*call), now)
+	}
+}
+
+// pollAfterChange follows the end of a dial or a connection.
+func (w *waitQueues) pollAfterChange(node *nodeselect.Node, now time.Duration) {
+	if w.pollQueue(waitKey{node: node}, now); len(w.queues) <= maxPolledQueueCount {
+		for key := range w.queues {
+			w.pollQueue(key, now)
+		}
 	}
 }

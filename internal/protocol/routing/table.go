@@ -10,6 +10,7 @@ package routing
 
 import (
 	"bytes"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -69,7 +70,10 @@ func (t *Table) Get(id ids.ShardID) *pb.Route { return t.current.Load().getRoute
 
 // List returns each route that is the newest for some key of span, once, in
 // the order of the first such key.
-func (t *Table) List(span keys.Range) []*pb.Route {
+func (t *Table) List(span keys.Range) []*pb.Route { return t.ListFirst(span, math.MaxInt) }
+
+// ListFirst returns the first limit routes of List.
+func (t *Table) ListFirst(span keys.Range, limit int) []*pb.Route {
 	var routes []*pb.Route
 	listed := map[*pb.Route]bool{}
 	t.current.Load().visitSegments(span, func(s segment) bool {
@@ -77,9 +81,23 @@ func (t *Table) List(span keys.Range) []*pb.Route {
 			listed[s.route] = true
 			routes = append(routes, s.route)
 		}
-		return true
+		return len(routes) < limit
 	})
 	return routes
+}
+
+// FindGap returns the widest range around key, which has no route, in which no key has one.
+func (t *Table) FindGap(key []byte) (gap keys.Range) {
+	segments, pivot := t.current.Load().segments, segment{Range: keys.Range{Start: key}}
+	segments.DescendLessOrEqual(pivot, func(s segment) bool {
+		gap.Start = s.End
+		return false
+	})
+	segments.AscendGreaterOrEqual(pivot, func(s segment) bool {
+		gap.End = s.Start
+		return false
+	})
+	return gap
 }
 
 // IsSuperseded reports whether every key of shard is known to belong to other

@@ -66,10 +66,7 @@ func (c *cluster) dialAdmins(ctx context.Context) (err error) {
 
 // connectClient returns a client with a user's default settings, which finds its cluster by itself.
 func (c *cluster) connectClient(ctx context.Context, isNaive bool) (Connection, error) {
-	config := client.Config{
-		Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive,
-		ShareEventLoops: c.options.ConnectionCount >= minSharedLoopClients,
-	}
+	config := client.Config{Endpoints: c.endpoints, TLS: c.tls, NaiveRetries: isNaive}
 	store, err := client.New(ctx, config)
 	if err == nil && store.ClusterID() != "" && store.ClusterID() != c.id {
 		store.Close()
@@ -85,10 +82,6 @@ func (c *cluster) releaseResources() (err error) {
 	}
 	return err
 }
-
-// From minSharedLoopClients on, a goroutine for each client would make the
-// driver's runtime the bottleneck, which independent clients do not share.
-const minSharedLoopClients = 500
 
 func (c *cluster) getTarget() Target {
 	connectStream := func(isNaive bool) Connect {

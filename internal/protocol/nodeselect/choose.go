@@ -1,0 +1,201 @@
+package nodeselect
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// UnknownGeneration matches no shard, so the response carries the route.
+const UnknownGeneration = math.MaxUint64
+
+const (
+	// Nodes that are neither replicas nor relays get the requests of at most
+	// maxForwardedLeaderCount leaders within forwardedLeaderDuration.
+	maxForwardedLeaderCount = 4
+	forwardedLeaderDuration = 10 * time.Second
+	// maxUnroutedNodeCount bounds the connections opened for a key with no known route.
+	maxUnroutedNodeCount = 3
+)
+
+// Call is the state of one request across its attempts.
+type Call struct {
+	// Request is set before the first attempt.
+	Request *pb.Request
+	// Suspect is set in a probe, which must go through another node.
+	Suspect *Node
+
+	// Node and SentAt describe the latest attempt.
+	Node   *Node
+	SentAt time.Duration
+	// route and relayed are as of the latest Choose. Either may be nil.
+	route   *pb.Route
+	relayed *relayedShard
+
+	// newestRoute is valid while Selector.RouteUpdateCount equals routeUpdateCount.
+	newestRoute      *pb.Route
+	routeUpdateCount uint64
+
+	// failedNode could not serve the previous attempt.
+	failedNode   *Node
+	failureCount int
+}
+
+// GetShardID returns the shard for which Choose last decided, or zero if it knew no route.
+func (c *Call) GetShardID() ids.ShardID { return c.route.GetShard().ShardID() }
+
+// findRoute returns the newest route for call's key. Each look-up in a backlog
+// misses the CPU's cache several times, so a call keeps the result.
+func (s *Selector) findRoute(call *Call) *pb.Route {
+	if call.Request.GetRoutes == nil && (call.newestRoute == nil || call.routeUpdateCount != s.RouteUpdateCount) {
+		call.newestRoute, call.routeUpdateCount = s.Routes.Lookup(call.Request.FirstKey()), s.RouteUpdateCount
+	}
+	return call.newestRoute
+}
+
+// Choose returns the node for call's next attempt. Unless that node IsReady, the
+// call must wait and ask again: when that node's dial ends, and periodically.
+func (s *Selector) Choose(call *Call, now time.Duration) *Node {
+	call.route, call.relayed = s.findRoute(call), nil
+	shard := call.GetShardID()
+	if call.failedNode != nil {
+		// The key may belong to a child of the shard that the node failed.
+		call.failedNode.avoidForShard(shard, now)
+	}
+	switch {
+	case call.Suspect != nil:
+		return s.chooseForProbe(call, now)
+	case call.route == nil:
+		return s.chooseWithoutRoute(call, now)
+	}
+
+	var preferred, substitute *Node
+	spread := leaderDialSpread
+	if call.relayed = s.relays.find(shard, now); call.relayed != nil {
+		preferred, spread = s.pickRelay(call.relayed, shard, now), relayDialSpread
+	} else {
+		preferred = s.getLeader(call.route)
+	}
+	if preferred.isUsable(shard, now) {
+		return preferred
+	}
+	candidates := s.listCandidates(call.route, call.relayed)
+	if substitute = findUsable(candidates, shard, now); substitute == nil && s.mayUseAnyNode(call.route, candidates, now) {
+		substitute = s.findAnyUsable(shard, now)
+	}
+	if substitute != nil {
+		s.dialLater(preferred, spread, now)
+		return substitute
+	}
+	if awaited := s.dials.awaitDial(append([]*Node{preferred}, candidates...), now); awaited != nil {
+		return awaited
+	}
+	if len(s.ready) == 0 {
+		return s.awaitAnyDial(now)
+	}
+	// Every reachable node has failed this shard, so they take turns.
+	if !slices.ContainsFunc(candidates, (*Node).IsReady) && s.mayUseAnyNode(call.route, candidates, now) {
+		candidates = s.ready
+	}
+	return findLeastAvoided(candidates, shard)
+}
+
+func (s *Selector) chooseWithoutRoute(call *Call, now time.Duration) *Node {
+	if call.Request.GetRoutes == nil && len(s.ready) > 0 && !s.pages.admitUnrouted(call.Request.FirstKey(), now) {
+		return nil
+	}
+	node := s.findAnyUsable(0, now)
+	if node == nil && len(s.ready) < maxUnroutedNodeCount {
+		node = s.awaitAnyDial(now)
+	}
+	if node == nil {
+		return findLeastAvoided(s.ready, 0)
+	}
+	return node
+}
+
+// listCandidates returns the nodes that are connected to the shard's leader anyway:
+// its relays, if any, and its replicas. Clients and shards differ in the order.
+func (s *Selector) listCandidates(route *pb.Route, relayed *relayedShard) []*Node {
+	replicas := route.GetShard().GetReplicas()
+	nodes := make([]*Node, 0, len(replicas))
+	add := func(id ids.NodeID) {
+		if node := s.getNode(id); node != nil {
+			nodes = append(nodes, node)
+		}
+	}
+	if relayed != nil {
+		for _, ranked := range relayed.ranking {
+			add(ranked.id)
+		}
+	}
+	for index := range replicas {
+		add(replicas[(s.options.Seed>>1+route.Shard.Id+uint64(index))%uint64(len(replicas))].NodeID())
+	}
+	return nodes
+}
+
+// mayUseAnyNode reports whether a node other than candidates may forward to the route's leader.
+func (s *Selector) mayUseAnyNode(route *pb.Route, candidates []*Node, now time.Duration) bool {
+	leader := ids.NodeID(route.LeaderNodeId)
+	maps.DeleteFunc(s.forwardedLeaders, func(_ ids.NodeID, until time.Duration) bool { return until <= now })
+	if s.forwardedLeaders[leader] != 0 || len(s.forwardedLeaders) < maxForwardedLeaderCount {
+		s.forwardedLeaders[leader] = now + forwardedLeaderDuration
+		return true
+	}
+	return s.dials.reachesOnlyEndpoints(now) || !slices.ContainsFunc(candidates, func(node *Node) bool { return node.failureCount == 0 })
+}
+
+// findAnyUsable spreads the shards over the connections, so that no node gets a whole backlog.
+func (s *Selector) findAnyUsable(shard ids.ShardID, now time.Duration) *Node {
+	if len(s.ready) == 0 {
+		return nil
+	}
+	offset := uint64(shard) % uint64(len(s.ready))
+	return cmp.Or(findUsable(s.ready[offset:], shard, now), findUsable(s.ready[:offset], shard, now))
+}
+
+func findUsable(nodes []*Node, shard ids.ShardID, now time.Duration) *Node {
+	for _, node := range nodes {
+		if node.isUsable(shard, now) {
+			return node
+		}
+	}
+	return nil
+}
+
+func findLeastAvoided(nodes []*Node, shard ids.ShardID) (best *Node) {
+	for _, node := range nodes {
+		if node.IsReady() && (best == nil || node.avoidedUntil[shard] < best.avoidedUntil[shard]) {
+			best = node
+		}
+	}
+	return best
+}
+
+// BeginAttempt records that call is sent to node, which Choose has just returned,
+// and sets the generation and the advice ID of its request.
+func (s *Selector) BeginAttempt(call *Call, node *Node, now time.Duration) {
+	call.Node, call.SentAt = node, now
+	request := call.Request
+	request.Generation, request.RelayAdviceId = UnknownGeneration, s.relays.getAdviceID(call.relayed)
+	switch {
+	case call.Suspect != nil || request.GetRoutes != nil:
+		request.RelayAdviceId = 0
+	case call.route == nil:
+		s.pages.unroutedCount++
+	case call.relayed != nil || node == s.getLeader(call.route):
+		// Any other node may have become the leader, which only a route would say.
+		request.Generation = call.route.Shard.Generation
+	}
+	if relayed := call.relayed; relayed != nil && relayed.node != node {
+		relayed.node, relayed.progress = node, progress{}
+	}
+	progress := call.getProgress()
+	progress.unservedSince = cmp.Or(progress.unservedSince, now)
+}

@@ -1,0 +1,193 @@
+// Package nodeselect decides to which node a client sends each attempt, which
+// nodes it dials and when, and when it leaves a node that does not answer. It has
+// no clock, goroutine or socket, so the Go client and the simulation run the same rules.
+//
+// Thousands of clients see the same event at the same moment: a surge, a cutover,
+// a failure. So every rule is judged by what all of them do together:
+//
+//   - A request goes to its shard's leader, or to the relay that the client has
+//     picked from the leader's advice.
+//   - A client that lacks that connection goes on using one that it has, and dials
+//     at a random moment. Only a request that has no path makes it dial at once.
+//   - A node that forwards must be connected to the leader. Replicas and relays are,
+//     so any other node gets the requests of only a few leaders.
+//   - Silence does not tell a failed node from a busy one. A client moves its
+//     requests only on evidence, which one read through another node provides.
+//
+// All times are positive readings of one monotonic clock. See journal/relays.md.
+package nodeselect
+
+import (
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+)
+
+// Options configures a Selector.
+type Options struct {
+	// Endpoints are the addresses that the client knows at first.
+	Endpoints []string
+	// AttemptTimeout is how long a node may leave a first attempt unanswered.
+	AttemptTimeout time.Duration
+	// Budget pays for probes, and for repeating an attempt that the leader may hold.
+	Budget *retry.Budget
+	Seed   uint64
+}
+
+// Node is one address, with at most one connection.
+type Node struct {
+	Address string
+	// Index counts a Selector's nodes from zero, so its owner can keep their connections in a slice.
+	Index int
+	nodeState
+}
+
+// nodeState is reset whenever a connection becomes ready or fails.
+type nodeState struct {
+	phase phase
+	dialState
+	// id is the node that the connection reached, or zero if its release does not say.
+	id ids.NodeID
+	pathState
+}
+
+type phase uint8
+
+const (
+	phaseIdle phase = iota
+	phasePlanned
+	phaseDialing
+	phaseReady
+)
+
+// IsReady reports whether n, which may be nil, has a connection.
+func (n *Node) IsReady() bool { return n != nil && n.phase == phaseReady }
+
+// Selector holds one client's knowledge of routes and nodes. It is not safe for
+// concurrent use, but its Routes are.
+type Selector struct {
+	Routes *routing.Table
+	// RouteUpdateCount counts the routes adopted.
+	RouteUpdateCount uint64
+
+	options Options
+	random  *rand.Rand
+
+	nodes     []*Node // the endpoints first
+	ready     []*Node
+	byAddress map[string]*Node
+	// advertised has the address at which each node is said to be, and reached the one at which it is.
+	advertised, reached map[ids.NodeID]*Node
+
+	dials  dialPlanner
+	pages  routePager
+	relays relayTable
+	// forwardedLeaders says until when each leader counts against maxForwardedLeaderCount.
+	forwardedLeaders map[ids.NodeID]time.Duration
+}
+
+// New returns a Selector with no route and no connection.
+func New(options Options) *Selector {
+	s := &Selector{
+		Routes: routing.NewTable(), options: options, random: rand.New(rand.NewPCG(options.Seed, 0)),
+		byAddress: map[string]*Node{}, advertised: map[ids.NodeID]*Node{}, reached: map[ids.NodeID]*Node{},
+		dials:            dialPlanner{nextTime: Never},
+		relays:           relayTable{seed: options.Seed, shards: map[ids.ShardID]*relayedShard{}},
+		forwardedLeaders: map[ids.NodeID]time.Duration{},
+	}
+	for _, endpoint := range options.Endpoints {
+		s.AddNode(endpoint)
+	}
+	s.dials.endpointCount = len(s.nodes)
+	return s
+}
+
+// AddNode returns the Node of address, which it adds if it is new.
+func (s *Selector) AddNode(address string) *Node {
+	node := s.byAddress[address]
+	if node == nil {
+		// address may alias a large buffer.
+		node = &Node{Address: strings.Clone(address), Index: len(s.nodes)}
+		s.nodes, s.byAddress[node.Address] = append(s.nodes, node), node
+	}
+	return node
+}
+
+// getNode returns nil if no address of the node is known, or another node answers there.
+func (s *Selector) getNode(id ids.NodeID) *Node {
+	if node := s.reached[id]; node != nil {
+		return node
+	}
+	if node := s.advertised[id]; node != nil && node.id == 0 {
+		return node
+	}
+	return nil
+}
+
+// getLeader accepts a nil route.
+func (s *Selector) getLeader(route *pb.Route) *Node {
+	return s.getNode(ids.NodeID(route.GetLeaderNodeId()))
+}
+
+// learnAddress keeps an address that works, because addresses carry no version.
+func (s *Selector) learnAddress(id ids.NodeID, address string) {
+	if known := s.advertised[id]; address != "" && (!known.IsReady() || known.id != 0 && known.id != id) {
+		s.advertised[id] = s.AddNode(address)
+	}
+}
+
+// LearnRoute reports whether route is newer than the known one.
+func (s *Selector) LearnRoute(route *pb.Route) bool {
+	for index, replica := range route.GetShard().GetReplicas() {
+		if index < len(route.Addresses) {
+			s.learnAddress(replica.NodeID(), route.Addresses[index])
+		}
+	}
+	predecessor := s.Routes.Lookup(route.GetShard().GetStart()).GetShard().ShardID()
+	if !s.Routes.Update(route) {
+		return false
+	}
+	s.RouteUpdateCount++
+	s.relays.inherit(predecessor, route.Shard.ShardID(), s.Routes.Get(predecessor) == nil)
+	return true
+}
+
+// HasConnection reports whether any node is ready.
+func (s *Selector) HasConnection() bool { return len(s.ready) > 0 }
+
+// MarkReady records that a connection to node has reached the node with id.
+func (s *Selector) MarkReady(node *Node, id ids.NodeID, now time.Duration) {
+	s.dials.finishDial(node, true, now)
+	node.nodeState = nodeState{phase: phaseReady, id: id}
+	if s.ready = append(s.ready, node); id != 0 {
+		s.reached[id] = node
+	}
+}
+
+// MarkFailed records a failed dial or a lost connection.
+func (s *Selector) MarkFailed(node *Node, now time.Duration) {
+	s.dials.finishDial(node, false, now)
+	if node.IsReady() {
+		s.ready = slices.DeleteFunc(s.ready, func(other *Node) bool { return other == node })
+	}
+	if s.reached[node.id] == node {
+		delete(s.reached, node.id)
+		if index := slices.IndexFunc(s.ready, func(other *Node) bool { return other.id == node.id }); index >= 0 {
+			s.reached[node.id] = s.ready[index]
+		}
+	}
+	node.nodeState = nodeState{dialState: dialState{
+		failureCount: node.failureCount + 1, redialTime: now + GetRedialDelay(node.failureCount, s.random.Float64()),
+	}}
+	s.keepConnected(now)
+}
+
+func (s *Selector) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
