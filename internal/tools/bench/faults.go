@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -46,6 +47,7 @@ func listFaults() []fault {
 		{"stop-leader", true, stop},
 		{"pause", true, pause},
 		{"pause-follower", false, pause},
+		{"pause-followers", true, pauseOthers},
 		{"partition", true, isolate},
 		{"partition-follower", false, isolate},
 		{"slow-network", true, slowDown(localcluster.Slowdown{SendDelay: 150 * time.Millisecond})},
@@ -53,6 +55,18 @@ func listFaults() []fault {
 		{"slow-disk", true, slowDown(localcluster.Slowdown{LogSyncDelay: 400 * time.Millisecond})},
 		{"slow-cpu", true, slowDown(localcluster.Slowdown{PausedShare: 0.9})},
 	}
+}
+
+func pauseOthers(_ context.Context, c *localcluster.Cluster, index int) (heal func() error, err error) {
+	signalOthers := func(signal func(int) error) (err error) {
+		for other := range c.Endpoints() {
+			if other != index {
+				err = errors.Join(err, signal(other))
+			}
+		}
+		return err
+	}
+	return func() error { return signalOthers(c.Resume) }, signalOthers(c.Pause)
 }
 
 // ListFaultNames returns the names that Options.Faults accepts.

@@ -42,6 +42,14 @@ type Options struct {
 	NeighborRate float64
 	// Times count from the start of the load. A zero SurgeAt or SplitAt follows Duration.
 	Duration, SurgeAt, SplitAt, ReconnectAt time.Duration
+	// SurgeEnd, if set, ends the surge before the run, to show the recovery.
+	SurgeEnd time.Duration
+	// CallerCount, if set, replaces Rate by that many callers in a closed loop.
+	CallerCount int
+	// During the surge, seat maps are scanned by ScannerCount callers, and ScanRate times a second.
+	ScannerCount int
+	ScanRate     float64
+	ScanTimeout  time.Duration
 	// StartTime, if set, delays the load so that several drivers start together.
 	StartTime time.Time
 
@@ -106,6 +114,7 @@ func NewOptions() Options {
 		Duration:        20 * time.Second,
 		ConnectionCount: 64,
 		RequestTimeout:  10 * time.Second,
+		ScanTimeout:     200 * time.Millisecond,
 		MaxInFlight:     200_000,
 		LatencyLimit:    25 * time.Millisecond,
 		SplitTimeout:    15 * time.Minute,
@@ -141,6 +150,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--duration is %v; expected at least 1s", o.Duration)
 	case min(o.SurgeAt, o.SplitAt, o.ReconnectAt) < 0 || max(o.SurgeAt, o.SplitAt, o.ReconnectAt) >= o.Duration:
 		return fmt.Errorf("--surge-at, --split-at and --reconnect-at must lie within --duration %v", o.Duration)
+	case o.SurgeEnd != 0 && (o.SurgeEnd <= o.SurgeAt || o.SurgeEnd > o.Duration):
+		return fmt.Errorf("--surge-end is %v; expected a time after --surge-at and within --duration", o.SurgeEnd)
+	case min(o.CallerCount, o.ScannerCount) < 0 || o.ScanRate != 0 && !isRate(o.ScanRate) || o.ScanTimeout < time.Millisecond:
+		return errors.New("--callers, --scanners and --scan-rate must not be negative, and --scan-timeout at least 1ms")
 	case o.ConnectionCount < 1 || o.MaxInFlight < 1:
 		return errors.New("--connections and --max-in-flight must be positive")
 	case o.SaleCount < 1 || o.SaleCount > maxSaleCount:

@@ -43,6 +43,7 @@ type Result struct {
 	TimeToReliefSeconds *float64        `json:"time_to_relief_seconds"`
 	ReconnectSeconds    float64         `json:"reconnect_seconds,omitempty"`
 	Neighbor            *NeighborResult `json:"neighbor,omitempty"`
+	Scans               *ScanResult     `json:"scans,omitempty"`
 
 	SplitState          string         `json:"split_state"`
 	SplitSeconds        float64        `json:"split_seconds"`
@@ -110,6 +111,7 @@ type Second struct {
 	AppliedCount     int64   `json:"applied"`
 	ConflictCount    int64   `json:"conflicts"`
 	ReadCount        int64   `json:"reads"`
+	ScanCount        int64   `json:"scans,omitempty"`
 	FailedCount      int64   `json:"failed"`
 	UnknownCount     int64   `json:"unknown"`
 	P50Ms            float64 `json:"p50_ms"`

@@ -37,6 +37,7 @@ type traffic struct {
 	sales           []*workload.Sale
 	baseRate, rate  float64
 	connectionCount int
+	callerCount     int
 	connections     *pool
 	recorder        *driver.Recorder
 }
@@ -50,6 +51,7 @@ type run struct {
 	report  checker.Report
 	// traffic holds the on-sales, then the quiet neighbor if there is one.
 	traffic []*traffic
+	scans   *driver.Recorder
 	// start and stopTime bound the load.
 	start    time.Time
 	stopTime time.Duration
@@ -118,7 +120,7 @@ func newRun(options Options) (*run, error) {
 		return nil, err
 	}
 	options.fillDerived()
-	r := &run{options: options}
+	r := &run{options: options, scans: driver.NewRecorder(options.LatencyLimit)}
 	addTraffic := func(t *traffic, mixName string, saleCount int, preloadBytes int64) {
 		t.mix, _ = workload.FindMix(mixName) // validated
 		t.recorder = driver.NewRecorder(options.LatencyLimit)
@@ -133,8 +135,9 @@ func newRun(options Options) (*run, error) {
 			t.sales = append(t.sales, sale)
 		}
 	}
-	addTraffic(&traffic{baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount},
-		options.Mix, options.SaleCount, options.ShardBytes)
+	addTraffic(&traffic{
+		baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount, callerCount: options.CallerCount,
+	}, options.Mix, options.SaleCount, options.ShardBytes)
 	if rate := options.NeighborRate; rate > 0 {
 		addTraffic(&traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount},
 			neighborMix, 1, neighborPreloadBytes)
@@ -151,6 +154,8 @@ func (r *run) listSales() (sales []*workload.Sale) {
 }
 
 func (r *run) getTime() time.Duration { return time.Since(r.start) }
+
+func (r *run) getSurgeEnd() time.Duration { return cmp.Or(r.options.SurgeEnd, r.stopTime) }
 
 func sleepFor(ctx context.Context, duration time.Duration) error {
 	select {
@@ -252,11 +257,13 @@ func (r *run) offerLoad(ctx context.Context, result *Result) error {
 			return driver.Run(ctx, driver.Options{
 				Generators: driver.ListGenerators(t.sales), Clients: t.connections.listClients(), Recorder: t.recorder,
 				BaseRate: t.mix.GetRequestRate(t.baseRate), SurgeRate: t.mix.GetRequestRate(t.rate), SurgeTime: r.options.SurgeAt,
+				SurgeEnd: r.options.SurgeEnd, CallerCount: t.callerCount,
 				Timeout: r.options.RequestTimeout, MaxInFlight: r.options.MaxInFlight,
 				Seed: r.options.Seed + uint64(index), GetTime: r.getTime,
 			}, stop)
 		})
 	}
+	group.Go(func() error { return r.runScanners(ctx, stop) })
 	group.Go(func() error { return r.sampleEachSecond(ctx, stop) })
 	if r.options.ProfileDirectory != "" {
 		group.Go(func() error { return r.profileSurge(ctx) })

@@ -32,7 +32,8 @@ func (r *run) describeSecond(second int) Second {
 	return Second{
 		Second: second, AppliedCount: summary.AppliedCount, ConflictCount: summary.ConflictCount, ReadCount: summary.ReadCount,
 		FailedCount: summary.FailedCount, UnknownCount: summary.UnknownCount,
-		P50Ms: toMilliseconds(summary.P50), P99Ms: toMilliseconds(summary.P99), MaxMs: toMilliseconds(summary.Max),
+		ScanCount: r.scans.Summarize(from, from+time.Second).ReadCount,
+		P50Ms:     toMilliseconds(summary.P50), P99Ms: toMilliseconds(summary.P99), MaxMs: toMilliseconds(summary.Max),
 		WritePauseMs:     toMilliseconds(summary.MaxWritePause),
 		AttemptsPerWrite: computeAttemptsPerWrite(before, after),
 		ServerCores:      divideRounded(after.serverCPUSeconds-before.serverCPUSeconds, 1.0),
@@ -64,8 +65,8 @@ func (r *run) fillResult(result *Result) {
 
 func (r *run) fillTraffic(result *Result) {
 	surgeAt, recorder := r.options.SurgeAt, r.traffic[0].recorder
-	surgeSeconds := (r.stopTime - surgeAt).Seconds()
-	surge, whole := recorder.Summarize(surgeAt, r.stopTime), recorder.Summarize(0, endOfRun)
+	surgeSeconds := (r.getSurgeEnd() - surgeAt).Seconds()
+	surge, whole := recorder.Summarize(surgeAt, r.getSurgeEnd()), recorder.Summarize(0, endOfRun)
 	result.AppliedPerSecond = divideRounded(surge.AppliedCount, surgeSeconds)
 	result.ConflictsPerSecond = divideRounded(surge.ConflictCount, surgeSeconds)
 	result.ReadsPerSecond = divideRounded(surge.ReadCount, surgeSeconds)
@@ -77,8 +78,9 @@ func (r *run) fillTraffic(result *Result) {
 	result.RefusalP99Ms = toMilliseconds(recorder.GetRefusalP99())
 	result.SendDelayP99Ms = toMilliseconds(recorder.GetSendDelayP99())
 	result.TimeToReliefSeconds = toOptionalSeconds(r.traffic[0].recorder.FindReliefTime(surgeAt, r.stopTime, reliefStableDuration))
+	result.Scans = r.describeScans()
 	if len(r.traffic) > 1 {
-		surge, whole := r.traffic[1].recorder.Summarize(surgeAt, r.stopTime), r.traffic[1].recorder.Summarize(0, endOfRun)
+		surge, whole := r.traffic[1].recorder.Summarize(surgeAt, r.getSurgeEnd()), r.traffic[1].recorder.Summarize(0, endOfRun)
 		result.Neighbor = &NeighborResult{
 			AppliedPerSecond: divideRounded(surge.AppliedCount, surgeSeconds),
 			P99Ms:            toMilliseconds(surge.P99), WorstSecondP99Ms: toMilliseconds(surge.WorstSecondP99),

@@ -29,6 +29,9 @@ func (p *benchPrinter) ObserveEvent(message string) {
 func (p *benchPrinter) ObserveSecond(second bench.Second, split *pb.GetSplitResponse) {
 	line := fmt.Sprintf("%4d s %9s applied %7s conflicts %7s reads   p99 %6.1f ms", second.Second+1,
 		humanize.Comma(second.AppliedCount), humanize.Comma(second.ConflictCount), humanize.Comma(second.ReadCount), second.P99Ms)
+	if second.ScanCount > 0 {
+		line += fmt.Sprintf("   %s scans", humanize.Comma(second.ScanCount))
+	}
 	if count := second.FailedCount + second.UnknownCount; count > 0 {
 		line += fmt.Sprintf("   %s failed", humanize.Comma(count))
 	}
@@ -72,6 +75,10 @@ func printBenchResult(output io.Writer, r *bench.Result) {
 		r.AttemptsPerWrite, r.WorstSecondAttemptsPerWrite, r.RouteUpdateCount, r.DialCount)
 	if r.ReconnectSeconds > 0 {
 		printField(output, "Reconnection", "%.2f s", r.ReconnectSeconds)
+	}
+	if scans := r.Scans; scans != nil {
+		printField(output, "Seat maps", "%s served, p99 %.1f ms, %d failed",
+			formatRate(scans.ServedPerSecond), scans.P99Ms, scans.FailedCount)
 	}
 	if n := r.Neighbor; n != nil {
 		printField(output, "Quiet neighbor", "%s applied, p99 %.1f ms, worst second %.1f ms, %d failed",

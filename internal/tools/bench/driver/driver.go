@@ -62,7 +62,11 @@ type Options struct {
 	// BaseRate applies before SurgeTime and SurgeRate from then on.
 	BaseRate, SurgeRate float64
 	SurgeTime           time.Duration
-	Timeout             time.Duration
+	// SurgeEnd, if set, is when BaseRate applies again.
+	SurgeEnd time.Duration
+	// CallerCount, if set, closes the loop of the surge: that many requests are always in flight.
+	CallerCount int
+	Timeout     time.Duration
 	// MaxInFlight bounds the driver's memory. Further arrivals wait, and fail
 	// unsent once they have waited for Timeout.
 	MaxInFlight int
@@ -71,6 +75,8 @@ type Options struct {
 	GetTime  func() time.Duration
 	Recorder *Recorder
 }
+
+func (o *Options) hasSurgeEnded(now time.Duration) bool { return o.SurgeEnd != 0 && now >= o.SurgeEnd }
 
 // Run offers load until stop is closed or ctx ends. It returns once every
 // request has been checked and recorded, or at once if ctx ends.
@@ -85,6 +91,7 @@ func Run(ctx context.Context, options Options, stop <-chan struct{}) error {
 			firstRegion: saleIndex * workload.RegionCount,
 			source:      *rand.NewPCG(^options.Seed, uint64(index)),
 			maxInFlight: max(1, options.MaxInFlight/laneCount),
+			callerCount: (options.CallerCount + index) / laneCount,
 		}
 		l.random = rand.New(&l.source)
 		for client := index % len(options.Clients); client < len(options.Clients); client += laneCount {
@@ -105,6 +112,7 @@ type lane struct {
 	source      rand.PCG // by value, as in a Generator
 	random      *rand.Rand
 	maxInFlight int
+	callerCount int
 
 	nextArrival   time.Duration
 	inFlightCount int
@@ -151,7 +159,9 @@ func (l *lane) scheduleArrival() {
 	drawGap := func(rate float64) time.Duration {
 		return time.Duration(l.random.ExpFloat64() * workload.GeneratorCount / rate * float64(time.Second))
 	}
-	if l.nextArrival >= l.options.SurgeTime {
+	if l.options.hasSurgeEnded(l.nextArrival) {
+		l.nextArrival += drawGap(l.options.BaseRate)
+	} else if l.nextArrival >= l.options.SurgeTime {
 		l.nextArrival += drawGap(l.options.SurgeRate)
 	} else if l.nextArrival += drawGap(l.options.BaseRate); l.nextArrival > l.options.SurgeTime {
 		l.nextArrival = l.options.SurgeTime + drawGap(l.options.SurgeRate)
@@ -166,6 +176,12 @@ func (l *lane) sendArrivals(limit time.Duration) (isBehind bool) {
 		}
 		scheduled, start := l.nextArrival, l.options.GetTime()
 		switch {
+		case l.options.CallerCount > 0 && scheduled >= l.options.SurgeTime && !l.options.hasSurgeEnded(scheduled):
+			for l.inFlightCount < l.callerCount {
+				l.sendRequest(start, start)
+			}
+			l.nextArrival = limit
+			return false
 		case start-scheduled > l.options.Timeout:
 			l.samples = append(l.samples, sample{class: classUnsent, scheduled: scheduled, start: start, end: start})
 		case l.inFlightCount >= l.maxInFlight:
