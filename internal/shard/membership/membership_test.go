@@ -1,0 +1,95 @@
+package membership
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+var currentProgress = Progress{IsLive: true, HasResponded: true, IsCurrent: true}
+
+// fixture is a shard on the nodes 1 to 3, which node 1 leads.
+type fixture struct {
+	View
+	Mover
+	progressByNode map[uint64]Progress
+}
+
+// startMove begins to replace the replica on node from with one on node 4.
+func startMove(t *testing.T, from uint64) *fixture {
+	f := &fixture{View: View{Shard: &pb.Shard{Id: 2, NextReplicaId: 4}, Self: 1}, progressByNode: map[uint64]Progress{}}
+	f.GetProgress = func(member *pb.Replica) Progress { return f.progressByNode[member.NodeId] }
+	for id := uint64(1); id <= 3; id++ {
+		f.Shard.Replicas = append(f.Shard.Replicas, &pb.Replica{ReplicaId: id, NodeId: id, Role: pb.Replica_ROLE_VOTER})
+		f.progressByNode[id] = currentProgress
+	}
+	change, err := StartMove(f.View, &peerpb.Move{FromNodeId: from, ToNodeId: 4})
+	require.NoError(t, err)
+	f.Shard = change.Next
+	return f
+}
+
+func TestMoveSwapsVotersOnceTheLearnerIsCurrent(t *testing.T) {
+	f := startMove(t, 1)
+	require.Zero(t, f.Decide(f.View, 0))
+	f.progressByNode[4], f.progressByNode[2], f.progressByNode[3] = currentProgress, Progress{}, Progress{IsLive: true}
+	require.Zero(t, f.Decide(f.View, 0), "the new voters have no live majority")
+	f.progressByNode[3] = currentProgress
+	f.Shard = f.Decide(f.View, 0).Change.Next
+	_, err := StartMove(f.View, &peerpb.Move{Cancel: true})
+	require.ErrorContains(t, err, "can only complete")
+	require.Equal(t, Decision{MustTransferLeadership: true}, f.Decide(f.View, 0))
+	f.Self = 4
+	f.Shard = f.Decide(f.View, 0).Change.Next
+	require.False(t, f.Shard.IsMoving())
+	require.Nil(t, f.Shard.FindReplicaOnNode(1))
+	require.Len(t, f.Shard.Replicas, 3)
+}
+
+func TestMoveIsGivenUpOnlyWithoutProgress(t *testing.T) {
+	for expectedReason, getProgress := range map[string]func(second uint64) Progress{
+		"":               func(second uint64) Progress { return Progress{IsLive: true, SnapshotBytes: 1 + second/60} },
+		"did not answer": func(uint64) Progress { return Progress{IsLive: true} },
+		"was down":       func(uint64) Progress { return Progress{IsMissing: true} },
+		"no progress": func(second uint64) Progress {
+			return Progress{IsLive: true, HasResponded: true, Lag: ids.Index(second)}
+		},
+		"8 snapshots": func(second uint64) Progress { return Progress{IsLive: true, SnapshotBytes: second % 10} },
+	} {
+		f := startMove(t, 3)
+		var decision Decision
+		for second := uint64(0); second < 3600 && decision.Change == nil; second++ {
+			f.progressByNode[4] = getProgress(second)
+			decision = f.Decide(f.View, time.Duration(second)*time.Second)
+		}
+		require.Contains(t, decision.FailureReason, expectedReason)
+		require.Equal(t, expectedReason != "", decision.Change != nil && !decision.Change.Next.IsMoving())
+	}
+}
+
+func TestOnlyRepairDoesNotYieldToSplit(t *testing.T) {
+	require.False(t, CanYield(startMove(t, 0).View))
+	f := startMove(t, 3)
+	require.True(t, CanYield(f.View))
+	f.progressByNode[3] = Progress{}
+	require.False(t, CanYield(f.View))
+}
+
+func TestBusyLeaderLeavesSnapshotToCurrentFollower(t *testing.T) {
+	f := startMove(t, 3)
+	require.EqualValues(t, 1, ChooseSnapshotSource(f.View))
+	f.progressByNode = map[uint64]Progress{1: {CPUUtilization: 0.9}, 2: {}, 3: {IsCurrent: true, CPUUtilization: 0.3}, 4: currentProgress}
+	require.EqualValues(t, 3, ChooseSnapshotSource(f.View))
+}
+
+func TestMoveOnAnotherGenerationIsRefused(t *testing.T) {
+	f := startMove(t, 3)
+	f.Shard = RemoveLearner(f.Shard).Next
+	_, err := StartMove(f.View, &peerpb.Move{FromNodeId: 3, ToNodeId: 4, Generation: f.Shard.Generation - 1})
+	require.ErrorContains(t, err, "changed while the move was starting")
+}
