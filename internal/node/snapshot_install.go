@@ -42,6 +42,9 @@ func (s *replicaSet) wouldDropNewerLog(offer *peerpb.SnapshotOffer, index ids.In
 func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	shard, id := offer.Shard.ShardID(), ids.ReplicaID(offer.ToReplicaId)
 	needed := s.shared.Config.DiskReserveBytes
+	if len(offer.Files) == 0 {
+		needed += int64(offer.EstimatedBytes)
+	}
 	for _, file := range offer.Files {
 		needed += int64(file.Size)
 	}
@@ -147,4 +150,13 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 		}, state.Entry)
 	})
 	return true
+}
+
+// getSnapshotCoreShare leaves most of a busy node's CPU to requests, so that a move does not lower its goodput.
+func (n *Node) getSnapshotCoreShare() float64 {
+	const busyUtilization, busyShare = 0.7, 0.2
+	if resources := n.shared.Host.GetResourceSignals(); resources.CoreUtilization >= busyUtilization {
+		return busyShare * resources.CoreCount
+	}
+	return 1
 }

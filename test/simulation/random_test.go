@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
 )
 
@@ -126,5 +127,14 @@ func TestSeedReplaysExactly(t *testing.T) {
 			second, _ := runRandomFaults(t, seed)
 			require.Equal(t, first.TraceHash(), second.TraceHash())
 		})
+	}
+}
+
+func setDiskUtilization(options *node.Options, utilization float64) {
+	getSignals := options.GetResourceSignals
+	options.GetResourceSignals = func() signals.Resources {
+		resources := getSignals()
+		resources.DiskUtilization = utilization
+		return resources
 	}
 }

@@ -76,7 +76,8 @@ func TestLinkCutOfCorruptTableLosesNoRow(t *testing.T) {
 
 func TestSnapshotDoesNotSpreadCorruption(t *testing.T) {
 	t.Parallel()
-	c := startLoadedCluster(t, 4, nil)
+	// The block cache would still hold the intact block.
+	c := startLoadedCluster(t, 4, func(options *node.Options) { options.Storage.BlockCacheBytes = 1 })
 	leader := c.FindLeader(splitKey)
 	corruptOldestRows(t, c, leader)
 	moveFollowerToSpare(t, c)
@@ -84,20 +85,23 @@ func TestSnapshotDoesNotSpreadCorruption(t *testing.T) {
 	c.Check()
 }
 
-func TestSnapshotDoesNotSpreadCorruptionThatFollowsItsVerification(t *testing.T) {
+func TestSnapshotDoesNotSpreadCorruptionThatFollowsItsStart(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.StartWorkload()
 		s.RunFor(3 * time.Second)
 		pulls := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
 		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
 		s.WaitUntil("the spare pulls a chunk", func() bool { return len(pulls.Packets) > 0 })
-		// This first runs for a second, in which the sender verifies every table.
 		corruptOldestRows(t, s.Cluster, s.leader)
 		pulls.Release()
 		s.WaitUntil("the spare votes", func() bool {
 			return s.FindRoute(splitKey).Shard.FindReplicaOnNode(s.spare.ID).IsVoter()
 		})
-		s.NotSame(s.leader, s.FindLeader(splitKey), "the corrupt table was sent, and the sender did not notice")
+		s.transferLeader(s.parentID, s.spare)
+		s.executeCommandThrough(s.spare, &peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: 1 << 40}})
+		s.RunFor(3 * time.Second)
+		s.Same(s.spare, s.FindLeader(splitKey), "the spare has read a corrupt table")
+		s.Equal(1, s.failpointCounts[s.spare]["snapshot.install.after"])
 	}, withNodeCount(4))
 }
 

@@ -181,7 +181,7 @@ func TestSnapshotOfRestartedFrozenParentPrecedesCutover(t *testing.T) {
 		s.startAll()
 		s.waitForFailpoint(s.other, "snapshot.install.after")
 		s.waitForFailpoint(s.other, "cutover.record.after")
-	}, withNodeOptions(func(options *node.Options) { setDiskUtilization(options, 1) }))
+	})
 }
 
 func TestOfferOlderThanLogIsRefusedBeforeTransfer(t *testing.T) {

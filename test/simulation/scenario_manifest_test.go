@@ -10,7 +10,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -54,18 +53,19 @@ func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
 	})
 }
 
-func TestReplicaWithReplacedManifestSendsNoSnapshot(t *testing.T) {
-	for name, utilization := range map[string]float64{"checkpoint": 0, "export": 1} {
-		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) {
-				s.replaceManifest(s.leader)
-				s.putRows(200)
-				s.RunFor(time.Second)
-				s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
-				s.waitForFailpoint(s.leader, "snapshot.install.after")
-			}, withNodeCount(4), withNodeOptions(func(options *node.Options) { setDiskUtilization(options, utilization) }))
-		})
-	}
+func TestReplicaWithReplacedManifestSendsEveryRow(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.replaceManifest(s.leader)
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.putRows(200)
+		s.RunFor(time.Second)
+		s.moveReplica(s.parentID, s.other, s.spare)
+		s.transferLeader(s.parentID, s.spare)
+		s.requireValue(leftKey, "1")
+		// A cut finds the replaced file, as a restart would not.
+		s.completeSplit()
+		s.waitForFailpoint(s.leader, "snapshot.install.after")
+	}, withNodeCount(4))
 }
 
 func TestSplitRebuildsReplicaWithDamagedManifest(t *testing.T) {

@@ -1,64 +1,78 @@
 package simulation
 
 import (
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/finchline/splitkv/internal/flow/signals"
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-// runWithBothDisks runs script with disks that are contended, and idle.
-func runWithBothDisks(t *testing.T, script func(s *scenario, isContended bool), configure func(*node.Options)) {
-	for name, utilization := range map[string]float64{"contended": 1, "idle": 0} {
+// recordOffers returns the last offer with files of each transfer, from now on.
+func (s *scenario) recordOffers() map[uint64]*peerpb.SnapshotOffer {
+	offers := map[uint64]*peerpb.SnapshotOffer{}
+	s.Network.Drop(func(p *Packet) bool {
+		if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 {
+			offers[p.Message.Snapshot.TransferId] = offer
+		}
+		return false
+	})
+	return offers
+}
+
+var withSlowSnapshots = withNodeOptions(func(o *node.Options) { o.Config.SnapshotBytesPerSecond = 16 << 10 })
+
+func TestSlowMoveCatchesUpFromTheLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		s.RunFor(20 * time.Second)
+		offers := s.recordOffers()
+		s.moveReplica(s.parentID, s.other, s.spare)
+		s.Len(offers, 1)
+	}, withNodeCount(4), withSlowSnapshots)
+}
+
+func TestBusyLeaderLeavesTheSnapshotToAFollower(t *testing.T) {
+	for name, isSourceKilled := range map[string]bool{"source survives": false, "source is killed": true} {
 		t.Run(name, func(t *testing.T) {
-			runScenario(t, func(s *scenario) { script(s, utilization > 0) }, withNodeCount(4), withNodeOptions(func(o *node.Options) {
-				setDiskUtilization(o, utilization)
-				configure(o)
-			}))
+			runScenario(t, func(s *scenario) {
+				s.leader.CPUUtilization, s.follower.CPUUtilization = 0.6, 0.5
+				s.StartWorkload()
+				s.RunFor(5 * time.Second)
+				offers, expectedSenders := s.recordOffers(), []ids.NodeID{s.other.ID}
+				if isSourceKilled {
+					s.After(500*time.Millisecond, s.other.Kill)
+					expectedSenders = append(expectedSenders, s.leader.ID)
+				}
+				s.moveReplica(s.parentID, s.other, s.spare)
+				var senders []ids.NodeID
+				for _, offer := range offers {
+					senders = append(senders, offer.Shard.FindReplica(ids.ReplicaID(offer.FromReplicaId)).NodeID())
+				}
+				s.ElementsMatch(expectedSenders, senders)
+			}, withNodeCount(4), withSlowSnapshots)
 		})
 	}
 }
 
-func TestSlowMoveCatchesUpWithRoundsOfFiles(t *testing.T) {
-	runWithBothDisks(t, func(s *scenario, isContended bool) {
+func TestMoveYieldsToSplitAndItsSnapshotEnds(t *testing.T) {
+	runScenario(t, func(s *scenario) {
 		s.StartWorkload()
-		s.RunFor(time.Minute)
-		var last *peerpb.SnapshotOffer
-		transferIDs := map[uint64]bool{}
-		s.Network.Drop(func(p *Packet) bool {
-			if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 {
-				last, transferIDs[p.Message.Snapshot.TransferId] = offer, true
-			}
-			return false
-		})
-		s.moveReplica(s.parentID, s.other, s.spare)
-		s.GreaterOrEqual(last.Round, uint32(3))
-		s.Equal(isContended, strings.HasPrefix(last.Files[len(last.Files)-1].Name, "unflushed-"))
-		s.Len(transferIDs, 1)
-	}, func(o *node.Options) { o.Config.SnapshotBytesPerSecond = 64 << 10 })
-}
-
-func TestOutgoingReplicaDefersFlushesOnlyOnContendedDisk(t *testing.T) {
-	runWithBothDisks(t, func(s *scenario, isContended bool) {
-		s.StartWorkload()
-		snapshots := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot != nil })
+		pulls := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
 		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
-		countFlushes := func(m *Machine) int { return s.failpointCounts[m]["flush.ingest.after"] }
-		outgoingCount, stayingCount := countFlushes(s.other), countFlushes(s.follower)
-		s.WaitUntil("the staying follower flushes", func() bool { return countFlushes(s.follower) >= stayingCount+20 })
-		outgoingCount = countFlushes(s.other) - outgoingCount
-		s.Positive(outgoingCount)
-		s.Equal(isContended, outgoingCount < 12, "the outgoing replica flushed %d times", outgoingCount)
-
-		// It is still a voter that can serve a majority, or lead.
-		s.leader.Kill()
-		s.executeThrough(s.other, NewPut(leftKey, "1"))
-		snapshots.Release()
-		s.leader.Start()
-	}, func(o *node.Options) { o.Config.LogRetainBytes = 1 << 20 })
+		s.WaitUntil("the spare pulls a chunk", func() bool { return len(pulls.Packets) > 0 })
+		releaseCuts := []func(){s.follower.Stall("checkpoint.before"), s.other.Stall("checkpoint.before")}
+		split := s.Split(splitKey, pb.Cut_CUT_LINK)
+		s.RunFor(time.Second)
+		s.Empty(s.listStores(s.spare, s.parentID))
+		for _, release := range releaseCuts {
+			release()
+		}
+		s.waitForChildren(split)
+		s.Len(s.FindRoute(splitKey).Shard.Replicas, 3)
+	}, withNodeCount(4))
 }
 
 func TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow(t *testing.T) {
@@ -74,34 +88,18 @@ func TestLogReleaseDoesNotStallALeaderWhoseFlushIsSlow(t *testing.T) {
 	}))
 }
 
-func TestChildOnContendedDiskSendsItsMemoryTablesBeforeItsFirstFlush(t *testing.T) {
+func TestChildMovesBeforeItsFirstFlush(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.StartWorkload()
 		for _, m := range []*Machine{s.leader, s.follower, s.other} {
 			m.Stall("child.first-flush.before")
 		}
-		var last *peerpb.SnapshotOffer
-		s.Network.Drop(func(p *Packet) bool {
-			if offer := p.Message.Snapshot.GetOffer(); len(offer.GetFiles()) > 0 {
-				last = offer
-			}
-			return false
-		})
 		shardID := s.completeSplit().LeftId
 		s.transferLeader(shardID, s.leader)
 		s.moveReplica(shardID, s.other, s.spare)
-		s.Contains(last.Files[len(last.Files)-1].Name, "unflushed-")
+		s.transferLeader(shardID, s.spare)
+		s.executeThrough(s.spare, NewPut(leftKey, "1"))
 	}, withNodeCount(4), withNodeOptions(func(o *node.Options) {
-		setDiskUtilization(o, 1)
 		o.Storage.TableBytes = 16 << 20
 	}))
-}
-
-func setDiskUtilization(options *node.Options, utilization float64) {
-	getSignals := options.GetResourceSignals
-	options.GetResourceSignals = func() signals.Resources {
-		resources := getSignals()
-		resources.DiskUtilization = utilization
-		return resources
-	}
 }

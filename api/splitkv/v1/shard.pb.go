@@ -691,8 +691,9 @@ type ReplicaStatus struct {
 	MatchIndex uint64                 `protobuf:"varint,2,opt,name=match_index,json=matchIndex,proto3" json:"match_index,omitempty"`
 	// Whether the replica could lead now: it answers, has applied nearly all of
 	// the log, and its flushes and compactions are no further behind than the leader's.
-	Current            bool   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
-	SnapshotBytes      uint64 `protobuf:"varint,4,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	Current       bool   `protobuf:"varint,3,opt,name=current,proto3" json:"current,omitempty"`
+	SnapshotBytes uint64 `protobuf:"varint,4,opt,name=snapshot_bytes,json=snapshotBytes,proto3" json:"snapshot_bytes,omitempty"`
+	// An estimate, until snapshot_bytes is near it.
 	SnapshotTotalBytes uint64 `protobuf:"varint,5,opt,name=snapshot_total_bytes,json=snapshotTotalBytes,proto3" json:"snapshot_total_bytes,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -783,9 +784,11 @@ type ShardStatus struct {
 	Degraded bool `protobuf:"varint,10,opt,name=degraded,proto3" json:"degraded,omitempty"`
 	// Zero if the leader was asked. Otherwise the status is from its reports to the system
 	// shard's leader, and at most this old, apart from small changes of the load and the indexes.
-	AgeSeconds    float32 `protobuf:"fixed32,11,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AgeSeconds float32 `protobuf:"fixed32,11,opt,name=age_seconds,json=ageSeconds,proto3" json:"age_seconds,omitempty"`
+	// Why this leader gave up its last move, if it did.
+	MoveFailureReason string `protobuf:"bytes,15,opt,name=move_failure_reason,json=moveFailureReason,proto3" json:"move_failure_reason,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ShardStatus) Reset() {
@@ -893,6 +896,13 @@ func (x *ShardStatus) GetAgeSeconds() float32 {
 		return x.AgeSeconds
 	}
 	return 0
+}
+
+func (x *ShardStatus) GetMoveFailureReason() string {
+	if x != nil {
+		return x.MoveFailureReason
+	}
+	return ""
 }
 
 type SplitShardRequest struct {
@@ -1405,7 +1415,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"matchIndex\x12\x18\n" +
 	"\acurrent\x18\x03 \x01(\bR\acurrent\x12%\n" +
 	"\x0esnapshot_bytes\x18\x04 \x01(\x04R\rsnapshotBytes\x120\n" +
-	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\"\xe0\x03\n" +
+	"\x14snapshot_total_bytes\x18\x05 \x01(\x04R\x12snapshotTotalBytes\"\x90\x04\n" +
 	"\vShardStatus\x12'\n" +
 	"\x05route\x18\x01 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12)\n" +
 	"\x04load\x18\x02 \x01(\v2\x15.splitkv.v1.ShardLoadR\x04load\x12#\n" +
@@ -1419,7 +1429,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\bdegraded\x18\n" +
 	" \x01(\bR\bdegraded\x12\x1f\n" +
 	"\vage_seconds\x18\v \x01(\x02R\n" +
-	"ageSeconds\"\xfa\x01\n" +
+	"ageSeconds\x12.\n" +
+	"\x13move_failure_reason\x18\x0f \x01(\tR\x11moveFailureReason\"\xfa\x01\n" +
 	"\x11SplitShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12!\n" +

@@ -240,6 +240,7 @@ func (m *ShardStatus) CloneVT() *ShardStatus {
 	r.Moving = m.Moving
 	r.Degraded = m.Degraded
 	r.AgeSeconds = m.AgeSeconds
+	r.MoveFailureReason = m.MoveFailureReason
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaStatus, len(rhs))
 		for k, v := range rhs {
@@ -754,6 +755,9 @@ func (this *ShardStatus) EqualVT(that *ShardStatus) bool {
 		return false
 	}
 	if this.AgeSeconds != that.AgeSeconds {
+		return false
+	}
+	if this.MoveFailureReason != that.MoveFailureReason {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1510,6 +1514,13 @@ func (m *ShardStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.MoveFailureReason) > 0 {
+		i -= len(m.MoveFailureReason)
+		copy(dAtA[i:], m.MoveFailureReason)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.MoveFailureReason)))
+		i--
+		dAtA[i] = 0x7a
+	}
 	if m.AgeSeconds != 0 {
 		i -= 4
 		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.AgeSeconds))))
@@ -2180,6 +2191,10 @@ func (m *ShardStatus) SizeVT() (n int) {
 	}
 	if m.AgeSeconds != 0 {
 		n += 5
+	}
+	l = len(m.MoveFailureReason)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4107,6 +4122,38 @@ func (m *ShardStatus) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.AgeSeconds = float32(math.Float32frombits(v))
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveFailureReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.MoveFailureReason = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6651,6 +6698,42 @@ func (m *ShardStatus) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.AgeSeconds = float32(math.Float32frombits(v))
+		case 15:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MoveFailureReason", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.MoveFailureReason = stringValue
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

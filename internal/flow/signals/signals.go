@@ -16,6 +16,7 @@ type Resources struct {
 	CPUUtilization float64
 	// CoreUtilization also counts the kernel's and other processes' use of those cores.
 	CoreUtilization float64
+	CoreCount       float64
 
 	// DiskWait is the mean wait of writes for the disk's bandwidth.
 	DiskWait time.Duration

@@ -12,3 +12,15 @@ func Read() time.Duration {
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only on a bad argument.
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
+
+// CoreTimes is the cumulative use of some cores, by all processes.
+type CoreTimes struct{ busySeconds, availableSeconds float64 }
+
+// GetUtilizationSince returns the fraction of the time after earlier in which the cores were busy.
+func (t CoreTimes) GetUtilizationSince(earlier CoreTimes) float64 {
+	busySeconds := t.busySeconds - earlier.busySeconds
+	if busySeconds <= 0 {
+		return 0
+	}
+	return busySeconds / (busySeconds + max(t.availableSeconds-earlier.availableSeconds, 0))
+}

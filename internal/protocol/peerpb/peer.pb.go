@@ -132,7 +132,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26, 0}
 }
 
 // Message is one-way. Besides disk_epoch and carried_ping, exactly one field is set.
@@ -339,6 +339,8 @@ type ReplicaMessage struct {
 	RecoveryQuery *RecoveryQuery         `protobuf:"bytes,6,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
 	RecoveryReply *RecoveryReply         `protobuf:"bytes,7,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
 	Absence       *Absence               `protobuf:"bytes,8,opt,name=absence,proto3" json:"absence,omitempty"`
+	SeedRequest   *SeedRequest           `protobuf:"bytes,14,opt,name=seed_request,json=seedRequest,proto3" json:"seed_request,omitempty"`
+	SeedReport    *SeedReport            `protobuf:"bytes,15,opt,name=seed_report,json=seedReport,proto3" json:"seed_report,omitempty"`
 	Wake          *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -426,6 +428,20 @@ func (x *ReplicaMessage) GetRecoveryReply() *RecoveryReply {
 func (x *ReplicaMessage) GetAbsence() *Absence {
 	if x != nil {
 		return x.Absence
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetSeedRequest() *SeedRequest {
+	if x != nil {
+		return x.SeedRequest
+	}
+	return nil
+}
+
+func (x *ReplicaMessage) GetSeedReport() *SeedReport {
+	if x != nil {
+		return x.SeedReport
 	}
 	return nil
 }
@@ -1826,8 +1842,10 @@ type SnapshotOffer struct {
 	IsProvisional bool `protobuf:"varint,8,opt,name=is_provisional,json=isProvisional,proto3" json:"is_provisional,omitempty"`
 	// The files that earlier rounds sent, but that the store at index lacks.
 	ObsoleteNames []string `protobuf:"bytes,9,rep,name=obsolete_names,json=obsoleteNames,proto3" json:"obsolete_names,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// About the size of the files of all rounds.
+	EstimatedBytes uint64 `protobuf:"varint,15,opt,name=estimated_bytes,json=estimatedBytes,proto3" json:"estimated_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotOffer) Reset() {
@@ -1923,6 +1941,127 @@ func (x *SnapshotOffer) GetObsoleteNames() []string {
 	return nil
 }
 
+func (x *SnapshotOffer) GetEstimatedBytes() uint64 {
+	if x != nil {
+		return x.EstimatedBytes
+	}
+	return 0
+}
+
+// SeedRequest asks a follower to send a learner its snapshot, or to go on doing so.
+type SeedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LearnerId     uint64                 `protobuf:"varint,1,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedRequest) Reset() {
+	*x = SeedRequest{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedRequest) ProtoMessage() {}
+
+func (x *SeedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
+func (*SeedRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *SeedRequest) GetLearnerId() uint64 {
+	if x != nil {
+		return x.LearnerId
+	}
+	return 0
+}
+
+type SeedReport struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	LearnerId  uint64                 `protobuf:"varint,1,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
+	ByteCount  uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
+	TotalBytes uint64                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// The transfer has succeeded or failed.
+	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SeedReport) Reset() {
+	*x = SeedReport{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SeedReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SeedReport) ProtoMessage() {}
+
+func (x *SeedReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
+func (*SeedReport) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *SeedReport) GetLearnerId() uint64 {
+	if x != nil {
+		return x.LearnerId
+	}
+	return 0
+}
+
+func (x *SeedReport) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
+	}
+	return 0
+}
+
+func (x *SeedReport) GetTotalBytes() uint64 {
+	if x != nil {
+		return x.TotalBytes
+	}
+	return 0
+}
+
+func (x *SeedReport) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 type SnapshotFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1933,7 +2072,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1945,7 +2084,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1958,7 +2097,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -1987,7 +2126,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1999,7 +2138,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2012,7 +2151,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2046,7 +2185,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2058,7 +2197,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2071,7 +2210,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2102,7 +2241,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2114,7 +2253,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2127,7 +2266,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2207,7 +2346,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xd0\x03\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xcf\x04\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2216,7 +2355,10 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fsplit_report\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SplitReportR\vsplitReport\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1e.splitkv.peer.v1.RecoveryQueryR\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
-	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\x12)\n" +
+	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\x12?\n" +
+	"\fseed_request\x18\x0e \x01(\v2\x1c.splitkv.peer.v1.SeedRequestR\vseedRequest\x12<\n" +
+	"\vseed_report\x18\x0f \x01(\v2\x1b.splitkv.peer.v1.SeedReportR\n" +
+	"seedReport\x12)\n" +
 	"\x04wake\x18\f \x01(\v2\x15.splitkv.peer.v1.WakeR\x04wake\"\xc5\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
@@ -2340,7 +2482,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05chunk\x18\x04 \x01(\v2\x1e.splitkv.peer.v1.SnapshotChunkR\x05chunk\x12.\n" +
 	"\x03end\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SnapshotEndR\x03end\x12\x16\n" +
 	"\x06accept\x18\x06 \x01(\bR\x06accept\x12%\n" +
-	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\"\xd4\x02\n" +
+	"\x0eaccepts_rounds\x18\a \x01(\bR\racceptsRounds\"\xfd\x02\n" +
 	"\rSnapshotOffer\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2351,7 +2493,20 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05index\x18\x06 \x01(\x04R\x05index\x12\x14\n" +
 	"\x05round\x18\a \x01(\rR\x05round\x12%\n" +
 	"\x0eis_provisional\x18\b \x01(\bR\risProvisional\x12%\n" +
-	"\x0eobsolete_names\x18\t \x03(\tR\robsoleteNames\"6\n" +
+	"\x0eobsolete_names\x18\t \x03(\tR\robsoleteNames\x12'\n" +
+	"\x0festimated_bytes\x18\x0f \x01(\x04R\x0eestimatedBytes\",\n" +
+	"\vSeedRequest\x12\x1d\n" +
+	"\n" +
+	"learner_id\x18\x01 \x01(\x04R\tlearnerId\"\x88\x01\n" +
+	"\n" +
+	"SeedReport\x12\x1d\n" +
+	"\n" +
+	"learner_id\x18\x01 \x01(\x04R\tlearnerId\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x1f\n" +
+	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
+	"totalBytes\x12\x1b\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"6\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"U\n" +
@@ -2394,7 +2549,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -2419,18 +2574,20 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*CommandResult)(nil),         // 20: splitkv.peer.v1.CommandResult
 	(*SnapshotMessage)(nil),       // 21: splitkv.peer.v1.SnapshotMessage
 	(*SnapshotOffer)(nil),         // 22: splitkv.peer.v1.SnapshotOffer
-	(*SnapshotFile)(nil),          // 23: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 24: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 25: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 26: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 27: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 28: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 29: splitkv.v1.Request
-	(*v1.Response)(nil),           // 30: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 31: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 32: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 33: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 34: splitkv.v1.SplitShardResponse
+	(*SeedRequest)(nil),           // 23: splitkv.peer.v1.SeedRequest
+	(*SeedReport)(nil),            // 24: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 25: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 26: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 27: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 28: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 29: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 30: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 31: splitkv.v1.Request
+	(*v1.Response)(nil),           // 32: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 33: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 34: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 35: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 36: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
@@ -2438,7 +2595,7 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 2: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
 	10, // 3: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
 	10, // 4: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	26, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	28, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
 	15, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
 	16, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
 	21, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
@@ -2448,36 +2605,38 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	8,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
 	9,  // 13: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
 	12, // 14: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	11, // 15: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	6,  // 16: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	27, // 17: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	28, // 18: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	28, // 19: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 20: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	14, // 21: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	29, // 22: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	17, // 23: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	30, // 24: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	20, // 25: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	18, // 26: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	31, // 27: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	19, // 28: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	32, // 29: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	33, // 30: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	34, // 31: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	22, // 32: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	24, // 33: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	24, // 34: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	25, // 35: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	28, // 36: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	23, // 37: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 38: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	33, // 39: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	23, // 15: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
+	24, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	11, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	6,  // 18: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	29, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	30, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	30, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 22: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	14, // 23: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	31, // 24: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	17, // 25: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	32, // 26: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	20, // 27: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	18, // 28: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	33, // 29: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	19, // 30: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	34, // 31: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	35, // 32: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	36, // 33: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	22, // 34: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	26, // 35: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	26, // 36: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	27, // 37: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	30, // 38: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	25, // 39: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 40: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	35, // 41: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2500,7 +2659,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   25,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -219,7 +219,7 @@ const firstFlushBytes = 24 << 20
 
 func (a *applier) needsSeal() bool {
 	isFirstDue := a.sealedIndex == 0 && a.replica.cutoverEntry.Index == 0 && a.store.MemoryBytes() >= firstFlushBytes
-	return (isFirstDue || a.store.NeedsSeal()) && !a.isFlushDeferred()
+	return isFirstDue || a.store.NeedsSeal()
 }
 
 // seal starts to make the applied state durable. A frozen parent stays durable

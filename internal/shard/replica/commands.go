@@ -80,6 +80,7 @@ func (r *Replica) describe() *pb.ShardStatus {
 		Split:               r.applied.Split,
 		SplitProgress:       l.coordinator.describe(),
 		SplitDeclinedReason: l.load.declinedReason,
+		MoveFailureReason:   l.mover.failureReason,
 		Moving:              r.applied.Shard.IsMoving(),
 	}
 }

@@ -4,9 +4,10 @@ import (
 	"slices"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/membership"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
 const (
@@ -14,6 +15,35 @@ const (
 	missingVoterDelay = 500 * time.Millisecond
 	snapshotBackoff   = 500 * time.Millisecond
 )
+
+// followerSnapshot is the leader's knowledge of the snapshots for one member.
+type followerSnapshot struct {
+	// At most one of transfer and seed is set.
+	transfer *snapshot.Transfer
+	seed     *delegatedSnapshot
+	// minIndex bounds the last snapshot's index from below. It is zero once the member has caught up.
+	minIndex ids.Index
+	nextTime time.Duration
+}
+
+// delegatedSnapshot is a snapshot that the follower source sends.
+type delegatedSnapshot struct {
+	source                  ids.ReplicaID
+	report                  *peerpb.SeedReport
+	requestTime, reportTime time.Duration
+}
+
+func (s *followerSnapshot) isRunning() bool { return s.transfer != nil || s.seed != nil }
+
+func (s *followerSnapshot) getProgress() (byteCount, totalBytes uint64) {
+	switch {
+	case s.transfer != nil:
+		return s.transfer.GetProgress()
+	case s.seed != nil:
+		return s.seed.report.GetByteCount(), s.seed.report.GetTotalBytes()
+	}
+	return 0, 0
+}
 
 // observeMissing handles a node's answer that the member does not run there.
 func (f *followers) observeMissing(id ids.ReplicaID) {
@@ -32,39 +62,92 @@ func (f *followers) observeMissing(id ids.ReplicaID) {
 func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 	l := f.leader
 	r := l.replica
-	state, member := f.get(id), r.applied.Shard.FindReplica(id)
-	if state.transfer != nil || member == nil || l.now < state.nextSnapshotTime {
-		return state.transfer != nil
+	state, member := &f.get(id).snapshot, r.applied.Shard.FindReplica(id)
+	if state.isRunning() || member == nil || l.now < state.nextTime {
+		return state.isRunning()
 	}
-	offer := &peerpb.SnapshotOffer{
-		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id), LeaderTerm: uint64(l.term),
+	f.snapshotTargets = append(f.snapshotTargets, id)
+	// A follower's snapshot can only create a replica, and gets one attempt.
+	if !member.IsVoter() && f.get(id).missingSince != 0 && state.nextTime == 0 && l.shared.Host.GetClusterVersion() >= ids.ClusterVersion2 {
+		if source := membership.ChooseSnapshotSource(l.mover.getView()); source != r.id {
+			state.minIndex, state.seed = f.getApplied(source), &delegatedSnapshot{source: source, reportTime: l.now}
+			f.requestSeed(id)
+			return true
+		}
 	}
-	state.snapshotIndex = r.applied.Entry.Index
-	state.transfer = l.shared.Snapshots.Send(member.NodeID(), offer, r.newSnapshotSource(), func(err error) {
-		r.post(func() {
-			if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
-				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes,
-					"total_bytes", totalBytes, "error", err)
-			}
-			index := state.transfer.GetIndex()
-			state.transfer, state.nextSnapshotTime = nil, l.shared.Runtime.Elapsed()+snapshotBackoff
-			if err != nil {
-				r.logger.Debug("snapshot failed", "node", member.NodeId, "error", err)
-				r.handleStoreError(err)
-				index = 0
-			}
-			if !l.closed {
-				l.group.raft.ReportSnapshot(id, index)
-			}
-		})
+	state.minIndex = r.applied.Entry.Index
+	state.transfer = r.sendSnapshot(member, l.term, func(err error) {
+		if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
+			r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes, "total_bytes", totalBytes, "error", err)
+		}
+		index := state.transfer.GetIndex()
+		if err != nil {
+			r.logger.Debug("snapshot failed", "node", member.NodeId, "error", err)
+			index = 0
+		}
+		f.endSnapshot(id, index)
 	})
 	return true
 }
 
+// endSnapshot takes the index that the member is known to have installed, or zero.
+func (f *followers) endSnapshot(id ids.ReplicaID, index ids.Index) {
+	l, state := f.leader, &f.get(id).snapshot
+	state.transfer, state.seed, state.nextTime = nil, nil, l.shared.Runtime.Elapsed()+snapshotBackoff
+	f.snapshotTargets = slices.DeleteFunc(f.snapshotTargets, func(target ids.ReplicaID) bool { return target == id })
+	if !l.closed {
+		l.group.raft.ReportSnapshot(id, index)
+	}
+}
+
+func (f *followers) requestSeed(id ids.ReplicaID) {
+	seed := f.get(id).snapshot.seed
+	seed.requestTime = f.leader.now
+	f.leader.group.send(seed.source, &peerpb.ReplicaMessage{SeedRequest: &peerpb.SeedRequest{LearnerId: uint64(id)}})
+}
+
+// receiveSeedReport leaves it to the learner's own responses to say what it has installed.
+func (f *followers) receiveSeedReport(sender ids.ReplicaID, report *peerpb.SeedReport) {
+	id := ids.ReplicaID(report.LearnerId)
+	switch seed := f.get(id).snapshot.seed; {
+	case seed == nil || seed.source != sender:
+	case report.HasEnded:
+		f.endSnapshot(id, 0)
+	default:
+		seed.report, seed.reportTime = report, f.leader.now
+	}
+}
+
+// tickSnapshots cancels those of removed members, and renews the delegated ones.
+func (f *followers) tickSnapshots() {
+	l := f.leader
+	for _, id := range slices.Clone(f.snapshotTargets) {
+		state, isMember := &f.get(id).snapshot, l.replica.applied.Shard.FindReplica(id) != nil
+		switch {
+		case state.seed == nil && !isMember:
+			state.transfer.Cancel()
+		case state.seed == nil:
+		case !isMember || l.now-state.seed.reportTime > seedTimeout:
+			f.endSnapshot(id, 0)
+		case l.now-state.seed.requestTime >= seedRequestInterval:
+			f.requestSeed(id)
+		}
+	}
+}
+
 // isSendingSnapshot reports whether a member has accepted a snapshot, and does not have all of it yet.
 func (f *followers) isSendingSnapshot() bool {
-	return slices.ContainsFunc(f.leader.replica.applied.Shard.Replicas, func(member *pb.Replica) bool {
-		transfer := f.get(member.ReplicaID()).transfer
-		return transfer != nil && transfer.GetIndex() != 0
+	return slices.ContainsFunc(f.snapshotTargets, func(id ids.ReplicaID) bool {
+		state := &f.get(id).snapshot
+		return state.seed != nil || state.transfer.GetIndex() != 0
 	})
+}
+
+func (f *followers) close() {
+	for _, id := range f.snapshotTargets {
+		if transfer := f.get(id).snapshot.transfer; transfer != nil {
+			f.leader.replica.logger.Info("cancelling a snapshot, as the term has ended", "replica", id)
+			transfer.Cancel()
+		}
+	}
 }

@@ -11,7 +11,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
-	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
 const (
@@ -36,6 +35,8 @@ const (
 type followers struct {
 	leader *leader
 	byID   map[ids.ReplicaID]*follower
+	// snapshotTargets lists the members, or former ones, whose snapshot is running.
+	snapshotTargets []ids.ReplicaID
 	// recentTicks holds the log's indexes at each recent tick, newest first.
 	recentTicks   [currentLagTicks]logIndexes
 	isolatedTicks int
@@ -56,9 +57,7 @@ type follower struct {
 	// nextProbeTime is when a heartbeat response may next cause a probe.
 	nextProbeTime time.Duration
 
-	transfer         *snapshot.Transfer
-	snapshotIndex    ids.Index // bounds the last transfer's index from below; zero once caught up
-	nextSnapshotTime time.Duration
+	snapshot followerSnapshot
 }
 
 func (f *followers) get(id ids.ReplicaID) *follower {
@@ -226,15 +225,15 @@ func (f *followers) getRetainedIndex(retention Retention) ids.Index {
 	first, _ := l.group.log.FirstIndex()
 	for _, member := range l.replica.applied.Shard.Replicas {
 		state := f.get(member.ReplicaID())
-		needed := max(f.getProgress(member.ReplicaID()).Match, state.snapshotIndex)
-		if state.transfer == nil && f.isCurrent(member.ReplicaID()) {
-			state.snapshotIndex = 0
+		needed := max(f.getProgress(member.ReplicaID()).Match, state.snapshot.minIndex)
+		if !state.snapshot.isRunning() && f.isCurrent(member.ReplicaID()) {
+			state.snapshot.minIndex = 0
 		}
 		// A log larger than the store costs more to send than another snapshot.
 		isRetained := retention == RetainForAll ||
-			state.snapshotIndex != 0 &&
+			state.snapshot.minIndex != 0 &&
 				l.group.log.BytesAfter(needed) <= max(l.replica.applied.store.DiskBytes(), currentLagBytes)
-		if isRetained && uint64(needed)+1 >= first && (state.transfer != nil || l.now-state.lastHeard < retentionTimeout) {
+		if isRetained && uint64(needed)+1 >= first && (state.snapshot.isRunning() || l.now-state.lastHeard < retentionTimeout) {
 			retained = min(retained, needed)
 		}
 	}
@@ -257,19 +256,8 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 			// A quiescent group sends no heartbeats, so the node's liveness stands in.
 			status.Current = isLive && f.getApplied(id) == f.leader.group.lastIndex
 		}
-		if transfer := f.get(id).transfer; transfer != nil {
-			status.SnapshotBytes, status.SnapshotTotalBytes = transfer.GetProgress()
-		}
+		status.SnapshotBytes, status.SnapshotTotalBytes = f.get(id).snapshot.getProgress()
 		statuses = append(statuses, status)
 	}
 	return statuses
-}
-
-func (f *followers) close() {
-	for _, member := range f.leader.replica.applied.Shard.Replicas {
-		if transfer := f.get(member.ReplicaID()).transfer; transfer != nil {
-			f.leader.replica.logger.Info("cancelling a snapshot, as the term has ended", "node", member.NodeId)
-			transfer.Cancel()
-		}
-	}
 }

@@ -194,6 +194,7 @@ func (l *leader) tick() {
 	l.reads.expire()
 	l.transfer.tick()
 	l.coordinator.tick()
+	l.followers.tickSnapshots()
 	l.mover.tick()
 	l.load.tick()
 	if l.idleTicks++; l.idleTicks >= quiesceTicks && l.isIdle() {

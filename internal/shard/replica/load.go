@@ -74,10 +74,6 @@ func (m *loadMonitor) tick() {
 	l.writes.SetDiskContended(isDiskContended)
 	if l.replica.applied.Shard.IsMoving() {
 		m.nextSplitTime = l.now + moveCooldown
-		// The move will end the disk's overload, and refusals would not shorten it. See journal/relief.md.
-		if isDiskContended {
-			l.replica.applied.store.ExtendBacklog()
-		}
 	}
 	if m.load.Saturated {
 		m.startSplit()

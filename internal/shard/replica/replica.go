@@ -55,7 +55,6 @@ type Replica struct {
 	seeder   seeder
 	leader   *leader // nil unless leading
 	closed   bool
-	deferral compactionDeferral
 }
 
 // appliedWaiter runs once the replica has applied index.
@@ -160,6 +159,10 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:
 			r.reporter.receive(sender, message.SplitReport)
+		case message.SeedRequest.GetLearnerId() != 0:
+			r.seeder.handleRequest(sender, message.SeedRequest)
+		case message.SeedReport != nil && r.leader != nil:
+			r.leader.followers.receiveSeedReport(sender, message.SeedReport)
 		case message.RecoveryQuery != nil:
 			r.recovery.answer(sender, message.RecoveryQuery)
 		case message.RecoveryReply != nil:
@@ -205,7 +208,6 @@ func (r *Replica) tick() {
 	r.recovery.tick()
 	r.reporter.tick()
 	r.seeder.tick()
-	r.deferral.update(&r.applied)
 	if reshard.IsRunning(r.applied.Split) { // It may be appointed to lead a child.
 		r.prepareTime()
 	}
@@ -329,7 +331,7 @@ func (r *Replica) Close(discard bool, done func()) {
 			r.leader.close()
 			r.leader = nil
 		}
-		r.seeder.close()
+		r.seeder.cancelTransfer()
 		r.applier.close(discard, done)
 	})
 }

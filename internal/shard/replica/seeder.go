@@ -8,24 +8,38 @@ import (
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
-// seedDelay lets an election or a late cutover make seeding unnecessary.
-const seedDelay = 2 * time.Second
+const (
+	// seedDelay lets an election or a late cutover make seeding unnecessary.
+	seedDelay = 2 * time.Second
+	// A leader repeats its SeedRequest each seedRequestInterval. Either side gives up after seedTimeout of silence.
+	seedRequestInterval = 250 * time.Millisecond
+	seedTimeout         = 3 * time.Second
+)
 
-// seeder gives a store to a voter that has none, while the shard has no leader.
+// seeder lets a follower give a store to a member that has none. Applied state
+// is committed, so any member may send it. It does so in two cases:
 //
-// Only a replica with a store votes, and normally only a leader sends one. A
-// shard with one voter that missed its creation and one that lost its store
-// would never elect a leader. Applied state is committed, so any member may send it.
+//   - The leader asks it to, for a learner.
+//   - The shard has no leader. Only a replica with a store votes, so a shard with one
+//     voter that missed its creation and one that lost its store would never elect one.
 type seeder struct {
 	replica *Replica
 	// leaderlessTicks counts from the last leader or the last transfer.
 	leaderlessTicks int
 	transfer        *snapshot.Transfer
+	// report describes the last transfer that a leader requested.
+	report      *peerpb.SeedReport
+	requestTime time.Duration
 }
 
 func (s *seeder) tick() {
-	if s.leaderlessTicks++; s.replica.group.leaderID != 0 {
+	r := s.replica
+	if s.leaderlessTicks++; r.group.leaderID != 0 {
 		s.leaderlessTicks = 0
+	}
+	if s.report != nil && !s.report.HasEnded &&
+		(r.applied.Shard.FindReplica(ids.ReplicaID(s.report.LearnerId)) == nil || r.shared.Runtime.Elapsed()-s.requestTime > seedTimeout) {
+		s.cancelTransfer()
 	}
 }
 
@@ -37,16 +51,36 @@ func (s *seeder) observeMissing(id ids.ReplicaID) {
 		return
 	}
 	r.logger.Info("sending a snapshot to a missing voter, because the shard has no leader", "node", member.NodeId)
-	offer := &peerpb.SnapshotOffer{Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: uint64(id)}
-	s.transfer = r.shared.Snapshots.Send(member.NodeID(), offer, r.newSnapshotSource(), func(err error) {
-		r.post(func() {
-			s.transfer, s.leaderlessTicks = nil, 0
-			r.handleStoreError(err)
-		})
-	})
+	s.transfer = r.sendSnapshot(member, 0, func(error) { s.transfer, s.leaderlessTicks = nil, 0 })
 }
 
-func (s *seeder) close() {
+// handleRequest does not answer until the replica has applied the learner's addition.
+func (s *seeder) handleRequest(leader ids.ReplicaID, request *peerpb.SeedRequest) {
+	r := s.replica
+	sendReport := func() {
+		if !s.report.HasEnded {
+			s.report.ByteCount, s.report.TotalBytes = s.transfer.GetProgress()
+		}
+		r.group.send(leader, &peerpb.ReplicaMessage{SeedReport: s.report.CloneVT()})
+	}
+	if s.report.GetLearnerId() != request.LearnerId {
+		learner := r.applied.Shard.FindReplica(ids.ReplicaID(request.LearnerId))
+		if learner == nil || s.transfer != nil {
+			return
+		}
+		r.logger.Info("sending a snapshot to a learner, for the leader", "node", learner.NodeId)
+		s.report = &peerpb.SeedReport{LearnerId: request.LearnerId}
+		s.transfer = r.sendSnapshot(learner, 0, func(error) {
+			s.transfer, s.report.HasEnded = nil, true
+			sendReport()
+		})
+	}
+	s.requestTime = r.shared.Runtime.Elapsed()
+	sendReport()
+}
+
+// cancelTransfer must precede the end of the store, whose Close waits for the transfer.
+func (s *seeder) cancelTransfer() {
 	if s.transfer != nil {
 		s.transfer.Cancel()
 	}

@@ -3,60 +3,38 @@ package replica
 import (
 	"errors"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
 var errStoreReplaced = errors.New("a snapshot has replaced the store that was being sent")
 
-// snapshotSource implements snapshot.Source. The rounds of a transfer share
-// files by name, so all of them must come from the same store. Its checkpoint
-// has every applied entry, so that it lists the receiver as a member.
-type snapshotSource struct {
-	applier    *applier
-	store      *storage.Store
-	startIndex ids.Index
-}
-
-func (r *Replica) newSnapshotSource() *snapshotSource {
-	return &snapshotSource{applier: r.applier, store: r.applied.store, startIndex: r.applied.Entry.Index}
-}
-
-func (s *snapshotSource) WriteDraft(directory string, done func(ids.Index, error)) {
-	s.applier.shared.Runtime.Go(func() {
-		_, err := s.store.WriteCheckpoint(directory)
-		done(s.startIndex, err)
-	})
-}
-
-func (s *snapshotSource) WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error)) {
-	a := s.applier
-	a.queue.Post(func() {
-		if a.store != s.store {
-			done(0, errStoreReplaced)
-			return
-		}
-		// An export costs memory, and CPU for rows that are flushed later anyway.
-		// A frozen parent sends only its files, so that the receiver applies the cutover.
-		var export *storage.Export
-		if memory != nil && !a.isFrozen() && (s.store.Pressure() > 0 || a.shared.isDiskContended()) {
-			export = s.store.Export(a.encode(a.retries.Encode()))
-		}
-		index := a.Entry.Index
-		if export == nil {
-			// The index is below the applied one if the store is frozen, or the flush fails.
-			a.flush()
-			s.store.Checkpoint(directory, done)
-			return
-		}
-		a.shared.Runtime.Go(func() {
-			if err := export.Write(directory, memory); errors.Is(err, storage.ErrExportOvertaken) {
-				s.WriteCheckpoint(directory, nil, done)
-			} else {
-				done(index, err)
+// sendSnapshot sends the applied state, which lists member, and runs done on the
+// Raft queue. leaderTerm is zero unless the replica leads.
+func (r *Replica) sendSnapshot(member *pb.Replica, leaderTerm ids.Term, done func(error)) *snapshot.Transfer {
+	a, store := r.applier, r.applied.store
+	offer := &peerpb.SnapshotOffer{
+		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: member.ReplicaId, LeaderTerm: uint64(leaderTerm),
+		EstimatedBytes: uint64(store.DiskBytes()),
+	}
+	openStream := func(opened func(snapshot.Stream, error)) {
+		a.queue.Post(func() {
+			switch {
+			case a.store != store:
+				opened(nil, errStoreReplaced)
+			case a.isFrozen(): // The receiver must apply the cutover itself, to create the children.
+				opened(store.StreamDurableFiles())
+			default:
+				opened(store.StreamFiles(a.encode(a.retries.Encode())))
 			}
+		})
+	}
+	return r.shared.Snapshots.Send(member.NodeID(), offer, openStream, func(err error) {
+		r.post(func() {
+			r.handleStoreError(err)
+			done(err)
 		})
 	})
 }

@@ -48,7 +48,7 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 			finish(nil, err)
 			return
 		}
-		record := reshard.NewRecord(l.replica.applied.Shard, splitKeys, l.shared.Host.GetClusterVersion())
+		record := reshard.NewRecord(l.mover.getYieldedShard(), splitKeys, l.shared.Host.GetClusterVersion())
 		record.Cut, record.CopyBytesPerSecond = cmp.Or(request.Cut, pb.Cut_CUT_LINK), request.CopyBytesPerSecond
 		record.Verify, record.Automatic = request.Verify, automatic
 		response := &pb.SplitShardResponse{Split: record, LoadShares: c.getLoadShares(splitKeys)}
@@ -67,6 +67,7 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 					return
 				}
 				reshard.AssignIDs(record, id, firstChild)
+				l.mover.yieldToSplit()
 				c.logBegin(response, finish)
 			})
 		})
@@ -79,7 +80,7 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	if err := cmp.Or(reshard.CheckRequest(request, l.shared.Host.GetClusterVersion()), c.checkKeys(request.ListKeys())); err != nil {
 		return err
 	}
-	if err := reshard.CheckBegin(applied.Shard, applied.Split); err != nil {
+	if err := reshard.CheckBegin(l.mover.getYieldedShard(), applied.Split); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	if c.isStarting {

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/membership"
 )
 
 const (
@@ -60,7 +61,7 @@ func (t *leaderTransfer) setTarget(target ids.ReplicaID) {
 // an incoming one: moving the leader's replica is meant to move its load.
 func (t *leaderTransfer) handOver() {
 	r := t.leader.replica
-	if incoming := findRole(r.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil &&
+	if incoming := membership.FindRole(r.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil &&
 		t.leader.followers.isCurrent(incoming.ReplicaID()) {
 		t.setTarget(incoming.ReplicaID())
 	}

@@ -1,18 +1,15 @@
-// Package snapshot copies a store's files from a shard's leader to a member
-// that the log can no longer catch up.
+// Package snapshot copies a store to a member that the log cannot catch up.
 //
 //	sender                       receiver
 //	offer            ------->    checks that it needs one, and has a free slot
-//	checkpoint       <-------    accept
+//	opens a Stream   <-------    accept
 //	offer with files ------->
 //	chunk            <------>    pull, a window at a time, paced
 //	offer with more  ------->    (the next round, pulled in the same way)
 //	                 <-------    end, once the store is installed or refused
 //
-// What a busy shard writes during the copy could follow as log entries, but the
-// receiver would write those twice, to its log and in a flush. So the transfer starts
-// with drafts of the files on disk, each of which adds only the new ones. The last
-// round may add the memory tables as files, so that none waits for an overloaded disk.
+// The sender builds the files in memory, just ahead of the pulls, and offers each
+// in a round of its own. So it writes nothing, and waits for no overloaded disk.
 //
 // Any message may be lost, repeated or reordered: the sender repeats its offer,
 // the receiver repeats its pulls, and either gives up after a silence. A failed
@@ -34,6 +31,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -64,8 +62,9 @@ type Options struct {
 	// BytesPerSecond paces each incoming transfer.
 	BytesPerSecond int64
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
-	// VerifyFile keeps corruption from spreading. The sender runs it to learn
-	// that its store is damaged, and the receiver to install no damaged copy.
+	// GetCoreShare returns the fraction of one core that building files may take now.
+	GetCoreShare func() float64
+	// VerifyFile keeps a receiver from installing a damaged table.
 	VerifyFile func(path string, spans []keys.Span) error
 	// CheckOffer returns why the node refuses a snapshot. It sees the offer
 	// without files, then with them.
@@ -78,6 +77,7 @@ type Options struct {
 // Manager runs a node's transfers, each on its own queue. It is safe for concurrent use.
 type Manager struct {
 	options Options
+	steps   stepQueue
 
 	mu        sync.Mutex
 	transfers map[uint64]*Transfer
@@ -89,23 +89,26 @@ type Manager struct {
 
 // NewManager returns a Manager with no transfers.
 func NewManager(options Options) *Manager {
-	return &Manager{options: options, transfers: make(map[uint64]*Transfer)}
+	return &Manager{
+		options: options, steps: stepQueue{runtime: options.Runtime, getCoreShare: options.GetCoreShare},
+		transfers: make(map[uint64]*Transfer),
+	}
 }
 
-// Source is the store that one transfer sends. Each method links its files into a new directory.
-type Source interface {
-	// WriteDraft's files need not make a store that the receiver could install.
-	// done gets the index that the checkpoint is expected to reach.
-	WriteDraft(directory string, done func(ids.Index, error))
-	// WriteCheckpoint may write more files to the root of memory, unless that is
-	// nil. done gets the log index of all the files together.
-	WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error))
+// Stream is the store that one transfer sends; see storage.FileStream.
+type Stream interface {
+	GetIndex() ids.Index
+	WriteStep() (files []storage.StreamedFile, isLast bool, err error)
+	Close()
 }
+
+// Source opens a Stream once the receiver has accepted the offer.
+type Source func(opened func(Stream, error))
 
 // Send offers a snapshot to a node. done runs once, from a task.
 func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source, done func(error)) *Transfer {
 	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
-	t.end = &sender{Transfer: t, source: source, done: done}
+	t.end = &sender{Transfer: t, openStream: source, done: done}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.onIdle != nil {

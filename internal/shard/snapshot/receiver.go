@@ -140,8 +140,8 @@ func (r *receiver) advance() error {
 	return nil
 }
 
-// verifyNextFile finds damage that occurred after the sender's verification. A
-// chunk's checksum cannot, because the sender computes it from a later read.
+// verifyNextFile finds damage in a table that a sender of cluster version 1 has
+// read from its disk. A chunk's checksum cannot, because it is computed after that read.
 func (r *receiver) verifyNextFile() {
 	path, spans := r.FS.PathJoin(r.getDirectory(), r.offer.Files[r.verifiedCount].Name), r.offer.Shard.Range().Spans()
 	r.runStep(func(done func(error)) {

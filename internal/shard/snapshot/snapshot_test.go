@@ -1,16 +1,15 @@
 package snapshot
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -19,6 +18,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -47,19 +47,15 @@ type fixture struct {
 	intercept func(*peerpb.SnapshotMessage) (copyCount int)
 	maxDelay  time.Duration
 
-	checkpointErr, installErr error
-	checkpointCount           int
-	// getFiles returns the content of the nth checkpoint, whose index is n, from 1.
-	getFiles       func(index uint64) map[string][]byte
-	installedIndex uint64
-	installedNames []string
-	results        []error
+	streamErr, installErr    error
+	openedCount, closedCount int
+	installedNames           []string
+	results                  []error
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
 	f := &fixture{Scheduler: sim.NewScheduler(seed), t: t, maxDelay: time.Millisecond}
 	f.intercept = func(*peerpb.SnapshotMessage) int { return 1 }
-	f.getFiles = func(uint64) map[string][]byte { return files }
 	f.sender, f.receiver = f.newManager(senderID), f.newManager(receiverID)
 	return f
 }
@@ -70,12 +66,14 @@ func (f *fixture) newManager(self ids.NodeID) *Manager {
 		diskio.SyncDirectory(disk, string(layout)), diskio.SyncDirectory(disk, "/")))
 	return NewManager(Options{
 		Runtime: f.NewProcess("node"), Logger: slog.New(slog.DiscardHandler), FS: disk, Layout: layout, BytesPerSecond: 64 << 20,
-		Send:       func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
-		VerifyFile: func(string, []keys.Span) error { return nil },
-		CheckOffer: func(*peerpb.SnapshotOffer) error { return nil },
+		Send:         func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
+		VerifyFile:   func(string, []keys.Span) error { return nil },
+		GetCoreShare: func() float64 { return 0.5 },
+		CheckOffer:   func(*peerpb.SnapshotOffer) error { return nil },
 		Install: func(_ ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
 			if f.installErr == nil {
-				f.installedNames, f.installedIndex = append(f.installedNames, name), offer.Index
+				require.EqualValues(f.t, streamIndex, offer.Index)
+				f.installedNames = append(f.installedNames, name)
 			}
 			f.After(time.Second, func() { done(f.installErr) })
 		},
@@ -89,34 +87,34 @@ func (f *fixture) deliver(from, to ids.NodeID, message *peerpb.SnapshotMessage) 
 	}
 }
 
-func (f *fixture) WriteDraft(directory string, done func(ids.Index, error)) {
-	f.WriteCheckpoint(directory, nil, done)
+const streamIndex = 42
+
+// fakeStream returns one of files in every second step.
+type fakeStream struct {
+	*fixture
+	names     []string
+	stepCount int
 }
 
-// WriteCheckpoint writes its files only after a delay, during which the transfer may end.
-// It puts the file "a" in memory, if it may.
-func (f *fixture) WriteCheckpoint(directory string, memory vfs.FS, done func(ids.Index, error)) {
-	f.checkpointCount++
-	index := uint64(f.checkpointCount)
-	f.After(50*time.Millisecond, func() {
-		err := f.sender.options.FS.MkdirAll(directory, 0o700)
-		for name, content := range f.getFiles(index) {
-			target := location{f.sender.options.FS, path.Join(directory, name)}
-			if name == "a" && memory != nil {
-				target = location{memory, name}
-			}
-			file, createErr := target.fs.Create(target.path, vfs.WriteCategoryUnspecified)
-			require.NoError(f.t, createErr)
-			_, writeErr := file.Write(content)
-			err = errors.Join(err, writeErr, file.Close())
-		}
-		done(ids.Index(index), errors.Join(err, f.checkpointErr))
-	})
+func (*fakeStream) GetIndex() ids.Index { return streamIndex }
+func (s *fakeStream) Close()            { s.closedCount++ }
+
+func (s *fakeStream) WriteStep() (completed []storage.StreamedFile, isLast bool, err error) {
+	if s.stepCount++; s.stepCount%2 == 0 {
+		completed, s.names = []storage.StreamedFile{{Name: s.names[0], Data: files[s.names[0]]}}, s.names[1:]
+	}
+	return completed, len(s.names) == 0, s.streamErr
+}
+
+// openStream has a delay, during which the transfer may end.
+func (f *fixture) openStream(opened func(Stream, error)) {
+	f.openedCount++
+	f.After(50*time.Millisecond, func() { opened(&fakeStream{fixture: f, names: slices.Sorted(maps.Keys(files))}, nil) })
 }
 
 func (f *fixture) send() *Transfer {
 	offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}}
-	return f.sender.Send(receiverID, offer, f, func(err error) { f.results = append(f.results, err) })
+	return f.sender.Send(receiverID, offer, f.openStream, func(err error) { f.results = append(f.results, err) })
 }
 
 // finish runs past every timeout. Only installed stores may remain, and each must survive a power loss whole.
@@ -126,9 +124,7 @@ func (f *fixture) finish() {
 	require.Empty(f.t, f.sender.transfers)
 	require.Empty(f.t, f.receiver.transfers)
 	require.Zero(f.t, f.receiver.incomingCount)
-	checkpoints, err := f.sender.options.FS.List(layout.Snapshots())
-	require.NoError(f.t, err)
-	require.Empty(f.t, checkpoints)
+	require.Equal(f.t, f.openedCount, f.closedCount)
 	stores, err := f.receiver.options.FS.List(layout.Stores())
 	require.NoError(f.t, err)
 	require.ElementsMatch(f.t, f.installedNames, stores)
@@ -137,8 +133,8 @@ func (f *fixture) finish() {
 	for _, store := range stores {
 		names, err := disk.List(layout.Store(store))
 		require.NoError(f.t, err)
-		require.Len(f.t, names, len(f.getFiles(f.installedIndex)))
-		for name, expected := range f.getFiles(f.installedIndex) {
+		require.Len(f.t, names, len(files))
+		for name, expected := range files {
 			actual, err := diskio.ReadFile(disk, path.Join(layout.Store(store), name))
 			require.NoError(f.t, err)
 			require.True(f.t, string(expected) == string(actual), "file %s differs", name)
@@ -160,78 +156,21 @@ func TestTransferSurvivesLossDuplicationAndReordering(t *testing.T) {
 		f.finish()
 		require.Len(t, f.results, 1, "seed %d", seed)
 		require.Len(t, f.installedNames, 1, "seed %d: %v", seed, f.results)
-		require.LessOrEqual(t, f.checkpointCount, 4, "seed %d: unchanged files end the rounds", seed)
 	}
 }
 
-// getGrowingFiles models a store that flushes a smaller table before each
-// checkpoint, compacts 0.sst away before the second, and rewrites its manifest.
-func getGrowingFiles(index uint64) map[string][]byte {
-	contents := map[string][]byte{"a": {byte(index)}, "MANIFEST": bytes.Repeat([]byte{byte(index)}, int(10-index))}
-	for number := min(index-1, 1); number <= index; number++ {
-		contents[fmt.Sprintf("%d.sst", number)] = bytes.Repeat([]byte{byte(number)}, 16*chunkBytes>>number)
-	}
-	return contents
-}
-
-func TestLongRoundIsFollowedByOnlyTheNewFiles(t *testing.T) {
-	for seed := range uint64(20) {
-		f := newFixture(t, seed)
-		f.getFiles, f.receiver.options.BytesPerSecond = getGrowingFiles, chunkBytes*3/4
-		if seed > 0 {
-			f.maxDelay = repeatInterval
-			f.intercept = func(*peerpb.SnapshotMessage) int { return min(f.Rand().IntN(5), 2) }
-		}
-		transfer := f.send()
-		f.RunFor(time.Minute)
-		f.finish()
-		require.Len(t, f.installedNames, 1, "seed %d: %v", seed, f.results)
-		require.GreaterOrEqual(t, f.installedIndex, uint64(3), "seed %d", seed)
-		require.EqualValues(t, f.installedIndex, transfer.GetIndex())
-		_, totalBytes := transfer.GetProgress()
-		require.Less(t, totalBytes, uint64(32*chunkBytes), "seed %d: a table was sent twice", seed)
-	}
-}
-
-func TestRoundIsSkippedUnlessItHelps(t *testing.T) {
-	for name, test := range map[string]struct {
-		index   ids.Index
-		prepare func(*fixture)
-	}{
-		"fast transfer": {2, func(f *fixture) { f.receiver.options.BytesPerSecond = 64 << 20 }},
-		"receiver of an older version": {1, func(f *fixture) {
-			f.intercept = func(message *peerpb.SnapshotMessage) int { message.AcceptsRounds = false; return 1 }
-		}},
-		"every table was compacted": {3, func(f *fixture) {
-			f.getFiles = func(index uint64) map[string][]byte {
-				return map[string][]byte{fmt.Sprintf("%d.sst", index): files["e.sst"]}
-			}
-		}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, 1)
-			f.getFiles, f.receiver.options.BytesPerSecond = getGrowingFiles, chunkBytes
-			test.prepare(f)
-			transfer := f.send()
-			f.finish()
-			require.Equal(t, []error{nil}, f.results)
-			require.EqualValues(t, test.index, f.installedIndex)
-			require.Equal(t, test.index, transfer.GetIndex())
-		})
-	}
-}
-
-func TestDraftThatDoesNotConvergeIsNotSent(t *testing.T) {
+func TestSenderHoldsFewFilesInMemory(t *testing.T) {
 	f := newFixture(t, 1)
-	f.receiver.options.BytesPerSecond = chunkBytes
-	f.getFiles = func(index uint64) map[string][]byte {
-		return map[string][]byte{fmt.Sprintf("%d.sst", index): files["e.sst"]}
-	}
-	transfer := f.send()
-	f.finish()
+	f.receiver.options.BytesPerSecond = 8 << 20
+	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 12)}
+	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
+		func(opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
+	require.True(t, f.RunUntil(func() bool {
+		s := transfer.end.(*sender)
+		require.LessOrEqual(t, len(s.contents)-s.releasedCount, 4)
+		return len(f.results) > 0
+	}, time.Minute))
 	require.Equal(t, []error{nil}, f.results)
-	_, totalBytes := transfer.GetProgress()
-	require.EqualValues(t, 2*len(files["e.sst"]), totalBytes, "expected only the first draft and the last round")
 }
 
 func TestSlowTransferIsPacedAndDoesNotTimeOut(t *testing.T) {
@@ -264,7 +203,7 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 	renameFile := func(name string) func(*fixture) {
 		return changeMessages(func(message *peerpb.SnapshotMessage) {
 			if offered := message.Offer.GetFiles(); len(offered) > 0 {
-				offered[1].Name = name
+				offered[0].Name = name
 			}
 		})
 	}
@@ -287,16 +226,16 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 		"refused offer": {func(f *fixture) {
 			f.receiver.options.CheckOffer = func(*peerpb.SnapshotOffer) error { return injected }
 		}, injected.Error()},
-		"corrupt source": {func(f *fixture) {
-			f.sender.options.VerifyFile = func(string, []keys.Span) error { return injected }
-		}, injected.Error()},
+		"receiver of an older release": {
+			changeMessages(func(message *peerpb.SnapshotMessage) { message.AcceptsRounds = false }), "in rounds",
+		},
 		"corrupt copy of the last table": {func(f *fixture) {
 			f.receiver.options.VerifyFile = func(file string, _ []keys.Span) error {
 				return map[string]error{"e.sst": injected}[path.Base(file)]
 			}
 		}, injected.Error()},
-		"checkpoint fails": {func(f *fixture) { f.checkpointErr = injected }, injected.Error()},
-		"install fails":    {func(f *fixture) { f.installErr = injected }, injected.Error()},
+		"stream fails":  {func(f *fixture) { f.streamErr = injected }, injected.Error()},
+		"install fails": {func(f *fixture) { f.installErr = injected }, injected.Error()},
 		"full disk": {func(f *fixture) {
 			f.receiver.options.FS.(*sim.Disk).SetFreeBytes(3 * chunkBytes)
 		}, "no space left"},
@@ -344,6 +283,6 @@ func TestReceiverRefusesTransfersBeyondItsLimit(t *testing.T) {
 	}
 	f.finish()
 	require.Len(t, f.installedNames, maxIncoming)
-	require.Equal(t, 2*maxIncoming, f.checkpointCount, "a refused offer must cost no checkpoint")
+	require.Equal(t, maxIncoming, f.openedCount, "a refused offer must open no stream")
 	require.EqualError(t, errors.Join(f.results...), errBusy.Error())
 }

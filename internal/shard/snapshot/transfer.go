@@ -27,7 +27,7 @@ type Transfer struct {
 	// firstChunks holds the index of each file's first chunk, then the chunk count.
 	firstChunks     []uint64
 	silentIntervals int
-	// isBusy is set while a checkpoint, a verification or an installation uses the directory.
+	// isBusy is set while a step of the stream, a verification or an installation runs off the queue.
 	isBusy     bool
 	isFinished bool
 	result     error
@@ -49,7 +49,7 @@ func (t *Transfer) GetProgress() (byteCount, totalBytes uint64) {
 	return min(t.byteCount.Load(), t.totalBytes.Load()), t.totalBytes.Load()
 }
 
-// GetIndex returns the log index of the store that is being sent, or zero before its checkpoint.
+// GetIndex returns the log index of the store that is being sent, or zero before the receiver accepts.
 func (t *Transfer) GetIndex() ids.Index { return ids.Index(t.index.Load()) }
 
 func (t *Transfer) post(task func()) {
@@ -88,7 +88,7 @@ func (t *Transfer) receive(message *peerpb.SnapshotMessage) {
 	}
 }
 
-// runBusy starts work on the transfer's directory, which must outlive it.
+// runBusy starts work on the transfer's stream or directory, which must outlive it.
 func (t *Transfer) runBusy(start func(done func(error)), done func(error)) {
 	t.isBusy = true
 	start(func(err error) {
@@ -148,6 +148,9 @@ func (t *Transfer) setFiles(offer *peerpb.SnapshotOffer) {
 	for index, file := range offer.Files {
 		t.firstChunks = append(t.firstChunks, t.firstChunks[index]+max((file.Size+chunkBytes-1)/chunkBytes, 1))
 		totalBytes += file.Size
+	}
+	if offer.IsProvisional {
+		totalBytes = max(totalBytes+chunkBytes, offer.EstimatedBytes)
 	}
 	t.totalBytes.Store(totalBytes)
 }

@@ -1,0 +1,81 @@
+package storage_test
+
+import (
+	"fmt"
+	"path"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/storagetest"
+)
+
+// openStream writes the files of stream to a directory, and opens that.
+func openStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream) (store *storage.Store, fileCount int) {
+	defer stream.Close()
+	directory := fmt.Sprint("/received-", stream.GetIndex())
+	require.NoError(t, node.Disk.MkdirAll(directory, 0o700))
+	for isLast := false; !isLast; {
+		var files []storage.StreamedFile
+		var err error
+		files, isLast, err = stream.WriteStep()
+		require.NoError(t, err)
+		for _, file := range files {
+			require.NoError(t, diskio.WriteFile(node.Disk, path.Join(directory, file.Name), file.Data, vfs.WriteCategoryUnspecified))
+		}
+		fileCount += len(files)
+	}
+	store, err := node.Engine.OpenExport(directory)
+	require.NoError(t, err)
+	return store, fileCount
+}
+
+func TestFileStreamHoldsTheStateAtItsStart(t *testing.T) {
+	f := createFixture(t, 1)
+	defer f.close()
+	f.apply(20)
+	f.flush()
+	f.apply(10)
+	applied, err := f.store.StreamFiles(formatState(f.applied))
+	require.NoError(t, err)
+	durable, err := f.store.StreamDurableFiles()
+	require.NoError(t, err)
+	expectedIndexes := []ids.Index{f.applied, f.applied - 10}
+	f.apply(10)
+	f.flush()
+	for position, stream := range []*storage.FileStream{applied, durable} {
+		received, _ := openStream(t, f.Node, stream)
+		f.log.RequireStore(t, received, expectedIndexes[position], keys.Range{})
+		f.WaitForCallback(t, received.Close)
+	}
+}
+
+func TestFileStreamOfManyStepsLosesNoRow(t *testing.T) {
+	node := storagetest.NewNode(1, sim.NewDisk())
+	defer node.Engine.Close()
+	workload := storagetest.NewWorkload(1, 13<<20, 0)
+	store, err := node.Engine.Create(storeDirectory, storage.Mark{}, nil, workload.WriteSeedTables(t, node.Engine, "/"))
+	require.NoError(t, err)
+	stream, err := store.StreamFiles(nil)
+	require.NoError(t, err)
+	received, fileCount := openStream(t, node, stream)
+	require.Greater(t, fileCount, 6)
+	snapshot, err := received.Snapshot()
+	require.NoError(t, err)
+	rowCount := 0
+	require.NoError(t, snapshot.Scan(keys.Range{}.RecordSpan(), func(key, _ []byte) bool {
+		require.Equal(t, storagetest.AppendSeedKey(nil, rowCount), key)
+		rowCount++
+		return true
+	}))
+	require.Equal(t, workload.SeedRowCount, rowCount)
+	snapshot.Close()
+	node.WaitForCallback(t, received.Close)
+	node.WaitForCallback(t, store.Close)
+}
