@@ -29,11 +29,12 @@ func (s *Store) Checkpoint(directory string, done func(ids.Index, error)) {
 			done(s.WriteCheckpoint(directory))
 		}
 	}
-	if len(s.sealed) == 0 || s.frozen {
-		s.postIOLocked(write)
+	sealed := s.buffer.ListSealed()
+	if len(sealed) == 0 || s.buffer.IsFrozen() {
+		s.PostIO(write)
 		return
 	}
-	newest := s.sealed[len(s.sealed)-1]
+	newest := &sealed[len(sealed)-1].Attachment
 	newest.waiters = append(newest.waiters, write)
 	s.startFlushLocked()
 }
@@ -48,7 +49,7 @@ func (s *Store) WriteCheckpoint(directory string) (index ids.Index, err error) {
 	if err == nil {
 		err = s.checkCheckpointIndex(index, minIndex)
 	}
-	return index, s.observeResult(&s.checkpointFailures, err)
+	return index, s.health.observeResult(&s.health.checkpointFailures, err)
 }
 
 // linkFiles writes a checkpoint whose index is not proven yet. If spans is
@@ -81,8 +82,7 @@ func (s *Store) checkCheckpointIndex(index, minIndex ids.Index) error {
 
 // readCheckpointIndex leaves directory unchanged.
 func (e *Engine) readCheckpointIndex(directory string) (ids.Index, error) {
-	checkpoint := &Store{engine: e, directory: directory, compactions: &compactionClient{budget: e.compactions}}
-	options := checkpoint.newPebbleOptions(false)
+	options := e.newStore(directory, openMode{pauseCompactions: true}).newPebbleOptions(false)
 	options.ReadOnly = true
 	db, err := pebble.Open(directory, options)
 	if err != nil {

@@ -11,38 +11,21 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// PostIO runs task on the store's I/O queue, where the durable state does not
-// change during a task. A flush uses the queue only to ingest its finished
-// files, so task does not wait for one to write them. Tasks still run after Close.
-func (s *Store) PostIO(task func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.postIOLocked(task)
-}
-
-func (s *Store) postIOLocked(task func()) {
-	if s.heldTasks != nil {
-		s.heldTasks = append(s.heldTasks, task)
-	} else {
-		s.queue.Post(task)
-	}
-}
-
 // CutByLink creates a store in directory with the durable rows in spans, which
 // must be in order, and the durable state. It shares its files and their loaded
 // table index with s, and its compactions are paused. CutByLink must run on the
 // I/O queue.
 func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 	// A later index could list a file whose number the child gives to another.
-	index := s.acquireLastIndex()
+	index := s.lastIndex.acquire()
 	child, err := s.openExcisedCheckpoint(directory, spans)
 	if err == nil {
-		child.replaceLastIndex(index)
+		child.lastIndex.replace(index)
 	} else if index != nil {
 		index.Release()
 	}
 	if IsCorruption(err) {
-		s.reportCorruption(err)
+		s.health.reportCorruption(err)
 	}
 	return child, err
 }
@@ -70,7 +53,7 @@ func (s *Store) openExcisedCheckpoint(directory string, spans []keys.Span) (*Sto
 		}
 		// Excise takes a failed seek for the end of a file, and silently drops
 		// the rows that it should have kept.
-		if child.hasBadBlock.Load() {
+		if child.health.hasBadBlock.Load() {
 			return fmt.Errorf("%w: the link cut of %s read a damaged block", errCorruption, s.directory)
 		}
 		if s.engine.fs.readErrorCount.Load() != readErrorCount {
@@ -120,7 +103,7 @@ func (s *Store) IngestFlush(paths []string) error {
 		if err := s.ingest(paths); err != nil {
 			return err
 		}
-		s.updateDiskStats()
+		s.updateFileStats()
 		record, err := readStateRecord(s.db)
 		if err != nil {
 			return err

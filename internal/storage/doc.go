@@ -10,7 +10,7 @@
 // A read consults the memory tables from newest to oldest, then the node's row
 // cache, then the table files: through package tableindex if it can answer,
 // and otherwise through Pebble. Pebble picks and runs compactions, but the
-// store decides when (compaction_policy.go).
+// store decides when (package compaction).
 //
 // A split builds on the same mechanism. The files of each flush are the
 // changes between two log indexes, so a FlushObserver records them with hard

@@ -15,9 +15,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/env"
-	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
 	"github.com/finchline/splitkv/internal/storage/tableindex"
+	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
 
 // Options configures an Engine. A zero size selects a default for a node with
@@ -55,7 +56,6 @@ const (
 	defaultTableBytes  = 128 << 20
 	defaultMemoryBytes = 1 << 30
 	maxOpenFileCount   = 8192
-	maxCompactionCount = 4
 )
 
 // Engine holds the caches and budgets that a node's stores share.
@@ -65,12 +65,12 @@ type Engine struct {
 	blockCache    *pebble.Cache
 	fileCache     *pebble.FileCache
 	rowCache      *rowcache.Cache
-	compactions   *compactionBudget
+	memory        *writebuffer.Budget
+	compactions   *compaction.Budget
 	writerOptions sstable.WriterOptions
 	tableLoader   *tableindex.Loader
 
 	pebbleGetCount atomic.Uint64
-	memoryBytes    atomic.Int64
 	flushedBytes   atomic.Uint64
 	compactedBytes atomic.Uint64
 }
@@ -90,7 +90,8 @@ func NewEngine(options Options) *Engine {
 		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, DefaultBlockCacheBytes)),
 		fileCache:     pebble.NewFileCache(coreCount, maxOpenFileCount),
 		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, DefaultRowCacheBytes)),
-		compactions:   &compactionBudget{baseLimit: max(coreCount/8, 1), limit: min(max(coreCount/2, 1), maxCompactionCount)},
+		memory:        &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
+		compactions:   compaction.NewBudget(options.Runtime, coreCount),
 		writerOptions: newWriterOptions(),
 		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, cmp.Or(options.TableIndexBytes, DefaultTableIndexBytes)),
 	}
@@ -122,7 +123,7 @@ type EngineStats struct {
 func (e *Engine) Stats() EngineStats {
 	rows, blocks := e.rowCache.Stats(), e.blockCache.Metrics()
 	return EngineStats{
-		MemoryTableBytes:       e.memoryBytes.Load(),
+		MemoryTableBytes:       e.memory.GetUsedBytes(),
 		RowCacheBytes:          rows.Bytes,
 		RowCacheHitCount:       rows.HitCount,
 		RowCacheMissCount:      rows.MissCount,
@@ -133,7 +134,7 @@ func (e *Engine) Stats() EngineStats {
 		PebbleGetCount:         e.pebbleGetCount.Load(),
 		FlushedBytes:           e.flushedBytes.Load(),
 		CompactedBytes:         e.compactedBytes.Load(),
-		RunningCompactionCount: e.compactions.getRunningCount(),
+		RunningCompactionCount: e.compactions.GetRunningCount(),
 	}
 }
 
@@ -171,6 +172,18 @@ func (e *Engine) OpenStaged(directory string) (*Store, error) {
 
 type openMode struct{ create, pauseCompactions bool }
 
+func (e *Engine) newStore(directory string, mode openMode) *Store {
+	s := &Store{
+		engine:    e,
+		directory: directory,
+		queue:     ioQueue{queue: env.NewQueue(e.options.Runtime)},
+		buffer:    writebuffer.New[seal](e.memory),
+		namespace: e.rowCache.NewNamespace(),
+	}
+	s.compactions = e.compactions.NewScheduler(mode.pauseCompactions, s.completeCompaction)
+	return s
+}
+
 // openStore opens the database, calls prepare, and then loads the state.
 func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store) error) (_ *Store, err error) {
 	defer func() {
@@ -187,18 +200,7 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 			return nil, err
 		}
 	}
-	s := &Store{
-		engine:    e,
-		directory: directory,
-		queue:     env.NewQueue(e.options.Runtime),
-		active:    memtable.New(0),
-		namespace: e.rowCache.NewNamespace(),
-
-		cancelIdleTimeout: func() {},
-	}
-	s.compactions = &compactionClient{
-		budget: e.compactions, onDone: s.completeCompaction, demand: compactionDemand{isPaused: mode.pauseCompactions},
-	}
+	s := e.newStore(directory, mode)
 	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
 		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)
 	}
@@ -212,7 +214,7 @@ func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store)
 	s.mark = s.durable.mark
 	s.publishFilesLocked(e.rowCache.NewGeneration())
 	s.opened.Store(true)
-	s.updateDiskStats()
+	s.updateFileStats()
 	return s, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -50,10 +51,43 @@ func (c *FailureCounter) Observe(err error) error {
 	return err
 }
 
+// health collects the signs that a store is damaged. It is safe for concurrent use.
+type health struct {
+	// hasBadBlock is set inside the read that finds corruption, before any hook runs.
+	hasBadBlock atomic.Bool
+
+	compactionFailures, checkpointFailures FailureCounter
+
+	mu           sync.Mutex
+	corruption   error
+	onCorruption func(error)
+}
+
+// setHook reports at once the corruption that was found before the call.
+func (h *health) setHook(onCorruption func(error)) {
+	h.mu.Lock()
+	corruption := h.corruption
+	h.onCorruption = onCorruption
+	h.mu.Unlock()
+	if corruption != nil && onCorruption != nil {
+		onCorruption(corruption)
+	}
+}
+
+func (h *health) reportCorruption(err error) {
+	h.mu.Lock()
+	isFirst, onCorruption := h.corruption == nil, h.onCorruption
+	h.corruption = err
+	h.mu.Unlock()
+	if isFirst && onCorruption != nil {
+		onCorruption(err)
+	}
+}
+
 // observeResult is counter.Observe, and reports a result that means corruption.
-func (s *Store) observeResult(counter *FailureCounter, err error) error {
+func (h *health) observeResult(counter *FailureCounter, err error) error {
 	if err = counter.Observe(err); IsCorruption(err) {
-		s.reportCorruption(err)
+		h.reportCorruption(err)
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/rowtable"
 )
 
 // unflushedPrefix starts the names of the table files that hold an Export's memory tables.
@@ -34,12 +35,12 @@ type Export struct {
 func (s *Store) Export(state []byte) *Export {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.frozen {
+	if s.buffer.IsFrozen() {
 		return nil
 	}
 	return &Export{
 		store: s, record: stateRecord{s.mark, bytes.Clone(state)}, spans: s.spans,
-		views: s.appendViewsLocked(nil),
+		views: s.buffer.AppendViews(nil),
 	}
 }
 
@@ -65,7 +66,7 @@ func (e *Export) Write(directory string, memory vfs.FS) error {
 				return err
 			}
 			// A file that crossed key spaces would overlap the rest of the first.
-			for space := key[0]; err == nil && key != nil && key[0] == space && writer.ByteCount() < targetFlushFileBytes; {
+			for space := key[0]; err == nil && key != nil && key[0] == space && writer.ByteCount() < rowtable.TargetFileBytes; {
 				err = writer.Add(key, value)
 				key, value = cursor.Next()
 			}

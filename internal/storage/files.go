@@ -32,7 +32,7 @@ func (s *Store) ingest(paths []string) error {
 	s.mu.Lock()
 	s.ingestCount++
 	s.mu.Unlock()
-	s.markBusy()
+	s.compactions.CountFlush(0)
 	return s.db.Ingest(context.Background(), paths)
 }
 
@@ -43,7 +43,7 @@ func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fi
 	s.referenceCount.Add(1)
 	s.files = &fileSet{store: s, reader: s.db.NewSnapshot(), generation: generation, ingestCount: s.ingestCount}
 	s.files.referenceCount.Store(1)
-	if !s.frozen {
+	if !s.buffer.IsFrozen() {
 		s.cacheGate.Open(generation)
 	}
 	return previous
@@ -80,7 +80,7 @@ func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, e
 // scan calls visit for each row of span in order, until visit returns false.
 // It may also pass deletions, with a nil value.
 func (f *fileSet) scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
-	f.store.countScan()
+	f.store.compactions.CountScan(f.store.ReadAmplification())
 	if index := f.getIndex(); index != nil {
 		var ok bool
 		if span.Start, ok = index.Scan(span.Start, span.End, visit); ok {

@@ -3,12 +3,14 @@ package storage
 import (
 	"errors"
 	"slices"
+	"strconv"
 	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/rowtable"
 )
 
 const (
@@ -27,11 +29,7 @@ type Flush struct {
 }
 
 // RowTable is a table file that holds rows and deletions.
-type RowTable struct {
-	Path      string
-	FirstKey  []byte
-	ByteCount int64
-}
+type RowTable = rowtable.Table
 
 // FlushObserver is called on the store's I/O queue.
 type FlushObserver interface {
@@ -49,12 +47,27 @@ type FlushObserver interface {
 func (s *Store) SetFlushObserver(observer FlushObserver, spans []keys.Span) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.observer, s.observedSpans = observer, spans; spans != nil {
+	if s.flusher.observer, s.flusher.observedSpans = observer, spans; spans != nil {
 		s.cancelFlushLocked()
 	}
 }
 
 var errFlushCanceled = errors.New("the flush was canceled")
+
+// flusher is the state of a store's flushes.
+type flusher struct {
+	// Store.mu guards these fields. attempt is set while a flush is running or awaits a retry.
+	attempt       *flushAttempt
+	observedSpans []keys.Span
+
+	// Only the I/O queue's tasks use this field.
+	observer FlushObserver
+
+	// Only the running flush uses these fields.
+	writer     rowtable.Writer
+	retryCount int
+	failures   FailureCounter
+}
 
 // flushAttempt is one attempt to flush the oldest sealed tables. It writes its
 // files on a task of its own, which on an overloaded disk takes many seconds,
@@ -67,32 +80,32 @@ type flushAttempt struct {
 
 // startFlushLocked flushes the oldest sealed tables, unless a flush is running.
 func (s *Store) startFlushLocked() {
-	if s.flush == nil && !s.frozen && len(s.sealed) > 0 {
-		attempt := &flushAttempt{tables: s.sealed[0], spans: s.spans, observedSpans: s.observedSpans}
-		s.flush = attempt
+	if sealed := s.buffer.ListSealed(); s.flusher.attempt == nil && !s.buffer.IsFrozen() && len(sealed) > 0 {
+		attempt := &flushAttempt{tables: sealed[0], spans: s.spans, observedSpans: s.flusher.observedSpans}
+		s.flusher.attempt = attempt
 		s.engine.options.Runtime.Go(func() { s.runFlush(attempt) })
 	}
 }
 
 func (s *Store) cancelFlushLocked() {
-	if s.flush != nil {
-		s.flush.isCanceled.Store(true)
+	if s.flusher.attempt != nil {
+		s.flusher.attempt.isCanceled.Store(true)
 	}
 }
 
 func (s *Store) restartFlush() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.flush = nil
+	s.flusher.attempt = nil
 	s.startFlushLocked()
 }
 
 func (s *Store) runFlush(attempt *flushAttempt) {
-	record := attempt.tables.record
-	if encode := attempt.tables.encodeState; encode != nil {
+	record := attempt.tables.Attachment.record
+	if encode := attempt.tables.Attachment.encodeState; encode != nil {
 		record.state = encode()
 	}
-	flush := Flush{To: record.mark.Index, AppliedBytes: attempt.tables.byteCount}
+	flush := Flush{To: record.mark.Index, AppliedBytes: attempt.tables.ByteCount}
 	writeFiles := func() (err error) {
 		s.engine.options.Runtime.HitFailpoint("flush.write.before")
 		defer s.engine.options.Runtime.HitFailpoint("flush.write.after")
@@ -106,19 +119,37 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 		if err := s.ingestTables(flush); err != nil {
 			return err
 		}
-		if attempt.tables.encodeState != nil {
+		if attempt.tables.Attachment.encodeState != nil {
 			s.engine.options.Runtime.HitFailpoint("child.first-flush.after")
 		}
 		s.completeFlush(attempt.tables, record, s.refreshCache(attempt.tables, attempt.spans))
 		s.renewIndex()
 		return nil
 	}
-	if attempt.tables.encodeState != nil {
+	if attempt.tables.Attachment.encodeState != nil {
 		s.engine.options.Runtime.HitFailpoint("child.first-flush.before")
 	}
 	if s.runFlushStep(attempt, writeFiles) {
 		s.PostIO(func() { s.runFlushStep(attempt, ingestFiles) })
 	}
+}
+
+func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
+	return s.flusher.writer.WriteTables(rowtable.Flush{
+		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, rowSpan), ObservedSpans: attempt.observedSpans,
+		CreateFile: func(index int) (string, rowtable.File, error) {
+			path := s.makeTemporaryPath(strconv.Itoa(index))
+			file, err := s.engine.NewTableWriter(path)
+			return path, file, err
+		},
+		OnProgress: func(share float64) error {
+			if attempt.isCanceled.Load() {
+				return errFlushCanceled
+			}
+			s.buffer.SetFlushProgress(int64(share * float64(attempt.tables.ByteCount)))
+			return nil
+		},
+	})
 }
 
 // runFlushStep reports whether step ran and succeeded. Otherwise it arranges the next attempt.
@@ -129,7 +160,7 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 			err = step()
 		}
 		if err != nil {
-			s.flushProgressBytes.Store(0)
+			s.buffer.SetFlushProgress(0)
 			return errors.Join(err, s.removeTemporaryFiles())
 		}
 		return nil
@@ -139,12 +170,12 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 	case errors.Is(err, errFlushCanceled):
 		s.restartFlush()
 	default:
-		delay := minFlushRetryDelay << min(s.flushRetryCount, maxFlushRetryShift)
-		s.flushRetryCount++
+		delay := minFlushRetryDelay << min(s.flusher.retryCount, maxFlushRetryShift)
+		s.flusher.retryCount++
 		s.engine.options.Logger.Warn("flush failed", "directory", s.directory, "retry_delay", delay,
-			"error", s.observeResult(&s.flushFailures, err))
+			"error", s.health.observeResult(&s.flusher.failures, err))
 		s.mu.Lock()
-		s.postWaitersLocked(s.sealed...)
+		s.postWaitersLocked(s.buffer.ListSealed()...)
 		s.mu.Unlock()
 		s.engine.options.Runtime.After(delay, s.restartFlush)
 	}
@@ -153,36 +184,33 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 
 func (s *Store) postWaitersLocked(sealed ...*sealedTables) {
 	for _, tables := range sealed {
-		for _, waiter := range tables.waiters {
-			s.postIOLocked(waiter)
+		for _, waiter := range tables.Attachment.waiters {
+			s.PostIO(waiter)
 		}
-		tables.waiters = nil
+		tables.Attachment.waiters = nil
 	}
 }
 
 func (s *Store) ingestTables(flush Flush) error {
-	paths := []string{flush.StatePath}
+	paths, byteCount := []string{flush.StatePath}, int64(0)
 	for _, table := range flush.RowTables {
 		paths = append(paths, table.Path)
-		s.engine.flushedBytes.Add(uint64(table.ByteCount))
+		byteCount += table.ByteCount
 	}
+	s.engine.flushedBytes.Add(uint64(byteCount))
 
-	if s.observer != nil {
-		s.observer.BeforeIngest(flush)
+	if s.flusher.observer != nil {
+		s.flusher.observer.BeforeIngest(flush)
 	}
 	s.engine.options.Runtime.HitFailpoint("flush.ingest.before")
 	if err := s.ingest(paths); err != nil {
 		return err
 	}
 	s.engine.options.Runtime.HitFailpoint("flush.ingest.after")
-	s.updateDiskStats()
-	s.raiseDemand(func(d *compactionDemand) {
-		for _, table := range flush.RowTables {
-			d.countFlush(table.ByteCount)
-		}
-	})
-	if s.observer != nil {
-		s.observer.AfterIngest()
+	s.updateFileStats()
+	s.compactions.CountFlush(byteCount)
+	if s.flusher.observer != nil {
+		s.flusher.observer.AfterIngest()
 	}
 	return nil
 }
@@ -192,7 +220,7 @@ func (s *Store) ingestTables(flush Flush) error {
 // to its children, and gets generation zero.
 func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.Generation {
 	s.mu.Lock()
-	frozen, namespace := s.frozen, s.namespace
+	frozen, namespace := s.buffer.IsFrozen(), s.namespace
 	s.mu.Unlock()
 	if frozen {
 		return 0
@@ -203,7 +231,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 		return generation
 	}
 	prefetch := func(keys [][]byte) { s.engine.rowCache.Prefetch(namespace, keys) }
-	for _, view := range slices.Backward(tables.views) {
+	for _, view := range slices.Backward(tables.Views) {
 		for key, value := range view.AllRows(prefetch) {
 			if containsKey(spans, key) {
 				s.engine.rowCache.Refresh(namespace, generation, key, value)
@@ -215,8 +243,8 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 
 // completeFlush replaces the flushed memory tables with the new files.
 func (s *Store) completeFlush(tables *sealedTables, record stateRecord, generation rowcache.Generation) {
-	s.flushRetryCount = 0
-	s.flushFailures.count.Store(0)
+	s.flusher.retryCount = 0
+	s.flusher.failures.count.Store(0)
 	s.mu.Lock()
 	s.durable = record
 	if s.onClosed != nil {
@@ -224,14 +252,11 @@ func (s *Store) completeFlush(tables *sealedTables, record stateRecord, generati
 		return
 	}
 	defer s.publishFilesLocked(generation).releaseBlocking()
-	s.setSealedLocked(slices.Delete(s.sealed, 0, 1))
-	s.addMemoryLocked(-tables.byteCount)
-	s.flushProgressBytes.Store(0)
-	s.shrinkExtension()
+	s.buffer.RemoveOldest()
 	s.postWaitersLocked(tables)
-	s.flush = nil
+	s.flusher.attempt = nil
 	s.startFlushLocked()
-	onDurable := s.hooks.OnDurable
+	onDurable := s.onDurable
 	s.mu.Unlock()
 	if onDurable != nil {
 		onDurable(record.mark)

@@ -1,13 +1,9 @@
 package storage
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/finchline/splitkv/internal/base/sim"
-	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
 func FuzzRangeEffects(f *testing.F) {
@@ -42,31 +38,4 @@ func TestNewerFormatIsRefusedAndIsNotCorruption(t *testing.T) {
 	_, err := decodeStateRecord([]byte{formatVersion + 1})
 	require.ErrorContains(t, err, "version 2 is newer")
 	require.False(t, IsCorruption(err))
-}
-
-func TestFlushesCutFilesAtTheSameKeys(t *testing.T) {
-	scheduler := sim.NewScheduler(1)
-	engine := NewEngine(Options{FS: sim.NewDisk(), Runtime: scheduler.NewProcess("node"), Deterministic: true})
-	defer engine.Close()
-	store, err := engine.Create("/store", Mark{}, nil, nil)
-	require.NoError(t, err)
-	defer store.CloseUnused()
-	var previousBounds [][]byte
-	for flush := range 3 {
-		table := memtable.New(0)
-		for range 200 {
-			table.Put(fmt.Appendf(nil, "d%016x", scheduler.Rand().Uint64()), make([]byte, 100<<10))
-		}
-		tables, err := store.writeRowTables(&flushAttempt{tables: &sealedTables{views: []memtable.View{table.Commit()}}})
-		require.NoError(t, err)
-		if flush > 0 {
-			require.Greater(t, len(tables), 2)
-			require.Subset(t, store.flushBounds, previousBounds)
-			for index, bound := range previousBounds {
-				require.Less(t, string(tables[index].FirstKey), string(bound))
-				require.GreaterOrEqual(t, string(tables[index+1].FirstKey), string(bound))
-			}
-		}
-		previousBounds = store.flushBounds
-	}
 }

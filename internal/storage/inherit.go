@@ -7,8 +7,10 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
 
 // firstFlushDelay, with as much jitter, keeps the children's first flushes and
@@ -37,10 +39,10 @@ func (s *Store) Freeze(childCount int) *Handover {
 	defer s.mu.Unlock()
 	handover := &Handover{
 		parent:       s,
-		views:        slices.DeleteFunc(s.appendViewsLocked(nil), func(view memtable.View) bool { return view.KeyCount() == 0 }),
+		views:        slices.DeleteFunc(s.buffer.AppendViews(nil), func(view memtable.View) bool { return view.KeyCount() == 0 }),
 		durableIndex: s.durable.mark.Index,
 		mark:         s.mark,
-		childBytes:   s.memoryBytes.Load() / int64(childCount),
+		childBytes:   s.MemoryBytes() / int64(childCount),
 		namespace:    s.namespace,
 	}
 	s.freezeLocked()
@@ -56,19 +58,20 @@ func (h *Handover) CanComplete(child *Store) bool { return child.DurableIndex() 
 // be written, read, cut, exported and frozen like any store.
 func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func() []byte) {
 	s.mu.Lock()
-	s.inherited, s.heldTasks = true, []func(){}
+	s.inherited = true
+	s.queue.hold()
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
-	s.setSealedLocked([]*sealedTables{{
-		views: handover.views, record: stateRecord{mark: handover.mark}, byteCount: handover.childBytes, encodeState: encodeState,
-	}})
-	s.addMemoryLocked(handover.childBytes)
+	s.buffer.Inherit(&sealedTables{
+		Views: handover.views, ByteCount: handover.childBytes,
+		Attachment: seal{record: stateRecord{mark: handover.mark}, encodeState: encodeState},
+	})
 	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).release()
 	s.mu.Unlock()
 
 	// The parent's running ingestion may still write to s and to the row cache.
-	handover.parent.PostIO(s.postHeldTasks)
+	handover.parent.PostIO(s.queue.release)
 	runtime := s.engine.options.Runtime
-	if len(handover.views) >= maxSealedCount {
+	if len(handover.views) >= writebuffer.MaxSealedCount {
 		runtime.Go(s.startFirstFlush) // each generation adds a table that reads must probe
 	} else {
 		runtime.After(firstFlushDelay+env.Jitter(runtime, firstFlushDelay), s.startFirstFlush)
@@ -82,20 +85,11 @@ func (s *Store) startFirstFlush() {
 	s.ResumeCompactions()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ReadAmplification() < maxRestingDepth {
+	if s.ReadAmplification() < compaction.DueDepth {
 		s.startFlushLocked()
-	} else if s.isPendingLocked() && !s.frozen {
+	} else if s.isPendingLocked() && !s.buffer.IsFrozen() {
 		s.engine.options.Runtime.After(firstFlushDelay, s.startFirstFlush)
 	}
-}
-
-func (s *Store) postHeldTasks() {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, task := range s.heldTasks {
-		s.queue.Post(task)
-	}
-	s.heldTasks = nil
 }
 
 // isPending reports whether the store's files still hold an ancestor's state.
@@ -105,4 +99,7 @@ func (s *Store) isPending() bool {
 	return s.isPendingLocked()
 }
 
-func (s *Store) isPendingLocked() bool { return len(s.sealed) > 0 && s.sealed[0].encodeState != nil }
+func (s *Store) isPendingLocked() bool {
+	sealed := s.buffer.ListSealed()
+	return len(sealed) > 0 && sealed[0].Attachment.encodeState != nil
+}

@@ -4,13 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
@@ -22,8 +22,6 @@ const (
 	// bytesPerSync spreads a file's write-back, so that the Raft log's fsync
 	// never queues behind a whole file.
 	bytesPerSync = 512 << 10
-	// compactionRetryDelay keeps a full disk from causing a busy loop.
-	compactionRetryDelay = time.Second
 )
 
 // newTuningOptions returns the options that shape the files.
@@ -33,11 +31,11 @@ func newTuningOptions() *pebble.Options {
 		DisableWAL:                 true,
 		MemTableSize:               32 << 10, // never written
 		BytesPerSync:               bytesPerSync,
-		MaxManifestFileSize:        1 << 20,                // a checkpoint copies the manifest
-		L0CompactionThreshold:      2 * minCompactionDepth, // Pebble compacts at half as many sublevels
-		L0StopWritesThreshold:      1 << 20,                // Pressure limits writes instead
+		MaxManifestFileSize:        1 << 20,                 // a checkpoint copies the manifest
+		L0CompactionThreshold:      2 * compaction.MinDepth, // Pebble compacts at half as many sublevels
+		L0StopWritesThreshold:      1 << 20,                 // Pressure limits writes instead
 		LBaseMaxBytes:              512 << 20,
-		CompactionConcurrencyRange: func() (int, int) { return maxCompactionCount, maxCompactionCount },
+		CompactionConcurrencyRange: func() (int, int) { return compaction.MaxRunningCount, compaction.MaxRunningCount },
 	}
 	options.Experimental.ReadSamplingMultiplier = -1
 	for level := range options.Levels {
@@ -64,25 +62,24 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 	options.FS, options.Cache, options.FileCache = bufferedFS{e.fs}, e.blockCache, e.fileCache
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{s}
-	options.Experimental.CompactionScheduler = s.compactions
+	s.compactions.Configure(options)
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {
-			s.hasBadBlock.Store(true)
+			s.health.hasBadBlock.Store(true)
 			// Pebble may hold its locks here.
 			err := newTableError(info.Path, info.Details)
-			e.options.Runtime.Go(func() { s.reportCorruption(err) })
+			e.options.Runtime.Go(func() { s.health.reportCorruption(err) })
 		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
-				e.options.Runtime.Go(func() { _ = s.observeResult(&s.compactionFailures, info.Err) }) // Pebble logs it
+				e.options.Runtime.Go(func() { _ = s.health.observeResult(&s.health.compactionFailures, info.Err) }) // Pebble logs it
 			}
 			if info.Err != nil {
-				s.compactions.updateDemand(func(d *compactionDemand) { d.isPaused = true })
-				e.options.Runtime.After(compactionRetryDelay, s.ResumeCompactions)
+				s.compactions.CountFailure()
 			} else if info.Reason != "move" {
 				for _, table := range info.Output.Tables {
 					e.compactedBytes.Add(table.Size)
-					s.compactions.updateDemand(func(d *compactionDemand) { d.countCompaction(int64(table.Size)) })
+					s.compactions.CountCompaction(int64(table.Size))
 				}
 			}
 		},

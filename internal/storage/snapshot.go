@@ -32,7 +32,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 		return nil, ErrClosed
 	}
 	snapshot.mark, snapshot.files, snapshot.namespace, snapshot.spans = s.mark, s.files, s.namespace, s.spans
-	snapshot.views = s.appendViewsLocked(snapshot.viewArray[:0])
+	snapshot.views = s.buffer.AppendViews(snapshot.viewArray[:0])
 	s.files.referenceCount.Add(1)
 	return snapshot, nil
 }

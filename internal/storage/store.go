@@ -3,19 +3,17 @@ package storage
 import (
 	"bytes"
 	"fmt"
-	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/prefetch"
-	"github.com/finchline/splitkv/internal/storage/memtable"
+	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
-	"github.com/finchline/splitkv/internal/storage/tableindex"
+	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
 
 // maxPrefetchedEffectBytes fit in a core's cache.
@@ -32,102 +30,63 @@ type Hooks struct {
 // Store holds one replica's rows. Apply, NeedsSeal, Seal, Export and Freeze
 // form the writer, which has one caller at a time and never blocks. Other
 // methods may be called from any task, unless they say otherwise.
+//
+// Its parts own their state. The Store only moves rows from buffer to files,
+// and shows both to a Snapshot as of one instant.
 type Store struct {
-	engine      *Engine
-	directory   string
-	db          *pebble.DB
-	compactions *compactionClient
-	cacheGate   rowcache.Gate
+	engine    *Engine
+	directory string
+	db        *pebble.DB
+	opened    atomic.Bool // db is set
 	// referenceCount counts the owner, each fileSet and running I/O. The
 	// database closes when it reaches zero.
 	referenceCount atomic.Int64
 
-	// hasBadBlock is set inside the read that finds corruption, before any hook runs.
-	hasBadBlock atomic.Bool
+	queue       ioQueue
+	flusher     flusher
+	compactions *compaction.Scheduler
+	fileStats   fileStats
+	lastIndex   sharedIndex
+	cacheGate   rowcache.Gate
+	health      health
 
-	flushFailures, compactionFailures, checkpointFailures FailureCounter
-
-	opened         atomic.Bool // db is set
-	statsMu        sync.Mutex  // keeps an older reading from replacing a newer one
-	memoryBytes    atomic.Int64
-	extensionBytes atomic.Int64 // see ExtendBacklog
-	// flushProgressBytes is the part of memoryBytes that the running flush has written.
-	flushProgressBytes atomic.Int64
-	diskBytes          atomic.Int64
-	readAmplification  atomic.Int64
-
-	// Only the writer uses this field.
-	active *memtable.Table
-
-	// Only the I/O queue's tasks use these fields.
-	queue             *env.Queue
-	observer          FlushObserver
-	cancelIdleTimeout func()
-
-	// Only the running flush uses these fields.
-	flushRetryCount int
-	flushBounds     [][]byte // in order; where the next flush prefers to end files
-
-	mu           sync.Mutex
-	mark         Mark
-	activeView   memtable.View
-	sealed       []*sealedTables // oldest first
-	sealedView   []memtable.View // the views in sealed, newest first; immutable
-	files        *fileSet
-	ingestCount  uint64 // ingestions begun
-	lastIndex    *tableindex.Index
-	appliedBytes int64 // cumulative memory table bytes
-	durable      stateRecord
-	namespace    *rowcache.Namespace
-	spans        []keys.Span // if set, rows outside them are inherited and belong to a sibling
-	hooks        Hooks
-	corruption   error
-	onClosed     func() // set by Close
-	frozen       bool
-	inherited    bool
-	// heldTasks is not nil while a split's child waits for its parent's I/O queue.
-	heldTasks []func()
-	// flush is set while a flush is running or awaits a retry.
-	flush         *flushAttempt
-	observedSpans []keys.Span
+	mu          sync.Mutex
+	mark        Mark
+	buffer      *writebuffer.Buffer[seal]
+	files       *fileSet
+	ingestCount uint64 // ingestions begun
+	durable     stateRecord
+	namespace   *rowcache.Namespace
+	spans       []keys.Span // if set, rows outside them are inherited and belong to a sibling
+	inherited   bool
+	onDurable   func(Mark)
+	onClosed    func() // set by Close
 }
 
-// sealedTables is the input of one flush.
-type sealedTables struct {
-	views     []memtable.View // newest first
-	record    stateRecord
-	byteCount int64
+// seal is what a flush needs besides its rows.
+type seal struct {
+	record stateRecord
 	// encodeState, set only for inherited tables, supplies the state of record.
 	encodeState func() []byte
 	// waiters go to the I/O queue once the tables are durable, a flush has failed, or the store is frozen.
 	waiters []func()
 }
 
+type sealedTables = writebuffer.Sealed[seal]
+
 // SetHooks puts the store into service, and must be called once. It reports
 // at once the events that the store had before the call: corruption, and the
 // first flush of a split's child.
 func (s *Store) SetHooks(hooks Hooks) {
 	s.mu.Lock()
-	s.hooks = hooks
-	hasFlushed, mark, corruption := s.inherited && !s.isPendingLocked(), s.durable.mark, s.corruption
+	s.onDurable = hooks.OnDurable
+	hasFlushed, mark := s.inherited && !s.isPendingLocked(), s.durable.mark
 	s.mu.Unlock()
 	s.engine.options.Runtime.Go(s.renewIndex)
 	if hasFlushed && hooks.OnDurable != nil {
 		hooks.OnDurable(mark)
 	}
-	if corruption != nil && hooks.OnCorruption != nil {
-		hooks.OnCorruption(corruption)
-	}
-}
-
-func (s *Store) reportCorruption(err error) {
-	s.mu.Lock()
-	isFirst, onCorruption := s.corruption == nil, s.hooks.OnCorruption
-	s.corruption = err
-	s.mu.Unlock()
-	if isFirst && onCorruption != nil {
-		onCorruption(err)
-	}
+	s.health.setHook(hooks.OnCorruption)
 }
 
 // DurableState returns the mark and state of the last durable Seal. Until its
@@ -161,70 +120,35 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 		return fmt.Errorf("effect has key %q, which is not below the state key", reservedKey)
 	}
 
-	previousBytes := s.active.ByteCount()
-	_ = RangeEffects(effects, s.active.Put) // validated above
-	view := s.active.Commit()
+	_ = RangeEffects(effects, s.buffer.Put) // validated above
 	s.mu.Lock()
-	s.mark, s.activeView = mark, view
-	s.appliedBytes += s.active.ByteCount() - previousBytes
-	s.addMemoryLocked(s.active.ByteCount() - previousBytes)
-	s.mu.Unlock()
+	defer s.mu.Unlock()
+	s.mark = mark
+	s.buffer.Commit()
 	return nil
 }
 
-// addMemoryLocked accounts for tables that this store is going to flush.
-func (s *Store) addMemoryLocked(byteCount int64) {
-	if !s.frozen {
-		s.memoryBytes.Add(byteCount)
-		s.engine.memoryBytes.Add(byteCount)
-	}
-}
-
 // NeedsSeal reports whether the active table is large enough to flush.
-func (s *Store) NeedsSeal() bool {
-	options := &s.engine.options
-	byteCount := min(s.active.ByteCount(), s.memoryBytes.Load()) // zero once frozen
-	return byteCount >= options.TableBytes ||
-		byteCount > options.TableBytes/32 && s.engine.memoryBytes.Load() > options.MemoryBytes
-}
+func (s *Store) NeedsSeal() bool { return s.buffer.NeedsSeal() }
 
 // Seal starts to make the last applied mark durable, together with a copy of
 // state. It does nothing after Freeze or Close.
 func (s *Store) Seal(state []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.frozen {
-		return
+	if !s.buffer.IsFrozen() {
+		s.buffer.Seal(seal{record: stateRecord{s.mark, bytes.Clone(state)}})
+		s.startFlushLocked()
 	}
-	s.setSealedLocked(append(s.sealed, &sealedTables{
-		views:     []memtable.View{s.activeView},
-		record:    stateRecord{s.mark, bytes.Clone(state)},
-		byteCount: s.active.ByteCount(),
-	}))
-	s.active, s.activeView = memtable.New(s.active.KeyCount()), memtable.View{}
-	s.startFlushLocked()
-}
-
-func (s *Store) setSealedLocked(sealed []*sealedTables) {
-	s.sealed, s.sealedView = sealed, nil
-	for _, tables := range slices.Backward(sealed) {
-		s.sealedView = append(s.sealedView, tables.views...)
-	}
-}
-
-// appendViewsLocked appends the views of all memory tables, newest first.
-func (s *Store) appendViewsLocked(views []memtable.View) []memtable.View {
-	return append(append(views, s.activeView), s.sealedView...)
 }
 
 // freezeLocked stops flushes, compactions and cache fills, permanently.
 func (s *Store) freezeLocked() {
-	s.addMemoryLocked(-s.memoryBytes.Load())
-	s.frozen = true
+	s.buffer.Freeze()
 	s.cacheGate.Close()
 	s.cancelFlushLocked()
-	s.postWaitersLocked(s.sealed...)
-	s.compactions.updateDemand(func(d *compactionDemand) { d.isFrozen = true })
+	s.postWaitersLocked(s.buffer.ListSealed()...)
+	s.compactions.Stop()
 }
 
 // Close discards what is not durable. done runs once running I/O has ended
@@ -251,8 +175,7 @@ func (s *Store) beginClose(done func()) *fileSet {
 
 func (s *Store) closeDB() {
 	defer s.onClosed()
-	defer s.replaceLastIndex(nil)
-	s.cancelIdleTimeout()
+	defer s.lastIndex.replace(nil)
 	if err := s.db.Close(); err != nil {
 		s.engine.options.Logger.Warn("closing a store failed", "directory", s.directory, "error", err)
 	}

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -18,7 +19,7 @@ func (s *Store) renewIndex() {
 	isLarge := s.FileBytes() >= minPreloadedTables*s.engine.options.TableBytes
 	s.mu.Lock()
 	// While an ingestion is unpublished, its flush calls renewIndex later.
-	if s.lastIndex == nil && !isLarge || s.onClosed != nil || s.files.ingestCount != s.ingestCount {
+	if s.lastIndex.isEmpty() && !isLarge || s.onClosed != nil || s.files.ingestCount != s.ingestCount {
 		s.mu.Unlock()
 		return
 	}
@@ -69,32 +70,43 @@ func (f *fileSet) buildIndex() {
 			return !rowSpan.Contains(info.Smallest.UserKey)
 		})
 	}
-	previous := s.acquireLastIndex()
+	previous := s.lastIndex.acquire()
 	if previous != nil {
 		defer previous.Release()
 	}
 	f.index = s.engine.tableLoader.NewIndex(s.directory, levels, previous)
 	f.index.Acquire()
-	s.replaceLastIndex(f.index)
+	s.lastIndex.replace(f.index)
 }
 
-// replaceLastIndex takes over a reference to index, which may be nil. The last
-// index keeps tables loaded from one fileSet to the next.
-func (s *Store) replaceLastIndex(index *tableindex.Index) {
-	s.mu.Lock()
-	index, s.lastIndex = s.lastIndex, index
-	s.mu.Unlock()
+// sharedIndex holds a store's last table index, which keeps tables loaded from one fileSet to the next.
+type sharedIndex struct {
+	mu    sync.Mutex
+	index *tableindex.Index
+}
+
+// replace takes over a reference to index, which may be nil.
+func (h *sharedIndex) replace(index *tableindex.Index) {
+	h.mu.Lock()
+	index, h.index = h.index, index
+	h.mu.Unlock()
 	if index != nil {
 		index.Release()
 	}
 }
 
-// acquireLastIndex returns nil if the store has no table index.
-func (s *Store) acquireLastIndex() *tableindex.Index {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.lastIndex != nil {
-		s.lastIndex.Acquire()
+// acquire returns nil if there is no index.
+func (h *sharedIndex) acquire() *tableindex.Index {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.index != nil {
+		h.index.Acquire()
 	}
-	return s.lastIndex
+	return h.index
+}
+
+func (h *sharedIndex) isEmpty() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.index == nil
 }

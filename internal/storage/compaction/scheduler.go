@@ -1,0 +1,173 @@
+// Package compaction decides when a store compacts.
+//
+// Pebble picks each compaction's files and runs it, but first asks the store's
+// Scheduler for permission. The Scheduler answers from the state of the store's
+// files (policy.go) and from the node's Budget.
+package compaction
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/finchline/splitkv/internal/base/env"
+)
+
+const (
+	// MaxRunningCount bounds the compactions of a node, however many cores it has.
+	MaxRunningCount = 4
+	// retryDelay keeps a full disk from causing a busy loop.
+	retryDelay = time.Second
+)
+
+// Budget limits the compactions that run on a node at once. Stores that wait
+// for it are served round-robin.
+type Budget struct {
+	runtime          env.Runtime
+	baseLimit, limit int
+
+	mu           sync.Mutex // ordered after Pebble's locks
+	runningCount int
+	waiting      []*Scheduler
+}
+
+// NewBudget returns the budget of a node with coreCount cores.
+func NewBudget(runtime env.Runtime, coreCount int) *Budget {
+	return &Budget{runtime: runtime, baseLimit: max(coreCount/8, 1), limit: min(max(coreCount/2, 1), MaxRunningCount)}
+}
+
+// GetRunningCount returns the number of running compactions.
+func (b *Budget) GetRunningCount() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.runningCount
+}
+
+// grant starts waiting compactions until the budget is used.
+func (b *Budget) grant() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for {
+		index := slices.IndexFunc(b.waiting, (*Scheduler).canStartLocked)
+		if index < 0 {
+			return
+		}
+		s := b.waiting[index]
+		b.waiting = slices.Delete(b.waiting, index, index+1)
+		b.runningCount++
+		b.mu.Unlock()
+		started := false
+		s.callDB(func() { started = s.db.Schedule(pebbleScheduler{s}) })
+		b.mu.Lock()
+		if started {
+			s.enqueueLocked() // Pebble does not ask again until it has refused a grant
+		} else {
+			b.runningCount--
+		}
+	}
+}
+
+// Scheduler permits the compactions of one store. Its methods are safe for
+// concurrent use, and do not block.
+type Scheduler struct {
+	budget *Budget
+	onDone func()
+
+	// budget.mu guards these fields.
+	demand            demand
+	cancelIdleTimeout func()
+
+	dbMu sync.RWMutex // ordered before Pebble's locks
+	db   pebble.DBForCompaction
+}
+
+// NewScheduler returns the scheduler of a store that is about to open. onDone
+// runs after each compaction, while the database is open.
+func (b *Budget) NewScheduler(isPaused bool, onDone func()) *Scheduler {
+	return &Scheduler{budget: b, onDone: onDone, demand: demand{isPaused: isPaused}, cancelIdleTimeout: func() {}}
+}
+
+// Configure makes the database that opens with options obey s.
+func (s *Scheduler) Configure(options *pebble.Options) {
+	options.Experimental.CompactionScheduler = pebbleScheduler{s}
+}
+
+func (s *Scheduler) canStartLocked() bool {
+	return s.budget.runningCount < min(s.demand.getLimit(s.budget.baseLimit), s.budget.limit)
+}
+
+// updateDemand starts, in the background, the compactions that update permits.
+func (s *Scheduler) updateDemand(update func(*demand)) {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	couldStart := s.canStartLocked()
+	if update(&s.demand); !couldStart && s.canStartLocked() {
+		s.budget.runtime.Go(s.budget.grant)
+	}
+}
+
+// Resume ends the pause with which the scheduler began.
+func (s *Scheduler) Resume() { s.updateDemand(func(d *demand) { d.isPaused = false }) }
+
+// Stop permits no further compaction, because the store is about to close.
+func (s *Scheduler) Stop() {
+	s.updateDemand(func(d *demand) {
+		d.isStopped = true
+		s.cancelIdleTimeout()
+	})
+}
+
+// Defer permits no compaction until resume is called, once, unless that is about to slow writes.
+func (s *Scheduler) Defer() (resume func()) {
+	s.updateDemand(func(d *demand) { d.deferralCount++ })
+	return func() { s.updateDemand(func(d *demand) { d.deferralCount-- }) }
+}
+
+// SetFiles reports the state of the store's files.
+func (s *Scheduler) SetFiles(files Files) { s.updateDemand(func(d *demand) { d.Files = files }) }
+
+// CountFlush reports an ingestion, of which the store's own flush wrote byteCount.
+func (s *Scheduler) CountFlush(byteCount int64) {
+	s.updateDemand(func(d *demand) {
+		d.isBusy = true
+		d.countFlush(byteCount)
+		if s.cancelIdleTimeout(); !d.isStopped {
+			s.cancelIdleTimeout = s.budget.runtime.After(idleTimeout, func() { s.updateDemand(func(d *demand) { d.isBusy = false }) })
+		}
+	})
+}
+
+// CountScan reports a scan while level 0 has the given depth.
+func (s *Scheduler) CountScan(depth int) {
+	if depth > MinDepth {
+		s.updateDemand(func(d *demand) { d.excessSeekCount += int64(depth - MinDepth) })
+	}
+}
+
+// CountCompaction reports the bytes that a compaction wrote.
+func (s *Scheduler) CountCompaction(byteCount int64) {
+	s.updateDemand(func(d *demand) { d.countCompaction(byteCount) })
+}
+
+// CountFailure reports a compaction that failed.
+func (s *Scheduler) CountFailure() {
+	s.updateDemand(func(d *demand) { d.isPaused = true })
+	s.budget.runtime.After(retryDelay, s.Resume)
+}
+
+func (s *Scheduler) enqueueLocked() {
+	if !slices.Contains(s.budget.waiting, s) {
+		s.budget.waiting = append(s.budget.waiting, s)
+	}
+}
+
+// callDB runs call unless the database is closing.
+func (s *Scheduler) callDB(call func()) {
+	s.dbMu.RLock()
+	defer s.dbMu.RUnlock()
+	if s.db != nil {
+		call()
+	}
+}

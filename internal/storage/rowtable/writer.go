@@ -1,0 +1,143 @@
+// Package rowtable divides the rows of a store's flushes into table files.
+//
+// A compaction takes every file that overlaps its inputs, transitively. Files
+// that are cut by size overlap their neighbors from other flushes, so each
+// compaction would take all of level 0, and only one could run. Flushes
+// therefore cut at the same keys, which move only when the range between two
+// of them yields a file that is too small or too large.
+package rowtable
+
+import (
+	"bytes"
+	"errors"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
+)
+
+const (
+	// TargetFileBytes is the usual size of a file.
+	TargetFileBytes = 4 << 20
+	minFileBytes    = TargetFileBytes / 4
+	maxFileBytes    = TargetFileBytes * 2
+
+	// progressStepCount is the number of steps in which a flush reports its progress.
+	progressStepCount = 256
+)
+
+// Table is a table file that holds rows and deletions.
+type Table struct {
+	Path      string
+	FirstKey  []byte
+	ByteCount int64
+}
+
+// File is a table file that is being written.
+type File interface {
+	Add(key, value []byte) error
+	ByteCount() int64
+	Close() error
+}
+
+// Flush describes the rows to write.
+type Flush struct {
+	Views []memtable.View // newest first
+	// Only the rows in Spans are written. No file crosses a bound of ObservedSpans.
+	Spans, ObservedSpans []keys.Span
+	// CreateFile starts the file with the given index in the result.
+	CreateFile func(index int) (path string, file File, err error)
+	// OnProgress gets the share of the views' rows that has been written. An error ends the flush.
+	OnProgress func(share float64) error
+}
+
+// Writer writes the flushes of one store, one at a time. Its zero value is ready.
+type Writer struct {
+	bounds [][]byte // in order; where the next flush prefers to end files
+}
+
+// flushWriter writes the rows of one flush.
+type flushWriter struct {
+	Flush
+	cursor     *memtable.Cursor
+	key, value []byte   // the next row to write
+	bounds     [][]byte // the previous flush's bounds that lie ahead
+	nextBounds [][]byte
+	tables     []Table
+
+	keyCount, rowCount, nextReportCount int
+}
+
+// WriteTables returns the synced files of flush, which are disjoint and in key order.
+func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
+	f := flushWriter{Flush: flush, bounds: w.bounds}
+	for _, view := range flush.Views {
+		f.keyCount += view.KeyCount()
+	}
+	for _, span := range flush.Spans {
+		f.cursor = memtable.NewCursor(flush.Views, span.Start, span.End)
+		for f.key, f.value = f.cursor.Next(); f.key != nil; {
+			if err := f.writeTable(); err != nil {
+				return nil, err
+			}
+		}
+	}
+	w.bounds = f.nextBounds
+	return f.tables, nil
+}
+
+func (f *flushWriter) writeTable() error {
+	path, file, err := f.CreateFile(len(f.tables))
+	if err != nil {
+		return err
+	}
+	table := Table{Path: path, FirstKey: f.key}
+	var divisions [][]byte // the keys that would cut this file to the target size
+	var bound []byte
+	for end := f.findMandatoryEnd(); err == nil && f.key != nil && bytes.Compare(f.key, end) < 0; {
+		if passed := f.passBounds(); passed != nil && file.ByteCount() >= minFileBytes {
+			bound = passed
+			break
+		}
+		if file.ByteCount() > int64(len(divisions)+1)*TargetFileBytes {
+			divisions = append(divisions, bytes.Clone(f.key))
+		}
+		err = file.Add(f.key, f.value)
+		f.key, f.value = f.cursor.Next()
+		if f.rowCount++; err == nil && f.rowCount > f.nextReportCount {
+			f.nextReportCount = f.rowCount + f.keyCount/progressStepCount
+			err = f.OnProgress(float64(f.rowCount) / float64(f.keyCount))
+		}
+	}
+	err = errors.Join(err, file.Close())
+	if table.ByteCount = file.ByteCount(); table.ByteCount > maxFileBytes && len(divisions) > 0 {
+		// Without its last division, the last part is not below the target.
+		f.nextBounds = append(f.nextBounds, divisions[:len(divisions)-1]...)
+	}
+	if bound != nil {
+		f.nextBounds = append(f.nextBounds, bound)
+	}
+	f.tables = append(f.tables, table)
+	return err
+}
+
+// findMandatoryEnd returns the end of the next row's key space or observed
+// span. A file that crossed key spaces would overlap the rest of the first.
+func (f *flushWriter) findMandatoryEnd() []byte {
+	end := []byte{f.key[0] + 1}
+	for _, span := range f.ObservedSpans {
+		for _, bound := range [][]byte{span.Start, span.End} {
+			if bytes.Compare(f.key, bound) < 0 && bytes.Compare(bound, end) < 0 {
+				end = bound
+			}
+		}
+	}
+	return end
+}
+
+// passBounds removes the bounds at or before the next row, and returns the last of them.
+func (f *flushWriter) passBounds() (passed []byte) {
+	for len(f.bounds) > 0 && bytes.Compare(f.bounds[0], f.key) <= 0 {
+		passed, f.bounds = f.bounds[0], f.bounds[1:]
+	}
+	return passed
+}

@@ -1,0 +1,64 @@
+package writebuffer
+
+// Limits on the flush backlog, in multiples of Budget.TableBytes. Admission
+// stops before applying does, so that admitted writes do not wait. Pressure
+// excludes the table that a flush has nearly written, and IsBacklogged does not.
+const (
+	pressureStartTables = 1.5
+	pressureFullTables  = 2.5
+	backloggedTables    = pressureFullTables + 1
+	// extensionTables is what ExtendBacklog adds to each of those.
+	extensionTables        = 2
+	extensionStepsPerTable = 4
+)
+
+// MaxSealedCount bounds the tables that a read probes, however small they are.
+const MaxSealedCount = 8
+
+// NeedsSeal reports whether the active table is large enough to flush.
+func (b *Buffer[_]) NeedsSeal() bool {
+	budget := b.budget
+	byteCount := min(b.activeBytes, b.byteCount.Load()) // zero once frozen
+	return byteCount >= budget.TableBytes ||
+		byteCount > budget.TableBytes/32 && budget.GetUsedBytes() > budget.MemoryBytes
+}
+
+// IsBacklogged reports whether the writer must stop until a flush has ended.
+func (b *Buffer[_]) IsBacklogged() bool {
+	return !b.isFrozen && len(b.sealed) > 0 &&
+		(len(b.sealed) >= MaxSealedCount || b.getBacklogTables(0) >= backloggedTables)
+}
+
+// GetPressure is at most 0 while flushes keep up, and 1 where no write should
+// be admitted. It is safe for concurrent use.
+//
+// It falls as a flush proceeds. If it fell only at the end, a slow disk would
+// make the leader alternate between admitting everything and nearly nothing.
+func (b *Buffer[_]) GetPressure() float64 {
+	return (b.getBacklogTables(b.progressBytes.Load()) - pressureStartTables) / (pressureFullTables - pressureStartTables)
+}
+
+// SetFlushProgress reports how much of the oldest sealed tables the running
+// flush has written. It is safe for concurrent use.
+func (b *Buffer[_]) SetFlushProgress(byteCount int64) { b.progressBytes.Store(byteCount) }
+
+// ExtendBacklog raises the limits of GetPressure and IsBacklogged. It suits an
+// overload that is about to end, and is safe for concurrent use.
+func (b *Buffer[_]) ExtendBacklog() { b.extensionBytes.Store(extensionTables * b.budget.TableBytes) }
+
+// shrinkExtension follows each flush. Ending the extension at once would stop
+// writes if the overload has continued.
+func (b *Buffer[_]) shrinkExtension() {
+	tableBytes := b.budget.TableBytes
+	if b.GetByteCount() < tableBytes {
+		b.extensionBytes.Store(0)
+	} else {
+		b.extensionBytes.Store(max(b.extensionBytes.Load()-tableBytes/extensionStepsPerTable, 0))
+	}
+}
+
+// getBacklogTables returns the flush backlog beyond excludedBytes and any
+// extension, in multiples of Budget.TableBytes.
+func (b *Buffer[_]) getBacklogTables(excludedBytes int64) float64 {
+	return float64(b.byteCount.Load()-excludedBytes-b.extensionBytes.Load()) / float64(b.budget.TableBytes)
+}
