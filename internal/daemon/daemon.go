@@ -134,7 +134,8 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetResourceSignals: func() signals.Resources {
 			return signals.Resources{
-				CPUUtilization: usage.getCPUUtilization(), RunQueueDelay: usage.getRunQueueDelay(), DiskUtilization: fs.GetUtilization(),
+				CPUUtilization: usage.getCPUUtilization(), RunQueueDelay: usage.getRunQueueDelay(),
+				DiskUtilization: fs.GetUtilization(), DiskWait: fs.GetWait(),
 			}
 		},
 		Budget:    config.Budget,

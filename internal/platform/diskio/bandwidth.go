@@ -1,68 +1,103 @@
 package diskio
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	intervalDuration = 100 * time.Millisecond
 	// Throughput is averaged over windowIntervals, because a capped disk allows a short burst.
 	windowIntervals = 5
-	// peakLifetime is how long the highest throughput counts as the disk's bandwidth.
-	peakLifetime = 30 * time.Second
 
-	// A log batch is stalled if it takes minStall longer than twice the fastest recent one.
+	// A foreground operation is stalled if it takes minStall longer than twice the fastest recent one.
 	minStall = 8 * time.Millisecond
-	// Pacing starts once the log was stalled for this share of a window.
-	startStallShare = 0.4
-	// A stall lowers the rate by decreaseFactor, but not below minPeakShare of
-	// the peak: stalls that have another cause must not starve compactions.
-	decreaseFactor = 0.93
-	minPeakShare   = 0.7
+	// Pacing starts after stalls in startStallCount intervals, which cover saturatedStallShare of a window.
+	startStallCount     = 3
+	saturatedStallShare = 0.3
+	// A stall lowers the rate to decreaseFactor of the throughput, but not below a
+	// share of the peak, which grows from minPeakShare to urgentPeakShare with the urgency.
+	decreaseFactor  = 0.93
+	minPeakShare    = 0.2
+	urgentPeakShare = 0.8
+	minRate         = 4 << 20
 	// The nth interval in a row without a stall raises the rate by n times
 	// increaseStep: by 7% in 2 s, and threefold in 8 s.
 	increaseStep = 0.00035
-	// The rate stays above minLogMultiple times the log's, so that flushes never stop.
-	minLogMultiple = 1.5
-	minRate        = 8 << 20
-	// Pacing ends after idleTimeout in which it delayed no write. A quiet node
+	// If stalls go on for probeStallCount intervals, the peak is out of date, or
+	// they have another cause. One window without pacing then measures it again; a
+	// peak that was measured under pacing would fall with each measurement. If
+	// the stalls are hardly longer without it, it stays off for maxProbeIntervals.
+	probeStallCount   = 50
+	maxProbeIntervals = 300
+	// Pacing ends after idleTimeout in which it delayed nothing. A quiet node
 	// flushes once in several minutes, and needs the estimate when a surge begins.
 	idleTimeout = time.Hour
 
-	// Each byte of log takes at least writeAmplification bytes, with its flush and compactions.
-	writeAmplification = 2.5
+	// Each byte of log takes about writeAmplification bytes, with its flush.
+	writeAmplification = 1.8
 )
 
 // interval is what happened on the disk in about intervalDuration.
 type interval struct {
-	duration                  time.Duration
-	logBytes, backgroundBytes int
-	stalledDuration           time.Duration
-	// isLimited means that a background write had to wait.
-	isLimited bool
+	duration                         time.Duration
+	foregroundBytes, backgroundBytes int
+	stalledDuration                  time.Duration
+	// These sum the seconds of each foreground operation, and their squares.
+	latencySum, latencySquareSum float64
+	// isLimited means that background I/O had to wait, and isUrgent that some was urgent.
+	isLimited, isUrgent bool
 }
 
-// bandwidthEstimator finds the highest rate of writes that does not stall the
-// log, as congestion control does for a network path. It does no I/O.
+func (i interval) getThroughput() float64 {
+	return float64(i.foregroundBytes+i.backgroundBytes) / i.duration.Seconds()
+}
+
+// bandwidthEstimator finds the highest rate that does not stall foreground I/O,
+// as congestion control does for a network path. It does no I/O.
 type bandwidthEstimator struct {
 	// rate is in bytes per second. Zero means no limit.
 	rate    float64
 	isFixed bool
+	// urgency is the storage's, and lastUrgency the one that the last interval used.
+	urgency, lastUrgency float64
 
 	current       interval
 	intervalStart time.Duration
 	window        [windowIntervals]interval // newest first
-	// logRate and peakRate are in bytes per second.
-	logRate, peakRate     float64
-	peakTime, limitedTime time.Duration
-	minLogLatency         time.Duration
-	unstalledCount        int
+	// wait is the mean latency of the window's foreground operations, weighted by
+	// latency, because more requests arrive during a longer one.
+	wait time.Duration
+	// foregroundRate and peakRate are in bytes per second.
+	foregroundRate, peakRate float64
+	limitedTime, stallEnd    time.Duration
+	minLatency               time.Duration
+	// stalledCount counts the intervals with a stall beside background I/O, since the last window without one.
+	stalledCount, unstalledCount int
+	// probeIntervals is how much longer the pacing is suspended.
+	probeIntervals int
+	// maxProbeWait is the wait that ends a probe after its first window.
+	maxProbeWait time.Duration
 }
 
-func (e *bandwidthEstimator) observeLogLatency(latency time.Duration) {
-	if e.minLogLatency == 0 || latency < e.minLogLatency {
-		e.minLogLatency = latency
+// getLimit returns the bytes per second to admit now, or zero for no limit.
+func (e *bandwidthEstimator) getLimit() float64 {
+	if e.probeIntervals > 0 {
+		return 0
 	}
-	if latency > 2*e.minLogLatency+minStall {
-		e.current.stalledDuration += latency
+	return e.rate
+}
+
+func (e *bandwidthEstimator) observeOperation(start, end time.Duration) {
+	latency := end - start
+	e.current.latencySum += latency.Seconds()
+	e.current.latencySquareSum += latency.Seconds() * latency.Seconds()
+	if e.minLatency == 0 || latency < e.minLatency {
+		e.minLatency = latency
+	}
+	if latency > 2*e.minLatency+minStall {
+		e.current.stalledDuration += end - max(start, e.stallEnd)
+		e.stallEnd = end
 	}
 }
 
@@ -73,21 +108,22 @@ func (e *bandwidthEstimator) advance(now time.Duration) {
 	}
 	copy(e.window[1:], e.window[:])
 	e.window[0], e.current, e.intervalStart = e.current, interval{}, now
-	e.minLogLatency += e.minLogLatency / 100 // so that it follows a disk that becomes slower
+	e.minLatency += e.minLatency / 100 // so that it follows a disk that becomes slower
+	e.minLatency = min(e.minLatency, time.Second)
 
 	var total interval
 	for _, past := range e.window {
 		total.duration += max(past.duration, intervalDuration)
 		total.stalledDuration += past.stalledDuration
-		total.logBytes += past.logBytes
+		total.foregroundBytes += past.foregroundBytes
 		total.backgroundBytes += past.backgroundBytes
+		total.latencySum += past.latencySum
+		total.latencySquareSum += past.latencySquareSum
+		total.isUrgent = total.isUrgent || past.isUrgent
 	}
-	e.logRate = float64(total.logBytes) / total.duration.Seconds()
-	throughput := float64(total.logBytes+total.backgroundBytes) / total.duration.Seconds()
-	// An idle disk says nothing about its bandwidth, so only a busy one lowers the peak.
-	if throughput > e.peakRate || now-e.peakTime > peakLifetime && total.stalledDuration > 0 && total.backgroundBytes > total.logBytes {
-		e.peakRate, e.peakTime = throughput, now
-	}
+	e.wait = time.Duration(total.latencySquareSum / max(total.latencySum, 1e-9) * float64(time.Second))
+	e.foregroundRate = float64(total.foregroundBytes) / total.duration.Seconds()
+	e.peakRate = max(e.peakRate, total.getThroughput())
 	if e.window[0].isLimited {
 		e.limitedTime = now - e.window[0].duration
 	}
@@ -97,23 +133,55 @@ func (e *bandwidthEstimator) advance(now time.Duration) {
 }
 
 func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
-	last := e.window[0]
+	last, urgency := e.window[0], e.urgency
+	if total.isUrgent {
+		urgency = 1
+	}
+	isStalled := last.stalledDuration > 0 && last.backgroundBytes+e.window[1].backgroundBytes > 0
+	if isStalled {
+		e.stalledCount, e.unstalledCount = e.stalledCount+1, 0
+	} else if total.stalledDuration == 0 {
+		e.stalledCount = 0
+	}
+	isSaturated := isStalled && total.stalledDuration.Seconds() >= saturatedStallShare*total.duration.Seconds()
+	hasDemand := !slices.ContainsFunc(e.window[:], func(past interval) bool { return past.backgroundBytes == 0 })
+	if isSaturated && hasDemand && e.stalledCount >= windowIntervals &&
+		(e.getLimit() == 0 || total.getThroughput() < urgentPeakShare*e.rate) {
+		e.peakRate = total.getThroughput() // only the disk has limited this window
+	}
+	floor := (minPeakShare + (urgentPeakShare-minPeakShare)*urgency) * e.peakRate
 	switch {
 	case e.rate == 0:
-		if total.stalledDuration.Seconds() < startStallShare*total.duration.Seconds() || total.backgroundBytes <= total.logBytes {
+		if !isSaturated || e.stalledCount < startStallCount {
 			return
 		}
-		e.rate, e.limitedTime, e.unstalledCount = decreaseFactor*e.peakRate, now, 0
+		e.rate, e.limitedTime = decreaseFactor*e.peakRate, now
 	case now-e.limitedTime > idleTimeout:
 		e.rate = 0
 		return
-	case last.stalledDuration > 0 && last.backgroundBytes > 0:
-		e.rate, e.unstalledCount = min(e.rate, max(decreaseFactor*e.rate, minPeakShare*e.peakRate)), 0
+	case e.probeIntervals > 0:
+		if e.probeIntervals--; e.probeIntervals <= maxProbeIntervals-windowIntervals && e.wait > e.maxProbeWait {
+			e.probeIntervals = 0
+		}
+		e.stalledCount = min(e.stalledCount, windowIntervals)
+	case isStalled && e.stalledCount >= probeStallCount:
+		e.probeIntervals, e.maxProbeWait = maxProbeIntervals, 0
+		// If the foreground has the disk nearly to itself, its stalls are its own.
+		if urgency >= 1 && 4*total.backgroundBytes > total.foregroundBytes {
+			e.maxProbeWait = e.wait * 3 / 2
+		}
+	case isStalled:
+		// Unpaced background I/O may reach a peak that leaves the foreground no operations.
+		floor *= 1 - 0.5*float64(e.stalledCount)/probeStallCount
+		e.rate = min(e.rate, max(decreaseFactor*min(e.rate, max(last.getThroughput(), total.getThroughput())), floor))
 	case last.isLimited:
 		e.unstalledCount++
 		e.rate *= 1 + increaseStep*float64(e.unstalledCount)
 	}
-	e.rate = max(e.rate, minLogMultiple*e.logRate, minRate)
+	if urgency > e.lastUrgency {
+		e.rate = max(e.rate, floor)
+	}
+	e.rate, e.lastUrgency = max(e.rate, minRate), urgency
 }
 
 func (e *bandwidthEstimator) getUtilization() float64 {
@@ -124,5 +192,5 @@ func (e *bandwidthEstimator) getUtilization() float64 {
 	if !e.isFixed {
 		bandwidth = max(e.rate, e.peakRate)
 	}
-	return min(writeAmplification*e.logRate/bandwidth, 1)
+	return writeAmplification * e.foregroundRate / bandwidth
 }

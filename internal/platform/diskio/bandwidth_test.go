@@ -18,6 +18,11 @@ type cappedDisk struct {
 	vfs.FS
 	bytesPerSecond atomic.Int64
 	syncDuration   time.Duration
+	// minOperationBytes is the least that an operation costs, as under a cap of operations.
+	minOperationBytes int
+	// foreignStall, if set, delays every other sync, whatever the node writes.
+	foreignStall time.Duration
+	syncCount    atomic.Int64
 
 	mu        sync.Mutex
 	sliceEnd  time.Time
@@ -25,6 +30,10 @@ type cappedDisk struct {
 }
 
 func (d *cappedDisk) Create(string, vfs.DiskWriteCategory) (vfs.File, error) {
+	return cappedFile{disk: d}, nil
+}
+
+func (d *cappedDisk) Open(string, ...vfs.OpenOption) (vfs.File, error) {
 	return cappedFile{disk: d}, nil
 }
 
@@ -38,7 +47,7 @@ func (d *cappedDisk) reserve(byteCount int) time.Duration {
 	if d.usedBytes >= d.bytesPerSecond.Load()/10 {
 		return time.Until(d.sliceEnd)
 	}
-	d.usedBytes += int64(byteCount)
+	d.usedBytes += int64(max(byteCount, d.minOperationBytes))
 	return 0
 }
 
@@ -55,8 +64,16 @@ func (f cappedFile) WriteAt(data []byte, _ int64) (int, error) {
 	return len(data), nil
 }
 
+func (f cappedFile) Write(data []byte) (int, error)             { return f.WriteAt(data, 0) }
+func (f cappedFile) ReadAt(buffer []byte, _ int64) (int, error) { return f.WriteAt(buffer, 0) }
+func (cappedFile) Prefetch(_, _ int64) error                    { return nil }
+func (cappedFile) Fd() uintptr                                  { return vfs.InvalidFd }
+
+// SyncTo is a full sync, as Pebble's is on every file system but ext4.
+func (f cappedFile) SyncTo(int64) (bool, error) { return true, f.SyncData() }
+
 func (f cappedFile) SyncData() error {
-	time.Sleep(f.disk.syncDuration)
+	time.Sleep(f.disk.syncDuration + f.disk.foreignStall*time.Duration(f.disk.syncCount.Add(1)%2))
 	return nil
 }
 
@@ -77,7 +94,7 @@ func runLoad(t *testing.T, s *Scheduler, duration time.Duration, logRate float64
 		require.NoError(t, err)
 		writers.Go(func() {
 			for buffer := make([]byte, 256<<10); time.Now().Before(end); {
-				byteCount, err := file.WriteAt(buffer, 0)
+				byteCount, err := file.Write(buffer)
 				assert.NoError(t, err)
 				load.rates[index] += float64(byteCount) / duration.Seconds()
 			}
@@ -109,7 +126,7 @@ func TestUnknownCapIsFoundAndFollowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const logRate = 15e6
 		disk, s := newCappedDisk(0, time.Millisecond/2)
-		for _, bandwidth := range []float64{50e6, 200e6} {
+		for _, bandwidth := range []float64{50e6, 200e6, 30e6} {
 			disk.bytesPerSecond.Store(int64(bandwidth))
 			runLoad(t, s, 12*time.Second, logRate, CompactionCategory)
 			load := runLoad(t, s, 20*time.Second, logRate, CompactionCategory)
@@ -138,5 +155,96 @@ func TestSlowSyncsAloneStartNoPacing(t *testing.T) {
 		load := runLoad(t, s, 5*time.Second, 15e6, CompactionCategory)
 		require.InEpsilon(t, 1e9, load.rates[0], 0.01)
 		require.Zero(t, s.GetUtilization())
+	})
+}
+
+func TestCapOfOperationsIsFound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const operationsPerSecond, logOperationsPerSecond = 800, 400
+		disk, s := newCappedDisk(operationsPerSecond*maxPieceBytes, time.Millisecond/2)
+		disk.minOperationBytes = maxPieceBytes
+		runLoad(t, s, 15*time.Second, 1e6, FlushCategory)
+		load := runLoad(t, s, 20*time.Second, 1e6, FlushCategory)
+		require.Less(t, load.stalledShare, 0.02)
+		require.Greater(t, load.rates[0], 0.7*(operationsPerSecond-logOperationsPerSecond)*(256<<10))
+	})
+}
+
+func TestStallsOfAnotherProgramDoNotStarveUrgentFlushes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const logRate = 100e6
+		disk, s := newCappedDisk(1e12, time.Millisecond/2)
+		disk.foreignStall = 30 * time.Millisecond
+		runLoad(t, s, 3*time.Minute, logRate, FlushCategory)
+		require.InEpsilon(t, 1e9, runLoad(t, s, time.Minute, logRate, FlushCategory).rates[0], 0.1)
+	})
+}
+
+func TestFlushThatCanWaitYieldsWhenTheDiskSlows(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const logRate = 100e6
+		disk, s := newCappedDisk(500e6, time.Millisecond/2)
+		s.SetUrgency(0)
+		runLoad(t, s, 5*time.Second, logRate, FlushCategory)
+		disk.bytesPerSecond.Store(150e6)
+		runLoad(t, s, time.Second, logRate, FlushCategory)
+		require.Less(t, runLoad(t, s, 5*time.Second, logRate, FlushCategory).stalledShare, 0.01)
+		require.Less(t, s.GetWait(), 10*time.Millisecond)
+	})
+}
+
+func TestSequentialReadsYieldToRandomOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const bandwidth, duration = 40e6, 30 * time.Second
+		_, s := newCappedDisk(bandwidth, 0)
+		end := time.Now().Add(duration)
+		readUntilEnd := func(buffer []byte, pause time.Duration, options ...vfs.OpenOption) (offset int64, stalled time.Duration) {
+			file, err := s.Open("table", options...)
+			for ; err == nil && time.Now().Before(end); time.Sleep(pause) {
+				start := time.Now()
+				if _, err = file.ReadAt(buffer, offset); time.Since(start) > 25*time.Millisecond {
+					stalled += time.Since(start)
+				}
+				offset += int64(len(buffer))
+			}
+			assert.NoError(t, err)
+			return offset, stalled
+		}
+		var readers sync.WaitGroup
+		readers.Go(func() {
+			byteCount, _ := readUntilEnd(make([]byte, 1<<20), 0)
+			assert.Greater(t, float64(byteCount), 0.8*bandwidth*duration.Seconds())
+		})
+		_, stalled := readUntilEnd(make([]byte, 4<<10), time.Millisecond, vfs.RandomReadsOption)
+		readers.Wait()
+		require.Less(t, stalled, time.Second)
+	})
+}
+
+func TestWaitShowsABatchThatHasNotEnded(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, s := newCappedDisk(1e9, 0)
+		log, err := s.Create("log", LogCategory)
+		require.NoError(t, err)
+		_, err = log.WriteAt(nil, 0)
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		require.Equal(t, time.Second, s.GetWait())
+	})
+}
+
+func TestTableIsSyncedOnceOnAnyFileSystem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, s := newCappedDisk(1e9, 0)
+		created, err := s.Create("table", FlushCategory)
+		require.NoError(t, err)
+		for range 8 {
+			_, err = created.Write(make([]byte, maxPieceBytes))
+			require.NoError(t, err)
+			_, err = created.SyncTo(0)
+			require.NoError(t, err)
+		}
+		require.NoError(t, created.SyncData())
+		require.EqualValues(t, 1, disk.syncCount.Load())
 	})
 }

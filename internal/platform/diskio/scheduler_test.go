@@ -1,7 +1,14 @@
 package diskio
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -38,7 +45,7 @@ func TestAllWritesShareOneBudget(t *testing.T) {
 		_, err = log.WriteAt(make([]byte, testBytesPerSecond), 0)
 		require.NoError(t, err)
 		writers.Wait()
-		require.InDelta(t, 2*time.Second, time.Since(start), float64(pieceDuration))
+		require.InDelta(t, 2*time.Second, time.Since(start), float64(bookingDuration))
 	})
 }
 
@@ -53,9 +60,9 @@ func TestLogWaitsBehindAtMostOnePiece(t *testing.T) {
 		for range 100 {
 			synctest.Wait()
 			start := time.Now()
-			_, err = log.Write(make([]byte, logPieceCount*testBytesPerSecond/int(time.Second/pieceDuration)))
+			_, err = log.Write(make([]byte, logPieceCount*testBytesPerSecond/int(time.Second/bookingDuration)))
 			require.NoError(t, err)
-			require.LessOrEqual(t, time.Since(start), (logPieceCount+1)*pieceDuration+time.Microsecond)
+			require.LessOrEqual(t, time.Since(start), (logPieceCount+1)*bookingDuration+time.Microsecond)
 		}
 		writers.Wait()
 	})
@@ -77,6 +84,27 @@ func TestFlushDoesNotDelayALogWithinItsReserve(t *testing.T) {
 		}
 		require.Equal(t, 100*batchInterval, time.Since(start))
 		writers.Wait()
-		require.InDelta(t, 1350*time.Millisecond, time.Since(start), float64(pieceDuration), "both share the cap")
+		require.InDelta(t, 1350*time.Millisecond, time.Since(start), float64(bookingDuration), "both share the cap")
 	})
+}
+
+func TestReadsReturnWhatWasWrittenWhateverIsCached(t *testing.T) {
+	fs, path := NewScheduler(vfs.Default, 0), filepath.Join(t.TempDir(), "table")
+	source := rand.NewChaCha8([32]byte{})
+	random, content := rand.New(source), make([]byte, 3<<20+17)
+	_, _ = source.Read(content)
+	require.NoError(t, WriteFile(fs, path, slices.Clone(content), FlushCategory))
+	for _, option := range []vfs.OpenOption{vfs.RandomReadsOption, vfs.SequentialReadsOption} {
+		// Where dd has no such flag, the file stays cached.
+		_ = exec.Command("dd", "if="+path, "iflag=nocache", "count=0").Run()
+		file, err := fs.Open(path, option)
+		require.NoError(t, err)
+		for range 100 {
+			offset, buffer := random.IntN(len(content)), make([]byte, 1+random.IntN(2<<20)>>random.IntN(12))
+			count, err := file.ReadAt(buffer, int64(offset))
+			require.Equal(t, offset+len(buffer) > len(content), errors.Is(err, io.EOF))
+			require.True(t, bytes.Equal(content[offset:min(offset+len(buffer), len(content))], buffer[:count]))
+		}
+		require.NoError(t, file.Close())
+	}
 }

@@ -1,0 +1,162 @@
+package diskio
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// A piece is pieceDuration of the bandwidth, in whole multiples of
+	// minPieceBytes. A disk may cap operations as well as bytes, so no background
+	// operation counts for less than minPieceBytes.
+	pieceDuration = 4 * time.Millisecond
+	minPieceBytes = 64 << 10
+	maxPieceBytes = 512 << 10
+	// A piece is booked bookingDuration at a time, so that the log waits behind no more.
+	bookingDuration = time.Millisecond
+	// burstDuration is the budget that an idle disk saves. It absorbs timer overshoot.
+	burstDuration = 10 * time.Millisecond
+	// foregroundReserve is a further budget that background I/O may not spend. Without
+	// it, a flush would make each batch of the log wait for its own bytes.
+	foregroundReserve = 10 * time.Millisecond
+	// maxDebtDuration bounds how long a piece waits for foreground I/O.
+	maxDebtDuration = 100 * time.Millisecond
+)
+
+// class is the priority of background I/O.
+type class struct {
+	// turnCount is how often a piece queues. Each turn pays for an equal part of it.
+	turnCount int
+	// isUrgent means that the I/O does not wait for the disk to become faster.
+	isUrgent bool
+}
+
+var (
+	urgentClass     = class{turnCount: 1, isUrgent: true}
+	flushClass      = class{turnCount: 1}
+	compactionClass = class{turnCount: 8}
+)
+
+// limiter shares the bandwidth of one direction between foreground and background I/O.
+type limiter struct {
+	start time.Time
+	// turn admits background I/O in arrival order.
+	turn chan struct{}
+
+	mu        sync.Mutex
+	bandwidth bandwidthEstimator
+	// busyUntil is when the disk will have transferred all that was admitted.
+	busyUntil time.Duration
+	// runningCount foreground operations have made no progress since progressTime.
+	runningCount int
+	progressTime time.Duration
+}
+
+func newLimiter(fixedBytesPerSecond int64) *limiter {
+	return &limiter{
+		start: time.Now(), turn: make(chan struct{}, 1),
+		bandwidth: bandwidthEstimator{rate: float64(fixedBytesPerSecond), isFixed: fixedBytesPerSecond > 0, urgency: 1},
+	}
+}
+
+// lockAndAdvance locks mu, brings the bandwidth estimate up to date, and returns the time.
+func (l *limiter) lockAndAdvance() time.Duration {
+	l.mu.Lock()
+	now := time.Since(l.start)
+	l.bandwidth.advance(now)
+	return now
+}
+
+// reserveLocked books byteCount, and returns how long the disk needs for all that is booked.
+func (l *limiter) reserveLocked(now time.Duration, byteCount int) time.Duration {
+	rate := l.bandwidth.getLimit()
+	if rate == 0 {
+		return 0
+	}
+	l.busyUntil = max(l.busyUntil, now-burstDuration) + time.Duration(float64(byteCount)/rate*float64(time.Second))
+	return l.busyUntil - now
+}
+
+// admitAtOnce books byteCount ahead of the pieces that wait. Only a fixed rate delays it.
+func (l *limiter) admitAtOnce(byteCount int, isForeground bool) {
+	now := l.lockAndAdvance()
+	if isForeground {
+		l.bandwidth.current.foregroundBytes += byteCount
+	}
+	delay := l.reserveLocked(now, byteCount) - foregroundReserve
+	if !l.bandwidth.isFixed {
+		delay, l.busyUntil = 0, min(l.busyUntil, now+maxDebtDuration)
+	}
+	l.mu.Unlock()
+	time.Sleep(delay)
+}
+
+// beginForeground starts an operation that requests wait for, and returns the time for endForeground.
+func (l *limiter) beginForeground() time.Duration {
+	now := l.lockAndAdvance()
+	defer l.mu.Unlock()
+	if l.runningCount++; l.runningCount == 1 {
+		l.progressTime = now
+	}
+	return now
+}
+
+func (l *limiter) endForeground(start time.Duration) {
+	now := l.lockAndAdvance()
+	defer l.mu.Unlock()
+	l.runningCount--
+	l.progressTime = now
+	l.bandwidth.observeOperation(start, now)
+}
+
+func (l *limiter) getWait() time.Duration {
+	now := l.lockAndAdvance()
+	defer l.mu.Unlock()
+	if l.runningCount > 0 {
+		return max(l.bandwidth.wait, now-l.progressTime)
+	}
+	return l.bandwidth.wait
+}
+
+func (l *limiter) getPieceBytes() int {
+	l.lockAndAdvance()
+	defer l.mu.Unlock()
+	if rate := l.bandwidth.getLimit(); rate > 0 {
+		return min(max(int(rate*pieceDuration.Seconds())/minPieceBytes, 1)*minPieceBytes, maxPieceBytes)
+	}
+	return maxPieceBytes
+}
+
+// admitPiece waits until byteCount may be transferred in the background.
+func (l *limiter) admitPiece(byteCount int, c class) {
+	for turnCount := c.turnCount; turnCount > 0; turnCount-- {
+		turnBytes := byteCount / turnCount
+		byteCount -= turnBytes
+		l.turn <- struct{}{}
+		for turnBytes > 0 {
+			turnBytes -= l.bookBackground(turnBytes, c)
+		}
+		<-l.turn
+	}
+}
+
+// bookBackground books the first part of byteCount, waits for its time, and returns its size.
+func (l *limiter) bookBackground(byteCount int, c class) int {
+	now := l.lockAndAdvance()
+	if rate := l.bandwidth.getLimit(); rate > 0 {
+		byteCount = min(byteCount, int(rate*bookingDuration.Seconds())+1)
+	}
+	delay, current := l.reserveLocked(now, byteCount), &l.bandwidth.current
+	current.backgroundBytes += byteCount
+	current.isLimited, current.isUrgent = current.isLimited || delay > 0, current.isUrgent || c.isUrgent
+	l.mu.Unlock()
+	time.Sleep(delay)
+	return byteCount
+}
+
+// countOperation books an operation that transfers no data. A fixed rate caps only bytes.
+func (l *limiter) countOperation() {
+	if !l.bandwidth.isFixed {
+		l.admitAtOnce(minPieceBytes, false)
+	}
+}

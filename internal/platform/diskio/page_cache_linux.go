@@ -1,0 +1,39 @@
+package diskio
+
+import (
+	"errors"
+	"io"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sys/unix"
+)
+
+// startWriteBack waits for the file's running write-back, and starts that of its
+// first length bytes. A later sync would not repeat an error that it returns.
+func startWriteBack(file vfs.File, length int64) error {
+	if file.Fd() == vfs.InvalidFd {
+		return nil
+	}
+	err := unix.SyncFileRange(int(file.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return os.NewSyscallError("sync_file_range", err)
+}
+
+// readCached reports whether it could fill buffer from the page cache. It
+// returns io.EOF at the end of the file, and another error if it cannot tell.
+func readCached(file vfs.File, buffer []byte, offset int64) (bool, error) {
+	if file.Fd() == vfs.InvalidFd {
+		return false, nil
+	}
+	switch count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer}, offset, unix.RWF_NOWAIT); {
+	case errors.Is(err, unix.EAGAIN):
+		return false, nil
+	case err == nil && count == 0:
+		return false, io.EOF
+	default:
+		return count == len(buffer), err
+	}
+}

@@ -1,0 +1,140 @@
+package diskio
+
+import (
+	"errors"
+	"io"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// logWriter times each batch of the log, from its WriteAt to the end of its SyncData.
+type logWriter struct {
+	vfs.File
+	limiter    *limiter
+	isInBatch  bool
+	batchStart time.Duration
+}
+
+func (f *logWriter) Write(data []byte) (int, error) {
+	f.limiter.admitAtOnce(len(data), true)
+	return f.File.Write(data)
+}
+
+func (f *logWriter) WriteAt(data []byte, offset int64) (int, error) {
+	if !f.isInBatch {
+		f.isInBatch, f.batchStart = true, f.limiter.beginForeground()
+	}
+	f.limiter.admitAtOnce(len(data), true)
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *logWriter) SyncData() error {
+	if f.isInBatch {
+		f.isInBatch = false
+		defer f.limiter.endForeground(f.batchStart)
+	}
+	return f.File.SyncData()
+}
+
+// backgroundWriter appends in pieces, and sends each to the disk once the one before has arrived.
+type backgroundWriter struct {
+	vfs.File
+	limiter  *limiter
+	category vfs.DiskWriteCategory
+	// The first sentBytes of writtenBytes have been sent to the disk.
+	writtenBytes, sentBytes int
+}
+
+func (f *backgroundWriter) getClass() class {
+	switch f.category {
+	case FlushCategory:
+		return flushClass
+	case CompactionCategory:
+		return compactionClass
+	default:
+		return urgentClass
+	}
+}
+
+func (f *backgroundWriter) Write(data []byte) (count int, err error) {
+	// A split makes dozens of small writes, one after another.
+	if f.category == manifestCategory || f.writtenBytes+len(data) <= minPieceBytes {
+		f.limiter.admitAtOnce(len(data), false)
+		f.writtenBytes += len(data)
+		return f.File.Write(data)
+	}
+	for count < len(data) && err == nil {
+		pieceBytes := f.limiter.getPieceBytes()
+		piece := data[count:min(count+pieceBytes, len(data))]
+		f.limiter.admitPiece(len(piece), f.getClass())
+		var pieceCount int
+		pieceCount, err = f.File.Write(piece)
+		count += pieceCount
+		if f.writtenBytes += pieceCount; err == nil && f.writtenBytes-f.sentBytes >= pieceBytes {
+			f.sentBytes = f.writtenBytes / minPieceBytes * minPieceBytes
+			err = startWriteBack(f.File, int64(f.sentBytes))
+		}
+	}
+	return count, err
+}
+
+// SyncTo leaves the write-back to Write. Pebble's is a full sync on every file system but ext4.
+func (*backgroundWriter) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+
+func (f *backgroundWriter) Sync() error {
+	f.limiter.countOperation()
+	return f.File.Sync()
+}
+
+func (f *backgroundWriter) SyncData() error {
+	f.limiter.countOperation()
+	return f.File.SyncData()
+}
+
+// foregroundReader times the reads that miss the page cache.
+type foregroundReader struct {
+	vfs.File
+	limiter *limiter
+}
+
+func (f *foregroundReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	switch isCached, err := readCached(f.File, buffer, offset); {
+	case isCached:
+		return len(buffer), nil
+	case err == nil:
+		defer f.limiter.endForeground(f.limiter.beginForeground())
+		f.limiter.admitAtOnce(len(buffer), true)
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+// backgroundReader fetches what the page cache lacks, a piece at a time.
+type backgroundReader struct {
+	vfs.File
+	limiter *limiter
+	// lastPiece holds the start and the end of the last piece that was fetched.
+	lastPiece atomic.Pointer[[2]int64]
+}
+
+func (f *backgroundReader) ReadAt(buffer []byte, offset int64) (count int, err error) {
+	for count < len(buffer) && err == nil {
+		start, pieceBytes := offset+int64(count), f.limiter.getPieceBytes()
+		part := buffer[count:min(count+pieceBytes, len(buffer))]
+		if last := f.lastPiece.Load(); last != nil && last[0] <= start && start < last[1] {
+			part = part[:min(int64(len(part)), last[1]-start)]
+		} else if isCached, err := readCached(f.File, part, start); isCached {
+			count += len(part)
+			continue
+		} else if !errors.Is(err, io.EOF) {
+			f.limiter.admitPiece(pieceBytes, urgentClass)
+			f.lastPiece.Store(&[2]int64{start, start + int64(pieceBytes)})
+			_ = f.Prefetch(start, int64(pieceBytes)) // a hint
+		}
+		var partCount int
+		partCount, err = f.File.ReadAt(part, start)
+		count += partCount
+	}
+	return count, err
+}
