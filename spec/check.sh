@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
-# Verifies split.pml exhaustively, and that each safeguard is needed.
+# Verifies each model exhaustively, and that each safeguard is needed.
 set -euo pipefail
 
-model=$(cd "$(dirname "$0")" && pwd)/split.pml
+model_directory=$(cd "$(dirname "$0")" && pwd)
 build_directory=$(mktemp -d)
 trap 'rm -rf "$build_directory"' EXIT
 cd "$build_directory"
@@ -31,16 +31,29 @@ expect_violation() {
 	echo "spec: $1 $violation, as expected"
 }
 
-run_verifier -O2
-grep -q 'errors: 0$' report || exit_with_report "the model violates a property"
-if grep -qE 'Search not completed|max search depth too small' report; then
-	exit_with_report "the search was incomplete"
-fi
-echo "spec: all properties hold in $(awk '/states, stored/ { print $1 }' report) states"
+# Usage: verify_model FILE. Later calls of expect_violation use the same model.
+verify_model() {
+	model=$model_directory/$1
+	run_verifier -O2
+	grep -q 'errors: 0$' report || exit_with_report "the model violates a property"
+	if grep -qE 'Search not completed|max search depth too small' report; then
+		exit_with_report "the search was incomplete"
+	fi
+	echo "spec: $1: all properties hold in $(awk '/states, stored/ { print $1 }' report) states"
+}
 
+verify_model split.pml
 expect_violation NO_FENCE 'one_writable_owner|no_lost_write'
 expect_violation NO_ATOMIC_ACTIVATION no_half_built_child
 expect_violation NO_RETRY_TABLE no_repeated_write
 expect_violation RECREATE_CHILD no_lost_write
 expect_violation EARLY_DELETE 'no_half_built_child|split_ends'
 expect_violation NO_CHILD_SNAPSHOT split_ends
+
+verify_model lineage.pml
+expect_violation FREEZING_IS_DURABILITY no_lost_replica
+expect_violation FROZEN_CHILD_RELEASES_PARENT no_lost_replica
+expect_violation TRUNCATE_PENDING_LOG no_lost_replica
+expect_violation DELETE_BEFORE_SYNC no_lost_replica
+expect_violation REBUILD_ONE_GENERATION lineage_ends
+expect_violation ABANDON_ONE_GENERATION lineage_ends
