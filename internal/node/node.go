@@ -189,12 +189,25 @@ func (n *Node) ReadShard(start []byte, done func(*kv.ShardReader, error)) {
 	}
 }
 
+// sendWithPing lets message carry a ping, if one is due.
+func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
+	if message.Ping == nil {
+		message.CarriedPing = n.shared.Peers.TakeCarriedPing(to)
+	}
+	return n.options.Network.Send(to, message)
+}
+
 // Receive handles messages from another node.
 func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 	n.shared.Peers.RecordMessage(from)
 	for _, message := range messages {
+		if !n.checkPeerEpoch(from, message) {
+			continue
+		}
+		if message.CarriedPing != nil {
+			n.shared.Peers.ReceiveCarried(from, message.CarriedPing)
+		}
 		switch {
-		case !n.checkPeerEpoch(from, message):
 		case message.Replica != nil:
 			n.replicas.deliver(from, message.Replica)
 		case message.Forward != nil:

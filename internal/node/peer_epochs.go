@@ -70,7 +70,7 @@ func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
 // sendWithEpoch sends a message that the receiver must refuse from an old copy of the disk.
 func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
 	message.DiskEpoch = n.diskCheck.announcedEpoch.Load()
-	n.options.Network.Send(to, message)
+	n.sendWithPing(to, message)
 }
 
 // checkPeerEpoch reports whether message may be handled now. It refuses that of

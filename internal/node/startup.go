@@ -88,7 +88,7 @@ func (n *Node) Start() (err error) {
 	n.replicas = newReplicaSet(n)
 	shared.LifeCycle = n.replicas
 	shared.Peers = peers.NewTracker(peers.Options{
-		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange,
+		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange, MaxClusterVersion: options.MaxClusterVersion,
 		Send: func(to ids.NodeID, ping *peerpb.Ping) { n.sendWithEpoch(to, &peerpb.Message{Ping: ping}) },
 	})
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
@@ -100,7 +100,7 @@ func (n *Node) Start() (err error) {
 		},
 	})
 	n.gateway = gateway.New(gateway.Options{
-		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: options.Network.Send,
+		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
 		GetReplica: n.replicas.get, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
 	})
 	n.directory, err = directory.New(directory.Options{

@@ -3,21 +3,32 @@ package peers
 import (
 	"slices"
 	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// baseRoundTripLifetime is how long the shortest round trip is kept, because the path may become longer.
-const baseRoundTripLifetime = 10 * time.Minute
+const (
+	// baseRoundTripLifetime is how long the shortest round trip is kept, because the path may become longer.
+	baseRoundTripLifetime = 10 * time.Minute
+	// summaryInterval is the period of the medians over all peers.
+	summaryInterval = 200 * time.Millisecond
+	// Timeouts allow for ordinaryQueueingDelay. They grow by extensionFactor times any more, up to maxTimeoutExtension.
+	ordinaryQueueingDelay = 50 * time.Millisecond
+	extensionFactor       = 8
+	maxTimeoutExtension   = 5 * time.Second
+)
 
 // roundTrips separates a peer's queueing delay from its distance, as LEDBAT does.
 type roundTrips struct {
-	last, base, baseExpiry time.Duration
+	base, baseExpiry time.Duration
+	// lastPing is that of the last ping which no other message carried, and which so waited behind no entries.
+	lastPing time.Duration
 	// queueingDelay is a moving average of the round trips' excess over base.
 	queueingDelay time.Duration
 }
 
 func (r *roundTrips) observe(sent, received time.Duration) {
 	roundTrip := max(received-sent, 0)
-	r.last = roundTrip
 	if roundTrip <= r.base || received >= r.baseExpiry {
 		r.base, r.baseExpiry = roundTrip, received+baseRoundTripLifetime
 	}
@@ -31,15 +42,35 @@ func (r *roundTrips) observe(sent, received time.Duration) {
 func (t *Tracker) GetQueueingDelay() time.Duration {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
+	return t.queueingDelay
+}
+
+// GetTimeoutExtension returns how much longer than usual node may be silent
+// before that suggests a failure. It is zero unless recent round trips, to that
+// node or to most, have waited in queues. Overload then causes no election.
+func (t *Tracker) GetTimeoutExtension(node ids.NodeID) time.Duration {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	return t.getTimeoutExtensionLocked(t.findPeerLocked(node))
+}
+
+func (t *Tracker) getTimeoutExtensionLocked(p *peer) time.Duration {
+	delay := t.queueingDelay
+	if p != nil && p.isLive() {
+		delay = max(delay, p.roundTrips.queueingDelay)
+	}
+	return min(extensionFactor*max(delay-ordinaryQueueingDelay, 0), maxTimeoutExtension)
+}
+
+func (t *Tracker) updateQueueingDelayLocked() {
 	var delays []time.Duration
 	for _, p := range t.peers {
 		if p.isLive() {
 			delays = append(delays, p.roundTrips.queueingDelay)
 		}
 	}
-	if len(delays) == 0 {
-		return 0
+	if t.queueingDelay = 0; len(delays) > 0 {
+		slices.Sort(delays)
+		t.queueingDelay = delays[(len(delays)-1)/2]
 	}
-	slices.Sort(delays)
-	return delays[(len(delays)-1)/2]
 }

@@ -47,17 +47,22 @@ func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(confirmedTime ids.Times
 	defer t.unlock()
 	set := t.findVoterSetLocked(shard)
 	set.waiters = append(set.waiters, waiter{t.stampPingLocked(), done})
-	t.startRoundLocked(set)
+	t.startRoundLocked(set, false)
 }
 
-func (t *Tracker) startRoundLocked(set *voterSet) {
+// startRoundLocked lets the pings wait, if mayBeCarried, until the next Tick for other messages to carry them.
+func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 	r := &round{set: set, start: t.stampPingLocked(), readings: make(map[ids.NodeID]timeBounds)}
-	t.rounds, set.lastStart = append(t.rounds, r), r.start
+	t.rounds, set.lastStart, set.isDisputed = append(t.rounds, r), r.start, false
 	for _, node := range set.nodes {
-		if node == t.Self {
+		switch p := t.peers[node]; {
+		case node == t.Self:
 			r.readings[node] = newReading(t.Runtime.Now(), r.start, t.Runtime.Elapsed())
-		} else {
-			t.sendPingLocked(node, r.start)
+		case p == nil: // The last shard of set has gone.
+		case mayBeCarried && p.roundStart == 0 && p.maxVersion >= ids.ClusterVersion2:
+			p.roundStart = r.start
+		default:
+			t.sendPingLocked(node, p, r.start)
 		}
 	}
 	t.advanceRoundLocked(r, true)
@@ -79,7 +84,9 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 		return
 	}
 	earliest, latest := result.getAt(elapsed)
-	r.isFinished = r.isFinished || latest.Sub(earliest) <= maxClockOffset || !t.expectsReadingLocked(r, elapsed)
+	isWide := latest.Sub(earliest) > maxClockOffset
+	set.isDisputed = set.isDisputed || isWide
+	r.isFinished = r.isFinished || !isWide || !t.expectsReadingLocked(r, elapsed)
 	// An unfinished result may be wide. It can keep known bounds alive, but must not become the only ones.
 	if r.isFinished || hasNewReading && set.isKnown(elapsed) {
 		set.update(result, r.start, elapsed)
@@ -102,7 +109,7 @@ func (t *Tracker) expectsReadingLocked(r *round, elapsed time.Duration) bool {
 	return elapsed-r.start < silenceTimeout && slices.ContainsFunc(r.set.nodes, func(node ids.NodeID) bool {
 		_, hasAnswered := r.readings[node]
 		p := t.peers[node]
-		return !hasAnswered && p != nil && p.isLive() && p.roundTrips.last < promptReplyTimeout &&
+		return !hasAnswered && p != nil && p.isLive() && p.roundTrips.lastPing < promptReplyTimeout &&
 			elapsed-max(r.start, time.Duration(p.lastMessageTime.Load())) < promptReplyTimeout
 	})
 }
@@ -119,11 +126,13 @@ func (t *Tracker) tickRoundsLocked(elapsed time.Duration) {
 			set.waiters = set.waiters[1:]
 			t.runAfterUnlock(func() { done(0) })
 		}
-		if len(set.waiters) > 0 && elapsed-set.lastStart >= max(roundRetryDelay, (elapsed-set.waiters[0].since)/3) {
-			t.startRoundLocked(set)
+		if len(set.waiters) > 0 && elapsed-set.lastStart >= max(t.getRoundRetryDelayLocked(), (elapsed-set.waiters[0].since)/3) {
+			t.startRoundLocked(set, false)
 		}
 	}
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
 		return len(r.readings) == len(r.set.nodes) || elapsed-r.start >= roundTimeout
 	})
 }
+
+func (t *Tracker) getRoundRetryDelayLocked() time.Duration { return roundRetryDelay + t.queueingDelay }

@@ -6,7 +6,6 @@
 package peers
 
 import (
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,15 +16,6 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-const (
-	pingInterval = time.Second
-	// retryInterval applies to a peer that is suspected, or has never answered.
-	retryInterval = 100 * time.Millisecond
-	// silenceTimeout is counted in calls to Tick, so that a pause of this node
-	// does not make it suspect every other.
-	silenceTimeout = 2500 * time.Millisecond
-)
-
 // Options configures a Tracker.
 type Options struct {
 	Runtime env.Runtime
@@ -33,6 +23,12 @@ type Options struct {
 	Send    func(ids.NodeID, *peerpb.Ping)
 	// OnChange reports that a peer fell silent, returned or restarted.
 	OnChange func(ids.NodeID)
+	// MaxClusterVersion is the highest that this node's release knows.
+	MaxClusterVersion ids.ClusterVersion
+	// GetHealth, if set, supplies the sample in each reply. It must not call the Tracker.
+	GetHealth func() *peerpb.HealthSample
+	// OnRoundTrip, if set, reports each reply. health is nil if the peer sent none.
+	OnRoundTrip func(node ids.NodeID, roundTrip time.Duration, health *peerpb.HealthSample)
 }
 
 // Tracker is safe for concurrent use.
@@ -44,11 +40,15 @@ type Tracker struct {
 	// clusterOffset is cluster time minus the monotonic clock, if known.
 	clusterOffset atomic.Int64
 
-	mu           sync.RWMutex
-	peers        map[ids.NodeID]*peer
-	lastPingTime time.Duration
-	voterSets    map[string]*voterSet
-	rounds       []*round // in order of their start
+	mu    sync.RWMutex
+	peers map[ids.NodeID]*peer
+	// transients holds the nodes that share no shard, but were recently watched or sent a carried ping.
+	transients map[ids.NodeID]*peer
+	// lastTickTime, queueingDelay and campaignCredit are as of the last Tick.
+	lastTickTime, queueingDelay, campaignCredit time.Duration
+	lastPingTime                                time.Duration
+	voterSets                                   map[string]*voterSet
+	rounds                                      []*round // in order of their start
 	// afterUnlock holds the sends and callbacks that must not run under mu.
 	afterUnlock []func()
 }
@@ -56,8 +56,16 @@ type Tracker struct {
 type peer struct {
 	referenceCount int
 	bootID         uint64
-	silence        time.Duration
-	sincePing      time.Duration
+	maxVersion     ids.ClusterVersion
+	isSuspected    bool
+	isPingDue      bool
+	// The durations since the last reply and the last ping count calls of Tick, so
+	// that a pause of this node does not make it suspect every other.
+	silence, sincePing time.Duration
+	pingDelay          time.Duration
+	// watchedSilence is the part of silence for which a watch has lasted.
+	watchedSilence, remainingWatch time.Duration
+	exchange
 	// clockOffset is the wall clock of the last reply minus the local monotonic clock, or zero.
 	clockOffset ids.Timestamp
 	roundTrips  roundTrips
@@ -69,12 +77,13 @@ type peer struct {
 	lastMessageTime atomic.Int64
 }
 
-func (p *peer) isLive() bool { return p.silence < silenceTimeout }
+func (p *peer) isLive() bool { return !p.isSuspected }
 
 // NewTracker returns a Tracker with no peers.
 func NewTracker(options Options) *Tracker {
 	return &Tracker{
-		Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer), voterSets: make(map[string]*voterSet),
+		Options: options, bootID: options.Runtime.Uint64(), peers: make(map[ids.NodeID]*peer),
+		transients: make(map[ids.NodeID]*peer), voterSets: make(map[string]*voterSet),
 	}
 }
 
@@ -99,7 +108,11 @@ func (t *Tracker) Replace(previous, next *pb.Shard) {
 			continue
 		}
 		if t.peers[replica.NodeID()] == nil {
-			t.peers[replica.NodeID()] = &peer{sincePing: pingInterval, startTime: t.Runtime.Elapsed()}
+			delete(t.transients, replica.NodeID())
+			t.peers[replica.NodeID()] = &peer{isPingDue: true, startTime: t.Runtime.Elapsed()}
+			if replica.NodeID() < t.Self {
+				t.peers[replica.NodeID()].pingDelay = pingStagger
+			}
 		}
 		t.peers[replica.NodeID()].referenceCount++
 	}
@@ -145,7 +158,7 @@ func (t *Tracker) announce() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, p := range t.peers {
-		p.sincePing = pingInterval
+		p.isPingDue = true
 	}
 }
 
@@ -160,57 +173,14 @@ func (t *Tracker) IsDraining(node ids.NodeID) bool {
 	return p != nil && p.isDraining
 }
 
-// Tick sends the pings that are due. The caller runs it once each interval.
-func (t *Tracker) Tick(interval time.Duration) {
-	var due, suspected []ids.NodeID
-	elapsed := t.Runtime.Elapsed()
-	t.mu.Lock()
-	defer t.unlock()
-	for id, p := range t.peers {
-		wasLive := p.isLive()
-		p.silence += interval
-		p.sincePing += interval
-		if wasLive && !p.isLive() {
-			suspected = append(suspected, id)
-		}
-		if p.sincePing >= pingInterval || p.sincePing >= retryInterval && (!p.isLive() || p.clockOffset == 0) {
-			p.sincePing = 0
-			due = append(due, id)
-		}
-	}
-	if len(due) > 0 {
-		t.updateClusterOffsetLocked(elapsed)
-	}
-	sent := t.stampPingLocked()
-	slices.Sort(due)
-	slices.Sort(suspected)
-	for _, id := range due {
-		t.sendPingLocked(id, sent)
-	}
-	for _, id := range suspected {
-		t.runAfterUnlock(func() { t.OnChange(id) })
-	}
-	t.tickRoundsLocked(elapsed)
-}
-
-// stampPingLocked returns the monotonic time, and never the same value twice.
-func (t *Tracker) stampPingLocked() time.Duration {
-	t.lastPingTime = max(t.lastPingTime+1, t.Runtime.Elapsed())
-	return t.lastPingTime
-}
-
-func (t *Tracker) sendPingLocked(to ids.NodeID, sent time.Duration) {
-	ping := &peerpb.Ping{BootId: t.bootID, SentNanos: int64(sent), IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load()}
-	t.runAfterUnlock(func() { t.Send(to, ping) })
-}
-
-// MarkDown suspects node at once, because a connection to it broke.
-func (t *Tracker) MarkDown(node ids.NodeID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
+// HasVersion reports whether node is known to run a release that knows version.
+func (t *Tracker) HasVersion(node ids.NodeID, version ids.ClusterVersion) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
 	if p := t.peers[node]; p != nil {
-		p.silence, p.sincePing = silenceTimeout, pingInterval
+		return p.maxVersion >= version
 	}
+	return node == t.Self && t.MaxClusterVersion >= version
 }
 
 // RecordMessage notes that node has sent a message, which tells a slow peer from a silent one.
@@ -219,37 +189,5 @@ func (t *Tracker) RecordMessage(node ids.NodeID) {
 	defer t.mu.RUnlock()
 	if p := t.peers[node]; p != nil {
 		p.lastMessageTime.Store(int64(t.Runtime.Elapsed()))
-	}
-}
-
-// Receive handles a ping or its reply.
-func (t *Tracker) Receive(from ids.NodeID, ping *peerpb.Ping) {
-	if !ping.IsReply {
-		t.Send(from, &peerpb.Ping{
-			BootId: t.bootID, SentNanos: ping.SentNanos, RequesterBootId: ping.BootId,
-			IsReply: true, WallMicros: int64(t.Runtime.Now()), IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load(),
-		})
-	}
-	changed := false
-	t.mu.Lock()
-	switch p := t.peers[from]; {
-	case p == nil:
-	case !ping.IsReply:
-		p.isDraining, p.isDiskFull = ping.IsDraining, ping.IsDiskFull
-		// Only a reply shows that both directions work, so ask for one now.
-		if !p.isLive() || p.bootID != ping.BootId {
-			p.sincePing = pingInterval
-		}
-	case ping.RequesterBootId == t.bootID:
-		wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
-		p.roundTrips.observe(sent, received)
-		changed = !p.isLive() || p.bootID != ping.BootId
-		p.silence, p.bootID, p.isDraining, p.isDiskFull = 0, ping.BootId, ping.IsDraining, ping.IsDiskFull
-		p.clockOffset = wall.Add(-received)
-		t.addReadingLocked(from, sent, newReading(wall, sent, received))
-	}
-	t.unlock()
-	if changed {
-		t.OnChange(from)
 	}
 }

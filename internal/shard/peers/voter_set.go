@@ -29,7 +29,9 @@ type voterSet struct {
 	lastStart, lastUpdateStart time.Duration
 	// checkedClocks holds each voter's latest reading in a finished round.
 	checkedClocks map[ids.NodeID]timeBounds
-	waiters       []waiter
+	// isDisputed means that a result since the start of the last round was wide.
+	isDisputed bool
+	waiters    []waiter
 }
 
 // appendVoterKey appends the key of shard's voterSet.
@@ -96,13 +98,14 @@ func (t *Tracker) BoundTime(shard *pb.Shard) (earliest, latest ids.Timestamp, ok
 	elapsed := t.Runtime.Elapsed()
 	t.mu.Lock()
 	defer t.unlock()
-	set, interval := t.findVoterSetLocked(shard), roundRetryDelay
+	set, interval := t.findVoterSetLocked(shard), t.getRoundRetryDelayLocked()
 	if ok = set.isKnown(elapsed); ok {
 		earliest, latest = set.bounds.getAt(elapsed)
 		interval = refreshInterval
 	}
 	if set != nil && (set.lastStart == 0 || elapsed-set.lastStart >= interval) {
-		t.startRoundLocked(set)
+		// A carried ping may wait behind entries, or be replaced by a later one.
+		t.startRoundLocked(set, !set.isDisputed && set.isKnown(elapsed+refreshInterval))
 	}
 	// The offset between correct clocks can put the low of one above the high of another.
 	return min(earliest, latest), max(earliest, latest), ok

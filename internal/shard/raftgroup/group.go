@@ -24,10 +24,8 @@ const (
 	maxInflightMessages = 512
 	maxApplyingBytes    = 16 << 20
 
-	// HeartbeatTicks is the number of calls of Tick between two heartbeats.
-	HeartbeatTicks = 2
-	// quorumCheckTicks is how often Raft checks that a majority answers its leader.
-	quorumCheckTicks = 20
+	// transferTicks is the number of calls of TickTransfer after which a transfer fails.
+	transferTicks = 20
 )
 
 // Log reads the member's log, which includes every Append of an earlier Output, durable or not.
@@ -129,8 +127,8 @@ func New(options Options) *Group {
 	// NewRawNode never returns an error; it panics on an invalid Config.
 	g.raft, _ = raft.NewRawNode(&raft.Config{
 		ID:                        uint64(options.ID),
-		ElectionTick:              quorumCheckTicks,
-		HeartbeatTick:             HeartbeatTicks,
+		ElectionTick:              transferTicks,
+		HeartbeatTick:             transferTicks - 1,
 		Storage:                   &g.storage,
 		Applied:                   uint64(options.Applied.Entry.Index),
 		AsyncStorageWrites:        true,

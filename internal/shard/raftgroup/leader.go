@@ -40,9 +40,13 @@ func (g *Group) Propose(data []byte, change *raftpb.ConfChangeV2) error {
 // RequestRead asks a majority to confirm the leader. A ConfirmedRead with the same id may follow.
 func (g *Group) RequestRead(id uint64) { g.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, id)) }
 
-// Tick advances a leader's timers. A follower must not be ticked, because Raft
-// would draw its election timeout from a global random source.
-func (g *Group) Tick() { g.raft.Tick() }
+// TickTransfer advances the timeout of a transfer. Raft is not ticked otherwise:
+// the owner decides on heartbeats, elections and stepping down.
+func (g *Group) TickTransfer() {
+	if g.IsTransferring() {
+		g.raft.Tick()
+	}
+}
 
 // SendHeartbeats sends a heartbeat to every member.
 func (g *Group) SendHeartbeats() { g.stepLocal(raftpb.MsgBeat, 0) }

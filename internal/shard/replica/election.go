@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
@@ -15,7 +15,6 @@ import (
 const TickInterval = 50 * time.Millisecond
 
 const (
-	heartbeatTicks = raftgroup.HeartbeatTicks
 	// After leaderLeaseTicks of silence, a follower grants votes to others.
 	leaderLeaseTicks = 10
 	// The first follower campaigns after electionTicks of silence, and each
@@ -27,8 +26,6 @@ const (
 	// A pre-vote disturbs nobody, so one that fails is repeated after
 	// preVoteRetryTicks. The delay doubles up to electionTicks.
 	preVoteRetryTicks = 3
-	// A quiescent follower that forwards a request campaigns unless its leader wakes in wakeTicks.
-	wakeTicks = 2 * heartbeatTicks
 	// A campaign that outlasts its timeout widens the next one's jitter, up to
 	// maxElectionBackoff times, so that slow disks still finish an election.
 	maxElectionBackoff = 8
@@ -56,6 +53,12 @@ type election struct {
 	failedCount  uint64
 	// retryTicks is the timeout of the next pre-vote.
 	retryTicks int
+	// leaderNode is that of the last leader heard, until a campaign.
+	leaderNode ids.NodeID
+	// isLeaderSuspended means that the leader sends nothing unless it is woken.
+	isLeaderSuspended bool
+	// awakeTicks is the part of elapsedTicks in which the replica was not quiescent.
+	awakeTicks int
 }
 
 func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
@@ -92,7 +95,7 @@ func (e *election) reset() {
 }
 
 func (e *election) setTimeout(ticks int) {
-	e.elapsedTicks, e.timeoutTicks, e.retryTicks = 0, ticks, preVoteRetryTicks
+	e.elapsedTicks, e.awakeTicks, e.timeoutTicks, e.retryTicks = 0, 0, ticks, preVoteRetryTicks
 }
 
 // getRank orders the voters other than excluded. The order differs between
@@ -125,22 +128,38 @@ func (e *election) campaignAfter(delay time.Duration, isNeeded func() bool) {
 
 func (e *election) campaign() {
 	r := e.replica
-	e.elapsedTicks, e.timeoutTicks = 0, e.retryTicks+int(r.shared.Runtime.Uint64()%uint64(e.retryTicks))
-	e.retryTicks = min(2*e.retryTicks, electionTicks)
+	e.scheduleRetry()
 	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() {
 		r.shared.Counters.Campaigns.Add(1)
 		r.group.raft.Campaign()
 	}
 }
 
+func (e *election) scheduleRetry() {
+	e.elapsedTicks, e.timeoutTicks = 0, e.retryTicks+int(e.replica.shared.Runtime.Uint64()%uint64(e.retryTicks))
+	e.retryTicks, e.leaderNode = min(2*e.retryTicks, electionTicks), 0
+}
+
 func (e *election) tick() {
 	r := e.replica
-	e.elapsedTicks++
-	if e.elapsedTicks >= leaderLeaseTicks && r.group.leaderID != 0 {
+	e.awakeTicks++
+	if e.elapsedTicks++; e.elapsedTicks < wakeDelayTicks {
+		return
+	}
+	extension := countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode))
+	if e.isLeaderSuspended && (e.awakeTicks >= wakeDelayTicks+extension/2 || e.elapsedTicks >= suspicionTicks+extension) {
+		e.isLeaderSuspended = false
+		r.sendWakes(&peerpb.Wake{})
+	}
+	if e.elapsedTicks >= leaderLeaseTicks+extension && r.group.leaderID != 0 {
 		r.group.raft.ForgetLeader()
 	}
-	if e.elapsedTicks >= e.timeoutTicks {
+	switch {
+	case e.elapsedTicks < e.timeoutTicks+extension:
+	case !r.group.raft.IsPreCandidate() || r.shared.Peers.AllowRepeatedCampaign():
 		e.campaign()
+	default:
+		e.scheduleRetry()
 	}
 }
 
@@ -154,7 +173,10 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		e.failedCount = 0
+		e.failedCount, e.leaderNode, e.isLeaderSuspended = 0, r.group.findNode(ids.ReplicaID(message.GetFrom())), quiesce
+		if len(message.Entries)+len(message.Context) > 0 {
+			r.watchTicks.Store(quiesceTicks)
+		}
 		e.setTimeout(electionTicks + rankTicks*e.getRank(ids.ReplicaID(message.GetFrom())))
 		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex
 		if quiesce && isCurrent && !r.recovery.isActive() && !reshard.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
@@ -213,19 +235,5 @@ func (e *election) suspectLeader(isLive bool) {
 	// The second round covers a voter that learned of the failure later.
 	for _, delay := range []time.Duration{candidateStagger / 3, 5 * candidateStagger} {
 		e.campaignAfter(delay+candidateStagger*time.Duration(rank), func() bool { return r.group.term == term })
-	}
-}
-
-// ExpectHeartbeat reports that a request is on its way to the leader. If that
-// does not wake a quiescent leader, the follower's pre-vote wakes the others,
-// seconds before the silence of the leader's node would.
-func (r *Replica) ExpectHeartbeat() {
-	if r.quiescent.Load() {
-		r.post(func() {
-			if r.leader == nil && r.quiescent.Load() {
-				r.wake()
-				r.election.setTimeout(wakeTicks)
-			}
-		})
 	}
 }

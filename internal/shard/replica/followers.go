@@ -54,6 +54,13 @@ type follower struct {
 	isRecovering bool
 	missingSince time.Duration
 	usage        followerUsage
+	isOldRelease bool
+	// unansweredSince is when the first append or heartbeat since its last response was sent, or zero.
+	unansweredSince time.Duration
+	// mayLackEntries means that it answered a heartbeat, but not the last append.
+	mayLackEntries bool
+	// settledIndex is the end of the log when it was last current as the heartbeats were suspended.
+	settledIndex ids.Index
 	// nextProbeTime is when a heartbeat response may next cause a probe.
 	nextProbeTime time.Duration
 
@@ -80,7 +87,9 @@ func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	state := f.get(sender)
 	state.lastHeard, state.hasResponded, state.missingSince = l.shared.Runtime.Elapsed(), true, 0
 	state.applied, state.isRecovering = ids.Index(envelope.Applied), envelope.Recovering
-	if messageType == raftpb.MsgHeartbeatResp {
+	state.unansweredSince = 0
+	state.mayLackEntries = messageType == raftpb.MsgHeartbeatResp && f.getProgress(sender).Match < l.group.lastIndex
+	if messageType == raftpb.MsgHeartbeatResp || !state.isOldRelease {
 		state.usage.storagePressure, state.usage.cpuUtilization = envelope.StoragePressure, envelope.CpuUtilization
 	}
 
@@ -132,14 +141,15 @@ func (f *followers) excludeSlowFollowers(followerIDs []ids.ReplicaID) []ids.Repl
 	return slices.DeleteFunc(followerIDs, func(id ids.ReplicaID) bool { return f.get(id).meanLag > 2*leastLag+1 })
 }
 
-// checkQuorum deposes a leader that is cut off. Raft's own check takes one to
-// two periods, and until then clients wait, as do followers that still hear the
-// leader. It remains the only check during a move, when a quorum is no simple majority.
+// checkQuorum deposes a leader that is cut off. Until then clients wait, as do followers that still hear it.
 func (f *followers) checkQuorum() {
 	l := f.leader
-	if f.isolatedTicks++; f.hasHeardMajority(isolationTimeout) || l.replica.applied.Shard.IsMoving() {
+	wasHeard := func(id ids.ReplicaID) bool { return l.now-f.get(id).lastHeard < isolationTimeout }
+	if f.isolatedTicks++; l.heartbeats.isSuspended || f.hasMajority(wasHeard) {
 		f.isolatedTicks = 0
-	} else if f.isolatedTicks >= maxIsolatedTicks {
+	} else if !f.hasMajority(func(id ids.ReplicaID) bool {
+		return f.isolatedTicks < maxIsolatedTicks+countTicks(l.shared.Peers.GetTimeoutExtension(l.group.findNode(id)))
+	}) {
 		l.group.raft.StepDown()
 	}
 }
@@ -153,9 +163,12 @@ func (f *followers) hasHeardRecently(id ids.ReplicaID) bool {
 	return state.hasResponded && f.leader.now-state.lastHeard < responsiveTimeout
 }
 
-// hasHeardMajority reports whether most voters have answered within timeout.
+// hasHeardMajority reports whether a quorum has left no message unanswered for timeout.
 func (f *followers) hasHeardMajority(timeout time.Duration) bool {
-	return f.hasMajority(func(id ids.ReplicaID) bool { return f.leader.now-f.get(id).lastHeard < timeout })
+	return f.hasMajority(func(id ids.ReplicaID) bool {
+		since := f.get(id).unansweredSince
+		return since == 0 || f.leader.now-since < timeout
+	})
 }
 
 // canCommitWithoutCatchUp reports whether most voters answer, and hold every committed entry.
@@ -204,18 +217,22 @@ func (f *followers) getApplied(id ids.ReplicaID) ids.Index {
 	return f.get(id).applied
 }
 
-// areSettled reports whether every member on a live node has applied the whole log
-// and has no storage backlog, whose end a quiescent leader would not learn.
-func (f *followers) areSettled() bool {
+// settle reports whether a quorum is live, and every live member holds the whole log, keeps up in applying
+// it, and has no storage backlog, whose end a leader without heartbeats would not learn.
+func (f *followers) settle() bool {
 	l := f.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		id := member.ReplicaID()
-		if l.shared.Peers.IsLive(member.NodeID()) &&
-			(!f.isResponsive(id) || f.getApplied(id) != l.group.lastIndex || f.hasStorageBacklog(id)) {
+		if id == l.replica.id || !l.shared.Peers.IsLive(member.NodeID()) {
+			continue
+		}
+		if f.getProgress(id).Match != l.group.lastIndex || f.get(id).unansweredSince != 0 ||
+			!f.isCurrent(id) || l.heartbeats.needsEveryMessage(id) || f.hasStorageBacklog(id) {
 			return false
 		}
+		f.get(id).settledIndex = l.group.lastIndex
 	}
-	return true
+	return raftgroup.HasQuorum(l.replica.applied.Shard, func(member *pb.Replica) bool { return l.shared.Peers.IsLive(member.NodeID()) })
 }
 
 // getRetainedIndex returns the index through which no follower needs the log.
@@ -252,9 +269,9 @@ func (f *followers) describe() []*pb.ReplicaStatus {
 		}
 		if id == r.id {
 			status.Current = true
-		} else if r.quiescent.Load() || f.leader.now-f.get(id).lastHeard >= responsiveTimeout {
-			// A quiescent group sends no heartbeats, so the node's liveness stands in.
-			status.Current = isLive && f.getApplied(id) == f.leader.group.lastIndex
+		} else if state := f.get(id); state.settledIndex == f.leader.group.lastIndex {
+			// It may get no heartbeats, so the node's liveness stands in.
+			status.Current = isLive && state.hasResponded && !state.isRecovering && !f.hasStorageBacklog(id)
 		}
 		status.SnapshotBytes, status.SnapshotTotalBytes = f.get(id).snapshot.getProgress()
 		statuses = append(statuses, status)

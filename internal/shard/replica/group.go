@@ -74,7 +74,7 @@ func (g *group) processReady() {
 		output := g.raft.TakeOutput()
 		g.setStatus(output.Status)
 		for _, message := range output.Messages {
-			if !g.isSuperseded(message) {
+			if g.isNeeded(message) {
 				g.sendRaft(message)
 			}
 		}
@@ -93,13 +93,12 @@ func (g *group) processReady() {
 	}
 }
 
-// isSuperseded reports that message is an empty append, which only carries the
-// commit index, and that an entry is about to carry it too. Empty appends also
-// detect lost entries, so those to a lagging follower or from a stalled leader are sent.
-func (g *group) isSuperseded(message *raftpb.Message) bool {
-	l := g.replica.leader
-	return message.GetType() == raftpb.MsgApp && len(message.Entries) == 0 &&
-		ids.Index(message.GetIndex())+1 >= g.lastIndex && l != nil && l.writes.isEntryImminent()
+func (g *group) isNeeded(message *raftpb.Message) bool {
+	if l := g.replica.leader; l != nil && l.term == g.term {
+		return l.heartbeats.permit(message)
+	}
+	// A leader expects no response to the heartbeat that suspends the others.
+	return message.GetType() != raftpb.MsgHeartbeatResp || len(message.Context) > 0 || !g.replica.quiescent.Load()
 }
 
 func (g *group) requestSnapshot(to ids.ReplicaID) {
@@ -133,11 +132,13 @@ func (g *group) sendRaft(message *raftpb.Message) {
 	envelope.Applied = uint64(r.applied.Entry.Index)
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		envelope.WallMicros = int64(r.shared.Runtime.Now())
+	}
+	if r.leader == nil {
 		envelope.StoragePressure = r.GetStoragePressure()
 		envelope.CpuUtilization = r.shared.Host.GetResourceSignals().CPUUtilization
 	}
 	envelope.Recovering = r.recovery.isActive()
-	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.quiescent.Load()
+	envelope.Quiesce = message.GetType() == raftpb.MsgHeartbeat && r.leader != nil && r.leader.heartbeats.isSuspended
 	// A full queue is not reported to Raft, which would reopen the follower's window
 	// and keep the queue full of copies. The follower rejects the gap instead.
 	g.send(ids.ReplicaID(message.GetTo()), &peerpb.ReplicaMessage{Raft: envelope})

@@ -13,7 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/splitkeys"
 )
 
-// quiesceTicks is how long a leader is idle before its group stops its timers.
+// quiesceTicks is how long a leader is idle before it stops its timers.
 const quiesceTicks = 20
 
 // leader is all that a replica knows only while it leads one term. It is
@@ -39,6 +39,7 @@ type leader struct {
 	writes      writePipeline
 	reads       readPipeline
 	followers   followers
+	heartbeats  heartbeats
 	catchUp     catchUpReader
 	coordinator splitCoordinator
 	mover       mover
@@ -65,6 +66,7 @@ func newLeader(r *Replica) *leader {
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
 	l.load = loadMonitor{leader: l, sampler: splitkeys.NewSampler(r.shared.Runtime), windowStart: l.start}
 	l.createQueues()
+	l.heartbeats = heartbeats{leader: l, controlIndex: r.group.lastIndex}
 	r.shared.Counters.TermsLed.Add(1)
 	r.logger.Debug("leading", "term", l.term)
 	r.quiescent.Store(false)
@@ -140,7 +142,7 @@ func (l *leader) beginEntry() (ok bool) {
 
 // propose logs the entry that beginEntry started, and returns zero if Raft dropped it.
 func (l *leader) propose(command []byte, change *raftpb.ConfChangeV2) ids.Index {
-	l.idleTicks = 0
+	l.idleTicks, l.heartbeats.ticksSinceTraffic, l.heartbeats.isSuspended = 0, 0, false
 	index, err := l.group.propose(l.writes.FinishEntry(command), change)
 	if err != nil {
 		l.replica.logger.Warn("discarding pending evaluations", "error", err)
@@ -169,7 +171,7 @@ func (l *leader) proposeControl() {
 	if index == 0 {
 		return
 	}
-	l.controlBusy = true
+	l.controlBusy, l.heartbeats.controlIndex = true, index
 	// The fence: nothing is evaluated for the parent after its commit entry.
 	l.holds.set(holdCutover, next.command.GetSplitCommit() != nil)
 	l.replica.runAfterApplied(index, func() {
@@ -188,7 +190,7 @@ func (l *leader) proposeControl() {
 
 func (l *leader) tick() {
 	l.now = l.shared.Runtime.Elapsed()
-	l.group.raft.Tick()
+	l.group.raft.TickTransfer()
 	l.followers.tick()
 	l.writes.expire()
 	l.reads.expire()
@@ -197,11 +199,11 @@ func (l *leader) tick() {
 	l.followers.tickSnapshots()
 	l.mover.tick()
 	l.load.tick()
-	if l.idleTicks++; l.idleTicks >= quiesceTicks && l.isIdle() {
+	l.idleTicks++
+	if l.heartbeats.tick(); l.idleTicks >= quiesceTicks && l.heartbeats.isSuspended {
 		l.load.reset()
 		l.writes.Trim()
 		l.replica.quiescent.Store(true)
-		l.group.raft.SendHeartbeats()
 	}
 }
 
@@ -210,7 +212,7 @@ func (l *leader) isIdle() bool {
 	return applied.Entry.Index == l.group.lastIndex && len(l.controls) == 0 &&
 		!reshard.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
 		l.clockGate.isEmpty() && l.writes.isEmpty() && l.reads.isEmpty() &&
-		l.transfer.target == 0 && l.followers.areSettled()
+		l.transfer.target == 0
 }
 
 func (l *leader) close() {

@@ -43,7 +43,11 @@ type Replica struct {
 	status    atomic.Pointer[pb.ShardStatus] // nil unless leading
 	store     atomic.Pointer[storage.Store]
 	quiescent atomic.Bool
-	shedder   writeShedder
+	// unservedTicks counts the calls of Tick since the Raft queue last ran one.
+	unservedTicks atomic.Int32
+	// watchTicks is how much longer a quiescent follower watches its leader's node.
+	watchTicks atomic.Int32
+	shedder    writeShedder
 
 	// The Raft queue owns the rest.
 	applied  appliedReport
@@ -130,6 +134,9 @@ func (r *Replica) post(task func()) {
 
 // postToLeader runs lead if the replica leads the shard and has not frozen, else decline.
 func (r *Replica) postToLeader(lead func(*leader), decline func()) {
+	if r.quiescent.Load() && r.View().IsLeader {
+		r.quiescent.Store(false) // so that Tick notices if the queue is stuck
+	}
 	r.queue.Post(func() {
 		if r.closed || r.leader == nil || r.applied.isFrozen() {
 			decline()
@@ -197,14 +204,8 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	r.election.observe(message, envelope.Quiesce)
 }
 
-// Tick advances the replica's timers by TickInterval, unless it is quiescent.
-func (r *Replica) Tick() {
-	if !r.quiescent.Load() {
-		r.post(r.tick)
-	}
-}
-
 func (r *Replica) tick() {
+	r.unservedTicks.Store(0)
 	r.recovery.tick()
 	r.reporter.tick()
 	r.seeder.tick()
@@ -218,19 +219,12 @@ func (r *Replica) tick() {
 	}
 }
 
-// wake restarts the timers of a quiescent replica.
-func (r *Replica) wake() {
-	r.quiescent.Store(false)
-	if r.leader != nil {
-		r.leader.idleTicks = 0
-	}
-}
-
 // NotifyPeerChange reports that a node of the shard fell silent, returned or restarted.
 func (r *Replica) NotifyPeerChange(node ids.NodeID) {
 	r.post(func() {
 		if r.leader != nil {
 			r.wake()
+			r.leader.followers.get(r.applied.Shard.FindReplicaOnNode(node).ReplicaID()).settledIndex = 0
 		} else if node == r.View().Leader {
 			r.election.suspectLeader(r.shared.Peers.IsLive(node))
 		} else if r.shared.Peers.IsLive(node) {
@@ -284,7 +278,8 @@ func (r *Replica) receiveApplied(report appliedReport, changes []*raftpb.ConfCha
 	// A snapshot may have overtaken the batch, and brought a later configuration.
 	if report.store == r.applied.store {
 		r.group.raft.SetApplied(report.describeForRaft(), changes)
-		if report.Split != r.applied.Split {
+		// A follower applies the last entries after its last response, and the leader must learn of a backlog.
+		if report.Split != r.applied.Split || r.quiescent.Load() && r.GetStoragePressure() > 0 {
 			r.wake()
 		}
 		r.applied = report

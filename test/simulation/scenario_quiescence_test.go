@@ -1,0 +1,89 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// startHolds sends holds at the given mean interval, through gateway, until *isStopped.
+func (s *scenario) startHolds(gateway *Machine, meanInterval time.Duration, isStopped *bool) {
+	client := s.NewClient()
+	client.Gateway = gateway
+	var send func()
+	send = func() {
+		if !*isStopped {
+			client.Submit(newPutIfAbsent(fmt.Sprint("seat", s.Elapsed(), "#"), "held", time.Minute))
+			s.After(time.Duration(s.Rand().ExpFloat64()*float64(meanInterval)), send)
+		}
+	}
+	send()
+}
+
+func TestLoneWriteNeedsLittleMoreThanItsAppends(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		messageCount, writeCount, isStopped := 0, len(s.History.operations), false
+		s.Network.Drop(func(p *Packet) bool {
+			if p.Message.Directory == nil {
+				messageCount++
+			}
+			return false
+		})
+		s.startHolds(s.leader, 50*time.Millisecond, &isStopped)
+		s.RunFor(20 * time.Second)
+		isStopped, writeCount = true, len(s.History.operations)-writeCount
+		s.Less(float64(messageCount)/float64(writeCount), 4.5)
+
+		s.RunFor(2 * time.Second)
+		messageCount = 0
+		s.RunFor(10 * time.Second)
+		s.LessOrEqual(messageCount, 10*3*2+10, "each pair of idle nodes needs one ping and one reply a second")
+	})
+}
+
+func TestSuspendedHeartbeatsDoNotDelayAnElection(t *testing.T) {
+	delays := map[string]time.Duration{}
+	for delay := 100 * time.Millisecond; delay < time.Second; delay += 200 * time.Millisecond {
+		delays[delay.String()] = delay
+	}
+	runScenarios(t, delays, func(s *scenario, delay time.Duration) {
+		s.executeOnce(s.leader, NewPut(leftKey, "1"))
+		s.RunFor(delay)
+		s.Network.Isolate(s.leader)
+		start := s.Elapsed()
+		s.waitForLeader(s.parentID, s.follower, s.other)
+		s.Less(s.Elapsed()-start, 900*time.Millisecond)
+	})
+}
+
+func TestFollowerThatCannotHearAnIdleLeaderDoesNotDeposeIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Network.Block(s.leader, s.follower)
+		s.Network.Block(s.follower, s.leader)
+		s.RunFor(10 * time.Second)
+		s.NotNil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgPreVote)))
+		s.Nil(s.findPacket(matchShards(s.parentID).ofType(raftpb.MsgVote)))
+	})
+}
+
+func TestLeaderWithAStuckQueueIsReplacedThoughItsNodeIsLive(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.RunFor(3 * time.Second)
+		// The callback of a command runs on the Raft queue.
+		isStuck := true
+		s.leader.SendCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}}},
+			func(*peerpb.CommandResult) {
+				for isStuck && s.leader.running.process.Sleep(time.Millisecond) {
+					continue
+				}
+			})
+		start := s.Elapsed()
+		s.waitForLeader(s.parentID, s.follower, s.other)
+		s.Less(s.Elapsed()-start, time.Second)
+		isStuck = false
+	})
+}
