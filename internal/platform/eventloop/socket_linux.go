@@ -6,6 +6,7 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +46,9 @@ func NewSocket(connection *net.TCPConn) *Socket {
 	s.backlogEmpty.L = &s.mutex
 	return s
 }
+
+// SyscallConn gives access to a socket that no loop has adopted.
+func (s *Socket) SyscallConn() (syscall.RawConn, error) { return s.Conn.(*net.TCPConn).SyscallConn() }
 
 // Wake schedules a turn of an adopted socket, unless it is done.
 func (s *Socket) Wake() {
@@ -108,7 +112,7 @@ func (s *Socket) HasUnreadBytes() bool {
 	query := func(descriptor uintptr) { count, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) }
 	if s.loop != nil {
 		query(uintptr(s.descriptor))
-	} else if raw, err := s.Conn.(*net.TCPConn).SyscallConn(); err == nil {
+	} else if raw, err := s.SyscallConn(); err == nil {
 		_ = raw.Control(query)
 	}
 	return count > 0

@@ -33,8 +33,10 @@ type Hello struct {
 	ToNodeId uint64 `protobuf:"varint,5,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// The sender's capabilities: the highest cluster version that its release knows. Zero means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Between nodes: the lane whose messages both ends may send on the connection.
+	Lane          string `protobuf:"bytes,12,opt,name=lane,proto3" json:"lane,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -107,6 +109,13 @@ func (x *Hello) GetMaxClusterVersion() uint32 {
 		return x.MaxClusterVersion
 	}
 	return 0
+}
+
+func (x *Hello) GetLane() string {
+	if x != nil {
+		return x.Lane
+	}
+	return ""
 }
 
 type HelloReply struct {
@@ -201,7 +210,7 @@ var File_internal_protocol_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xdc\x01\n" +
+	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xf0\x01\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x1d\n" +
 	"\n" +
@@ -211,7 +220,8 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\ffrom_address\x18\x04 \x01(\tR\vfromAddress\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12.\n" +
-	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"\xcb\x01\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12\x12\n" +
+	"\x04lane\x18\f \x01(\tR\x04lane\"\xcb\x01\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +

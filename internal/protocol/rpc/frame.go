@@ -11,6 +11,7 @@ import (
 	"net"
 	"sync"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
 )
 
@@ -32,6 +33,8 @@ type Conn struct {
 	Socket *eventloop.Socket
 	// Reached is the node that accepted the connection. Only the dialer has it.
 	Reached Identity
+	// ReachedMaxVersion is the highest cluster version that its release knows, or zero for version 1.
+	ReachedMaxVersion ids.ClusterVersion
 	// Reserve, if set, precedes the allocation for each frame. Receive returns its error.
 	Reserve func(size int) error
 	reader  *bufio.Reader

@@ -125,6 +125,7 @@ func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
 	if err := c.Receive(&reply); err != nil {
 		return fmt.Errorf("not accepted (is it a splitkv node, and are the TLS settings right?): %w", err)
 	}
+	c.ReachedMaxVersion = ids.ClusterVersion(reply.MaxClusterVersion)
 	c.Reached = Identity{
 		ClusterID: reply.ClusterId, NodeID: ids.NodeID(reply.NodeId), ClusterVersion: ids.ClusterVersion(reply.ClusterVersion),
 	}
@@ -150,6 +151,11 @@ func AcceptFrames(
 	connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) (Identity, error),
 ) (*Conn, *peerpb.Hello, error) {
 	conn := newConn(connection, protocol.getReadBufferBytes())
+	if protocol == ProtocolPeer && conn.Socket != nil {
+		if socket, err := conn.Socket.SyscallConn(); err == nil {
+			_ = setUserTimeout(socket, peerUserTimeout) // The next read reports a closed socket.
+		}
+	}
 	hello := &peerpb.Hello{}
 	conn.Reserve = checkHelloSize
 	if err := conn.Receive(hello); err != nil {

@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -39,6 +39,8 @@ func (t *Transport) CheckHello(hello *peerpb.Hello) error {
 			hello.ToNodeId, t.options.Address, t.nodeID)
 	case hello.FromNodeId == 0 || hello.FromAddress == "":
 		return status.Error(codes.InvalidArgument, "hello lacks from_node_id or from_address")
+	case hello.Lane != "" && !slices.Contains(laneNames[:], hello.Lane):
+		return status.Errorf(codes.InvalidArgument, "hello names lane %.64q, which this release lacks", hello.Lane)
 	}
 	return nil
 }
@@ -51,45 +53,19 @@ func (t *Transport) ServeConn(conn *rpc.Conn, hello *peerpb.Hello) {
 		return
 	}
 	defer t.tasks.Done()
-	ctx, cancel := context.WithCancel(t.ctx)
-	defer cancel()
-	context.AfterFunc(ctx, func() { conn.Close() })
-	go sendHeartbeats(ctx, conn, t.timing.heartbeatInterval)
-
 	from := ids.NodeID(hello.FromNodeId)
 	t.addresses.LearnAddress(from, hello.FromAddress)
-	t.getPeer(from).markAlive()
-	for {
-		var batch peerpb.MessageBatch
-		if err := conn.Receive(&batch); err != nil {
-			if ctx.Err() == nil {
-				t.options.Logger.Debug("connection from peer broke", "peer", from, "error", err)
-				t.handler.NotifyPeerDown(from)
-			}
-			return
-		}
-		if len(batch.Messages) == 0 {
-			return // See closeIdle.
-		}
-		if !t.inboundBlocked.Load() {
-			t.handler.Receive(from, batch.Messages)
-		}
+	p, kind := t.getPeer(from), slices.Index(laneNames[:], hello.Lane)
+	c := t.newConnection(conn, p)
+	if c.isDuplex = kind >= 0; c.isDuplex {
+		p.lanes[kind].addConnection(c)
+		p.markAlive()
+		p.lanes[kind].serveConnection(c)
+		return
 	}
-}
-
-// sendHeartbeats closes conn if the sender is gone, which ends ServeConn.
-func sendHeartbeats(ctx context.Context, conn *rpc.Conn, interval time.Duration) {
-	ticker := time.NewTicker(interval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-			if conn.Send(&peerpb.MessageBatch{}) != nil {
-				conn.Close()
-				return
-			}
-		}
+	p.markAlive()
+	if c.receive(); c.err != nil && t.ctx.Err() == nil {
+		t.options.Logger.Debug("connection from peer broke", "peer", from, "error", c.err)
+		t.handler.NotifyPeerDown(from)
 	}
 }

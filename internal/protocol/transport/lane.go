@@ -32,6 +32,9 @@ const (
 	// maxFrameBytes bounds a frame of several messages, so that the receiver
 	// works on one frame while the next arrives.
 	maxFrameBytes = 1 << 20
+	// Pings get their own lane once entries would delay them by maxPingDelay on a link of slowLinkBytesPerSecond.
+	slowLinkBytesPerSecond = 256 << 10
+	maxPingDelay           = 100 * time.Millisecond
 )
 
 func getLaneKind(message *peerpb.Message) laneKind {
@@ -62,26 +65,28 @@ type peer struct {
 	id       ids.NodeID
 	lanes    [laneCount]lane
 	segments segmentCounters
-	// pingLaneExpiry is when pings return to the control lane, counted from Transport.startTime.
-	pingLaneExpiry atomic.Int64
+	// entriesEnd is when a link of slowLinkBytesPerSecond would have carried the entries sent so far.
+	entriesEnd atomic.Int64
 }
 
 func newPeer(transport *Transport, id ids.NodeID) *peer {
 	p := &peer{id: id}
 	for kind := range laneCount {
-		p.lanes[kind] = lane{transport: transport, peer: p, kind: kind, wakeup: make(chan struct{}, 1)}
+		p.lanes[kind] = lane{transport: transport, peer: p, kind: kind, lastUse: -redialIdleTimeout, wakeup: make(chan struct{}, 1)}
 	}
 	return p
 }
 
 // chooseLane keeps pings from queueing behind entries, which would widen their
-// clock samples. Nodes that exchange no entries need no connection for that.
-func (p *peer) chooseLane(message *peerpb.Message) *lane {
+// clock readings. Nodes that exchange few entries need no connection for that.
+func (p *peer) chooseLane(message *peerpb.Message, size int) *lane {
 	l := &p.lanes[getLaneKind(message)]
-	switch t := l.transport; {
+	now, entriesEnd := l.transport.getElapsed(), time.Duration(p.entriesEnd.Load())
+	switch {
 	case len(message.Replica.GetRaft().GetEntries()) > 0:
-		p.pingLaneExpiry.Store(int64(time.Since(t.startTime) + t.timing.idleTimeout))
-	case message.Ping != nil && int64(time.Since(t.startTime)) < p.pingLaneExpiry.Load() && p.lanes[pingLane].keepConnected():
+		entriesEnd = max(entriesEnd, now) + time.Duration(size)*time.Second/slowLinkBytesPerSecond
+		p.entriesEnd.Store(int64(min(entriesEnd, now+maxPingDelay+l.transport.timing.idleTimeout)))
+	case message.Ping != nil && entriesEnd-now > maxPingDelay && p.lanes[pingLane].keepConnected():
 		return &p.lanes[pingLane]
 	}
 	return l
@@ -101,20 +106,24 @@ func (p *peer) markAlive() {
 	}
 }
 
-// lane is the queue of one outbound connection.
+// lane is the queue of one kind of messages to a peer, and the connections that carry that kind.
 type lane struct {
 	transport *Transport
 	peer      *peer
 	kind      laneKind
 	wakeup    chan struct{}
+	// nextFrameTime belongs to the lane's goroutine.
+	nextFrameTime time.Duration
 
 	mutex sync.Mutex
 	// state changes under mutex. Sibling lanes read it without.
 	state      atomic.Int32
 	queue      []queuedMessage
 	queueBytes int
-	// used says that Send was called since the last idle check.
-	used bool
+	// lastUse is the time of the last Send.
+	lastUse time.Duration
+	// connections has the one in use last. It has more only after both ends have dialed.
+	connections []*connection
 }
 
 type queuedMessage struct {
@@ -132,9 +141,8 @@ func (l *lane) wake() {
 	}
 }
 
-func (l *lane) enqueue(message *peerpb.Message) bool {
+func (l *lane) enqueue(message *peerpb.Message, size int) bool {
 	t := l.transport
-	size := message.SizeVT()
 	if size+messageOverheadBytes > rpc.MaxMessageBytes {
 		t.options.Logger.Error("peer message exceeds the frame limit", "bytes", size, "lane", laneNames[l.kind])
 		return false
@@ -144,7 +152,7 @@ func (l *lane) enqueue(message *peerpb.Message) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.startLocked() || l.queueBytes+size+messageOverheadBytes > maxQueueBytes[l.kind] {
+	if !l.useLocked() || l.queueBytes+size+messageOverheadBytes > maxQueueBytes[l.kind] {
 		return false
 	}
 	l.queue = append(l.queue, queuedMessage{message, size})
@@ -155,13 +163,18 @@ func (l *lane) enqueue(message *peerpb.Message) bool {
 	return true
 }
 
-// startLocked marks the lane as used, starts it if it is stopped, and reports whether it accepts messages.
+// useLocked marks the lane as used, starts it if it is stopped, and reports whether it accepts messages.
+func (l *lane) useLocked() bool {
+	l.lastUse = l.transport.getElapsed()
+	return l.startLocked()
+}
+
 func (l *lane) startLocked() bool {
-	l.used = true
 	if l.getState() == stateStopped {
 		// A refusal is certain, whereas a message lost in a failed dial leaves
 		// its sender in doubt. The control lane usually knows of a failure first.
-		if control := &l.peer.lanes[controlLane]; control.getState() == stateDown || !l.transport.addTask() {
+		isDown := len(l.connections) == 0 && l.peer.lanes[controlLane].getState() == stateDown
+		if isDown || !l.transport.addTask() {
 			return false
 		}
 		l.setState(stateConnecting)
@@ -174,7 +187,7 @@ func (l *lane) startLocked() bool {
 func (l *lane) keepConnected() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.startLocked() && l.getState() == stateConnected
+	return l.useLocked() && l.getState() == stateConnected
 }
 
 // takeFrame moves the oldest messages into batch, and returns their size.
@@ -218,20 +231,23 @@ func (l *lane) markConnected() {
 	l.setState(stateConnected)
 }
 
-// checkIdle reports whether the lane has been unused since the previous call.
-func (l *lane) checkIdle() bool {
+func (l *lane) getIdleDuration() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	idle := !l.used
-	l.used = false
-	return idle
+	return l.transport.getElapsed() - l.lastUse
 }
 
-// stopIfEmpty reports whether the goroutine must exit. If not, it must dial again.
+func (l *lane) getQueueBytes() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.queueBytes
+}
+
+// stopIfEmpty reports whether the goroutine must exit. If not, it must connect again.
 func (l *lane) stopIfEmpty() bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.queue) > 0 {
+	if len(l.queue)+len(l.connections) > 0 {
 		l.setState(stateConnecting)
 		return false
 	}

@@ -3,21 +3,35 @@ package transport
 import (
 	"context"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc/status"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (
-	dialTimeout = 3 * time.Second
+	// A large network can take seconds to set up the path to a new peer, and messages
+	// wait meanwhile. Later dials are short, so that TCP's backoff does not outlast a partition.
+	firstDialTimeout = 15 * time.Second
+	redialTimeout    = 3 * time.Second
 	// A restarted peer usually dials first, which cuts the delay short.
 	minRedialDelay = 10 * time.Millisecond
 	maxRedialDelay = 500 * time.Millisecond
+	// All lanes together dial peers that are down at most redialsPerSecond times a second.
+	redialsPerSecond = 30
+	// A lane that is down stops once nothing was sent to it for redialIdleTimeout.
+	redialIdleTimeout = 5 * time.Second
+
+	// Each request or response in a frame of the request lane delays the next
+	// frame by spacingPerCall, up to maxSpacing, unless minUnspacedBytes are queued.
+	// That has no effect below 1/spacingPerCall calls a second.
+	spacingPerCall   = 250 * time.Microsecond
+	maxSpacing       = time.Millisecond
+	minUnspacedBytes = 256 << 10
 )
 
 // run connects and sends until the lane is idle or the transport closes.
@@ -31,137 +45,168 @@ func (l *lane) run() {
 		return
 	}
 	logger := t.options.Logger.With("peer", l.peer.id, "lane", laneNames[l.kind])
-	idleTicker := time.NewTicker(t.timing.idleTimeout)
-	defer idleTicker.Stop()
-	delay, lastRefusal := minRedialDelay, ""
+	delay, timeout, lastRefusal := minRedialDelay, firstDialTimeout, ""
 	for {
-		dialStart := time.Now()
-		conn, err := l.dial()
-		dialDuration := time.Since(dialStart)
+		start := time.Now()
+		err := l.connect(timeout)
+		dialDuration := time.Since(start)
 		if err == nil {
 			if lastRefusal != "" || delay > minRedialDelay {
 				logger.Info("peer is reachable again")
 			}
 			delay, lastRefusal = minRedialDelay, ""
-			t.options.Credentials.WatchConnection(conn.Conn)
-			err = l.sendUntilIdle(conn, idleTicker.C)
-		}
-		if err != nil {
-			wasUp := l.markDown()
-			if t.ctx.Err() != nil {
+			if err = l.sendUntilClosed(); err == nil && l.stopIfEmpty() {
 				return
 			}
-			// A refusal needs an operator, so it is logged even if the lane was down.
-			if _, refused := status.FromError(err); refused && err.Error() != lastRefusal {
-				lastRefusal = err.Error()
-				logger.Warn("peer refused the connection", "error", err)
-			} else if wasUp && !refused {
-				logger.Warn("peer is unreachable", "error", err)
-			}
-			if wasUp {
-				t.counters[l.kind].failures.Add(1)
-				t.handler.NotifyPeerDown(l.peer.id)
-			}
-			select {
-			case <-time.After(delay/2 + rand.N(delay/2) - dialDuration): // A dial that timed out has waited enough.
-			case <-l.wakeup:
-			case <-t.ctx.Done():
-			}
-			delay = min(2*delay, maxRedialDelay)
-			if !l.isIdleAt(idleTicker.C) {
-				continue
-			}
 		}
-		if l.stopIfEmpty() {
+		if err == nil {
+			continue
+		}
+		wasUp := l.markDown()
+		if t.ctx.Err() != nil {
+			return
+		}
+		// A refusal needs an operator, so it is logged even if the lane was down.
+		if _, refused := status.FromError(err); refused && err.Error() != lastRefusal {
+			lastRefusal = err.Error()
+			logger.Warn("peer refused the connection", "error", err)
+		} else if wasUp && !refused {
+			logger.Warn("peer is unreachable", "error", err)
+		}
+		if wasUp {
+			t.counters[l.kind].failures.Add(1)
+			t.handler.NotifyPeerDown(l.peer.id)
+		}
+		// A dial that timed out has waited enough.
+		if l.sleep(delay/2 + rand.N(delay/2) - dialDuration) {
+			l.sleep(t.redials.Reserve().Delay())
+		}
+		delay, timeout = min(2*delay, maxRedialDelay), redialTimeout
+		if l.getIdleDuration() > redialIdleTimeout && l.stopIfEmpty() {
 			return
 		}
 	}
 }
 
-// isIdleAt runs the idle check if it is due.
-func (l *lane) isIdleAt(idleTicks <-chan time.Time) bool {
+// sleep returns false if a sign of the peer's life or the transport's end cut it short.
+func (l *lane) sleep(duration time.Duration) bool {
 	select {
-	case <-idleTicks:
-		return l.checkIdle()
-	default:
-		return false
+	case <-time.After(duration):
+		return true
+	case <-l.wakeup:
+	case <-l.transport.ctx.Done():
 	}
+	return false
 }
 
-func (l *lane) dial() (*rpc.Conn, error) {
+// connect returns once the lane has had a connection, which the peer may have dialed.
+// The lane's own dial then goes on: the peer may have accepted it, and would take its end for a failure.
+func (l *lane) connect(timeout time.Duration) error {
+	t := l.transport
+	if l.getConnection() != nil {
+		return nil
+	}
+	if !t.addTask() {
+		return t.ctx.Err()
+	}
+	result := make(chan error, 1)
+	go func() {
+		defer t.tasks.Done()
+		c, err := l.dial(timeout)
+		if err == nil {
+			l.addConnection(c)
+			defer l.serveConnection(c)
+		}
+		result <- err
+	}()
+	for l.getConnection() == nil {
+		select {
+		case err := <-result:
+			return err
+		case <-l.wakeup:
+		}
+	}
+	return nil
+}
+
+func (l *lane) dial(timeout time.Duration) (*connection, error) {
 	t := l.transport
 	address := t.addresses.GetAddress(l.peer.id)
 	if address == "" {
 		return nil, errors.New("address is unknown")
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(t.ctx, timeout)
 	defer cancel()
-	return rpc.DialFrames(ctx, address, t.options.Credentials.ClientTLS(), rpc.ProtocolPeer, &peerpb.Hello{
+	conn, err := rpc.DialFrames(ctx, address, t.options.Credentials.ClientTLS(), rpc.ProtocolPeer, &peerpb.Hello{
 		ClusterId:   t.clusterID,
 		FromNodeId:  uint64(t.nodeID),
 		FromAddress: t.options.Address,
 		ToNodeId:    uint64(l.peer.id),
+		Lane:        laneNames[l.kind],
 	})
+	if err != nil {
+		return nil, err
+	}
+	t.options.Credentials.WatchConnection(conn.Conn)
+	c := t.newConnection(conn, l.peer)
+	c.isDialed, c.isDuplex = true, conn.ReachedMaxVersion >= ids.ClusterVersion2
+	return c, nil
 }
 
-// sendUntilIdle owns conn. It returns nil only if the peer has read every
-// frame, and otherwise the reason why the connection broke.
-func (l *lane) sendUntilIdle(conn *rpc.Conn, idleTicks <-chan time.Time) error {
+// sendUntilClosed returns nil once the lane's connections have closed without a
+// loss, and otherwise the reason why the one in use broke.
+func (l *lane) sendUntilClosed() error {
 	t := l.transport
-	counters := &t.counters[l.kind]
 	l.markConnected()
-	counters.connections.Add(1)
-	defer counters.connections.Add(-1)
-
-	// Closing conn is what interrupts a blocked write.
-	ctx, cancel := context.WithCancelCause(t.ctx)
-	defer cancel(nil)
-	context.AfterFunc(ctx, func() { conn.Close() })
-	go func() { cancel(receiveHeartbeats(conn, t.timing.heartbeatTimeout)) }()
-
-	batch, segments := &peerpb.MessageBatch{}, segmentReader{conn: conn, counters: &l.peer.segments}
-	for {
-		for size := l.takeFrame(batch); len(batch.Messages) > 0; size = l.takeFrame(batch) {
-			if err := conn.Send(batch); err != nil {
-				cancel(err)
-				return context.Cause(ctx)
-			}
-			counters.sentMessages.Add(uint64(len(batch.Messages)))
-			counters.sentBytes.Add(uint64(size))
-			segments.countFrame()
+	idleTicker := time.NewTicker(t.timing.idleTimeout)
+	defer idleTicker.Stop()
+	batch := &peerpb.MessageBatch{}
+	for c := l.getConnection(); c != nil; c = l.getConnection() {
+		if l.sendFrame(c, batch) {
+			continue
 		}
 		select {
 		case <-l.wakeup:
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-idleTicks:
-			if l.checkIdle() {
-				return closeIdle(ctx, conn)
+		case <-c.done:
+			// No other connection is dialed before this, so none can overtake.
+			if l.removeConnection(c); c.err != nil {
+				return c.err
+			}
+		case <-idleTicker.C:
+			if c.isDialed && l.getIdleDuration() >= t.timing.idleTimeout {
+				c.finish()
 			}
 		}
-	}
-}
-
-// closeIdle sends the empty batch that tells the peer that nothing was lost,
-// and waits for the peer to close, so that the next connection cannot overtake.
-func closeIdle(ctx context.Context, conn *rpc.Conn) error {
-	if err := conn.Send(&peerpb.MessageBatch{}); err != nil {
-		return err
-	}
-	<-ctx.Done()
-	if cause := context.Cause(ctx); !errors.Is(cause, io.EOF) {
-		return cause
 	}
 	return nil
 }
 
-func receiveHeartbeats(conn *rpc.Conn, timeout time.Duration) error {
-	for {
-		if err := conn.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-			return err
-		}
-		if err := conn.Receive(&peerpb.MessageBatch{}); err != nil {
-			return err
+// sendFrame reports whether it has written any of the queued messages.
+func (l *lane) sendFrame(c *connection, batch *peerpb.MessageBatch) bool {
+	t := l.transport
+	if delay := l.nextFrameTime - t.getElapsed(); delay > 0 {
+		switch queueBytes := l.getQueueBytes(); {
+		case queueBytes == 0:
+			return false
+		case queueBytes < minUnspacedBytes:
+			time.Sleep(delay)
 		}
 	}
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if c.isFinished.Load() {
+		return false
+	}
+	size := l.takeFrame(batch)
+	if len(batch.Messages) == 0 {
+		return false
+	}
+	callCount := 0
+	for _, message := range batch.Messages {
+		callCount += len(message.Forward.GetRequests()) + len(message.ForwardReply.GetResponses())
+	}
+	l.nextFrameTime = t.getElapsed() + min(time.Duration(callCount)*spacingPerCall, maxSpacing)
+	t.counters[l.kind].sentMessages.Add(uint64(len(batch.Messages)))
+	t.counters[l.kind].sentBytes.Add(uint64(size))
+	return c.writeLocked(batch)
 }

@@ -40,7 +40,7 @@ func dropInboundPackets(t *testing.T, connection *net.TCPConn) {
 // Heartbeats cross a one-way partition, so their timeout must not be what ends the connection.
 func TestReplacesConnectionWhoseFramesAreNotAcknowledged(t *testing.T) {
 	first, second := newPair(t, nil)
-	first.timing.heartbeatTimeout = time.Hour
+	first.timing.acknowledgementTimeout = time.Hour
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	accepted := make(chan *net.TCPConn, 100)

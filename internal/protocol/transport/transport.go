@@ -4,6 +4,7 @@
 // ping behind Raft's entries. So each peer has four lanes, each with its own
 // bounded queue and TCP connection. A lane connects on its first message and
 // disconnects when idle, so only nodes that exchange messages hold connections.
+// Both ends send on the same connection, so replies carry TCP's acknowledgements.
 // Whatever is queued when the lane's writer becomes free goes out as one frame.
 //
 // Delivery is at most once: a forwarded write without a WriteID would apply
@@ -17,6 +18,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -49,10 +52,10 @@ type Options struct {
 
 // timing holds the intervals of a Transport, which tests shorten.
 type timing struct {
-	// The receiver of a connection sends a heartbeat at each interval, and the
-	// sender gives up after heartbeatTimeout without one. TCP alone would never
-	// notice a paused process.
-	heartbeatInterval, heartbeatTimeout time.Duration
+	// Any frame acknowledges the messages that its sender has received. Without
+	// one, a frame follows after acknowledgementDelay, and the other end gives
+	// up after acknowledgementTimeout. Both are checked each checkInterval.
+	checkInterval, acknowledgementDelay, acknowledgementTimeout time.Duration
 	// idleTimeout is the least time without a Send after which a lane stops.
 	idleTimeout time.Duration
 }
@@ -71,6 +74,8 @@ type Transport struct {
 	addresses AddressBook
 
 	peers                           sync.Map // ids.NodeID to *peer
+	connections                     sync.Map // a set of *connection
+	redials                         *rate.Limiter
 	inboundBlocked, outboundBlocked atomic.Bool
 	counters                        [laneCount]laneCounters
 
@@ -84,8 +89,12 @@ type Transport struct {
 // New returns a transport that queues messages until Start.
 func New(options Options) *Transport {
 	t := &Transport{
-		options:   options,
-		timing:    timing{heartbeatInterval: time.Second, heartbeatTimeout: 4 * time.Second, idleTimeout: time.Minute},
+		options: options,
+		timing: timing{
+			checkInterval: time.Second, acknowledgementDelay: 2 * time.Second, acknowledgementTimeout: 10 * time.Second,
+			idleTimeout: time.Minute,
+		},
+		redials:   rate.NewLimiter(redialsPerSecond, redialsPerSecond),
 		startTime: time.Now(),
 		started:   make(chan struct{}),
 	}
@@ -97,7 +106,12 @@ func New(options Options) *Transport {
 func (t *Transport) Start(clusterID string, nodeID ids.NodeID, handler Handler, addresses AddressBook) {
 	t.clusterID, t.nodeID, t.handler, t.addresses = clusterID, nodeID, handler, addresses
 	close(t.started)
+	if t.addTask() {
+		go t.checkConnections()
+	}
 }
+
+func (t *Transport) getElapsed() time.Duration { return time.Since(t.startTime) }
 
 func (t *Transport) isStarted() bool {
 	select {
@@ -115,8 +129,9 @@ func (t *Transport) Send(to ids.NodeID, message *peerpb.Message) bool {
 	if t.outboundBlocked.Load() {
 		return true
 	}
-	l := t.getPeer(to).chooseLane(message)
-	queued := l.enqueue(message)
+	size := message.SizeVT()
+	l := t.getPeer(to).chooseLane(message, size)
+	queued := l.enqueue(message, size)
 	if !queued {
 		t.counters[l.kind].droppedMessages.Add(1)
 	}
@@ -161,7 +176,7 @@ type laneCounters struct {
 	connections                                        atomic.Int64
 }
 
-// LaneStats sums one kind of outbound lane over all peers.
+// LaneStats sums one kind of lane over all peers.
 type LaneStats struct {
 	Lane                              string
 	SentMessageCount, SentBytes       uint64

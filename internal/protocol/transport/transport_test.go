@@ -190,7 +190,8 @@ func TestReportsBrokenInboundConnection(t *testing.T) {
 
 func TestReportsSilentPeer(t *testing.T) {
 	first, second := newPair(t, nil)
-	first.timing.heartbeatTimeout, second.timing.heartbeatInterval = 20*time.Millisecond, time.Hour
+	first.timing.checkInterval, first.timing.acknowledgementTimeout = time.Millisecond, 20*time.Millisecond
+	second.timing.acknowledgementDelay = time.Hour
 	first.start(1)
 	second.start(2)
 	require.True(t, first.Send(2, newPing(1)))
@@ -326,11 +327,11 @@ func TestPingDoesNotWaitBehindEntries(t *testing.T) {
 	}
 	first.start(1)
 	second.start(2)
-	require.True(t, first.Send(2, newAppend([]byte("entry"))))
+	require.True(t, first.Send(2, newAppend(make([]byte, 1<<20))))
 	waitUntil(t, func() bool { return first.Send(2, newPing(1)) && len(second.received) > 0 })
 }
 
-func TestPingLaneIsConnectedOnlyWhileEntriesAreSent(t *testing.T) {
+func TestPingLaneIsConnectedOnlyWhileManyEntriesAreSent(t *testing.T) {
 	first, second := newPair(t, nil)
 	first.timing.idleTimeout = 100 * time.Millisecond
 	first.start(1)
@@ -340,8 +341,60 @@ func TestPingLaneIsConnectedOnlyWhileEntriesAreSent(t *testing.T) {
 	require.Equal(t, stateStopped, first.getPeer(2).lanes[pingLane].getState())
 
 	waitUntil(t, func() bool {
-		return first.Send(2, newAppend(nil)) && first.Send(2, newPing(2)) && first.Stats()[pingLane].SentMessageCount > 0
+		return first.Send(2, newAppend(make([]byte, 32<<10))) && first.Send(2, newPing(2)) && first.Stats()[pingLane].SentMessageCount > 0
 	})
 	waitUntil(t, func() bool { return first.Send(2, newPing(3)) && first.Stats()[pingLane].ConnectionCount == 0 })
 	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}
+
+func TestBothEndsShareOneConnectionAndLoseNothing(t *testing.T) {
+	for range 20 {
+		first, second := newPair(t, nil)
+		second.LearnAddress(1, first.address)
+		first.start(1)
+		second.start(2)
+		const messageCount = 50
+		for sequence := range int64(messageCount) { // Both dial at once.
+			require.True(t, first.Send(2, newPing(sequence)) && second.Send(1, newPing(sequence)))
+			time.Sleep(20 * time.Microsecond)
+		}
+		for _, n := range []*testNode{first, second} {
+			for range messageCount {
+				n.receiveMessage(t)
+			}
+			waitUntil(t, func() bool { return n.Stats()[controlLane].ConnectionCount == 1 })
+		}
+		require.Zero(t, first.downCount.Load()+second.downCount.Load())
+	}
+}
+
+func TestUnansweredMessagesAreAcknowledged(t *testing.T) {
+	first, second := newPair(t, nil)
+	second.timing.checkInterval, second.timing.acknowledgementDelay = time.Millisecond, time.Millisecond
+	first.start(1)
+	second.start(2)
+	require.True(t, first.Send(2, newPing(1)))
+	second.receiveMessage(t)
+	c := first.getPeer(2).lanes[controlLane].getConnection()
+	waitUntil(t, func() bool { return c.unacknowledgedSince.Load() == 0 })
+}
+
+func TestDialerOfClusterVersion1GetsOnlyEmptyBatches(t *testing.T) {
+	first, second := newPair(t, nil)
+	second.timing.checkInterval = time.Millisecond
+	first.start(1)
+	second.start(2)
+	conn, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer,
+		&peerpb.Hello{ClusterId: testCluster, FromNodeId: 1, FromAddress: first.address, ToNodeId: 2})
+	require.NoError(t, err)
+	defer conn.Close()
+	require.NoError(t, conn.Send(&peerpb.MessageBatch{Messages: []*peerpb.Message{newPing(1)}}))
+	second.receiveMessage(t)
+	require.True(t, second.Send(1, newPing(2)))
+	first.receiveMessage(t)
+	for range 3 {
+		var batch peerpb.MessageBatch
+		require.NoError(t, conn.Receive(&batch))
+		require.Empty(t, batch.Messages)
+	}
 }
