@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
@@ -46,7 +47,7 @@ func TestReplacesConnectionWhoseFramesAreNotAcknowledged(t *testing.T) {
 	accepted := make(chan *net.TCPConn, 100)
 	recording := server.New(server.Options{
 		Logger: slog.New(slog.DiscardHandler), Peers: second.Transport,
-		GetIdentity: func() rpc.Identity { return rpc.Identity{} },
+		GetIdentity: func() rpc.Identity { return rpc.Identity{} }, Budget: budget.New(budget.Limits{MemoryBytes: 8 << 30}),
 	})
 	go func() { _ = recording.Serve(recordingListener{listener, accepted}) }()
 	defer recording.Shutdown(t.Context())

@@ -15,6 +15,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -46,7 +47,7 @@ func newTestNode(t testing.TB, address string, credentials *security.NodeCredent
 	n.Transport = New(Options{Logger: logger, Credentials: credentials, Address: n.address})
 	n.server = server.New(server.Options{
 		Logger: logger, Credentials: credentials, Peers: n.Transport,
-		GetIdentity: func() rpc.Identity { return rpc.Identity{} },
+		GetIdentity: func() rpc.Identity { return rpc.Identity{} }, Budget: budget.New(budget.Limits{MemoryBytes: 8 << 30}),
 	})
 	served := make(chan error)
 	go func() { served <- n.server.Serve(listener) }()
@@ -272,7 +273,7 @@ func TestBrokenConnectionsNeverDuplicate(t *testing.T) {
 	require.NoError(t, err)
 	cutting := server.New(server.Options{
 		Logger: slog.New(slog.DiscardHandler), Peers: cuttingPeers{second.Transport},
-		GetIdentity: func() rpc.Identity { return rpc.Identity{} },
+		GetIdentity: func() rpc.Identity { return rpc.Identity{} }, Budget: budget.New(budget.Limits{MemoryBytes: 8 << 30}),
 	})
 	go func() { _ = cutting.Serve(listener) }()
 	defer cutting.Shutdown(t.Context())
