@@ -19,8 +19,9 @@ import (
 
 const (
 	// MaxMessageBytes bounds the entries of one append, unless it has only one.
-	MaxMessageBytes     = 1 << 20
-	maxInflightBytes    = 8 << 20
+	MaxMessageBytes = 1 << 20
+	// maxInflightBytes covers 200 MB/s at a round trip of 60 ms.
+	maxInflightBytes    = 12 << 20
 	maxInflightMessages = 512
 	maxApplyingBytes    = 16 << 20
 

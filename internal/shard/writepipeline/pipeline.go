@@ -23,7 +23,7 @@ const (
 	// While minPipelineDepth entries await commit, writes gather into the next
 	// one, until it has eagerEntryBytes.
 	minPipelineDepth = 2
-	maxPipelineDepth = 16
+	maxPipelineDepth = 24
 	eagerEntryBytes  = 128 << 10
 )
 
