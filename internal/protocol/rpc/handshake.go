@@ -77,7 +77,7 @@ func DialFrames(
 	if protocol == ProtocolPeer {
 		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return setUserTimeout(socket, peerUserTimeout) }
 	}
-	connection, err := dialer.DialContext(ctx, "tcp", address)
+	connection, err := systemResolver.dialTCP(ctx, dialer, address)
 	if err != nil {
 		return nil, err
 	}

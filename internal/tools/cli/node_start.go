@@ -3,6 +3,7 @@ package cli
 import (
 	"errors"
 	"log/slog"
+	"net"
 
 	"github.com/spf13/cobra"
 
@@ -35,6 +36,9 @@ leaderships, finishes its requests and exits.`,
 				config.FaultInput = command.InOrStdin()
 			}
 			if err := errors.Join(validateAddresses("--join", config.JoinAddresses...), config.Complete()); err != nil {
+				if _, isLookUpError := errors.AsType[*net.DNSError](err); isLookUpError {
+					return err // A supervisor does not restart a node after a usage error.
+				}
 				return withExitCode(exitUsage, err)
 			}
 			heap.SetLimit(config.Budget.GetHeapLimitBytes())
