@@ -125,7 +125,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 	fs := diskio.NewScheduler(diskio.ReclaimGradually(vfs.Default), config.DiskBytesPerSecond)
 	prober := &bootstrap.Prober{Dial: d.dial}
 	return node.Options{
-		FS: fs, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
+		FS: fs, SetDiskUrgency: fs.SetUrgency, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
 		Network: d.transport, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
 		ProbeJoinAddress: func(address string) (*pb.Node, bool) {
 			clusterID, _ := d.node.Identity()
@@ -143,9 +143,12 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		Storage: storage.Options{
 			BlockCacheBytes: config.Budget.BlockCacheBytes, RowCacheBytes: config.Budget.RowCacheBytes,
 			TableIndexBytes: config.Budget.TableIndexBytes, MemoryBytes: config.Budget.MemoryTableBytes,
+			MaxOpenFileCount: config.Budget.GetTableFileLimit(),
 		},
 		Log: raftlog.Options{CacheBytes: config.Budget.LogCacheBytes},
 		Config: replica.Config{
+			// Flushing the oldest rows first gives each shard memory in proportion to its write rate.
+			LogFlushBytes:          config.Budget.MemoryTableBytes / 3,
 			SplitBufferDiskBytes:   config.SplitBufferDiskBytes,
 			AutoSplitBytes:         config.AutoSplitBytes,
 			SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,

@@ -45,6 +45,7 @@ func (h *housekeeper) start() {
 	h.repeat(diskCheckInterval, func() {
 		h.measureDisk()
 		h.releaseLog()
+		h.scheduleBackgroundIO()
 		h.node.captures.archive.RemoveExpired()
 		h.node.replicas.expireParked()
 	})
@@ -83,14 +84,32 @@ func (h *housekeeper) measureDisk() {
 	}
 }
 
+// scheduleBackgroundIO tells compactions how much space is left, and the disk how far they and flushes are behind.
+func (h *housekeeper) scheduleBackgroundIO() {
+	h.shared.Engine.ScheduleCompactions(h.diskFreeBytes.Load())
+	if setUrgency := h.node.options.SetDiskUrgency; setUrgency != nil {
+		urgency := 0.0
+		for _, r := range h.node.replicas.list() {
+			urgency = max(urgency, r.GetStorageUrgency())
+		}
+		setUrgency(urgency)
+	}
+}
+
 // releaseLog asks the groups that pin the log's old segments to let them go.
 func (h *housekeeper) releaseLog() {
 	config, log := h.shared.Config, h.shared.Log
-	keepBytes, retention := config.LogRetainBytes, replica.RetainForAll
+	keepBytes, flushBytes, retention := config.LogRetainBytes, config.LogFlushBytes, replica.RetainForAll
 	if h.diskFreeBytes.Load() < 2*config.DiskReserveBytes {
 		keepBytes, retention = keepBytes/maxRetentionFactor, replica.RetainForNone
+		flushBytes = min(flushBytes, keepBytes)
 	} else if log.DiskBytes() > maxRetentionFactor*config.LogRetainBytes {
 		retention = replica.RetainForSnapshots
+	}
+	for _, blocker := range log.ListBlockers(flushBytes) {
+		if r := h.node.replicas.get(blocker.Shard); r != nil {
+			r.FlushThrough(blocker.Through)
+		}
 	}
 	for _, blocker := range log.ListBlockers(keepBytes) {
 		if r := h.node.replicas.get(blocker.Shard); r != nil {

@@ -63,6 +63,8 @@ type Options struct {
 	Address, Machine, Zone string
 	// GetResourceSignals supplies every signal but DiskFreeBytes, which the node measures.
 	GetResourceSignals func() signals.Resources
+	// SetDiskUrgency, if set, is the SetUrgency of the diskio.Scheduler in FS.
+	SetDiskUrgency func(float64)
 	// Budget defaults to that of a small machine.
 	Budget *budget.Budget
 	// MaxClusterVersion, if set, makes the node act as a release that knows no higher version.

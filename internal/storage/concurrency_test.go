@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -94,4 +95,32 @@ func TestLevelZeroRestsUntilScansPayForACompaction(t *testing.T) {
 	require.Zero(t, engine.Stats().CompactedBytes)
 	resume()
 	require.Eventually(t, func() bool { scan(); return store.ReadAmplification() < flushCount/2 }, time.Minute, time.Millisecond)
+}
+
+func TestDeletedRowsAreReclaimedWithoutFurtherWrites(t *testing.T) {
+	for _, valueBytes := range []int{256, 1 << 20} {
+		runtime := env.NewSystem()
+		defer runtime.Close()
+		engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
+		defer engine.Close()
+		store, err := engine.Create(storeDirectory, storage.Mark{}, nil, nil)
+		require.NoError(t, err)
+		defer storagetest.WaitForCallback(store.Close)
+		writeAll := func(index ids.Index, value []byte) {
+			var effects []byte
+			for row := range 8 << 20 / valueBytes {
+				effects = storage.AppendEffect(effects, fmt.Append(nil, "d", row), value, nil)
+			}
+			require.NoError(t, store.Apply(effects, storage.Mark{Index: index}))
+		}
+		writeAll(1, make([]byte, valueBytes))
+		store.Seal(nil)
+		require.Eventually(t, func() bool { return store.DurableIndex() == 1 }, time.Minute, time.Millisecond)
+		writeAll(2, nil)
+		flush := sync.OnceFunc(func() { store.Seal(nil) })
+		require.Eventually(t, func() bool {
+			store.CollectGarbage(flush)
+			return store.DiskBytes() < 64<<10
+		}, time.Minute, 10*time.Millisecond)
+	}
 }

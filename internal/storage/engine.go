@@ -33,11 +33,12 @@ type Options struct {
 	// TableIndexBytes bounds the filters and block indexes held in memory.
 	// Reads of the tables that do not fit are several times slower.
 	TableIndexBytes int64
-	// TableBytes is the size at which a memory table needs a Seal.
-	TableBytes int64
-	// MemoryBytes is the size of all the node's memory tables above which
-	// they need a Seal earlier.
+	// MemoryBytes bounds all the node's memory tables.
 	MemoryBytes int64
+	// TableBytes is the size at which a memory table needs a Seal. By default it follows from MemoryBytes.
+	TableBytes int64
+	// MaxOpenFileCount bounds the table files that are open.
+	MaxOpenFileCount int
 	// Deterministic turns off Pebble's background work, for a simulation.
 	Deterministic bool
 	// OnFailure is called once, after an error that leaves the state of the
@@ -53,9 +54,12 @@ const (
 )
 
 const (
-	defaultTableBytes  = 128 << 20
-	defaultMemoryBytes = 1 << 30
-	maxOpenFileCount   = 8192
+	defaultMemoryBytes   = 1 << 30
+	defaultOpenFileCount = 1 << 16
+	// One store may hold 3.5 tables. Beyond maxTableBytes, a larger table saves
+	// little compaction, and lengthens a restart.
+	tablesPerNode = 5
+	maxTableBytes = 512 << 20
 )
 
 // Engine holds the caches and budgets that a node's stores share.
@@ -70,6 +74,8 @@ type Engine struct {
 	writerOptions sstable.WriterOptions
 	tableLoader   *tableindex.Loader
 
+	smallFlushes, largeFlushes flushLimiter
+
 	pebbleGetCount atomic.Uint64
 	flushedBytes   atomic.Uint64
 	compactedBytes atomic.Uint64
@@ -78,8 +84,11 @@ type Engine struct {
 // NewEngine returns an engine with no open store.
 func NewEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.TableBytes = cmp.Or(options.TableBytes, defaultTableBytes)
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
+	options.TableBytes = cmp.Or(options.TableBytes, min(options.MemoryBytes/tablesPerNode, maxTableBytes))
+	// Pebble and the table index each open their own.
+	openFileCount := cmp.Or(options.MaxOpenFileCount, defaultOpenFileCount) / 2
+	indexBytes := cmp.Or(options.TableIndexBytes, DefaultTableIndexBytes)
 	coreCount := runtime.GOMAXPROCS(0)
 	if options.Deterministic {
 		coreCount = 1
@@ -88,12 +97,14 @@ func NewEngine(options Options) *Engine {
 		options:       options,
 		fs:            &haltingFS{FS: options.FS, onFailure: options.OnFailure},
 		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, DefaultBlockCacheBytes)),
-		fileCache:     pebble.NewFileCache(coreCount, maxOpenFileCount),
+		fileCache:     pebble.NewFileCache(coreCount, max(openFileCount, coreCount)),
 		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, DefaultRowCacheBytes)),
 		memory:        &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
 		compactions:   compaction.NewBudget(options.Runtime, coreCount),
 		writerOptions: newWriterOptions(),
-		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, cmp.Or(options.TableIndexBytes, DefaultTableIndexBytes)),
+		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, indexBytes, openFileCount),
+		smallFlushes:  flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/2, 4)},
+		largeFlushes:  flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/4, 1)},
 	}
 }
 
@@ -102,6 +113,10 @@ func (e *Engine) Close() {
 	e.fileCache.Unref()
 	e.blockCache.Unref()
 }
+
+// ScheduleCompactions starts those that the time or the disk's free space now
+// call for. It does not block, and should be called several times a second.
+func (e *Engine) ScheduleCompactions(diskFreeBytes int64) { e.compactions.Update(diskFreeBytes) }
 
 // EngineStats holds gauges and cumulative counters for all of a node's stores.
 type EngineStats struct {
@@ -180,6 +195,7 @@ func (e *Engine) newStore(directory string, mode openMode) *Store {
 		buffer:    writebuffer.New[seal](e.memory),
 		namespace: e.rowCache.NewNamespace(),
 	}
+	s.garbage.ctx, s.garbage.cancel = context.WithCancel(context.Background())
 	s.compactions = e.compactions.NewScheduler(mode.pauseCompactions, s.completeCompaction)
 	return s
 }

@@ -32,7 +32,6 @@ func (s *Store) ingest(paths []string) error {
 	s.mu.Lock()
 	s.ingestCount++
 	s.mu.Unlock()
-	s.compactions.CountFlush(0)
 	return s.db.Ingest(context.Background(), paths)
 }
 

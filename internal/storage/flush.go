@@ -83,7 +83,11 @@ func (s *Store) startFlushLocked() {
 	if sealed := s.buffer.ListSealed(); s.flusher.attempt == nil && !s.buffer.IsFrozen() && len(sealed) > 0 {
 		attempt := &flushAttempt{tables: sealed[0], spans: s.spans, observedSpans: s.flusher.observedSpans}
 		s.flusher.attempt = attempt
-		s.engine.options.Runtime.Go(func() { s.runFlush(attempt) })
+		limiter := &s.engine.largeFlushes
+		if attempt.tables.ByteCount <= maxSmallFlushBytes {
+			limiter = &s.engine.smallFlushes
+		}
+		limiter.start(func() { s.runFlush(attempt) })
 	}
 }
 
@@ -139,7 +143,7 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, rowSpan), ObservedSpans: attempt.observedSpans,
 		CreateFile: func(index int) (string, rowtable.File, error) {
 			path := s.makeTemporaryPath(strconv.Itoa(index))
-			file, err := s.engine.NewTableWriter(path)
+			file, err := s.engine.newTableWriter(flushFS{s.engine.fs}, path)
 			return path, file, err
 		},
 		OnProgress: func(share float64) error {
@@ -207,8 +211,8 @@ func (s *Store) ingestTables(flush Flush) error {
 		return err
 	}
 	s.engine.options.Runtime.HitFailpoint("flush.ingest.after")
-	s.updateFileStats()
 	s.compactions.CountFlush(byteCount)
+	s.updateFileStats()
 	if s.flusher.observer != nil {
 		s.flusher.observer.AfterIngest()
 	}

@@ -25,6 +25,7 @@ type Handover struct {
 	views        []memtable.View
 	durableIndex ids.Index
 	mark         Mark
+	childCount   int
 	// childBytes is each child's equal share of the size of views.
 	childBytes int64
 	namespace  *rowcache.Namespace
@@ -42,6 +43,7 @@ func (s *Store) Freeze(childCount int) *Handover {
 		views:        slices.DeleteFunc(s.buffer.AppendViews(nil), func(view memtable.View) bool { return view.KeyCount() == 0 }),
 		durableIndex: s.durable.mark.Index,
 		mark:         s.mark,
+		childCount:   childCount,
 		childBytes:   s.MemoryBytes() / int64(childCount),
 		namespace:    s.namespace,
 	}
@@ -60,6 +62,8 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	s.mu.Lock()
 	s.inherited = true
 	s.queue.hold()
+	s.compactions.Inherit(handover.parent.compactions, handover.childCount)
+	s.flusher.writer.Inherit(&handover.parent.flusher.writer)
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
 	s.buffer.Inherit(&sealedTables{
 		Views: handover.views, ByteCount: handover.childBytes,

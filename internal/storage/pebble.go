@@ -34,7 +34,7 @@ func newTuningOptions() *pebble.Options {
 		MaxManifestFileSize:        1 << 20,                 // a checkpoint copies the manifest
 		L0CompactionThreshold:      2 * compaction.MinDepth, // Pebble compacts at half as many sublevels
 		L0StopWritesThreshold:      1 << 20,                 // Pressure limits writes instead
-		LBaseMaxBytes:              512 << 20,
+		LBaseMaxBytes:              1 << 30,
 		CompactionConcurrencyRange: func() (int, int) { return compaction.MaxRunningCount, compaction.MaxRunningCount },
 	}
 	options.Experimental.ReadSamplingMultiplier = -1

@@ -31,7 +31,12 @@ func (s *Store) ExtendBacklog() { s.buffer.ExtendBacklog() }
 // Pressure is 0 while flushes and compactions keep up, and rises with their
 // backlog. At 1 or more, the leader should admit no writes.
 func (s *Store) Pressure() float64 {
-	return max(0, s.buffer.GetPressure(), compaction.GetPressure(s.ReadAmplification()))
+	return max(0, s.buffer.GetPressure(), s.compactions.GetPressure())
+}
+
+// GetUrgency rises from 0 to 1 as the backlog of flushes or compactions comes close to causing Pressure.
+func (s *Store) GetUrgency() float64 {
+	return min(max(0, 1+2*s.buffer.GetPressure(), 1+s.compactions.GetPressure()), 1)
 }
 
 // ResumeCompactions lets a store compact after OpenStaged or CutByLink.
@@ -56,6 +61,9 @@ func (s *Store) AppliedBytes() (total, unflushed int64) {
 	return s.buffer.GetTotalBytes(), s.buffer.GetByteCount()
 }
 
+// GetSurgeBytes returns how much garbage the store may hold until its surge of writes has ended.
+func (s *Store) GetSurgeBytes() int64 { return s.compactions.GetSurgeBytes() }
+
 // FileBytes returns the size of the live table files.
 func (s *Store) FileBytes() int64 { return s.fileStats.byteCount.Load() }
 
@@ -75,9 +83,14 @@ func (s *Store) updateFileStats() {
 	}
 	levelZero := metrics.Levels[0]
 	s.fileStats.depth.Store(int64(levelZero.Sublevels))
-	s.compactions.SetFiles(compaction.Files{
-		Depth: int(levelZero.Sublevels), LevelZeroBytes: levelZero.TablesSize, LowerBytes: s.FileBytes() - levelZero.TablesSize,
-	})
+	files := compaction.Files{
+		Depth: int(levelZero.Sublevels), TotalBytes: s.FileBytes(), LevelZeroBytes: levelZero.TablesSize,
+		DeletedBytes: int64(metrics.Table.Garbage.PointDeletionsBytesEstimate),
+	}
+	for _, level := range metrics.Levels[1:] {
+		files.LargestLevelBytes = max(files.LargestLevelBytes, level.TablesSize)
+	}
+	s.compactions.SetFiles(files)
 }
 
 func (s *Store) completeCompaction() {

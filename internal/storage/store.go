@@ -49,6 +49,8 @@ type Store struct {
 	lastIndex   sharedIndex
 	cacheGate   rowcache.Gate
 	health      health
+	sampler     rowSampler
+	garbage     garbageCollector
 
 	mu          sync.Mutex
 	mark        Mark
@@ -108,7 +110,8 @@ func (s *Store) DurableIndex() ids.Index {
 func (s *Store) Apply(effects []byte, mark Mark) error {
 	prefetch.Bytes(effects[:min(len(effects), maxPrefetchedEffectBytes)])
 	var reservedKey []byte
-	err := RangeEffects(effects, func(key, _ []byte) {
+	err := RangeEffects(effects, func(key, value []byte) {
+		s.sampler.observeRow(key, value)
 		if key[0] >= rowSpan.End[0] {
 			reservedKey = key
 		}
@@ -129,7 +132,7 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 }
 
 // NeedsSeal reports whether the active table is large enough to flush.
-func (s *Store) NeedsSeal() bool { return s.buffer.NeedsSeal() }
+func (s *Store) NeedsSeal() bool { return s.buffer.NeedsSeal(s.engine.options.Runtime.Elapsed()) }
 
 // Seal starts to make the last applied mark durable, together with a copy of
 // state. It does nothing after Freeze or Close.
@@ -149,6 +152,7 @@ func (s *Store) freezeLocked() {
 	s.cancelFlushLocked()
 	s.postWaitersLocked(s.buffer.ListSealed()...)
 	s.compactions.Stop()
+	s.garbage.cancel()
 }
 
 // Close discards what is not durable. done runs once running I/O has ended

@@ -9,14 +9,14 @@ import (
 	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
-// minPreloadedTables is the size of a large store's files, in multiples of Options.TableBytes.
-const minPreloadedTables = 2
+// largeStoreBytes of files, or two memory tables' worth, make a store large.
+const largeStoreBytes = 256 << 20
 
 // renewIndex replaces the table index of a store that has one, so that the
 // files which compactions have deleted get closed. A large store keeps its
 // index loaded even without reads, because loading it would stall a new leader.
 func (s *Store) renewIndex() {
-	isLarge := s.FileBytes() >= minPreloadedTables*s.engine.options.TableBytes
+	isLarge := s.FileBytes() >= min(2*s.engine.options.TableBytes, largeStoreBytes)
 	s.mu.Lock()
 	// While an ingestion is unpublished, its flush calls renewIndex later.
 	if s.lastIndex.isEmpty() && !isLarge || s.onClosed != nil || s.files.ingestCount != s.ingestCount {

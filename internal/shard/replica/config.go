@@ -16,6 +16,8 @@ type Config struct {
 	DiskReserveBytes int64
 	// LogRetainBytes is how much of the node's log stays for lagging followers.
 	LogRetainBytes int64
+	// LogFlushBytes is how much of the node's log may follow a row before its store is flushed.
+	LogFlushBytes int64
 	// SnapshotBytesPerSecond paces each incoming snapshot.
 	SnapshotBytesPerSecond int64
 	// RetireTimeout is the longest that a frozen parent waits for its last replica.
@@ -31,6 +33,7 @@ func (c Config) WithDefaults() Config {
 		SplitBufferDiskBytes:   cmp.Or(c.SplitBufferDiskBytes, 32<<30),
 		AutoSplitBytes:         cmp.Or(c.AutoSplitBytes, 50<<30),
 		DiskReserveBytes:       cmp.Or(c.DiskReserveBytes, 512<<20),
+		LogFlushBytes:          cmp.Or(c.LogFlushBytes, c.LogRetainBytes, 512<<20),
 		LogRetainBytes:         cmp.Or(c.LogRetainBytes, 512<<20),
 		SnapshotBytesPerSecond: cmp.Or(c.SnapshotBytesPerSecond, 128<<20),
 		RetireTimeout:          cmp.Or(c.RetireTimeout, 5*time.Minute),

@@ -19,6 +19,8 @@ func (r *Replica) Maintain() {
 		if r.quiescent.Load() && r.group.log.BytesAfter(r.getDurableIndex()) > idleFlushBytes {
 			r.applier.queue.Post(r.applier.flush)
 		}
+		r.expiredRows.update(r.applied.store, r.shared.Runtime.Now())
+		r.applied.store.CollectGarbage(func() { r.applier.queue.Post(r.applier.flush) })
 		if r.leader != nil {
 			r.leader.sweeper.maintain()
 			r.leader.load.considerSize()
@@ -43,8 +45,19 @@ const (
 	RetainForNone
 )
 
-// ReleaseLog truncates the log through index, or as far as is safe, and flushes
-// the store so that a later call can go further.
+// FlushThrough starts to make the store durable through index.
+func (r *Replica) FlushThrough(index ids.Index) {
+	r.post(func() {
+		if !r.applier.isPending() && r.getDurableIndex() < index {
+			r.applier.queue.Post(func() { r.applier.flushThrough(index) })
+		}
+	})
+}
+
+// GetStorageUrgency returns the urgency of the store's flushes and compactions.
+func (r *Replica) GetStorageUrgency() float64 { return r.store.Load().GetUrgency() }
+
+// ReleaseLog truncates the log through index, or as far as is safe.
 func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
 	r.post(func() {
 		r.reporter.pinsLog.Store(retention != RetainForAll && (r.applied.isFrozen() || r.group.leaderID == 0))
@@ -56,11 +69,7 @@ func (r *Replica) ReleaseLog(index ids.Index, retention Retention) {
 		if r.leader == nil && r.applied.Shard.IsMoving() && retention == RetainForAll {
 			return
 		}
-		durable, requested := r.getDurableIndex(), index
-		if durable < index {
-			r.applier.queue.Post(func() { r.applier.flushThrough(requested) })
-		}
-		index = min(index, durable)
+		index = min(index, r.getDurableIndex())
 		if r.leader != nil && retention != RetainForNone {
 			index = min(index, r.leader.followers.getRetainedIndex(retention))
 		}

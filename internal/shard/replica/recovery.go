@@ -50,6 +50,14 @@ type recovery struct {
 
 func (c *recovery) isActive() bool { return c.reason != "" }
 
+// describeWait returns why the replica cannot vote, or "". A parent that other nodes have retired needs no vote.
+func (c *recovery) describeWait() string {
+	if c.replica.reporter.isRetired && c.replica.applied.isFrozen() {
+		return ""
+	}
+	return c.reason
+}
+
 func (c *recovery) start(record *statepb.Catalog) {
 	c.voteFloorTerm = ids.Term(record.VoteFloorTerm)
 	if record.Recovering {

@@ -50,15 +50,16 @@ type Replica struct {
 	shedder    writeShedder
 
 	// The Raft queue owns the rest.
-	applied  appliedReport
-	waiters  []appliedWaiter
-	group    *group
-	election election
-	recovery recovery
-	reporter splitReporter
-	seeder   seeder
-	leader   *leader // nil unless leading
-	closed   bool
+	applied     appliedReport
+	waiters     []appliedWaiter
+	group       *group
+	election    election
+	expiredRows expiredRows
+	recovery    recovery
+	reporter    splitReporter
+	seeder      seeder
+	leader      *leader // nil unless leading
+	closed      bool
 }
 
 // appliedWaiter runs once the replica has applied index.

@@ -6,17 +6,37 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/storage"
 )
 
 const (
-	// A sweep reads sweepStepBytes each sweepStepInterval, and sweeps are spaced
-	// so that they average sweepBytesPerSecond.
-	sweepStepBytes      = 256 << 10
-	sweepStepInterval   = 30 * time.Millisecond
+	// A sweep reads sweepStepBytes at a time: at least every maxSweepStepInterval,
+	// and at sweepSpeedRatio times the rate at which rows expire.
+	sweepStepBytes       = 256 << 10
+	maxSweepStepInterval = 30 * time.Millisecond
+	sweepSpeedRatio      = 4
+	// A sweep begins once half of the store, and at least minExpiredBytes, should have expired.
+	minExpiredBytes = 4 * storage.BytesPerSample
+	// The forecast does not survive a restart or a split, so sweeps also recur at an average of sweepBytesPerSecond.
 	sweepBytesPerSecond = 1 << 20
 )
 
-// sweeper reclaims the space of.Expired rows. Expiry itself needs no work, so
+// expiredRows estimates, on every replica, the bytes that a sweep would purge.
+type expiredRows struct {
+	forecast kv.ExpiryForecast
+	// Of byteCount, recentBytes expired within the last MaintenanceInterval.
+	byteCount, recentBytes int64
+}
+
+func (e *expiredRows) update(store *storage.Store, now ids.Timestamp) {
+	for _, sample := range store.TakeSamples() {
+		e.forecast.Add(sample, storage.BytesPerSample, now)
+	}
+	e.recentBytes = e.forecast.TakeExpired(now)
+	e.byteCount = min(e.byteCount+e.recentBytes, store.DiskBytes())
+}
+
+// sweeper reclaims the space of expired rows. Expiry itself needs no work, so
 // no index is kept and a mass expiry costs nothing. The deletions go through
 // the log, so replicas stay identical.
 type sweeper struct {
@@ -25,18 +45,23 @@ type sweeper struct {
 	spans []keys.Span
 	// Every row that expired through sweptTime has been purged, or soon will be.
 	sweptTime ids.Timestamp
-	lastStart time.Duration
+	// dueTime is when the next sweep begins at the latest, or zero until maintain sets it.
+	dueTime time.Duration
 }
 
 func (s *sweeper) maintain() {
 	l := s.leader
-	applied := &l.replica.applied
-	now := l.shared.Runtime.Elapsed()
-	interval := l.shared.Config.SweepInterval + time.Duration(applied.store.DiskBytes()/sweepBytesPerSecond)*time.Second
-	if len(s.spans) > 0 || applied.LatestExpiry <= s.sweptTime || now-max(s.lastStart, l.start) < interval {
+	applied, expired := &l.replica.applied, &l.replica.expiredRows
+	now, storeBytes := l.shared.Runtime.Elapsed(), applied.store.DiskBytes()
+	if s.dueTime == 0 {
+		s.dueTime = now + l.shared.Config.SweepInterval + time.Duration(storeBytes/sweepBytesPerSecond)*time.Second
+	}
+	surgeBytes := applied.store.GetSurgeBytes()
+	isDue := now >= s.dueTime && 2*surgeBytes <= storeBytes || expired.byteCount-surgeBytes >= max((storeBytes-surgeBytes)/2, minExpiredBytes)
+	if len(s.spans) > 0 || applied.LatestExpiry <= s.sweptTime || !isDue {
 		return
 	}
-	s.spans, s.sweptTime, s.lastStart = applied.Shard.Range().Spans(), applied.LogTime, now
+	s.spans, s.sweptTime, s.dueTime, expired.byteCount = applied.Shard.Range().Spans(), applied.LogTime, 0, 0
 	// On an idle shard, only an entry advances log time.
 	l.writes.RequestEntry()
 	s.scheduleStep()
@@ -44,7 +69,8 @@ func (s *sweeper) maintain() {
 
 func (s *sweeper) scheduleStep() {
 	r := s.leader.replica
-	r.shared.Runtime.After(sweepStepInterval, func() { r.post(s.step) })
+	interval := MaintenanceInterval * sweepStepBytes / time.Duration(sweepSpeedRatio*r.expiredRows.recentBytes+1)
+	r.shared.Runtime.After(min(interval, maxSweepStepInterval), func() { r.post(s.step) })
 }
 
 func (s *sweeper) step() {

@@ -38,7 +38,7 @@ func (r *Replica) publishView() {
 		IsLeader:       r.leader != nil,
 		IsFrozen:       r.applied.isFrozen(),
 		IsProvisional:  r.isProvisional(),
-		RecoveryReason: r.recovery.reason,
+		RecoveryReason: r.recovery.describeWait(),
 	}
 	if previous := r.View(); next != *previous {
 		published := next

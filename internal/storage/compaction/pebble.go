@@ -10,7 +10,12 @@ import (
 // pebble.CompactionGrantHandle of each of its compactions.
 type pebbleScheduler struct{ *Scheduler }
 
-func (s pebbleScheduler) Register(_ int, db pebble.DBForCompaction) { s.db = db }
+func (s pebbleScheduler) Register(_ int, db pebble.DBForCompaction) {
+	s.db = db
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	s.budget.all = append(s.budget.all, s.Scheduler)
+}
 
 func (s pebbleScheduler) Unregister() {
 	s.dbMu.Lock()
@@ -18,7 +23,8 @@ func (s pebbleScheduler) Unregister() {
 	s.dbMu.Unlock()
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
-	s.budget.waiting = slices.DeleteFunc(s.budget.waiting, func(other *Scheduler) bool { return other == s.Scheduler })
+	isSelf := func(other *Scheduler) bool { return other == s.Scheduler }
+	s.budget.waiting, s.budget.all = slices.DeleteFunc(s.budget.waiting, isSelf), slices.DeleteFunc(s.budget.all, isSelf)
 }
 
 func (s pebbleScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {

@@ -3,35 +3,44 @@ package compaction
 import "time"
 
 // A compaction rewrites the part of the next level that its inputs overlap, so
-// it costs less for each row the more flushes it takes at once. A deep level 0
-// hardly slows a point read, which tests one filter for each sublevel, but a
-// scan reads a block from each, and overwritten rows keep their space. Level 0
-// therefore grows until one of those costs exceeds that of a compaction. See
-// journal/compaction.md.
-//
-// These limits are in level-0 sublevels.
+// it costs less for each row the more flushes it takes at once. Level 0
+// therefore grows until it costs too much in reads or in space. Its backlog is
+// the highest of those costs, each as a share of its limit. See journal/compaction.md.
+const (
+	// All key ranges deepen together, so one threshold would compact them in a
+	// wave. From pacedBacklog on, each flushed byte instead pays for bytes of
+	// compaction: none at first, and duePrice at a backlog of 1.
+	pacedBacklog = 0.5
+	duePrice     = 2
+	// From urgentBacklog on, Defer has no effect, and each backlogPerCompaction allows one more compaction.
+	urgentBacklog        = 1.25
+	backlogPerCompaction = 0.1
+	// Above healthyBacklog writes are slowed, and at maxBacklog they stop.
+	healthyBacklog = 1.5
+	maxBacklog     = 2
+)
+
+// These limits are in level-0 sublevels. A point read tests one filter for each, and a scan reads one block.
 const (
 	// MinDepth is where Pebble starts to ask for compactions.
 	MinDepth = 4
-	// All key ranges deepen together, so one threshold would compact them in a
-	// wave. From pacedDepth on, each flushed byte instead pays for one byte of
-	// compaction for every sublevelsPerCredit further sublevels.
-	pacedDepth         = 10
-	sublevelsPerCredit = 10
-	// DueDepth is where a compaction is due, whatever the reads.
-	DueDepth = 32
-	// From urgentDepth on, each sublevelsPerCompaction allow one more
-	// compaction, and Defer has no effect.
-	urgentDepth            = 42
-	sublevelsPerCompaction = 3
-	// HealthyDepth is the most that causes no Pressure.
-	HealthyDepth = 48
-	maxDepth     = 68
+	// DueDepth is a backlog of 1.
+	DueDepth = 48
+	// HealthyDepth is the most that slows no write.
+	HealthyDepth int = DueDepth * healthyBacklog
 )
 
 const (
-	// maxLevelZeroRatio bounds the size of level 0 over that of the other levels.
-	maxLevelZeroRatio = 2
+	// maxSpaceRatio bounds a store's files over its live rows, apart from a surge's.
+	maxSpaceRatio = 3
+	// A store's recent flushes, which decay over surgeDuration, are a surge's as far as
+	// they exceed minSurgeBytes. Those of a node's stores count up to maxSurgeBytes together.
+	surgeDuration = 5 * time.Minute
+	minSurgeBytes = 256 << 20
+	maxSurgeBytes = 16 << 30
+	// MinGarbageBytes is the least space that is worth a flush or a compaction of its own.
+	MinGarbageBytes = 1 << 20
+
 	// maxExcessSeekCount seeks of scans cost about as much CPU as one compaction.
 	maxExcessSeekCount = 200_000
 	// maxCreditBytes bounds the credit and the debt. It is about two compactions.
@@ -44,47 +53,90 @@ const (
 type Files struct {
 	// Depth is the number of level-0 sublevels.
 	Depth                      int
-	LevelZeroBytes, LowerBytes int64
+	TotalBytes, LevelZeroBytes int64
+	// LargestLevelBytes is that of the largest other level. It holds each key once, so it stands for the live rows.
+	LargestLevelBytes int64
+	// DeletedBytes is Pebble's estimate of the rows that deletions hide. It is half of the files if all are deleted.
+	DeletedBytes int64
+}
+
+// nodeState is the part of the demand that all of a node's stores share.
+type nodeState struct {
+	// surgeExcess is the ratio by which the stores' recent flushes exceed maxSurgeBytes, if they do.
+	surgeExcess float64
+	// diskBacklog is the size of every store's level 0 over the disk's free space.
+	diskBacklog float64
 }
 
 // demand is what decides whether a store compacts.
 type demand struct {
 	Files
+	nodeState
+	recentFlushBytes float64
+	idleDuration     time.Duration // since the last flush
 	// excessSeekCount counts the seeks, since the last compaction, that scans
 	// would not have needed at MinDepth.
 	excessSeekCount int64
 	// creditBytes is what flushes have paid for and compactions have not written.
 	creditBytes   int64
-	isBusy        bool // the last flush is within idleTimeout
+	isReclaiming  bool
 	isPaused      bool
-	isStopped     bool // the store's files are about to be deleted
+	isStopped     bool
 	deferralCount int
+}
+
+func (d *demand) getSurgeBytes() int64 {
+	if d.idleDuration >= idleTimeout || d.diskBacklog >= 1 {
+		return 0
+	}
+	return max(int64(d.recentFlushBytes/max(d.surgeExcess, 1))-minSurgeBytes, 0)
+}
+
+func (d *demand) getBacklog() float64 {
+	allowedBytes := maxSpaceRatio*d.LargestLevelBytes - (d.TotalBytes - d.LevelZeroBytes)
+	// Wasted space slows no write while the disk has room.
+	space := min(float64(d.LevelZeroBytes-d.getSurgeBytes())/float64(max(allowedBytes, 1)), 1)
+	// Below MinDepth, no compaction would lower the backlog.
+	return min(max(float64(d.Depth)/DueDepth, space, d.diskBacklog), float64(d.Depth)/MinDepth)
 }
 
 // getLimit returns the number of running compactions, on the whole node, below
 // which the store may start one. One steady compaction disturbs requests less
 // than a burst of several, so it exceeds baseLimit only as the store falls behind.
-func (d demand) getLimit(baseLimit int) int {
-	isDue := !d.isBusy || d.creditBytes > 0 || d.Depth >= DueDepth ||
-		d.LevelZeroBytes >= maxLevelZeroRatio*d.LowerBytes || d.excessSeekCount >= maxExcessSeekCount
+func (d *demand) getLimit(baseLimit int) int {
+	backlog := d.getBacklog()
+	isDue := backlog >= 1 || d.creditBytes > 0 || d.idleDuration >= idleTimeout || d.isReclaiming ||
+		d.excessSeekCount >= maxExcessSeekCount
 	switch {
 	case d.isPaused || d.isStopped:
 		return 0
-	case d.Depth >= urgentDepth:
-		return baseLimit + 1 + (d.Depth-urgentDepth)/sublevelsPerCompaction
+	case backlog >= urgentBacklog:
+		return baseLimit + 1 + int((backlog-urgentBacklog)/backlogPerCompaction)
 	case isDue && d.deferralCount == 0:
 		return baseLimit
 	}
 	return 0
 }
 
+// hasGarbage reports whether the files waste space that Pebble, which looks
+// only at depths and level sizes, might never reclaim.
+func (d *demand) hasGarbage() bool {
+	return d.TotalBytes >= MinGarbageBytes &&
+		(4*(d.DeletedBytes-d.getSurgeBytes()) >= d.TotalBytes || d.idleDuration >= idleTimeout && d.TotalBytes >= 2*d.LargestLevelBytes)
+}
+
 func (d *demand) countFlush(byteCount int64) {
-	d.creditBytes = min(d.creditBytes+byteCount*int64(max(d.Depth-pacedDepth, 0))/sublevelsPerCredit, maxCreditBytes)
+	price := duePrice * max(d.getBacklog()-pacedBacklog, 0) / (1 - pacedBacklog)
+	d.creditBytes = min(d.creditBytes+int64(price*float64(byteCount)), maxCreditBytes)
+	d.recentFlushBytes += float64(byteCount)
+	d.idleDuration = 0
 }
 
 func (d *demand) countCompaction(byteCount int64) {
 	d.creditBytes = max(d.creditBytes-byteCount, -maxCreditBytes)
 }
 
-// GetPressure is 0 at HealthyDepth, and 1 where no write should be admitted.
-func GetPressure(depth int) float64 { return float64(depth-HealthyDepth) / (maxDepth - HealthyDepth) }
+func (d *demand) countTime(elapsed time.Duration) {
+	d.recentFlushBytes /= 1 + elapsed.Seconds()/surgeDuration.Seconds()
+	d.idleDuration += elapsed
+}

@@ -6,8 +6,10 @@
 package compaction
 
 import (
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -30,12 +32,15 @@ type Budget struct {
 
 	mu           sync.Mutex // ordered after Pebble's locks
 	runningCount int
-	waiting      []*Scheduler
+	waiting, all []*Scheduler
+	updateTime   time.Duration
 }
 
 // NewBudget returns the budget of a node with coreCount cores.
 func NewBudget(runtime env.Runtime, coreCount int) *Budget {
-	return &Budget{runtime: runtime, baseLimit: max(coreCount/8, 1), limit: min(max(coreCount/2, 1), MaxRunningCount)}
+	return &Budget{
+		runtime: runtime, baseLimit: max(coreCount/8, 1), limit: min(max(coreCount/2, 1), MaxRunningCount),
+	}
 }
 
 // GetRunningCount returns the number of running compactions.
@@ -43,6 +48,30 @@ func (b *Budget) GetRunningCount() int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.runningCount
+}
+
+// Update advances the time of every store, and reports the disk's free space. It should be called several times a second.
+func (b *Budget) Update(diskFreeBytes int64) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var node nodeState
+	elapsed := b.runtime.Elapsed() - b.updateTime
+	b.updateTime += elapsed
+	for _, s := range b.all {
+		// A split's staged children and its frozen parent share their files with other stores.
+		if s.demand.countTime(elapsed); s.demand.isPaused || s.demand.isStopped {
+			continue
+		}
+		node.surgeExcess += s.demand.recentFlushBytes / maxSurgeBytes
+		node.diskBacklog += float64(s.demand.LevelZeroBytes) / float64(max(diskFreeBytes, 1))
+	}
+	for _, s := range b.all {
+		s.demand.nodeState = node
+		s.publishBacklogLocked()
+	}
+	if slices.ContainsFunc(b.waiting, (*Scheduler).canStartLocked) {
+		b.runtime.Go(b.grant)
+	}
 }
 
 // grant starts waiting compactions until the budget is used.
@@ -75,9 +104,8 @@ type Scheduler struct {
 	budget *Budget
 	onDone func()
 
-	// budget.mu guards these fields.
-	demand            demand
-	cancelIdleTimeout func()
+	demand  demand        // guarded by budget.mu
+	backlog atomic.Uint64 // the bits of demand.getBacklog()
 
 	dbMu sync.RWMutex // ordered before Pebble's locks
 	db   pebble.DBForCompaction
@@ -86,7 +114,7 @@ type Scheduler struct {
 // NewScheduler returns the scheduler of a store that is about to open. onDone
 // runs after each compaction, while the database is open.
 func (b *Budget) NewScheduler(isPaused bool, onDone func()) *Scheduler {
-	return &Scheduler{budget: b, onDone: onDone, demand: demand{isPaused: isPaused}, cancelIdleTimeout: func() {}}
+	return &Scheduler{budget: b, onDone: onDone, demand: demand{isPaused: isPaused}}
 }
 
 // Configure makes the database that opens with options obey s.
@@ -103,21 +131,50 @@ func (s *Scheduler) updateDemand(update func(*demand)) {
 	s.budget.mu.Lock()
 	defer s.budget.mu.Unlock()
 	couldStart := s.canStartLocked()
-	if update(&s.demand); !couldStart && s.canStartLocked() {
+	update(&s.demand)
+	s.publishBacklogLocked()
+	if !couldStart && s.canStartLocked() {
 		s.budget.runtime.Go(s.budget.grant)
 	}
 }
+
+func (s *Scheduler) publishBacklogLocked() { s.backlog.Store(math.Float64bits(s.demand.getBacklog())) }
+
+// GetPressure is at most 0 while compactions keep up, and 1 where no write should be admitted.
+func (s *Scheduler) GetPressure() float64 {
+	return (math.Float64frombits(s.backlog.Load()) - healthyBacklog) / (maxBacklog - healthyBacklog)
+}
+
+// GetSurgeBytes returns how much space the store may waste because of its recent writes.
+func (s *Scheduler) GetSurgeBytes() int64 {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.demand.getSurgeBytes()
+}
+
+// Inherit gives s an equal share, as one of childCount, of the surge that parent is in.
+func (s *Scheduler) Inherit(parent *Scheduler, childCount int) {
+	s.updateDemand(func(d *demand) { d.recentFlushBytes = parent.demand.recentFlushBytes / float64(childCount) })
+}
+
+// BeginReclaim reports whether the store should compact all its files. If so, it
+// permits that until EndReclaim.
+func (s *Scheduler) BeginReclaim() (isDue bool) {
+	s.updateDemand(func(d *demand) {
+		isDue = d.hasGarbage()
+		d.isReclaiming = isDue
+	})
+	return isDue
+}
+
+// EndReclaim follows the compactions of BeginReclaim.
+func (s *Scheduler) EndReclaim() { s.updateDemand(func(d *demand) { d.isReclaiming = false }) }
 
 // Resume ends the pause with which the scheduler began.
 func (s *Scheduler) Resume() { s.updateDemand(func(d *demand) { d.isPaused = false }) }
 
 // Stop permits no further compaction, because the store is about to close.
-func (s *Scheduler) Stop() {
-	s.updateDemand(func(d *demand) {
-		d.isStopped = true
-		s.cancelIdleTimeout()
-	})
-}
+func (s *Scheduler) Stop() { s.updateDemand(func(d *demand) { d.isStopped = true }) }
 
 // Defer permits no compaction until resume is called, once, unless that is about to slow writes.
 func (s *Scheduler) Defer() (resume func()) {
@@ -128,15 +185,9 @@ func (s *Scheduler) Defer() (resume func()) {
 // SetFiles reports the state of the store's files.
 func (s *Scheduler) SetFiles(files Files) { s.updateDemand(func(d *demand) { d.Files = files }) }
 
-// CountFlush reports an ingestion, of which the store's own flush wrote byteCount.
+// CountFlush reports the bytes that a flush wrote. It precedes the SetFiles that shows them.
 func (s *Scheduler) CountFlush(byteCount int64) {
-	s.updateDemand(func(d *demand) {
-		d.isBusy = true
-		d.countFlush(byteCount)
-		if s.cancelIdleTimeout(); !d.isStopped {
-			s.cancelIdleTimeout = s.budget.runtime.After(idleTimeout, func() { s.updateDemand(func(d *demand) { d.isBusy = false }) })
-		}
-	})
+	s.updateDemand(func(d *demand) { d.countFlush(byteCount) })
 }
 
 // CountScan reports a scan while level 0 has the given depth.

@@ -93,3 +93,6 @@ func (v View) visitRuns(start, end []byte, visit func(run []position)) {
 	t.sortKeys(unsorted)
 	visit(unsorted)
 }
+
+// GetRunCount returns the number of sorted runs that a cursor searches.
+func (t *Table) GetRunCount() int { return len(t.order.sorted.Load().runs) }

@@ -9,7 +9,9 @@ package rowtable
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
+	"sync/atomic"
 
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
@@ -52,8 +54,17 @@ type Flush struct {
 
 // Writer writes the flushes of one store, one at a time. Its zero value is ready.
 type Writer struct {
-	bounds [][]byte // in order; where the next flush prefers to end files
+	layout atomic.Pointer[layout]
 }
+
+// layout is what a flush leaves to the next. It is immutable.
+type layout struct {
+	bounds    [][]byte // in order; where the next flush prefers to end files
+	byteCount int64
+}
+
+// Inherit makes w cut its files where parent does, which may be writing.
+func (w *Writer) Inherit(parent *Writer) { w.layout.Store(parent.layout.Load()) }
 
 // flushWriter writes the rows of one flush.
 type flushWriter struct {
@@ -69,7 +80,8 @@ type flushWriter struct {
 
 // WriteTables returns the synced files of flush, which are disjoint and in key order.
 func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
-	f := flushWriter{Flush: flush, bounds: w.bounds}
+	previous := cmp.Or(w.layout.Load(), &layout{})
+	f := flushWriter{Flush: flush, bounds: previous.bounds}
 	for _, view := range flush.Views {
 		f.keyCount += view.KeyCount()
 	}
@@ -81,7 +93,15 @@ func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
 			}
 		}
 	}
-	w.bounds = f.nextBounds
+	next := &layout{bounds: f.nextBounds}
+	for _, table := range f.tables {
+		next.byteCount += table.ByteCount
+	}
+	// One small flush, as before a split, says nothing about the next.
+	if next.byteCount < previous.byteCount/4 {
+		next.bounds = previous.bounds
+	}
+	w.layout.Store(next)
 	return f.tables, nil
 }
 
@@ -98,6 +118,11 @@ func (f *flushWriter) writeTable() error {
 			bound = passed
 			break
 		}
+		// The range has grown suddenly, and a compaction must be able to take a part of it.
+		if file.ByteCount() > 2*maxFileBytes {
+			bound = bytes.Clone(f.key)
+			break
+		}
 		if file.ByteCount() > int64(len(divisions)+1)*TargetFileBytes {
 			divisions = append(divisions, bytes.Clone(f.key))
 		}
@@ -109,9 +134,9 @@ func (f *flushWriter) writeTable() error {
 		}
 	}
 	err = errors.Join(err, file.Close())
-	if table.ByteCount = file.ByteCount(); table.ByteCount > maxFileBytes && len(divisions) > 0 {
-		// Without its last division, the last part is not below the target.
-		f.nextBounds = append(f.nextBounds, divisions[:len(divisions)-1]...)
+	if table.ByteCount = file.ByteCount(); table.ByteCount > maxFileBytes {
+		// The last part must not be below the target.
+		f.nextBounds = append(f.nextBounds, divisions[:min(len(divisions), int(table.ByteCount/TargetFileBytes)-1)]...)
 	}
 	if bound != nil {
 		f.nextBounds = append(f.nextBounds, bound)

@@ -37,13 +37,24 @@ func TestFlushesCutFilesAtTheSameKeys(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	writeRandomRows(t, &w, random, 200)
 	for range 2 {
-		previousBounds := w.bounds
+		previousBounds := w.layout.Load().bounds
 		tables := writeRandomRows(t, &w, random, 200)
 		require.Greater(t, len(tables), 2)
-		require.Subset(t, w.bounds, previousBounds)
+		require.Subset(t, w.layout.Load().bounds, previousBounds)
 		for index, bound := range previousBounds {
 			require.Less(t, string(tables[index].FirstKey), string(bound))
 			require.GreaterOrEqual(t, string(tables[index+1].FirstKey), string(bound))
 		}
 	}
+}
+
+func TestChildKeepsTheBoundsAcrossASmallFlush(t *testing.T) {
+	var parent, child Writer
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, table := range writeRandomRows(t, &parent, random, 1000) {
+		require.Less(t, table.ByteCount, int64(3*maxFileBytes))
+	}
+	child.Inherit(&parent)
+	writeRandomRows(t, &child, random, 20)
+	require.Equal(t, parent.layout.Load().bounds, child.layout.Load().bounds)
 }

@@ -50,7 +50,7 @@ func TestIndexMatchesPebble(t *testing.T) {
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		fs, scheduler := vfs.NewMem(), sim.NewScheduler(rapid.Uint64().Draw(t, "seed"))
-		db, loader, random := openDB(t, fs, 1<<10), NewLoader(fs, scheduler.NewProcess("node"), 1<<30), scheduler.Rand()
+		db, loader, random := openDB(t, fs, 1<<10), NewLoader(fs, scheduler.NewProcess("node"), 1<<30, 1<<14), scheduler.Rand()
 		defer db.Close()
 		drawSpan := func(t *rapid.T) (start, end []byte) {
 			a, b := rapid.SampledFrom(allKeys).Draw(t, "start"), rapid.SampledFrom(allKeys).Draw(t, "end")
@@ -145,10 +145,11 @@ func newFlushedIndex(t *testing.T, fs vfs.FS, loader *Loader, keyLists ...[]stri
 
 func TestReadsEvictOnlyIdleTables(t *testing.T) {
 	fs, scheduler := vfs.NewMem(), sim.NewScheduler(1)
-	loader := NewLoader(fs, scheduler.NewProcess("node"), minTableBytes)
+	const maxBytes = 64 << 10
+	loader := NewLoader(fs, scheduler.NewProcess("node"), maxBytes, 1)
 	index := newFlushedIndex(t, fs, loader, []string{"a"}, []string{"b"})
 	isAnswered := func(key string) bool {
-		defer func() { require.EqualValues(t, minTableBytes, loader.ByteCount()) }()
+		defer func() { require.EqualValues(t, maxBytes, loader.ByteCount()) }()
 		return index.Get([]byte(key), func(value []byte) { require.Equal(t, key, string(value)) })
 	}
 	index.Preload(func() {})
@@ -173,7 +174,7 @@ func TestScanResumesAfterTheLastRowBeforeAnEviction(t *testing.T) {
 	}
 	for _, evictionIndex := range []int{0, 777, len(keys)} {
 		fs, scheduler := vfs.NewMem(), sim.NewScheduler(1)
-		loader := NewLoader(fs, scheduler.NewProcess("node"), 1<<30)
+		loader := NewLoader(fs, scheduler.NewProcess("node"), 1<<30, 1<<14)
 		index, visitedCount := newFlushedIndex(t, fs, loader, keys), 0
 		resumeKey, ok := index.Scan([]byte("k"), []byte("l"), func(key, _ []byte) bool {
 			require.Equal(t, keys[visitedCount], string(key))
@@ -200,7 +201,7 @@ func TestLongScanReadsNoFurtherThanTheLastBlock(t *testing.T) {
 		keys = append(keys, fmt.Sprintf("key%04d", 2*index)+strings.Repeat("x", 2<<10))
 	}
 	fs := vfs.NewMem()
-	index := newFlushedIndex(t, fs, NewLoader(fs, sim.NewScheduler(1).NewProcess("node"), 1<<30), keys)
+	index := newFlushedIndex(t, fs, NewLoader(fs, sim.NewScheduler(1).NewProcess("node"), 1<<30, 1<<14), keys)
 	for first := 0; first < len(keys); first += 7 {
 		_, ok := index.Scan([]byte(keys[first]), []byte("l"), func(_, _ []byte) bool { return true })
 		require.True(t, ok, "the scan from key %d was declined", first)

@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// minTableBytes is charged for each open file, so that the memory budget also
-	// bounds their number.
-	minTableBytes = 64 << 10
 	// minIdleDuration is how long a table must go unread before its eviction.
 	// Loading costs as much as hundreds of reads, so busy tables that exceed
 	// the budget must not evict each other.
@@ -25,20 +22,28 @@ const (
 // Loader holds the loaded tables of all of a node's indexes within a budget.
 // A read may evict idle tables to load its own; Index.Preload never does.
 type Loader struct {
-	fs        vfs.FS
-	runtime   env.Runtime
-	queue     *env.Queue
-	maxBytes  int64
-	byteCount atomic.Int64
+	fs       vfs.FS
+	runtime  env.Runtime
+	queue    *env.Queue
+	maxBytes int64
+	// minTableBytes is charged for each open file, so that maxBytes also bounds their number.
+	minTableBytes int64
+	byteCount     atomic.Int64
 
 	mu           sync.Mutex
 	tables       []*table // the loaded ones, oldest first
 	nextEviction time.Duration
 }
 
-// NewLoader returns a loader that exceeds maxBytes by at most one table for each concurrent read.
-func NewLoader(fs vfs.FS, runtime env.Runtime, maxBytes int64) *Loader {
-	return &Loader{fs: fs, runtime: runtime, queue: env.NewQueue(runtime), maxBytes: maxBytes}
+// NewLoader returns a loader that exceeds maxBytes and maxFileCount by at most one table for each concurrent read.
+func NewLoader(fs vfs.FS, runtime env.Runtime, maxBytes int64, maxFileCount int) *Loader {
+	return &Loader{
+		fs: fs, runtime: runtime, queue: env.NewQueue(runtime), maxBytes: maxBytes, minTableBytes: maxBytes / int64(maxFileCount),
+	}
+}
+
+func (l *Loader) getChargedBytes(table *loadedTable) int64 {
+	return max(table.getMemoryBytes(), l.minTableBytes)
 }
 
 // ByteCount returns the memory that loaded tables use.
@@ -118,7 +123,7 @@ func (t *table) load(directory string) *loadedTable {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.tables = append(l.tables, t)
-	l.byteCount.Add(loaded.getMemoryBytes())
+	l.byteCount.Add(l.getChargedBytes(loaded))
 	t.loaded.Store(loaded)
 	return loaded
 }
@@ -126,7 +131,7 @@ func (t *table) load(directory string) *loadedTable {
 // unload leaves it to the caller to remove t from loader.tables, and to close the result.
 func (t *table) unload() *loadedTable {
 	loaded := t.loaded.Swap(nil)
-	t.loader.byteCount.Add(-loaded.getMemoryBytes())
+	t.loader.byteCount.Add(-t.loader.getChargedBytes(loaded))
 	return loaded
 }
 

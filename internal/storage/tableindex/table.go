@@ -41,7 +41,7 @@ func loadTable(file vfs.File) (*loadedTable, error) {
 }
 
 func (t *loadedTable) getMemoryBytes() int64 {
-	return int64(max(minTableBytes, cap(t.filter)+t.blocks.getMemoryBytes()))
+	return int64(cap(t.filter) + t.blocks.getMemoryBytes())
 }
 
 func (t *loadedTable) readAt(buffer []byte, offset uint64) error {

@@ -16,10 +16,11 @@ import (
 type Budget struct {
 	// TableBytes is the size at which a memory table needs a Seal.
 	TableBytes int64
-	// MemoryBytes is the size of all buffers above which they need a Seal earlier.
+	// MemoryBytes bounds the size of all buffers.
 	MemoryBytes int64
 
-	usedBytes atomic.Int64
+	// usedBytes includes activeBytes, which are not sealed. bufferCount counts the buffers that hold any.
+	usedBytes, activeBytes, bufferCount atomic.Int64
 }
 
 // GetUsedBytes returns the size of all buffers.
@@ -36,14 +37,17 @@ type Sealed[Attachment any] struct {
 // owner serializes all calls, except those of Put, NeedsSeal and the methods
 // that say that they are safe for concurrent use.
 type Buffer[Attachment any] struct {
-	budget *Budget
-	active *memtable.Table
+	budget      *Budget
+	active      *memtable.Table
+	uncommitted rowCounts
+	surge       surgeDetector
 
 	activeView  memtable.View
 	activeBytes int64                 // as of the last Commit
 	sealed      []*Sealed[Attachment] // oldest first
 	sealedViews []memtable.View       // newest first
 	totalBytes  int64                 // cumulative
+	deletions   deletionLog
 	isFrozen    bool
 
 	byteCount      atomic.Int64
@@ -58,34 +62,55 @@ func New[Attachment any](budget *Budget) *Buffer[Attachment] {
 }
 
 // Put adds a row, or a deletion if value is empty. key must not change before Commit.
-func (b *Buffer[_]) Put(key, value []byte) { b.active.Put(key, value) }
+func (b *Buffer[_]) Put(key, value []byte) {
+	b.active.Put(key, value)
+	b.uncommitted.countRow(key, value)
+}
 
 // Commit shows the rows that were put to later calls of AppendViews.
 func (b *Buffer[_]) Commit() {
 	b.activeView = b.active.Commit()
 	addedBytes := b.active.ByteCount() - b.activeBytes
-	b.activeBytes += addedBytes
+	b.setActiveBytes(b.active.ByteCount())
 	b.totalBytes += addedBytes
 	b.addBytes(addedBytes)
+	b.deletions.add(b.uncommitted)
+	b.uncommitted = rowCounts{}
+}
+
+func (b *Buffer[_]) setActiveBytes(byteCount int64) {
+	if !b.isFrozen {
+		b.budget.activeBytes.Add(byteCount - b.activeBytes)
+	}
+	b.activeBytes = byteCount
 }
 
 func (b *Buffer[_]) addBytes(byteCount int64) {
-	if !b.isFrozen {
-		b.byteCount.Add(byteCount)
-		b.budget.usedBytes.Add(byteCount)
+	if b.isFrozen || byteCount == 0 {
+		return
+	}
+	b.budget.usedBytes.Add(byteCount)
+	switch b.byteCount.Add(byteCount) {
+	case byteCount:
+		b.budget.bufferCount.Add(1)
+	case 0:
+		b.budget.bufferCount.Add(-1)
 	}
 }
 
 // Seal queues the active table for a flush, and starts an empty one.
 func (b *Buffer[A]) Seal(attachment A) {
 	b.setSealed(append(b.sealed, &Sealed[A]{[]memtable.View{b.activeView}, b.activeBytes, attachment}))
-	b.active, b.activeView, b.activeBytes = memtable.New(b.active.KeyCount()), memtable.View{}, 0
+	b.active, b.activeView, b.deletions = memtable.New(b.active.KeyCount()), memtable.View{}, deletionLog{}
+	b.setActiveBytes(0)
+	b.surge.hasSealed = true
 }
 
 // Inherit queues the tables of another buffer in an empty one.
 func (b *Buffer[A]) Inherit(tables *Sealed[A]) {
 	b.setSealed([]*Sealed[A]{tables})
 	b.addBytes(tables.ByteCount)
+	b.surge.hasSealed = true
 }
 
 // ListSealed returns the tables that await a flush, oldest first.
@@ -113,6 +138,9 @@ func (b *Buffer[_]) AppendViews(views []memtable.View) []memtable.View {
 
 // Freeze takes the buffer out of its budget, because it will never be flushed.
 func (b *Buffer[_]) Freeze() {
+	if !b.isFrozen {
+		b.budget.activeBytes.Add(-b.activeBytes)
+	}
 	b.addBytes(-b.byteCount.Load())
 	b.isFrozen = true
 }

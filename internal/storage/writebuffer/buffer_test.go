@@ -3,6 +3,7 @@ package writebuffer
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -14,7 +15,7 @@ func newTestBudget() *Budget { return &Budget{TableBytes: 1 << 20, MemoryBytes: 
 // putRow commits a new row of about 1 KiB, and seals the table if it needs that.
 func putRow(b *Buffer[int]) {
 	b.Put(fmt.Append(nil, "key", b.GetTotalBytes()), make([]byte, 1<<10))
-	if b.Commit(); b.NeedsSeal() {
+	if b.Commit(); b.NeedsSeal(0) {
 		b.Seal(0)
 	}
 }
@@ -56,4 +57,35 @@ func TestBudgetCountsInheritedTablesOnce(t *testing.T) {
 	require.Equal(t, byteCount, budget.GetUsedBytes())
 	child.RemoveOldest()
 	require.Zero(t, budget.GetUsedBytes())
+}
+
+func TestManyBuffersStayNearTheBudgetAndSpareAQuietOne(t *testing.T) {
+	budget := newTestBudget()
+	quiet, busy := New[int](budget), make([]*Buffer[int], 100)
+	for index := range busy {
+		busy[index] = New[int](budget)
+	}
+	putRow(quiet)
+	for range 1000 { // No flush ends.
+		for _, b := range busy {
+			if !b.IsBacklogged() {
+				putRow(b)
+			}
+		}
+	}
+	require.InEpsilon(t, budget.MemoryBytes, budget.GetUsedBytes(), 0.1)
+	require.LessOrEqual(t, quiet.GetPressure(), 0.0)
+}
+
+func TestOnlyTheStartOfASurgeIsSealedEarly(t *testing.T) {
+	b := New[int](&Budget{TableBytes: 100 << 20, MemoryBytes: 1 << 30})
+	var sealTimes []time.Duration
+	for now := time.Hour; now < time.Hour+4*time.Second; now += 25 * time.Millisecond {
+		b.Put([]byte("key"), make([]byte, 1<<20))
+		if b.Commit(); b.NeedsSeal(now) {
+			b.Seal(0)
+			sealTimes = append(sealTimes, now-time.Hour)
+		}
+	}
+	require.Equal(t, []time.Duration{600 * time.Millisecond, 3100 * time.Millisecond}, sealTimes)
 }

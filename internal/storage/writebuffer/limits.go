@@ -1,5 +1,7 @@
 package writebuffer
 
+import "time"
+
 // Limits on the flush backlog, in multiples of Budget.TableBytes. Admission
 // stops before applying does, so that admitted writes do not wait. Pressure
 // excludes the table that a flush has nearly written, and IsBacklogged does not.
@@ -12,21 +14,45 @@ const (
 	extensionStepsPerTable = 4
 )
 
-// MaxSealedCount bounds the tables that a read probes, however small they are.
-const MaxSealedCount = 8
+// Limits on all of a node's buffers, as shares of Budget.MemoryBytes. They act only on the buffers of
+// at least the mean size, so a quiet shard is not slowed for a busy one's rows.
+const (
+	maxActiveShare     = 0.5
+	pressureStartShare = 0.7
+	pressureFullShare  = 0.9
+)
 
-// NeedsSeal reports whether the active table is large enough to flush.
-func (b *Buffer[_]) NeedsSeal() bool {
+const (
+	// MaxSealedCount bounds the tables that a read probes, however small they are.
+	MaxSealedCount = 8
+	// maxRunCount bounds the sorted runs that a scan searches in the active table.
+	maxRunCount = 10
+)
+
+// NeedsSeal reports whether the active table should be flushed at the monotonic time now.
+func (b *Buffer[_]) NeedsSeal(now time.Duration) bool {
 	budget := b.budget
 	byteCount := min(b.activeBytes, b.byteCount.Load()) // zero once frozen
-	return byteCount >= budget.TableBytes ||
-		byteCount > budget.TableBytes/32 && budget.GetUsedBytes() > budget.MemoryBytes
+	return byteCount > 0 && (byteCount >= budget.TableBytes || b.active.GetRunCount() > maxRunCount ||
+		budget.getShare(budget.activeBytes.Load(), byteCount) > maxActiveShare || b.surge.hasBegun(b.totalBytes, now) ||
+		// Only a buffer with a sealed table can be backlogged.
+		budget.isExhausted() && 16*byteCount*budget.bufferCount.Load() >= budget.MemoryBytes)
+}
+
+func (b *Budget) isExhausted() bool { return b.GetUsedBytes() >= b.MemoryBytes }
+
+// getShare returns the share of MemoryBytes that nodeBytes are, or zero if ownBytes are below their mean.
+func (b *Budget) getShare(nodeBytes, ownBytes int64) float64 {
+	if ownBytes*b.bufferCount.Load() < nodeBytes {
+		return 0
+	}
+	return float64(nodeBytes) / float64(b.MemoryBytes)
 }
 
 // IsBacklogged reports whether the writer must stop until a flush has ended.
 func (b *Buffer[_]) IsBacklogged() bool {
-	return !b.isFrozen && len(b.sealed) > 0 &&
-		(len(b.sealed) >= MaxSealedCount || b.getBacklogTables(0) >= backloggedTables)
+	return !b.isFrozen && len(b.sealed) > 0 && (len(b.sealed) >= MaxSealedCount ||
+		b.getBacklogTables(0) >= backloggedTables || b.budget.isExhausted())
 }
 
 // GetPressure is at most 0 while flushes keep up, and 1 where no write should
@@ -35,7 +61,10 @@ func (b *Buffer[_]) IsBacklogged() bool {
 // It falls as a flush proceeds. If it fell only at the end, a slow disk would
 // make the leader alternate between admitting everything and nearly nothing.
 func (b *Buffer[_]) GetPressure() float64 {
-	return (b.getBacklogTables(b.progressBytes.Load()) - pressureStartTables) / (pressureFullTables - pressureStartTables)
+	progressBytes := b.progressBytes.Load()
+	nodeShare := b.budget.getShare(b.budget.GetUsedBytes()-progressBytes, b.GetByteCount())
+	return max((b.getBacklogTables(progressBytes)-pressureStartTables)/(pressureFullTables-pressureStartTables),
+		(nodeShare-pressureStartShare)/(pressureFullShare-pressureStartShare))
 }
 
 // SetFlushProgress reports how much of the oldest sealed tables the running
