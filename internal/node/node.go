@@ -26,6 +26,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
@@ -77,6 +78,7 @@ type Options struct {
 	Log             raftlog.Options
 	Config          replica.Config
 	DirectoryConfig directory.Config
+	RelayConfig     relay.Config
 }
 
 // Node is safe for concurrent use. Only Open, Initialize and Start block.

@@ -102,6 +102,7 @@ func (n *Node) Start() (err error) {
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
 		GetReplica: n.replicas.get, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
+		Relays: n.newRelayOptions(), CanRelay: n.canRelay,
 	})
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,

@@ -40,6 +40,10 @@ func (r *Request) Validate() error {
 		return errors.New("write_id needs a non-zero client, and a sequence of at least 1 and at least the watermark")
 	}
 	switch {
+	case r.GetRoutes != nil && (r.IsWrite() || r.Get != nil || r.Scan != nil):
+		return errors.New("request sets get_routes beside txn, get, scan or load")
+	case r.GetRoutes != nil:
+		return (&ScanRequest{Start: r.GetRoutes.Start, End: r.GetRoutes.End}).validate()
 	case r.Txn != nil && r.Get == nil && r.Scan == nil && r.Load == nil:
 		return r.Txn.validate()
 	case r.Get != nil && r.Txn == nil && r.Scan == nil && r.Load == nil:

@@ -17,16 +17,17 @@ type origin struct {
 	receiver BoundedResponder
 	arrival  time.Duration
 	isSystem bool
-	// isRemote is set if another node forwarded the batch.
-	isRemote bool
+	// forwarder is the node that forwarded the batch, or zero.
+	forwarder ids.NodeID
 }
 
 // call implements replica.Call.
 type call struct {
 	*origin
 	request *pb.Request
-	// routes go out with the response.
+	// routes and advice go out with the response.
 	routes []*pb.Route
+	advice *pb.RelayAdvice
 	// rejectionCount is how often another node has sent the call back.
 	rejectionCount int
 	// These spare the Raft queue a look at the request.
@@ -63,7 +64,7 @@ func (c *call) hasRoom() bool {
 func (c *call) Request() *pb.Request { return c.request }
 
 func (c *call) Respond(response *pb.Response) {
-	response.Id, response.Routes = c.request.Id, c.routes
+	response.Id, response.Routes, response.RelayAdvice = c.request.Id, c.routes, c.advice
 	c.responder.Respond(response)
 }
 

@@ -15,6 +15,9 @@ const (
 	// replica to learn of a leader, before it asks other members or sends a
 	// forwarded request back.
 	electionWait = 200 * time.Millisecond
+	// Only maxSearchCalls of a backlog go to a member that is not known to lead. Their
+	// responses name the leader, whereas all would return at every poll until there is one.
+	maxSearchCalls = 16
 )
 
 var noLeader = &pb.Failure{
@@ -56,6 +59,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	if local := g.GetReplica(route.GetShard().ShardID()); local != nil {
 		if view = local.View(); view.IsLeader && !view.IsFrozen {
 			g.attachRoutes(route, calls)
+			g.attachAdvice(route, calls)
 			local.Submit(calls)
 			return
 		}
@@ -64,21 +68,26 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	// A member that knows no leader expects one soon; a frozen parent expects its children.
 	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self) != nil
 	now := g.Runtime.Elapsed()
-	var waiting, outgoing []replica.Call
+	var waiting []replica.Call
+	outgoing, rejectionCount := calls[:0], 0
 	for _, element := range calls {
 		switch c := element.(*call); {
 		case now > c.GetDeadline().GetExpiry():
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		case expectsLeader && now-c.arrival < electionWait:
 			waiting = append(waiting, c)
-		case c.isRemote || now-c.arrival > holdTimeout:
+		case c.forwarder != 0 || now-c.arrival > holdTimeout:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		default:
-			outgoing = append(outgoing, c)
+			outgoing, rejectionCount = append(outgoing, c), max(rejectionCount, c.rejectionCount)
 		}
 	}
 	if len(outgoing) > 0 {
-		for _, node := range g.listCandidates(route, view, outgoing[0].(*call).rejectionCount) {
+		for _, node := range g.listCandidates(route, view, rejectionCount) {
+			if uint64(node) != route.LeaderNodeId && node != view.Leader && len(outgoing) > maxSearchCalls {
+				// Rejected calls rejoin the queue at its end, and their count selects the member.
+				waiting, outgoing = append(waiting, outgoing[:len(outgoing)-maxSearchCalls]...), outgoing[len(outgoing)-maxSearchCalls:]
+			}
 			if outgoing = g.forwarder.sendCalls(node, route, outgoing); len(outgoing) == 0 {
 				break
 			}
@@ -115,33 +124,4 @@ func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, rejectionC
 		}
 	}
 	return append(nodes, suspects...)
-}
-
-// attachRoutes gives routes to the calls whose senders used a stale one.
-func (g *Gateway) attachRoutes(route *pb.Route, calls []replica.Call) {
-	var routes []*pb.Route
-	for _, element := range calls {
-		c := element.(*call)
-		if c.request.Generation == 0 || c.request.Generation == route.Shard.Generation {
-			continue
-		}
-		if routes == nil {
-			routes = g.listRoutes(route)
-		}
-		c.routes = routes
-		g.RedirectCount.Add(1)
-	}
-}
-
-// listRoutes returns route and, if a split created its shard, the siblings' routes.
-func (g *Gateway) listRoutes(route *pb.Route) []*pb.Route {
-	routes := []*pb.Route{g.WithAddresses(route)}
-	if local := g.GetReplica(route.Shard.ShardID()); local != nil {
-		for _, id := range local.View().Split.ListChildIDs() {
-			if sibling := g.Routes.Get(id); sibling != nil && id != route.Shard.ShardID() {
-				routes = append(routes, g.WithAddresses(sibling))
-			}
-		}
-	}
-	return routes
 }

@@ -19,11 +19,10 @@ const (
 	maxForwardBytes = 1 << 20
 	// forwardTimeout is longer than a leader holds a request.
 	forwardTimeout = 4 * time.Second
-	// A node that leaves a forward unanswered for suspectDelay is tried last, for suspectDuration.
-	suspectDelay    = time.Second
+	// A node that holds a forward and has answered nothing for silenceTimeout is tried last,
+	// until it answers or suspectDuration passes. Once another node leads, the forward is lost.
+	silenceTimeout  = 300 * time.Millisecond
 	suspectDuration = 5 * time.Second
-	// deposedDelay is how long a silent node may hold a forward once another node leads.
-	deposedDelay = 300 * time.Millisecond
 )
 
 var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's leader did not answer"}
@@ -70,7 +69,7 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 		copies := make([]pb.Request, min(len(calls), maxForwardCalls))
 		for index, size := 0, 0; index < len(copies) && size < maxForwardBytes; index++ {
 			request, copied := calls[index].Request(), &copies[index]
-			copied.Id, copied.Generation = uint64(index), generation
+			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
 			copied.RemainingMs = calls[index].GetDeadline().GetRemainingMs(now)
 			copied.Txn, copied.Get, copied.Scan, copied.Load = request.Txn, request.Get, request.Scan, request.Load
 			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
@@ -121,10 +120,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	if pending.remaining == 0 {
 		delete(f.pending, reply.Id)
 	}
-	delete(f.suspects, pending.node)
-	last := lastReply{time: f.gateway.Runtime.Elapsed()}
-	last.clock.Observe(ids.Timestamp(reply.ClockMicros), last.time)
-	f.lastReplies[pending.node] = last
+	f.recordReplyLocked(pending.node, reply)
 	f.mu.Unlock()
 
 	if pending.onResult != nil {
@@ -132,6 +128,13 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	} else {
 		f.gateway.relayResponses(calls, reply.Responses)
 	}
+}
+
+func (f *forwarder) recordReplyLocked(from ids.NodeID, reply *peerpb.ForwardReply) {
+	delete(f.suspects, from)
+	last := lastReply{time: f.gateway.Runtime.Elapsed()}
+	last.clock.Observe(ids.Timestamp(reply.ClockMicros), last.time)
+	f.lastReplies[from] = last
 }
 
 // relayResponses answers each call, unless its response sends it back.
@@ -154,29 +157,25 @@ func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response)
 			continue
 		}
 		if c.request.Generation != 0 {
-			if current := c.findRoute(); current != route {
-				route, routes = current, g.listRoutes(current)
+			// A relayed client need not know the leader.
+			if current := c.findRoute(); !c.request.IsRelayed() || c.request.Generation != current.Shard.Generation {
+				if current != route {
+					route, routes = current, g.listRoutes(current)
+				}
+				c.routes = routes
+				g.RedirectCount.Add(1)
 			}
-			c.routes = routes
-			g.RedirectCount.Add(1)
 		}
+		c.advice = response.RelayAdvice
 		c.Respond(response)
 	}
 	if hasLearned {
 		for _, c := range rejected {
 			c.(*call).rejectionCount = 0
 		}
+		g.waiting.notifyChange()
 	}
 	g.waiting.add(rejected, hasLearned)
-}
-
-// learnRoute copies route, because it may alias a large network buffer.
-func (g *Gateway) learnRoute(route *pb.Route) bool {
-	if known := g.Routes.Get(route.GetShard().ShardID()); route.GetShard() == nil ||
-		known != nil && known.Shard.Generation >= route.Shard.Generation && known.Term >= route.Term {
-		return false
-	}
-	return g.Routes.Update(&pb.Route{Shard: route.Shard.CloneVT(), LeaderNodeId: route.LeaderNodeId, Term: route.Term})
 }
 
 func (f *forwarder) isSuspect(node ids.NodeID) bool {
@@ -187,12 +186,21 @@ func (f *forwarder) isSuspect(node ids.NodeID) bool {
 
 func (f *forwarder) expire() {
 	now := f.gateway.Runtime.Elapsed()
+	var silent []ids.NodeID
 	f.abandon(func(pending *forward) bool {
-		if now-pending.time > suspectDelay {
-			f.suspects[pending.node] = now + suspectDuration
+		if f.isSilent(pending, now) && f.suspects[pending.node] < now+suspectDuration-silenceTimeout {
+			f.suspects[pending.node], silent = now+suspectDuration, append(silent, pending.node)
 		}
 		return now-pending.time > forwardTimeout || f.isDeposed(pending, now)
 	})
+	slices.Sort(silent)
+	for _, node := range silent {
+		f.gateway.sendProbe(node, now)
+	}
+}
+
+func (f *forwarder) isSilent(pending *forward, now time.Duration) bool {
+	return now-max(pending.time, f.lastReplies[pending.node].time) > silenceTimeout
 }
 
 // isDeposed reports whether pending went to a node that has lost the shard and
@@ -209,7 +217,7 @@ func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 	if !isNewer || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(pending.node) {
 		return false
 	}
-	return now-max(pending.time, f.lastReplies[pending.node].time) > deposedDelay ||
+	return f.isSilent(pending, now) ||
 		!slices.ContainsFunc(pending.calls, func(c replica.Call) bool { return c != nil && c.Request().IsWrite() })
 }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -53,11 +54,16 @@ type Options struct {
 	HasSplit      func(ids.ShardID) bool
 	Send          func(ids.NodeID, *peerpb.Message) bool
 	WithAddresses func(*pb.Route) *pb.Route
+	// Relays needs no SendProbe.
+	Relays relay.Options
+	// CanRelay reports whether other leaders should send their clients here.
+	CanRelay func() bool
 }
 
 // Gateway is safe for concurrent use.
 type Gateway struct {
 	Options
+	Advisor   *relay.Advisor
 	waiting   waitQueue
 	forwarder forwarder
 	replies   replySender
@@ -75,6 +81,8 @@ func New(options Options) *Gateway {
 		pending: make(map[uint64]*forward), suspects: make(map[ids.NodeID]time.Duration),
 		lastReplies: make(map[ids.NodeID]lastReply),
 	}
+	options.Relays.SendProbe = g.sendProbe
+	g.Advisor = relay.New(options.Relays)
 	return g
 }
 
@@ -103,6 +111,11 @@ func (g *Gateway) execute(requests []*pb.Request, source origin, transit time.Du
 			})
 			continue
 		}
+		if request.GetRoutes != nil {
+			c.routes = g.listRoutePage(request.GetRoutes)
+			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED})
+			continue
+		}
 		var isExpired bool
 		if request.RemainingMs, isExpired = admission.DeductTransit(request.RemainingMs, transit); isExpired {
 			c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.ExpiredFailure})
@@ -128,8 +141,11 @@ func (g *Gateway) ShedWrite(write admission.EncodedWrite) *pb.Failure {
 // NotifyChange retries the waiting requests, because a route or a leader has changed.
 func (g *Gateway) NotifyChange() { g.waiting.notifyChange() }
 
-// Tick ends the forwards that got no reply. The caller runs it several times a second.
-func (g *Gateway) Tick() { g.forwarder.expire() }
+// Tick ends the forwards that got no reply, and checks the relays. The caller runs it several times a second.
+func (g *Gateway) Tick() {
+	g.forwarder.expire()
+	g.Advisor.Tick()
+}
 
 // NotifyPeerDown ends the forwards whose replies may have been lost.
 func (g *Gateway) NotifyPeerDown(node ids.NodeID) {
@@ -144,6 +160,10 @@ func (g *Gateway) Close() {
 
 // ReceiveForward serves another node's requests or command.
 func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
+	if message.Probe != nil {
+		g.answerProbe(from, message.Probe)
+		return
+	}
 	if message.Command != nil {
 		g.executeLocalCommand(message.Command, func(result *peerpb.CommandResult) {
 			g.replies.send(from, &peerpb.ForwardReply{Id: message.Id, Result: result})
@@ -152,8 +172,14 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 	}
 	collector := &replyCollector{gateway: g, to: from, id: message.Id, remaining: len(message.Requests)}
 	transit := admission.MeasureTransit(ids.Timestamp(message.ClockMicros), ids.Timestamp(g.Runtime.Elapsed().Microseconds()))
-	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, isRemote: true}, transit)
+	g.execute(message.Requests, origin{responder: collector, isSystem: message.System, forwarder: from}, transit)
 }
 
 // ReceiveReply handles the answer to a forward.
-func (g *Gateway) ReceiveReply(reply *peerpb.ForwardReply) { g.forwarder.receive(reply) }
+func (g *Gateway) ReceiveReply(reply *peerpb.ForwardReply) {
+	if reply.Probe != nil {
+		g.receiveProbeReply(reply)
+	} else {
+		g.forwarder.receive(reply)
+	}
+}

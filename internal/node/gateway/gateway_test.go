@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -42,8 +43,10 @@ func newRoute(shardID, generation, leader, term uint64, start, end string) *pb.R
 
 func newFixture(t *testing.T) *fixture {
 	f := &fixture{Scheduler: sim.NewScheduler(1), t: t}
+	process := f.NewProcess("node")
 	f.Gateway = New(Options{
-		Runtime: f.NewProcess("node"), Self: 9, Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
+		Relays:  relay.Options{Runtime: process},
+		Runtime: process, Self: 9, Routes: routing.NewTable(), Queues: budget.NewPool(1 << 20),
 		GetReplica:    func(ids.ShardID) *replica.Replica { return nil },
 		HasSplit:      func(ids.ShardID) bool { return false },
 		WithAddresses: func(route *pb.Route) *pb.Route { return route },
@@ -51,7 +54,9 @@ func newFixture(t *testing.T) *fixture {
 			if slices.Contains(f.unreachable, to) {
 				return false
 			}
-			f.sent = append(f.sent, sentMessage{to, message})
+			if message.Forward.GetProbe() == nil {
+				f.sent = append(f.sent, sentMessage{to, message})
+			}
 			return true
 		},
 	})
@@ -139,7 +144,7 @@ func TestLostReplyRepeatsReadsButNeverWrites(t *testing.T) {
 		"broken connection": {func(f *fixture) { f.unreachable = []ids.NodeID{1}; f.NotifyPeerDown(1) }, 2},
 		"deposed leader": {func(f *fixture) {
 			f.Routes.Update(newRoute(2, 1, 3, 2, "", ""))
-			f.RunFor(2 * deposedDelay)
+			f.RunFor(2 * silenceTimeout)
 			f.Tick()
 		}, 3},
 	} {
@@ -181,7 +186,7 @@ func TestForwardToDeposedLeaderEndsEarly(t *testing.T) {
 			require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get, "the read is repeated at once")
 			require.Empty(t, f.responses)
 
-			f.RunFor(deposedDelay)
+			f.RunFor(silenceTimeout)
 			f.Tick()
 			require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, f.responses[0].Outcome)
 		})
@@ -250,4 +255,30 @@ func TestReplyWaitsForRoomInItsLane(t *testing.T) {
 	f.unreachable = nil
 	require.EqualValues(t, 77, f.takeMessage(5).ForwardReply.Id)
 	require.True(t, collector.HasRoom(0, 0))
+}
+
+func TestRelayPassesAdviceOnAndAttachesOnlyNewerRoutes(t *testing.T) {
+	f := newFixture(t)
+	current, stale := newPut(10, "a"), newPut(11, "a")
+	current.RelayAdviceId, stale.RelayAdviceId, stale.Generation = 7, 7, 9
+	f.submit(current, stale)
+	message := f.takeMessage(1)
+	require.EqualValues(t, 7, message.Forward.Requests[0].RelayAdviceId)
+	f.answer(message, &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, RelayAdvice: &pb.RelayAdvice{Id: 8}})
+	require.EqualValues(t, 8, f.responses[0].RelayAdvice.Id)
+	require.Empty(t, f.responses[0].Routes)
+	require.Len(t, f.responses[1].Routes, 1)
+}
+
+func TestBacklogWaitsWhileFewRequestsSearchForSuccessor(t *testing.T) {
+	f := newFixture(t)
+	f.submit(newPut(10, "a"))
+	f.takeMessage(1)
+	f.RunFor(silenceTimeout + 1)
+	f.Tick()
+	f.submit(slices.Repeat([]*pb.Request{newPut(11, "a")}, 100)...)
+	search := f.takeMessage(2)
+	require.Len(t, search.Forward.Requests, maxSearchCalls)
+	f.answer(search, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: noLeader, Routes: []*pb.Route{newRoute(2, 1, 3, 2, "", "")}})
+	require.Len(t, f.takeMessage(3).Forward.Requests, 100)
 }

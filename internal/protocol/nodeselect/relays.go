@@ -106,7 +106,7 @@ func (s *Selector) learnAdvice(route *pb.Route, advice *pb.RelayAdvice, now time
 	if previous != nil {
 		outdated, relayed = s.pickRelay(previous, shard, now), previous
 	}
-	relayed.adviceID, relayed.ranking, relayed.lastUsed = advice.Id, s.relays.rankNodes(advice, route.Shard), now
+	relayed.adviceID, relayed.ranking, relayed.lastUsed = advice.Id, s.relays.rankNodes(advice, route), now
 	if s.relays.shards[shard] = relayed; outdated != s.pickRelay(relayed, shard, now) && !s.dials.isAwaited(outdated, now) {
 		s.dials.cancelDial(outdated)
 	}
@@ -114,8 +114,8 @@ func (s *Selector) learnAdvice(route *pb.Route, advice *pb.RelayAdvice, now time
 
 // rankNodes uses weighted rendezvous hashing. So a client picks the same relay for
 // every shard and leader, and a change of the advice moves as few clients as possible.
-func (t *relayTable) rankNodes(advice *pb.RelayAdvice, shard *pb.Shard) []rankedNode {
-	ranking, maxWeight := make([]rankedNode, 0, len(advice.Relays)+len(shard.Replicas)), 1.0
+func (t *relayTable) rankNodes(advice *pb.RelayAdvice, route *pb.Route) []rankedNode {
+	ranking, maxWeight := make([]rankedNode, 0, len(advice.Relays)+len(route.Shard.Replicas)), 1.0
 	add := func(id ids.NodeID, weight float64, isRelay bool) {
 		hash := xxhash.Sum64(binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(make([]byte, 0, 16), t.seed), uint64(id)))
 		ranking = append(ranking, rankedNode{id, isRelay, -math.Log(float64(hash)/math.MaxUint64) / weight})
@@ -124,8 +124,12 @@ func (t *relayTable) rankNodes(advice *pb.RelayAdvice, shard *pb.Shard) []ranked
 		add(ids.NodeID(relay.NodeId), float64(relay.Weight), true)
 		maxWeight = max(maxWeight, float64(relay.Weight))
 	}
-	for _, replica := range shard.Replicas {
-		if !slices.ContainsFunc(ranking, func(ranked rankedNode) bool { return ranked.id == replica.NodeID() }) {
+	for _, replica := range route.Shard.Replicas {
+		switch {
+		case slices.ContainsFunc(ranking, func(ranked rankedNode) bool { return ranked.id == replica.NodeID() }):
+		case replica.NodeId == route.LeaderNodeId:
+			add(replica.NodeID(), maxWeight/4, false)
+		default:
 			add(replica.NodeID(), maxWeight/2, false)
 		}
 	}

@@ -2,6 +2,7 @@ package nodeselect
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"time"
 
@@ -41,6 +42,10 @@ type progress struct {
 	unservedSince time.Duration
 }
 
+func (p progress) getStallDuration(now time.Duration) time.Duration {
+	return now - cmp.Or(p.unservedSince, now)
+}
+
 func (c *Call) getProgress() *progress {
 	if c.relayed != nil && c.relayed.node == c.Node {
 		return &c.relayed.progress
@@ -48,15 +53,16 @@ func (c *Call) getProgress() *progress {
 	return &c.Node.progress
 }
 
+// isOnRelay reports whether a node other than the leader holds a relayed attempt.
+// That node finds the next leader by itself.
+func (c *Call) isOnRelay() bool { return c.relayed != nil && uint64(c.Node.id) != c.route.LeaderNodeId }
+
 // getStallDuration returns how long the path of the call's attempt has served nothing.
 func (c *Call) getStallDuration(now time.Duration) time.Duration {
 	if c.relayed != nil && c.relayed.node != c.Node {
 		return now - c.SentAt
 	}
-	if since := c.getProgress().unservedSince; since != 0 {
-		return now - since
-	}
-	return 0
+	return c.getProgress().getStallDuration(now)
 }
 
 // avoidForShard sends the shard's requests elsewhere for a while. A leader that
@@ -106,7 +112,7 @@ func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
 		timeout *= busyTimeoutFactor
 	}
 	switch {
-	case (age >= s.options.AttemptTimeout || call.failedNode != nil || isStalled) && s.hasLeaderChanged(call),
+	case (age >= s.options.AttemptTimeout || call.failedNode != nil || isStalled) && s.hasLeaderChanged(call) && !call.isOnRelay(),
 		age >= timeout && s.options.Budget.Withdraw(retry.CauseFailover):
 		return Abandon
 	case isStalled:
@@ -155,14 +161,13 @@ func (s *Selector) claimProbe(call *Call, now time.Duration) Action {
 func (s *Selector) claimFailover(call *Call, now time.Duration) bool {
 	route := s.findRoute(call)
 	switch leader := s.getLeader(route); {
-	case leader == nil || leader == call.Node:
+	case leader == nil || leader == call.Node || call.isOnRelay():
 		return false
 	case s.hasLeaderChanged(call):
 		return true
 	default:
-		since := leader.progress.unservedSince
 		hasBetterPath := call.route == nil ||
-			call.relayed == nil && leader.isUsable(route.Shard.ShardID(), now) && (since == 0 || now-since < s.GetCheckInterval())
+			call.relayed == nil && leader.isUsable(route.Shard.ShardID(), now) && leader.progress.getStallDuration(now) < s.GetCheckInterval()
 		return hasBetterPath && s.options.Budget.Withdraw(retry.CauseFailover)
 	}
 }
@@ -222,14 +227,23 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	if call.Suspect == nil || response.Failure != nil {
 		return needsRecheck
 	}
-	// A slow probe has waited for the leader, as the relay's requests have.
-	relayed := s.relays.shards[call.GetShardID()]
-	if relayed != nil && relayed.node == call.Suspect && now-call.SentAt < s.GetCheckInterval()/2 {
-		if since := relayed.progress.unservedSince; since != 0 && now-since >= s.GetCheckInterval() {
-			call.Suspect.bypassedUntil = now + bypassDuration
-		}
-	}
+	s.judgeRelay(call, now)
 	return true
+}
+
+// judgeRelay follows a probe that was served.
+func (s *Selector) judgeRelay(probe *Call, now time.Duration) {
+	relayed, relay := s.relays.shards[probe.GetShardID()], probe.Suspect
+	switch {
+	case relayed == nil || relayed.node != relay || relayed.progress.getStallDuration(now) < s.GetCheckInterval():
+	case s.hasLeaderChanged(probe):
+		// That explains the stall, and the relay now has a backlog to forward.
+		relayed.progress.unservedSince = now
+		clear(relay.nextProbeTimes)
+	case now-probe.SentAt < s.GetCheckInterval()/2:
+		// A slower probe has waited for the leader, as the relay's requests have.
+		relay.bypassedUntil = now + bypassDuration
+	}
 }
 
 // RecordRetry notes that call gets another attempt. isUnavailable says that its node found no leader, or did not answer.

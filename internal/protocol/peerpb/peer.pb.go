@@ -132,7 +132,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Message is one-way. Besides disk_epoch and carried_ping, exactly one field is set.
@@ -1242,7 +1242,9 @@ type Forward struct {
 	// Set in place of requests.
 	Command *Command `protobuf:"bytes,4,opt,name=command,proto3" json:"command,omitempty"`
 	// The clock_micros of the receiver's last ForwardReply, plus the time since it arrived.
-	ClockMicros   int64 `protobuf:"varint,5,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	ClockMicros int64 `protobuf:"varint,5,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	// Set in place of requests.
+	Probe         *ForwardProbe `protobuf:"bytes,6,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1312,13 +1314,21 @@ func (x *Forward) GetClockMicros() int64 {
 	return 0
 }
 
+func (x *Forward) GetProbe() *ForwardProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
 type ForwardReply struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	Responses []*v1.Response         `protobuf:"bytes,2,rep,name=responses,proto3" json:"responses,omitempty"`
 	Result    *CommandResult         `protobuf:"bytes,3,opt,name=result,proto3" json:"result,omitempty"`
 	// The sender's monotonic clock.
-	ClockMicros   int64 `protobuf:"varint,4,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	ClockMicros   int64         `protobuf:"varint,4,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
+	Probe         *ForwardProbe `protobuf:"bytes,5,opt,name=probe,proto3" json:"probe,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1381,6 +1391,86 @@ func (x *ForwardReply) GetClockMicros() int64 {
 	return 0
 }
 
+func (x *ForwardReply) GetProbe() *ForwardProbe {
+	if x != nil {
+		return x.Probe
+	}
+	return nil
+}
+
+// ForwardProbe tests the path of forwarded requests.
+type ForwardProbe struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The prober's monotonic clock, echoed in the reply.
+	SentNanos int64 `protobuf:"varint,1,opt,name=sent_nanos,json=sentNanos,proto3" json:"sent_nanos,omitempty"`
+	// The rest describes the node that replies.
+	NodeId uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// It is stopping or unhealthy, and should not be a relay.
+	IsUnfit bool `protobuf:"varint,3,opt,name=is_unfit,json=isUnfit,proto3" json:"is_unfit,omitempty"`
+	// It advises relays itself.
+	IsAdvising    bool `protobuf:"varint,4,opt,name=is_advising,json=isAdvising,proto3" json:"is_advising,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ForwardProbe) Reset() {
+	*x = ForwardProbe{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ForwardProbe) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ForwardProbe) ProtoMessage() {}
+
+func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
+func (*ForwardProbe) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ForwardProbe) GetSentNanos() int64 {
+	if x != nil {
+		return x.SentNanos
+	}
+	return 0
+}
+
+func (x *ForwardProbe) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *ForwardProbe) GetIsUnfit() bool {
+	if x != nil {
+		return x.IsUnfit
+	}
+	return false
+}
+
+func (x *ForwardProbe) GetIsAdvising() bool {
+	if x != nil {
+		return x.IsAdvising
+	}
+	return false
+}
+
 // Command is an administrative request for a shard's leader.
 type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -1401,7 +1491,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1503,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1516,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -1560,7 +1650,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1572,7 +1662,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1585,7 +1675,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -1604,7 +1694,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1616,7 +1706,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1629,7 +1719,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -1673,7 +1763,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1685,7 +1775,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1698,7 +1788,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1748,7 +1838,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1850,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1863,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -1850,7 +1940,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1952,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1965,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -1958,7 +2048,7 @@ type SeedRequest struct {
 
 func (x *SeedRequest) Reset() {
 	*x = SeedRequest{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1970,7 +2060,7 @@ func (x *SeedRequest) String() string {
 func (*SeedRequest) ProtoMessage() {}
 
 func (x *SeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1983,7 +2073,7 @@ func (x *SeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
 func (*SeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SeedRequest) GetLearnerId() uint64 {
@@ -2006,7 +2096,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +2108,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +2121,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2072,7 +2162,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2084,7 +2174,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2097,7 +2187,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2126,7 +2216,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2138,7 +2228,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2151,7 +2241,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2185,7 +2275,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2197,7 +2287,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2210,7 +2300,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2241,7 +2331,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2253,7 +2343,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2266,7 +2356,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2435,18 +2525,27 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"needsReply\"`\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x12(\n" +
-	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xb9\x01\n" +
+	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xee\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
 	"\brequests\x18\x03 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x122\n" +
 	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12!\n" +
-	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\"\xad\x01\n" +
+	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\x123\n" +
+	"\x05probe\x18\x06 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\"\xe2\x01\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
 	"\x06result\x18\x03 \x01(\v2\x1e.splitkv.peer.v1.CommandResultR\x06result\x12!\n" +
-	"\fclock_micros\x18\x04 \x01(\x03R\vclockMicros\"\x99\x03\n" +
+	"\fclock_micros\x18\x04 \x01(\x03R\vclockMicros\x123\n" +
+	"\x05probe\x18\x05 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\"\x82\x01\n" +
+	"\fForwardProbe\x12\x1d\n" +
+	"\n" +
+	"sent_nanos\x18\x01 \x01(\x03R\tsentNanos\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x19\n" +
+	"\bis_unfit\x18\x03 \x01(\bR\aisUnfit\x12\x1f\n" +
+	"\vis_advising\x18\x04 \x01(\bR\n" +
+	"isAdvising\"\x99\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +
@@ -2549,7 +2648,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -2568,26 +2667,27 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*HealthSample)(nil),          // 14: splitkv.peer.v1.HealthSample
 	(*Forward)(nil),               // 15: splitkv.peer.v1.Forward
 	(*ForwardReply)(nil),          // 16: splitkv.peer.v1.ForwardReply
-	(*Command)(nil),               // 17: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 18: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 19: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 20: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 21: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 22: splitkv.peer.v1.SnapshotOffer
-	(*SeedRequest)(nil),           // 23: splitkv.peer.v1.SeedRequest
-	(*SeedReport)(nil),            // 24: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 25: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 26: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 27: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 28: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 29: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 30: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 31: splitkv.v1.Request
-	(*v1.Response)(nil),           // 32: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 33: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 34: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 35: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 36: splitkv.v1.SplitShardResponse
+	(*ForwardProbe)(nil),          // 17: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 18: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 19: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 20: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 21: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 22: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 23: splitkv.peer.v1.SnapshotOffer
+	(*SeedRequest)(nil),           // 24: splitkv.peer.v1.SeedRequest
+	(*SeedReport)(nil),            // 25: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 26: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 27: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 28: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 29: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 30: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 31: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 32: splitkv.v1.Request
+	(*v1.Response)(nil),           // 33: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 34: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 35: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 36: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 37: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
@@ -2595,48 +2695,50 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 2: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
 	10, // 3: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
 	10, // 4: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	28, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	29, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
 	15, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
 	16, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	21, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	22, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	2,  // 9: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
 	5,  // 10: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
 	7,  // 11: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
 	8,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
 	9,  // 13: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
 	12, // 14: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	23, // 15: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
-	24, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	24, // 15: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
+	25, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
 	11, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
 	6,  // 18: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	29, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	30, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	30, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	30, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	31, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	31, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
 	0,  // 22: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
 	14, // 23: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	31, // 24: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	17, // 25: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	32, // 26: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	20, // 27: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	18, // 28: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	33, // 29: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	19, // 30: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	34, // 31: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	35, // 32: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	36, // 33: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	22, // 34: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	26, // 35: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	26, // 36: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	27, // 37: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	30, // 38: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	25, // 39: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 40: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	35, // 41: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	32, // 24: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	18, // 25: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	17, // 26: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	33, // 27: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	21, // 28: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	17, // 29: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	19, // 30: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	34, // 31: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	20, // 32: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	35, // 33: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	36, // 34: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	37, // 35: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	23, // 36: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	27, // 37: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	27, // 38: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	28, // 39: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	31, // 40: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	26, // 41: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 42: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	36, // 43: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2644,7 +2746,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[15].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[16].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -2659,7 +2761,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -113,6 +113,8 @@ func (p *pool) sumStats() (sum client.Stats) {
 		sum.WriteCount += stats.WriteCount
 		sum.WriteAttemptCount += stats.WriteAttemptCount
 		sum.RouteUpdateCount += stats.RouteUpdateCount
+		sum.AttemptCount += stats.AttemptCount
+		sum.RelayedAttemptCount += stats.RelayedAttemptCount
 		sum.DialCount += stats.DialCount
 	}
 	return sum

@@ -55,6 +55,7 @@ type Result struct {
 	WorstSecondAttemptsPerWrite float64 `json:"worst_second_attempts_per_write"`
 	RouteUpdateCount            uint64  `json:"route_update_count"`
 	DialCount                   uint64  `json:"dial_count"`
+	RelayedShare                float64 `json:"relayed_share"`
 
 	PeakBufferBytes       uint64  `json:"peak_buffer_bytes"`
 	PeakBufferMemoryBytes uint64  `json:"peak_buffer_memory_bytes"`
@@ -119,6 +120,8 @@ type Second struct {
 	MaxMs            float64 `json:"max_ms"`
 	WritePauseMs     float64 `json:"write_pause_ms"`
 	AttemptsPerWrite float64 `json:"attempts_per_write"`
+	RelayedShare     float64 `json:"relayed_share"`
+	DialCount        uint64  `json:"dials"`
 	ServerCores      float64 `json:"server_cores"`
 	DriverCores      float64 `json:"driver_cores"`
 	RSSBytes         uint64  `json:"rss_bytes"`

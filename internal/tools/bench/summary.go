@@ -36,15 +36,21 @@ func (r *run) describeSecond(second int) Second {
 		P50Ms:     toMilliseconds(summary.P50), P99Ms: toMilliseconds(summary.P99), MaxMs: toMilliseconds(summary.Max),
 		WritePauseMs:     toMilliseconds(summary.MaxWritePause),
 		AttemptsPerWrite: computeAttemptsPerWrite(before, after),
-		ServerCores:      divideRounded(after.serverCPUSeconds-before.serverCPUSeconds, 1.0),
-		DriverCores:      divideRounded(after.driverCPUSeconds-before.driverCPUSeconds, 1.0),
-		RSSBytes:         after.rssBytes, BacklogBytes: after.backlogBytes,
+		RelayedShare:     computeRelayedShare(before, after), DialCount: after.clients.DialCount - before.clients.DialCount,
+		ServerCores: divideRounded(after.serverCPUSeconds-before.serverCPUSeconds, 1.0),
+		DriverCores: divideRounded(after.driverCPUSeconds-before.driverCPUSeconds, 1.0),
+		RSSBytes:    after.rssBytes, BacklogBytes: after.backlogBytes,
 	}
 }
 
 func computeAttemptsPerWrite(before, after *resourceSample) float64 {
 	return divideRounded(after.clients.WriteAttemptCount-before.clients.WriteAttemptCount,
 		after.clients.WriteCount-before.clients.WriteCount)
+}
+
+func computeRelayedShare(before, after *resourceSample) float64 {
+	return divideRounded(after.clients.RelayedAttemptCount-before.clients.RelayedAttemptCount,
+		after.clients.AttemptCount-before.clients.AttemptCount)
 }
 
 func (r *run) fillResult(result *Result) {
@@ -107,6 +113,7 @@ func (r *run) fillResources(result *Result) {
 	counts := r.traffic[0].recorder.Summarize(time.Duration(surgeSecond)*time.Second, time.Duration(lastSecond)*time.Second)
 	result.AttemptsPerWrite = computeAttemptsPerWrite(first, last)
 	result.RouteUpdateCount = last.clients.RouteUpdateCount - first.clients.RouteUpdateCount
+	result.RelayedShare = computeRelayedShare(first, last)
 	result.DialCount = last.clients.DialCount - first.clients.DialCount
 	result.PeakBufferMemoryBytes, result.PeakBufferDiskBytes = last.peakBufferMemoryBytes, last.peakBufferDiskBytes
 	result.PeakBufferBytes, result.PeakRSSBytes = last.peakBufferMemoryBytes+last.peakBufferDiskBytes, last.peakRSSBytes
