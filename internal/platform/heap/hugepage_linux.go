@@ -1,9 +1,9 @@
 package heap
 
 import (
-	"math"
 	"runtime"
 	"runtime/debug"
+	"slices"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -18,40 +18,44 @@ const (
 	stepBytes = 2 << 20
 )
 
-// hugePages is the start of the heap's address range.
-type hugePages struct {
-	start uintptr
-	size  uint64
-}
+// hugePages holds, in order, the addresses of the blocks at the start of the heap.
+type hugePages struct{ blocks []uintptr }
 
 // adviseHugePages grows the heap's address range without touching it, marks the
 // range for huge pages, and frees it. The runtime fills the lowest addresses
 // first, so later allocations land there.
-func adviseHugePages() hugePages {
+func adviseHugePages() (pages hugePages) {
 	var system unix.Sysinfo_t
 	_ = unix.Sysinfo(&system)                                    // Fails only for a bad address.
 	memoryBytes := uint64(system.Totalram) * uint64(system.Unit) //nolint:unconvert // Totalram is a uint32 on 32-bit systems
-	pages := hugePages{start: math.MaxUint, size: min(uint64(runtime.GOMAXPROCS(0))*hugeBytesPerCore, maxHugeBytes, memoryBytes/4)}
+	size := min(uint64(runtime.GOMAXPROCS(0))*hugeBytesPerCore, maxHugeBytes, memoryBytes/4)
 	// The runtime does not count the pages that are populated ahead, so they must be within its limit.
-	pages.size = min(pages.size, uint64(debug.SetMemoryLimit(-1))/4*3)
-	pages.size -= pages.size % blockBytes
+	size = min(size, uint64(debug.SetMemoryLimit(-1))/4*3)
 	defer debug.FreeOSMemory()
 	// A collection during the loop would free a block for the next to reuse.
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
-	for range pages.size / blockBytes {
+	for range size / blockBytes {
 		block := make([]byte, blockBytes)
 		_ = unix.Madvise(block, unix.MADV_HUGEPAGE) // A kernel without huge pages refuses.
-		pages.start = min(pages.start, uintptr(unsafe.Pointer(unsafe.SliceData(block))))
+		pages.blocks = append(pages.blocks, uintptr(unsafe.Pointer(unsafe.SliceData(block))))
 	}
+	slices.Sort(pages.blocks)
 	return pages
 }
 
 // populate maps the bytes from startOffset to endOffset. It never changes the
 // content of a page, and passes quickly over those that are present.
+//
+// MADV_POPULATE_WRITE holds the address space's lock while it clears a huge page,
+// and the runtime's allocator waits for that lock with the heap's held. A fault from
+// user mode takes neither. So the call is left only the small pages.
 func (p hugePages) populate(startOffset, endOffset uint64) {
-	for offset := startOffset - startOffset%stepBytes; offset+stepBytes <= min(endOffset, p.size); offset += stepBytes {
-		if _, _, errno := unix.Syscall(unix.SYS_MADVISE, p.start+uintptr(offset), stepBytes, unix.MADV_POPULATE_WRITE); errno != 0 {
-			return // Linux before 5.14
-		}
+	endOffset = min(endOffset, uint64(len(p.blocks))*blockBytes)
+	for offset := startOffset - startOffset%stepBytes; offset+stepBytes <= endOffset; offset += stepBytes {
+		address := p.blocks[offset/blockBytes] + uintptr(offset%blockBytes)
+		// A step need not be aligned, so each of its ends may be in another huge page.
+		touchPage(address)
+		touchPage(address + stepBytes - 4)
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, stepBytes, unix.MADV_POPULATE_WRITE) // Linux before 5.14 refuses.
 	}
 }

@@ -1,0 +1,6 @@
+//go:build race
+
+package heap
+
+// touchPage does nothing, because the race detector would report the access to a word in use.
+func touchPage(uintptr) {}
