@@ -138,10 +138,12 @@ func (m *monitor) summarizeEntry(summary logSummary, shardID ids.ShardID, logged
 	if entry.Term != ids.Term(logged.Term) {
 		return false
 	}
-	m.cluster.requireNoError(storage.RangeEffects(entry.Effects, func(storeKey, _ []byte) {
-		if key := keys.UserKey(storeKey); (keys.Range{}).RecordSpan().Contains(storeKey) && isMarker(key) {
-			summary.owners[string(key)] = append(summary.owners[string(key)], shardID)
-		}
+	m.cluster.requireNoError(entry.ApplyEffects(func(effects []byte) error {
+		return storage.RangeEffects(effects, func(storeKey, _ []byte) {
+			if key := keys.UserKey(storeKey); (keys.Range{}).RecordSpan().Contains(storeKey) && isMarker(key) {
+				summary.owners[string(key)] = append(summary.owners[string(key)], shardID)
+			}
+		})
 	}), "decode effects")
 
 	control := &statepb.Control{}

@@ -3,6 +3,8 @@ package kv
 import (
 	"encoding/binary"
 	"errors"
+
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // ErrMalformed marks stored or logged bytes that do not decode.
@@ -25,6 +27,8 @@ func (d *decoder) readUvarint() uint64 {
 	d.data = d.data[size:]
 	return value
 }
+
+func (d *decoder) readVarint() int64 { return protowire.DecodeZigZag(d.readUvarint()) }
 
 func (d *decoder) readUint64() uint64 {
 	if field := d.readBytes(8); field != nil {

@@ -3,18 +3,25 @@ package kv
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/storage"
 )
 
-const entryHeaderBytes = 1 + 6*8
+const (
+	entryHeaderBytes = 1 + 6*8
+	// An effect and a result take about these bytes in format 1, beside keys, values and details.
+	effectOverheadBytes, resultOverheadBytes = 12, 36
+)
 
-// Entry is the payload of a Raft log entry. It holds either effects and
-// results, or a control command.
+// Entry is the payload of a Raft log entry. It holds either effects, which are
+// rows to store, and results for the retry table; or a control command.
 //
 // Its encoding is the format version in one byte; Term, LogTime, LastVersion,
-// LatestExpiry and the lengths of Effects and Results as little-endian 64-bit
-// integers; then Effects, Results and Control.
+// LatestExpiry and the lengths of the effects and the results as little-endian
+// 64-bit integers; then the effects, the results and Control. In format 1 those
+// follow storage.AppendEffect and appendResult, and in format 2 effectCoder and resultCoder.
 type Entry struct {
 	// Format is the cluster version that the leader knew. A release exits on a higher one than its own.
 	Format ids.ClusterVersion
@@ -24,24 +31,10 @@ type Entry struct {
 	LogTime      ids.Timestamp
 	LastVersion  ids.Version
 	LatestExpiry ids.Timestamp
-	// Effects are rows to store, as storage.AppendEffect encodes them.
-	Effects []byte
-	// Results are additions to the retry table.
-	Results []byte
 	// Control is opaque to this package.
 	Control []byte
-}
 
-// encodeInPlace completes a buffer that holds room for the header, then Effects.
-func (e *Entry) encodeInPlace(buffer []byte) []byte {
-	buffer[0] = byte(e.Format)
-	for index, field := range [...]uint64{
-		uint64(e.Term), uint64(e.LogTime), uint64(e.LastVersion), uint64(e.LatestExpiry),
-		uint64(len(e.Effects)), uint64(len(e.Results)),
-	} {
-		binary.LittleEndian.PutUint64(buffer[1+8*index:], field)
-	}
-	return append(append(buffer, e.Results...), e.Control...)
+	effects, results []byte
 }
 
 // DecodeEntry decodes what Evaluator.FinishEntry returns. The result aliases data.
@@ -63,7 +56,99 @@ func DecodeEntry(data []byte) (Entry, error) {
 		LatestExpiry: ids.Timestamp(d.readUint64()),
 	}
 	effectsSize, resultsSize := d.readUint64(), d.readUint64()
-	entry.Effects, entry.Results = d.readBytes(effectsSize), d.readBytes(resultsSize)
+	entry.effects, entry.results = d.readBytes(effectsSize), d.readBytes(resultsSize)
 	entry.Control = d.data
 	return entry, d.err
+}
+
+// codingBuffers are shared, so that an idle replica holds none.
+type codingBuffers struct{ compact, expanded []byte }
+
+var codingBufferPool = sync.Pool{New: func() any { return new(codingBuffers) }}
+
+// ApplyEffects passes the effects to apply, as storage.AppendEffect encodes them.
+// They are valid only during that call.
+func (e *Entry) ApplyEffects(apply func(effects []byte) error) error {
+	if e.Format < ids.ClusterVersion2 || len(e.effects) == 0 {
+		return apply(e.effects)
+	}
+	buffers := codingBufferPool.Get().(*codingBuffers)
+	defer codingBufferPool.Put(buffers)
+	compact, err := decompressEffects(&buffers.compact, e.effects)
+	if err == nil {
+		buffers.expanded, err = expandEffects(buffers.expanded[:0], compact)
+	}
+	if err != nil {
+		return err
+	}
+	return apply(buffers.expanded)
+}
+
+// ApplyResults adds the results to table, and advances its log time to logTime.
+func (e *Entry) ApplyResults(table *RetryTable, logTime ids.Timestamp) error {
+	if e.Format < ids.ClusterVersion2 {
+		return table.Apply(e.results, logTime)
+	}
+	table.prune(logTime)
+	return decodeResults(e.results, table.add)
+}
+
+// entryBuilder encodes one entry after another, in the same buffers.
+type entryBuilder struct {
+	// Entry.effects starts with room for the header.
+	Entry
+	effectCoder effectCoder
+	resultCoder resultCoder
+	compressor  compressor
+	// byteCount is about the size in format 1, which stands for the memory and the work of the entry.
+	byteCount int
+}
+
+func (b *entryBuilder) begin() {
+	b.effects, b.results = append(b.effects[:0], make([]byte, entryHeaderBytes)...), b.results[:0]
+	b.effectCoder, b.resultCoder, b.byteCount = effectCoder{key: b.effectCoder.key[:0]}, resultCoder{}, entryHeaderBytes
+}
+
+// addEffect logs a deletion if r is absent.
+func (b *entryBuilder) addEffect(storeKey []byte, r record) {
+	b.LatestExpiry = max(b.LatestExpiry, r.expiry)
+	b.byteCount += effectOverheadBytes + len(storeKey) + len(r.value)
+	if b.Format < ids.ClusterVersion2 {
+		b.effects = appendStoredEffect(b.effects, storeKey, r)
+	} else {
+		b.effects = b.effectCoder.appendEffect(b.effects, storeKey, r)
+	}
+}
+
+func appendStoredEffect(effects, storeKey []byte, r record) []byte {
+	var header []byte
+	if r.isPresent() {
+		header = AppendRecordHeader(make([]byte, 0, 2*binary.MaxVarintLen64), r.version, r.expiry)
+	}
+	return storage.AppendEffect(effects, storeKey, header, r.value)
+}
+
+func (b *entryBuilder) addResult(client clientID, watermark uint64, stored storedResult) {
+	b.byteCount += resultOverheadBytes + len(stored.detail)
+	if b.Format < ids.ClusterVersion2 {
+		b.results = appendResult(b.results, client, watermark, stored)
+	} else {
+		b.results = b.resultCoder.appendResult(b.results, client, watermark, stored)
+	}
+}
+
+// finish returns the encoding, which is valid until begin.
+func (b *entryBuilder) finish(control []byte) []byte {
+	if b.Format >= ids.ClusterVersion2 {
+		b.effects = b.effects[:entryHeaderBytes+b.compressor.compressInPlace(b.effects[entryHeaderBytes:])]
+	}
+	b.effects[0] = byte(b.Format)
+	for index, field := range [...]uint64{
+		uint64(b.Term), uint64(b.LogTime), uint64(b.LastVersion), uint64(b.LatestExpiry),
+		uint64(len(b.effects) - entryHeaderBytes), uint64(len(b.results)),
+	} {
+		binary.LittleEndian.PutUint64(b.effects[1+8*index:], field)
+	}
+	b.effects = append(append(b.effects, b.results...), control...)
+	return b.effects
 }

@@ -9,7 +9,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/storage"
 )
 
 // expiryGrace is added to each TTL. It covers the ordinary offset between
@@ -55,11 +54,10 @@ type Evaluator struct {
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 
-	// The entry being built. buffer holds room for its header, then its effects.
-	entry   Entry
+	// The entry being built.
+	entry   entryBuilder
 	index   ids.Index
 	ttlBase ids.Timestamp
-	buffer  []byte
 
 	// Scratch space.
 	storeKey []byte
@@ -73,41 +71,39 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		retries:     base.Retries,
 		records:     newOverlay(),
 		idempotency: newOverlay(),
-		buffer:      make([]byte, entryHeaderBytes),
-		entry:       Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
+		entry: entryBuilder{
+			Entry: Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
+		},
 	}
 }
 
 // SetClusterVersion selects the format of the entries that begin afterwards.
 func (e *Evaluator) SetClusterVersion(version ids.ClusterVersion) { e.entry.Format = version }
 
+// SetCompression spends CPU on fewer bytes of log, where the values allow.
+func (e *Evaluator) SetCompression(isEnabled bool) { e.entry.compressor.isEnabled = isEnabled }
+
 // BeginEntry starts the entry that will have the given index.
 func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.index = index
 	e.entry.LogTime = max(e.entry.LogTime, now.Earliest)
-	e.entry.Results = e.entry.Results[:0]
 	e.ttlBase = max(e.entry.LogTime, now.Latest).Add(expiryGrace)
-	e.buffer = e.buffer[:entryHeaderBytes]
+	e.entry.begin()
 	e.retries.prune(e.entry.LogTime)
 }
 
-// EntryBytes returns the size of the entry so far.
-func (e *Evaluator) EntryBytes() int { return len(e.buffer) + len(e.entry.Results) }
+// EntryBytes returns the size of the entry so far, without the savings of its encoding.
+func (e *Evaluator) EntryBytes() int { return e.entry.byteCount }
 
 // FinishEntry returns the entry's encoding, which is valid until BeginEntry.
 // The responses of its writes may be sent once it has committed, which also
 // confirms everything that they read.
 // control must be nil unless the entry has no write.
-func (e *Evaluator) FinishEntry(control []byte) []byte {
-	entry := e.entry
-	entry.Effects, entry.Control = e.buffer[entryHeaderBytes:], control
-	e.buffer = entry.encodeInPlace(e.buffer)
-	return e.buffer
-}
+func (e *Evaluator) FinishEntry(control []byte) []byte { return e.entry.finish(control) }
 
 // Trim frees the buffers that a burst of writes has grown.
 func (e *Evaluator) Trim() {
-	e.buffer, e.entry.Results, e.staged = make([]byte, entryHeaderBytes), nil, nil
+	e.entry.effects, e.entry.results, e.staged = nil, nil, nil
 	if e.records.isEmpty() {
 		e.records = newOverlay()
 	}
@@ -151,7 +147,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		client := clientID{id.ClientHigh, id.ClientLow}
 		stored := storedResult{id.Sequence, ids.Timestamp(id.DeadlineMicros), newResult(response)}
 		e.retries.add(client, id.Watermark, stored)
-		e.entry.Results = appendResult(e.entry.Results, client, id.Watermark, stored)
+		e.entry.addResult(client, id.Watermark, stored)
 	}
 	return nil
 }
@@ -263,7 +259,7 @@ func (e *Evaluator) Purge(storeKeys [][]byte) {
 	for _, storeKey := range storeKeys {
 		// Other writes see the row as absent either way, so the overlay needs no deletion.
 		if !e.records.has(keys.UserKey(storeKey)) && !e.idempotency.has(storeKey) {
-			e.appendEffect(storeKey, record{})
+			e.entry.addEffect(storeKey, record{})
 		}
 	}
 }
@@ -275,21 +271,11 @@ func (e *Evaluator) assignVersion() ids.Version {
 
 func (e *Evaluator) putRecord(userKey []byte, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
-	e.appendEffect(e.storeKey, r)
+	e.entry.addEffect(e.storeKey, r)
 	e.records.put(e.index, userKey, r)
 }
 
 func (e *Evaluator) putIdempotencyRow(storeKey []byte, r record) {
-	e.appendEffect(storeKey, r)
+	e.entry.addEffect(storeKey, r)
 	e.idempotency.put(e.index, storeKey, r)
-}
-
-// appendEffect logs a deletion if r is absent.
-func (e *Evaluator) appendEffect(storeKey []byte, r record) {
-	var header []byte
-	if r.isPresent() {
-		header = AppendRecordHeader(make([]byte, 0, 20), r.version, r.expiry)
-	}
-	e.buffer = storage.AppendEffect(e.buffer, storeKey, header, r.value)
-	e.entry.LatestExpiry = max(e.entry.LatestExpiry, r.expiry)
 }

@@ -21,6 +21,14 @@ type mapSource map[string][]byte
 
 func (m mapSource) Get(key []byte) ([]byte, error) { return m[string(key)], nil }
 
+func (m mapSource) applyEffects(effects []byte) error {
+	return storage.RangeEffects(effects, func(key, value []byte) {
+		if m[string(key)] = slices.Clone(value); len(value) == 0 {
+			delete(m, string(key))
+		}
+	})
+}
+
 func (mapSource) Prefetch([][]byte) {}
 
 func (m mapSource) Scan(span keys.Span, visit func(key, row []byte) bool) error {
@@ -59,18 +67,15 @@ func (s *testShard) changeLeader() {
 	base.Retries, err = DecodeRetryTable(s.base.Retries.Encode())
 	require.NoError(s.t, err)
 	s.evaluator = NewEvaluator(1, base)
+	s.evaluator.SetClusterVersion(ids.MaxClusterVersion)
 }
 
 func (s *testShard) applyAll() {
 	for ; s.applied < len(s.log); s.applied++ {
 		entry, err := DecodeEntry(s.log[s.applied])
 		require.NoError(s.t, err)
-		require.NoError(s.t, storage.RangeEffects(entry.Effects, func(key, value []byte) {
-			if s.rows[string(key)] = value; len(value) == 0 {
-				delete(s.rows, string(key))
-			}
-		}))
-		require.NoError(s.t, s.base.Retries.Apply(entry.Results, entry.LogTime))
+		require.NoError(s.t, entry.ApplyEffects(s.rows.applyEffects))
+		require.NoError(s.t, entry.ApplyResults(s.base.Retries, entry.LogTime))
 		s.base.LogTime, s.base.LastVersion = entry.LogTime, entry.LastVersion
 	}
 }
@@ -329,9 +334,6 @@ func FuzzDecoders(f *testing.F) {
 	f.Add(s.log[0])
 	f.Add(s.base.Retries.Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if entry, err := DecodeEntry(data); err == nil {
-			require.Equal(t, data, entry.encodeInPlace(append(make([]byte, entryHeaderBytes), entry.Effects...)))
-		}
 		if stored, err := decodeRecord(data); err == nil {
 			require.LessOrEqual(t, len(stored.value), len(data))
 		}

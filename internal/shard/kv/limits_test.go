@@ -51,7 +51,7 @@ func TestNoValidTransactionExceedsMaxWriteBytes(t *testing.T) {
 			require.Greater(t, (len(txn.Conditions)+len(txn.Mutations))*pb.MaxValueBytes, pb.MaxStoredOperandBytes)
 			entry, err := DecodeEntry(s.log[0])
 			require.NoError(t, err)
-			require.Empty(t, entry.Effects)
+			require.Empty(t, entry.effects)
 		}
 	})
 }

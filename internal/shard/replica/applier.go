@@ -164,10 +164,12 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		a.frozenIndex.Store(uint64(id.Index))
 	}
 
-	if err := a.store.Apply(entry.Effects, storage.Mark{Index: id.Index, LogTime: logTime}); err != nil {
+	if err := entry.ApplyEffects(func(effects []byte) error {
+		return a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: logTime})
+	}); err != nil {
 		return err
 	}
-	if err := a.retries.Apply(entry.Results, logTime); err != nil {
+	if err := entry.ApplyResults(a.retries, logTime); err != nil {
 		return err
 	}
 	a.Entry, a.LogTime = id, logTime

@@ -11,13 +11,9 @@ import (
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
-const (
-	// maxUnappliedBytes bounds the overlay, and the wait of a read.
-	maxUnappliedBytes = 16 << 20
-	// From minHandoffCalls on, another task sends an entry's responses, because
-	// the Raft queue is the one thread that all of a shard's writes pass.
-	minHandoffCalls = 64
-)
+// From minHandoffCalls on, another task sends an entry's responses, because
+// the Raft queue is the one thread that all of a shard's writes pass.
+const minHandoffCalls = 64
 
 type fetch = writepipeline.Fetch[Call]
 
@@ -99,12 +95,11 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 }
 
 func (w *writePipeline) isProposalDue() bool {
-	l := w.leader
-	isDue, delay := w.IsEntryDue(l.now)
+	isDue, delay := w.IsEntryDue(w.leader.now)
 	if delay > 0 {
 		w.wakeAfter(delay)
 	}
-	return isDue && l.group.log.BytesAfter(l.replica.applied.Entry.Index) < maxUnappliedBytes
+	return isDue
 }
 
 func (w *writePipeline) wakeAfter(delay time.Duration) {

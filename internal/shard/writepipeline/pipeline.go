@@ -25,6 +25,8 @@ const (
 	minPipelineDepth = 2
 	maxPipelineDepth = 24
 	eagerEntryBytes  = 128 << 10
+	// maxUnappliedBytes bounds the evaluator's overlay, and the wait of a read.
+	maxUnappliedBytes = 16 << 20
 )
 
 // Pipeline is not safe for concurrent use. Like its evaluator, it must be
@@ -40,6 +42,14 @@ type Pipeline[C any] struct {
 	proposals        []*Proposal[C] // in log order
 	needsEntry       bool
 	pacer            entryPacer
+
+	unapplied      []entrySize // in log order
+	unappliedBytes int
+}
+
+type entrySize struct {
+	index     ids.Index
+	byteCount int
 }
 
 // Proposal is the writes of one entry. Conflicts are among them: the entry's
@@ -83,7 +93,8 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 			hasWork, size = true, size+f.size
 		}
 	}
-	if !hasWork || len(p.proposals) >= maxPipelineDepth || len(p.proposals) >= minPipelineDepth && size < eagerEntryBytes {
+	if !hasWork || p.unappliedBytes >= maxUnappliedBytes ||
+		len(p.proposals) >= maxPipelineDepth || len(p.proposals) >= minPipelineDepth && size < eagerEntryBytes {
 		return false, 0
 	}
 	if due := p.pacer.getDueTime(size); now < due {
@@ -98,6 +109,7 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 // BeginEntry starts the entry that will have the given index.
 func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, now kv.TimeBounds) {
 	p.evaluator.SetClusterVersion(version)
+	p.evaluator.SetCompression(p.pacer.isDiskContended)
 	p.evaluator.BeginEntry(index, now)
 }
 
@@ -130,6 +142,7 @@ func (p *Pipeline[C]) FinishEntry(control []byte) []byte { return p.evaluator.Fi
 func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
 	next.index, next.EntryBytes = index, p.evaluator.EntryBytes()
 	p.proposals, p.needsEntry = append(p.proposals, next), false
+	p.unapplied, p.unappliedBytes = append(p.unapplied, entrySize{index, next.EntryBytes}), p.unappliedBytes+next.EntryBytes
 	p.pacer.countEntry(len(next.Calls), next.EntryBytes, next.Time)
 }
 
@@ -157,6 +170,9 @@ func (p *Pipeline[C]) AbandonProposed(cutoff time.Duration) (calls []C) {
 
 // ReleaseApplied forgets the effects that the store has, and that every unevaluated fetch has seen there.
 func (p *Pipeline[C]) ReleaseApplied(applied ids.Index) {
+	for ; len(p.unapplied) > 0 && p.unapplied[0].index <= applied; p.unapplied = p.unapplied[1:] {
+		p.unappliedBytes -= p.unapplied[0].byteCount
+	}
 	if len(p.fetches) > 0 {
 		applied = p.fetches[0].startIndex
 	}

@@ -71,7 +71,9 @@ func (l *testLeader) proposeIfDue() *Proposal[*pb.Request] {
 func (l *testLeader) applyNext() *Proposal[*pb.Request] {
 	entry, err := kv.DecodeEntry(l.log[l.applied])
 	require.NoError(l.t, err)
-	require.NoError(l.t, storage.RangeEffects(entry.Effects, func(key, row []byte) { l.rows[string(key)] = row }))
+	require.NoError(l.t, entry.ApplyEffects(func(effects []byte) error {
+		return storage.RangeEffects(effects, func(key, row []byte) { l.rows[string(key)] = slices.Clone(row) })
+	}))
 	l.applied++
 	l.ReleaseApplied(l.applied)
 	return l.PopCommitted(l.applied)
@@ -144,4 +146,19 @@ func TestLargeStoredValuesEndFetchesAndEntriesEarly(t *testing.T) {
 	require.Len(t, l.RemoveFetched(math.MaxInt64), 2)
 	require.Empty(t, l.applyNext().Calls, "an abandoned call is not answered again")
 	require.Zero(t, l.unevaluatedBytes)
+}
+
+func TestCompressedEntriesCountAtTheirFullSizeUntilApplied(t *testing.T) {
+	l := newTestLeader(t)
+	l.SetDiskContended(true)
+	for range maxUnappliedBytes/pb.MaxValueBytes + 1 {
+		l.FinishFetch(l.runFetch(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_PUT, Value: make([]byte, pb.MaxValueBytes)})))
+		l.now += contendedSpacing
+		l.proposeIfDue()
+		l.PopCommitted(math.MaxInt64)
+	}
+	require.Len(t, l.log, maxUnappliedBytes/pb.MaxValueBytes)
+	require.Less(t, len(l.log[0]), pb.MaxValueBytes/100)
+	l.applyNext()
+	require.NotNil(t, l.proposeIfDue())
 }

@@ -1,0 +1,120 @@
+package kv
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// maxExpandedBytes is above the size of any entry that a leader builds.
+const maxExpandedBytes = 4 * MaxWriteBytes
+
+// The flags with which an effect of format 2 starts.
+const (
+	// effectIsDeletion excludes the other flags.
+	effectIsDeletion = 1 << iota
+	effectHasNextVersion
+	effectHasVersionDelta
+	effectHasExpiry
+	effectHasExpiryDelta
+	effectHasValueLength
+	effectFlagLimit
+)
+
+// effectCoder codes each effect against the previous ones of its entry, whose
+// fields it holds. They start as zero.
+//
+// An effect is its flags; the length of the prefix that its key shares with the
+// previous key, and the length and the bytes of the rest; the flagged differences
+// of the version and the expiry; the flagged length of the value; and the value.
+// Lengths are uvarints and differences varints. A field without its flag repeats.
+type effectCoder struct {
+	key         []byte
+	version     ids.Version
+	expiry      ids.Timestamp
+	valueLength uint64
+}
+
+func (c *effectCoder) appendEffect(buffer, storeKey []byte, r record) []byte {
+	flags, flagsOffset, sharedCount := byte(0), len(buffer), countSharedBytes(c.key, storeKey)
+	suffix := storeKey[sharedCount:]
+	c.key = append(c.key[:sharedCount], suffix...)
+	buffer = binary.AppendUvarint(append(buffer, effectIsDeletion), uint64(sharedCount))
+	buffer = append(binary.AppendUvarint(buffer, uint64(len(suffix))), suffix...)
+	switch r.version {
+	case 0:
+		return buffer
+	case c.version:
+	case c.version + 1:
+		flags = effectHasNextVersion
+	default:
+		flags, buffer = effectHasVersionDelta, binary.AppendVarint(buffer, int64(r.version-c.version))
+	}
+	c.version = r.version
+	if r.expiry != 0 {
+		if flags |= effectHasExpiry; r.expiry != c.expiry {
+			flags, buffer = flags|effectHasExpiryDelta, binary.AppendVarint(buffer, int64(r.expiry-c.expiry))
+			c.expiry = r.expiry
+		}
+	}
+	if length := uint64(len(r.value)); length != c.valueLength {
+		flags, buffer, c.valueLength = flags|effectHasValueLength, binary.AppendUvarint(buffer, length), length
+	}
+	buffer[flagsOffset] = flags
+	return append(buffer, r.value...)
+}
+
+// readEffect leaves the effect's key in c.key.
+func (c *effectCoder) readEffect(d *decoder) record {
+	flags, sharedCount := d.readUvarint(), d.readUvarint()
+	if flags >= effectFlagLimit || sharedCount > uint64(len(c.key)) {
+		d.fail()
+		return record{}
+	}
+	c.key = append(c.key[:sharedCount], d.readBytes(d.readUvarint())...)
+	switch {
+	case flags&effectIsDeletion != 0:
+		return record{}
+	case flags&effectHasNextVersion != 0:
+		c.version++
+	case flags&effectHasVersionDelta != 0:
+		c.version += ids.Version(d.readVarint())
+	}
+	if flags&effectHasExpiryDelta != 0 {
+		c.expiry += ids.Timestamp(d.readVarint())
+	}
+	if flags&effectHasValueLength != 0 {
+		c.valueLength = d.readUvarint()
+	}
+	r := record{version: c.version, value: d.readBytes(c.valueLength)}
+	if flags&effectHasExpiry != 0 {
+		r.expiry = c.expiry
+	}
+	return r
+}
+
+// expandEffects appends the effects of format 2 to buffer, in format 1.
+func expandEffects(buffer, compact []byte) ([]byte, error) {
+	d, coder := decoder{data: compact}, effectCoder{key: make([]byte, 0, 4*typicalKeyBytes)}
+	for len(d.data) > 0 {
+		r := coder.readEffect(&d)
+		if buffer = appendStoredEffect(buffer, coder.key, r); len(buffer) > maxExpandedBytes {
+			d.fail()
+		}
+	}
+	return buffer, d.err
+}
+
+func countSharedBytes(a, b []byte) (count int) {
+	limit := min(len(a), len(b))
+	for ; count+8 <= limit; count += 8 {
+		if difference := binary.LittleEndian.Uint64(a[count:]) ^ binary.LittleEndian.Uint64(b[count:]); difference != 0 {
+			return count + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for count < limit && a[count] == b[count] {
+		count++
+	}
+	return count
+}
