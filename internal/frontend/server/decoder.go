@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // Field numbers of RequestBatch, Request and TxnRequest.
@@ -87,14 +88,14 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 			return 0, protowire.ParseError(length)
 		}
 		if mayShed && d.shedRequest(data[end:end+length], transit, now) {
-			err, start = d.RequestBatch.UnmarshalVTUnsafe(data[start:end]), end+length
+			err, start = rpc.DecodeRequests(&d.RequestBatch, data[start:end]), end+length
 		}
 		end += length
 	}
 	if d.undecoded = data[end:]; end == len(data) {
 		d.undecoded = nil
 	}
-	if err = cmp.Or(err, d.RequestBatch.UnmarshalVTUnsafe(data[start:end])); err != nil {
+	if err = cmp.Or(err, rpc.DecodeRequests(&d.RequestBatch, data[start:end])); err != nil {
 		return 0, err
 	}
 	for _, request := range d.Requests {

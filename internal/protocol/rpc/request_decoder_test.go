@@ -1,0 +1,78 @@
+package rpc
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func encodeHolds(t testing.TB, count int, others ...*pb.Request) []byte {
+	key := []byte("seat/e42/sec101#r7s12")
+	hold := &pb.Request{Id: 1000, Generation: 2, RemainingMs: 1000, Txn: &pb.TxnRequest{
+		Conditions: []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: key}},
+		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: key, Value: make([]byte, 100), TtlMs: 600_000}},
+		WriteId:    &pb.WriteID{ClientHigh: 1, ClientLow: 2, Sequence: 1000, Watermark: 990, DeadlineMicros: 2e15, SentMicros: 2e15},
+	}}
+	data, err := (&pb.RequestBatch{Requests: append(slices.Repeat([]*pb.Request{hold}, count), others...)}).MarshalVT()
+	require.NoError(t, err)
+	return data
+}
+
+func FuzzDecodeRequests(f *testing.F) {
+	f.Add(encodeHolds(f, 2, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{{1}, {2}}}}, &pb.Request{Scan: &pb.ScanRequest{}}))
+	f.Add(encodeHolds(f, 40))
+	// One request, whose transaction occurs twice with a mutation each.
+	f.Add([]byte{0x0a, 8, 0x12, 2, 0x12, 0, 0x12, 2, 0x12, 0})
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var expected, actual pb.RequestBatch
+		expectedErr, err := expected.UnmarshalVTUnsafe(data), DecodeRequests(&actual, data)
+		if err == nil {
+			require.NoError(t, expectedErr)
+			require.True(t, expected.EqualVT(&actual))
+		} else if expectedErr == nil {
+			// The generated code lets some malformed varints and groups pass.
+			require.Error(t, proto.Unmarshal(data, &pb.RequestBatch{}))
+		}
+	})
+}
+
+func TestRequestOfEmptyMutationsIsRefusedUndecoded(t *testing.T) {
+	data := encodeHolds(t, 0, &pb.Request{Txn: &pb.TxnRequest{Mutations: slices.Repeat([]*pb.Mutation{{}}, maxFieldCount+1)}})
+	var batch pb.RequestBatch
+	require.ErrorContains(t, DecodeRequests(&batch, data), "100001 conditions, mutations")
+	require.Empty(t, batch.Requests)
+}
+
+func TestDecodingSharesAllocations(t *testing.T) {
+	const holdCount = 320
+	data, decoder, batch := encodeHolds(t, 1), &requestDecoder{}, &pb.RequestBatch{}
+	require.Less(t, testing.AllocsPerRun(3, func() {
+		for range holdCount {
+			batch.Requests = batch.Requests[:0]
+			_ = decoder.decodeBatch(batch, data) // FuzzDecodeRequests checks the result.
+		}
+	}), holdCount/4.0)
+}
+
+func BenchmarkDecodeRequests(b *testing.B) {
+	const holdCount = 16
+	data, batch := encodeHolds(b, holdCount), &pb.RequestBatch{}
+	for name, decode := range map[string]func(*pb.RequestBatch, []byte) error{
+		"generated": (*pb.RequestBatch).UnmarshalVTUnsafe, "slabs": DecodeRequests,
+	} {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				batch.Requests = batch.Requests[:0]
+				if err := decode(batch, data); err != nil {
+					b.Fatal(err)
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*holdCount), "ns/request")
+		})
+	}
+}
