@@ -32,6 +32,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -129,7 +130,8 @@ func Open(options Options) (_ *Node, err error) {
 	n.shared = &replica.Shared{
 		Config: options.Config.WithDefaults(), Runtime: options.Runtime, Logger: options.Logger,
 		FS: options.FS, Layout: layout, Host: replicaHost{n},
-		Budget: options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits.CoreCount),
+		Versions: versioncache.New(options.Budget.VersionCacheBytes, options.Runtime.Go),
+		Budget:   options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits.CoreCount),
 	}
 
 	logOptions := options.Log

@@ -40,6 +40,7 @@ type Budget struct {
 
 	MemoryTableBytes, TableIndexBytes int64
 	RowCacheBytes, BlockCacheBytes    int64
+	VersionCacheBytes                 int64
 	// LogCacheBytes bounds the synced entries in memory, and UnsyncedLogBytes the others.
 	LogCacheBytes, UnsyncedLogBytes int64
 
@@ -58,24 +59,25 @@ func New(limits Limits) *Budget {
 	getShare := func(percent, maxBytes int64) int64 { return min(limits.MemoryBytes/100*percent, maxBytes) }
 	cacheBytes := cmp.Or(limits.CacheBytes, getShare(8, 640<<20))
 	return &Budget{
-		Limits:           limits,
-		MemoryTableBytes: getShare(22, 4<<30),
-		TableIndexBytes:  cmp.Or(limits.TableIndexBytes, getShare(10, 2<<30)),
-		RowCacheBytes:    cacheBytes / 5 * 4,
-		BlockCacheBytes:  cacheBytes / 5,
-		LogCacheBytes:    getShare(3, 64<<20),
-		UnsyncedLogBytes: getShare(4, 256<<20),
-		Requests:         NewPool(getShare(12, 1<<30)),
-		Responses:        NewPool(getShare(7, 512<<20)),
-		Queues:           NewPool(getShare(8, 512<<20)),
-		Retries:          NewPool(getShare(5, 1<<30)),
+		Limits:            limits,
+		MemoryTableBytes:  getShare(22, 4<<30),
+		TableIndexBytes:   cmp.Or(limits.TableIndexBytes, getShare(10, 2<<30)),
+		RowCacheBytes:     cacheBytes / 5 * 2,
+		VersionCacheBytes: cacheBytes / 5 * 2,
+		BlockCacheBytes:   cacheBytes / 5,
+		LogCacheBytes:     getShare(3, 64<<20),
+		UnsyncedLogBytes:  getShare(4, 256<<20),
+		Requests:          NewPool(getShare(12, 1<<30)),
+		Responses:         NewPool(getShare(7, 512<<20)),
+		Queues:            NewPool(getShare(8, 512<<20)),
+		Retries:           NewPool(getShare(5, 1<<30)),
 	}
 }
 
 // Validate returns why a node cannot run within the budget.
 func (b *Budget) Validate() error {
 	format := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }
-	memoryBytes, cacheBytes := b.Limits.MemoryBytes, b.RowCacheBytes+b.BlockCacheBytes+b.TableIndexBytes
+	memoryBytes, cacheBytes := b.Limits.MemoryBytes, b.RowCacheBytes+b.VersionCacheBytes+b.BlockCacheBytes+b.TableIndexBytes
 	switch {
 	case memoryBytes < MinMemoryBytes:
 		return fmt.Errorf("the node has %s of memory; it needs at least %s", format(memoryBytes), format(MinMemoryBytes))

@@ -96,7 +96,7 @@ func (c *effectCoder) readEffect(d *decoder) record {
 
 // expandEffects appends the effects of format 2 to buffer, in format 1.
 func expandEffects(buffer, compact []byte) ([]byte, error) {
-	d, coder := decoder{data: compact}, effectCoder{key: make([]byte, 0, 4*typicalKeyBytes)}
+	d, coder := decoder{data: compact}, effectCoder{}
 	for len(d.data) > 0 {
 		r := coder.readEffect(&d)
 		if buffer = appendStoredEffect(buffer, coder.key, r); len(buffer) > maxExpandedBytes {

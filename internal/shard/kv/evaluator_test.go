@@ -14,6 +14,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -49,6 +50,8 @@ type testShard struct {
 	applied   int
 	rows      mapSource
 	base      Base
+	// versions is nil unless a test sets it.
+	versions *versioncache.Namespace
 }
 
 func newTestShard(t require.TestingT) *testShard {
@@ -75,6 +78,7 @@ func (s *testShard) applyAll() {
 		entry, err := DecodeEntry(s.log[s.applied])
 		require.NoError(s.t, err)
 		require.NoError(s.t, entry.ApplyEffects(s.rows.applyEffects))
+		require.NoError(s.t, entry.ApplyEffects(func(effects []byte) error { return CacheVersions(s.versions, effects) }))
 		require.NoError(s.t, entry.ApplyResults(s.base.Retries, entry.LogTime))
 		s.base.LogTime, s.base.LastVersion = entry.LogTime, entry.LastVersion
 	}
@@ -82,7 +86,7 @@ func (s *testShard) applyAll() {
 
 func (s *testShard) fetch(txn *pb.TxnRequest) *Write {
 	writes := []Write{{Request: &pb.Request{Txn: txn}}}
-	_, _, err := Fetch(s.rows, writes)
+	_, _, err := Fetch(s.rows, CachedVersions{s.versions, s.base.LogTime}, writes)
 	require.NoError(s.t, err)
 	return &writes[0]
 }

@@ -1,16 +1,15 @@
 package kv
 
 import (
+	"sync"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-const (
-	typicalKeyBytes = 48
-	// A fetch ends with the write that takes its rows to maxFetchBytes.
-	maxFetchBytes = 1 << 20
-)
+// A fetch ends with the write that takes its rows to maxFetchBytes.
+const maxFetchBytes = 1 << 20
 
 // RowSource is a consistent view of a store's rows.
 type RowSource interface {
@@ -40,11 +39,18 @@ type Write struct {
 // that may touch the disk, and it runs in parallel, before the ordered step.
 // A small request can name large rows, so Fetch may cover only a prefix of writes.
 // It returns the length of that prefix, at least 1, and the size of its rows.
-func Fetch(source RowSource, writes []Write) (writeCount, rowBytes int, err error) {
-	storeKeys, targets := planFetch(writes)
-	source.Prefetch(storeKeys)
+func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount, rowBytes int, err error) {
+	plan := fetchPlans.Get().(*fetchPlan)
+	defer plan.release()
+	plan.addWrites(writes)
+	targets := cached.resolveTargets(plan.targets)
+	for index := range targets {
+		plan.storeKeys = append(plan.storeKeys, targets[index].storeKey)
+	}
+	source.Prefetch(plan.storeKeys)
 	current, operandBytes := 0, 0
-	for index, target := range targets {
+	for index := range targets {
+		target := &targets[index]
 		if target.writeIndex != current {
 			if rowBytes >= maxFetchBytes {
 				return target.writeIndex, rowBytes, nil
@@ -57,7 +63,7 @@ func Fetch(source RowSource, writes []Write) (writeCount, rowBytes int, err erro
 		if isOperand && write.isOversized {
 			continue
 		}
-		row, err := source.Get(storeKeys[index])
+		row, err := source.Get(target.storeKey)
 		if err == nil {
 			*target.row, err = decodeRecord(row)
 		}
@@ -73,32 +79,48 @@ func Fetch(source RowSource, writes []Write) (writeCount, rowBytes int, err erro
 	return len(writes), rowBytes, nil
 }
 
-// fetchTarget is where a fetched row goes.
+// fetchTarget is one row to read, and where it goes.
 type fetchTarget struct {
+	storeKey   []byte
 	writeIndex int
 	row        *record
+	// condition is nil unless the row is only tested.
+	condition *pb.Condition
 }
 
-// planFetch allocates the rows of writes, and lists those to read, in order.
-func planFetch(writes []Write) (storeKeys [][]byte, targets []fetchTarget) {
+// fetchPlan is the scratch space of one fetch.
+type fetchPlan struct {
+	targets   []fetchTarget
+	storeKeys [][]byte
+	keyBuffer []byte
+}
+
+var fetchPlans = sync.Pool{New: func() any { return new(fetchPlan) }}
+
+func (p *fetchPlan) release() {
+	clear(p.targets)
+	p.targets, p.storeKeys, p.keyBuffer = p.targets[:0], p.storeKeys[:0], p.keyBuffer[:0]
+	fetchPlans.Put(p)
+}
+
+// addTarget takes p.keyBuffer with the target's key appended.
+func (p *fetchPlan) addTarget(keyBuffer []byte, writeIndex int, row *record, condition *pb.Condition) {
+	p.targets, p.keyBuffer = append(p.targets, fetchTarget{keyBuffer[len(p.keyBuffer):], writeIndex, row, condition}), keyBuffer
+}
+
+// addWrites allocates the rows of writes, and lists those to read, in order.
+func (p *fetchPlan) addWrites(writes []Write) {
 	rowCount := 0
-	for _, write := range writes {
-		rowCount += countRows(write.Request)
+	for index := range writes {
+		rowCount += countRows(writes[index].Request)
 	}
 	rows := make([]record, rowCount)
-	// About half of the rows are read. Keys that do not fit in buffer are allocated apart.
-	buffer := make([]byte, 0, typicalKeyBytes*rowCount/2)
-	storeKeys, targets = make([][]byte, 0, rowCount), make([]fetchTarget, 0, rowCount)
 	for writeIndex := range writes {
 		write := &writes[writeIndex]
-		addRow := func(storeKey []byte, row *record) {
-			buffer, storeKeys = storeKey[len(storeKey):], append(storeKeys, storeKey)
-			targets = append(targets, fetchTarget{writeIndex, row})
-		}
 		count := countRows(write.Request)
 		write.rows, rows, write.operandCount = rows[:count], rows[count:], 0
 		for index, loaded := range write.Request.Load.GetConditionalRecords() {
-			addRow(keys.AppendRecordKey(buffer, loaded.Key), &write.rows[index])
+			p.addTarget(keys.AppendRecordKey(p.keyBuffer, loaded.Key), writeIndex, &write.rows[index], nil)
 		}
 		txn := write.Request.Txn
 		if txn == nil {
@@ -106,18 +128,17 @@ func planFetch(writes []Write) (storeKeys [][]byte, targets []fetchTarget) {
 		}
 		conditionRows, mutationRows, idempotencyRow := write.splitRows()
 		for index, condition := range txn.Conditions {
-			addRow(keys.AppendRecordKey(buffer, condition.Key), &conditionRows[index])
+			p.addTarget(keys.AppendRecordKey(p.keyBuffer, condition.Key), writeIndex, &conditionRows[index], condition)
 		}
 		for index, mutation := range txn.Mutations {
 			if readsRecord(mutation) {
-				addRow(keys.AppendRecordKey(buffer, mutation.Key), &mutationRows[index])
+				p.addTarget(keys.AppendRecordKey(p.keyBuffer, mutation.Key), writeIndex, &mutationRows[index], nil)
 			}
 		}
 		if len(txn.IdempotencyKey) > 0 {
-			addRow(appendIdempotencyKey(buffer, txn), idempotencyRow)
+			p.addTarget(appendIdempotencyKey(p.keyBuffer, txn), writeIndex, idempotencyRow, nil)
 		}
 	}
-	return storeKeys, targets
 }
 
 func countRows(request *pb.Request) int {

@@ -41,7 +41,7 @@ func TestNoValidTransactionExceedsMaxWriteBytes(t *testing.T) {
 		}
 		writes := []Write{{Request: &pb.Request{Txn: txn}}}
 		require.NoError(t, writes[0].Request.Validate())
-		_, rowBytes, err := Fetch(s.rows, writes)
+		_, rowBytes, err := Fetch(s.rows, CachedVersions{s.versions, s.base.LogTime}, writes)
 		require.NoError(t, err)
 		require.Less(t, rowBytes, pb.MaxStoredOperandBytes+2*pb.MaxValueBytes)
 

@@ -54,7 +54,7 @@ func BenchmarkEvaluate(b *testing.B) {
 					WriteId:    &pb.WriteID{ClientLow: uint64(index % clientCount), DeadlineMicros: int64(s.now.Add(time.Minute))},
 				}}
 			}
-			_, _, err := Fetch(s.rows, writes)
+			_, _, err := Fetch(s.rows, CachedVersions{s.versions, s.base.LogTime}, writes)
 			require.NoError(b, err)
 			b.ReportAllocs()
 			var response pb.Response

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
+	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -39,6 +41,8 @@ type applier struct {
 	retries *kv.RetryTable
 	// retryAccount is charged for the part of retries that no parent holds.
 	retryAccount *budget.Account
+	// versions is that of the latest leader, or nil.
+	versions *versioncache.Namespace
 	// sealedIndex is the index of the last seal. A snapshot only moves the store past it.
 	sealedIndex ids.Index
 	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
@@ -76,6 +80,7 @@ func (a *applier) enqueue(committed raftgroup.Committed) {
 func (a *applier) install(store *storage.Store, state *State, released func()) {
 	a.queue.Post(func() {
 		a.releaseStore(true)
+		a.versions.Close()
 		a.appliedReport, a.retries = appliedReport{Applied: state.Applied, store: store}, state.Retries
 		a.changes = nil
 		store.SetHooks(storage.Hooks{
@@ -90,6 +95,15 @@ func (a *applier) install(store *storage.Store, state *State, released func()) {
 			}
 		})
 	})
+}
+
+// startEvaluation returns the state on which a leader builds, and gives every later effect to its versions.
+func (a *applier) startEvaluation(versions *versioncache.Namespace) kv.Base {
+	if versions.IsOpen() {
+		a.versions.Close()
+		a.versions = versions
+	}
+	return kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
 }
 
 // markActive follows a flush. A child's first one frees it from its parent.
@@ -165,7 +179,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 	}
 
 	if err := entry.ApplyEffects(func(effects []byte) error {
-		return a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: logTime})
+		return cmp.Or(a.store.Apply(effects, storage.Mark{Index: id.Index, LogTime: logTime}), kv.CacheVersions(a.versions, effects))
 	}); err != nil {
 		return err
 	}

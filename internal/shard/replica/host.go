@@ -14,6 +14,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
+	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -34,6 +35,7 @@ type Shared struct {
 	Snapshots *snapshot.Manager
 	Host      Host
 	LifeCycle LifeCycle
+	Versions  *versioncache.Cache
 	Counters  Counters
 
 	Budget         *budget.Budget

@@ -67,6 +67,7 @@ func newLeader(r *Replica) *leader {
 	l.load = loadMonitor{leader: l, sampler: splitkeys.NewSampler(r.shared.Runtime), windowStart: l.start}
 	l.createQueues()
 	l.heartbeats = heartbeats{leader: l, controlIndex: r.group.lastIndex}
+	l.writes.versions = r.shared.Versions.NewNamespace()
 	r.shared.Counters.TermsLed.Add(1)
 	r.logger.Debug("leading", "term", l.term)
 	r.quiescent.Store(false)
@@ -84,7 +85,7 @@ func newLeader(r *Replica) *leader {
 			r.shared.Counters.CutoverPauses.Observe(r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros)), 1)
 		}
 		a.queue.Post(func() {
-			base := kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
+			base := a.startEvaluation(l.writes.versions)
 			r.post(func() {
 				l.writes.Start(l.term, base)
 				l.holds.set(holdEarlierTerms, false)

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
@@ -22,6 +23,7 @@ type writePipeline struct {
 	writepipeline.Pipeline[Call]
 	leader     *leader
 	queue      *admission.WriteQueue[Call]
+	versions   *versioncache.Namespace
 	isTimerSet bool
 }
 
@@ -56,13 +58,13 @@ func (w *writePipeline) startFetches() {
 			continue
 		}
 		f := &fetch{Calls: calls, Arrival: calls[0].GetDeadline().Arrival}
-		w.startFetch(f, size, func(source kv.RowSource, _ ids.Timestamp) error {
+		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
 				writes[index] = kv.Write{Request: call.Request(), RequestTime: getRequestTime(call)}
 				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
-			count, rowBytes, err := kv.Fetch(source, writes)
+			count, rowBytes, err := kv.Fetch(source, kv.CachedVersions{Namespace: w.versions, LogTime: logTime}, writes)
 			f.Writes, f.RowBytes = writes[:count], rowBytes
 			return err
 		})
@@ -192,6 +194,7 @@ func (w *writePipeline) isEmpty() bool {
 }
 
 func (w *writePipeline) close() {
+	w.versions.Close()
 	w.rerouteUnevaluated()
 	respondUnknown(w.AbandonProposed(math.MaxInt64), leadershipLost)
 }

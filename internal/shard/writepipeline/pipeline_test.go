@@ -49,7 +49,7 @@ func (l *testLeader) runFetch(requests ...*pb.Request) *Fetch[*pb.Request] {
 	for _, request := range requests {
 		f.Writes = append(f.Writes, kv.Write{Request: request})
 	}
-	count, rowBytes, err := kv.Fetch(mapSource{rows: maps.Clone(l.rows)}, f.Writes)
+	count, rowBytes, err := kv.Fetch(mapSource{rows: maps.Clone(l.rows)}, kv.CachedVersions{}, f.Writes)
 	require.NoError(l.t, err)
 	f.Writes, f.RowBytes = f.Writes[:count], rowBytes
 	return f

@@ -1,0 +1,77 @@
+package kv
+
+import (
+	"cmp"
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/versioncache"
+	"github.com/finchline/splitkv/internal/storage"
+)
+
+// CacheVersions puts effects, as storage.AppendEffect encodes them, into versions.
+// It must return before their entry counts as applied.
+func CacheVersions(versions *versioncache.Namespace, effects []byte) error {
+	if !versions.IsOpen() {
+		return nil
+	}
+	var decodeErr error
+	batch := make([]versioncache.Effect, 0, versioncache.BatchKeyCount)
+	err := storage.RangeEffects(effects, func(storeKey, row []byte) {
+		stored, err := decodeRecord(row)
+		if err != nil {
+			decodeErr = err
+		}
+		if len(batch) == cap(batch) {
+			versions.Put(batch)
+			batch = batch[:0]
+		}
+		batch = append(batch, versioncache.Effect{
+			Key: versions.PrepareKey(storeKey), Header: versioncache.Header{Version: stored.version, Expiry: stored.expiry},
+		})
+	})
+	versions.Put(batch)
+	return cmp.Or(err, decodeErr)
+}
+
+// CachedVersions spares a fetch the rows of conditions that hold. Its zero value spares none.
+type CachedVersions struct {
+	Namespace *versioncache.Namespace
+	// LogTime is that of an applied entry.
+	LogTime ids.Timestamp
+}
+
+// resolveTargets returns the targets that must be read. The others get a record without
+// its value. Only a conflict would return that value, and the condition can fail only if the
+// record has expired or been replaced by then, when evaluation does not use this one.
+func (c CachedVersions) resolveTargets(targets []fetchTarget) []fetchTarget {
+	if !c.Namespace.IsOpen() {
+		return targets
+	}
+	unresolved := targets[:0]
+	var cacheKeys [versioncache.BatchKeyCount]versioncache.Key
+	for batch := range slices.Chunk(targets, len(cacheKeys)) {
+		for index := range batch {
+			if !batch[index].needsValue() {
+				cacheKeys[index] = c.Namespace.PrepareKey(batch[index].storeKey)
+			}
+		}
+		for index := range batch {
+			if target := &batch[index]; target.needsValue() || !c.resolveTarget(target, &cacheKeys[index]) {
+				unresolved = append(unresolved, *target)
+			}
+		}
+	}
+	return unresolved
+}
+
+func (c CachedVersions) resolveTarget(target *fetchTarget, key *versioncache.Key) bool {
+	header, found := key.Get()
+	*target.row = record{version: header.Version, expiry: header.Expiry}
+	return found && meetsCondition(target.row.asOf(c.LogTime), target.condition)
+}
+
+func (t *fetchTarget) needsValue() bool {
+	return t.condition == nil || t.condition.Kind == pb.Condition_KIND_VALUE_EQUALS
+}
