@@ -133,10 +133,9 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		},
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetResourceSignals: func() signals.Resources {
-			return signals.Resources{
-				CPUUtilization: usage.getCPUUtilization(), RunQueueDelay: usage.getRunQueueDelay(),
-				DiskUtilization: fs.GetUtilization(), DiskWait: fs.GetWait(),
-			}
+			resources := usage.getCPUSignals()
+			resources.DiskUtilization, resources.DiskWait = fs.GetUtilization(), fs.GetWait()
+			return resources
 		},
 		Budget:    config.Budget,
 		OnFailure: d.exit,

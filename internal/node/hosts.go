@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -25,12 +24,6 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
 
 func (h replicaHost) SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange) {
 	h.sendWithEpoch(to, &peerpb.Message{DescriptorQuery: query})
-}
-
-func (h replicaHost) GetResourceSignals() signals.Resources {
-	resources := h.options.GetResourceSignals()
-	resources.DiskFreeBytes = h.housekeeper.diskFreeBytes.Load()
-	return resources
 }
 
 func (h replicaHost) Fail(err error) { h.options.OnFailure(err) }

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -49,6 +50,7 @@ func (h *housekeeper) start() {
 		h.node.captures.archive.RemoveExpired()
 		h.node.replicas.expireParked()
 	})
+	h.repeat(signals.SampleInterval, h.node.sampleResources)
 	h.repeat(staleCheckInterval, h.removeStaleReplicas)
 	h.repeat(replica.MaintenanceInterval, func() {
 		for _, r := range h.node.replicas.list() {

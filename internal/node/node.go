@@ -63,7 +63,7 @@ type Options struct {
 	ProbeJoinAddress func(address string) (member *pb.Node, hasAnswered bool)
 
 	Address, Machine, Zone string
-	// GetResourceSignals supplies every signal but DiskFreeBytes, which the node measures.
+	// GetResourceSignals supplies the signals of the CPU and of the disk's bandwidth. The node adds the rest.
 	GetResourceSignals func() signals.Resources
 	// SetDiskUrgency, if set, is the SetUrgency of the diskio.Scheduler in FS.
 	SetDiskUrgency func(float64)
@@ -105,6 +105,7 @@ type Node struct {
 	gateway       *gateway.Gateway
 	directory     *directory.Service
 	housekeeper   *housekeeper
+	resources     resourceMonitor
 	verifications verifications
 	captures      captureService
 }

@@ -155,8 +155,8 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 // getSnapshotCoreShare leaves most of a busy node's CPU to requests, so that a move does not lower its goodput.
 func (n *Node) getSnapshotCoreShare() float64 {
 	const busyUtilization, busyShare = 0.7, 0.2
-	if resources := n.shared.Host.GetResourceSignals(); resources.CoreUtilization >= busyUtilization {
-		return busyShare * resources.CoreCount
+	if n.shared.Host.GetResourceSignals().CoreUtilization >= busyUtilization {
+		return busyShare * n.shared.Budget.Limits.CoreCount
 	}
 	return 1
 }

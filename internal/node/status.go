@@ -68,11 +68,15 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		DiskUtilization:      resources.DiskUtilization,
 		DiskFreeBytes:        uint64(resources.DiskFreeBytes),
 		DiskTotalBytes:       uint64(n.housekeeper.diskTotalBytes.Load()),
-		QueueingDelaySeconds: n.shared.Peers.GetQueueingDelay().Seconds(),
+		QueueingDelaySeconds: resources.NetworkWait.Seconds(),
+		CoreUtilization:      resources.CoreUtilization,
+		CpuWaitSeconds:       resources.RunQueueDelay.Seconds(),
+		DiskWaitSeconds:      resources.DiskWait.Seconds(),
+		StoragePressure:      resources.StoragePressure,
+		SaturatedResource:    resources.Saturated,
 	}
 	for _, r := range n.replicas.list() {
 		load.ReplicaCount++
-		load.StoragePressure = max(load.StoragePressure, min(r.GetStoragePressure(), 1))
 		if r.View().IsLeader {
 			load.LeaderCount++
 		}

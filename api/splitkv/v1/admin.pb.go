@@ -177,8 +177,17 @@ type NodeLoad struct {
 	// How much longer than the shortest the node's round trips to its peers take
 	// now. It rises when the machine's cores or its network are saturated.
 	QueueingDelaySeconds float64 `protobuf:"fixed64,8,opt,name=queueing_delay_seconds,json=queueingDelaySeconds,proto3" json:"queueing_delay_seconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Like cpu_utilization, but with every other process's use of the same cores.
+	CoreUtilization float64 `protobuf:"fixed64,10,opt,name=core_utilization,json=coreUtilization,proto3" json:"core_utilization,omitempty"`
+	// The p99 of the waits for a core, and the recent wait for the disk.
+	CpuWaitSeconds  float64 `protobuf:"fixed64,11,opt,name=cpu_wait_seconds,json=cpuWaitSeconds,proto3" json:"cpu_wait_seconds,omitempty"`
+	DiskWaitSeconds float64 `protobuf:"fixed64,12,opt,name=disk_wait_seconds,json=diskWaitSeconds,proto3" json:"disk_wait_seconds,omitempty"`
+	// What the node's own work saturates: the CPU or the disk.
+	SaturatedResource Resource `protobuf:"varint,13,opt,name=saturated_resource,json=saturatedResource,proto3,enum=splitkv.v1.Resource" json:"saturated_resource,omitempty"`
+	// Why the node takes no leadership: it is slow, or its disk is full. Empty otherwise.
+	UnhealthyReason string `protobuf:"bytes,20,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeLoad) Reset() {
@@ -265,6 +274,41 @@ func (x *NodeLoad) GetQueueingDelaySeconds() float64 {
 		return x.QueueingDelaySeconds
 	}
 	return 0
+}
+
+func (x *NodeLoad) GetCoreUtilization() float64 {
+	if x != nil {
+		return x.CoreUtilization
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetCpuWaitSeconds() float64 {
+	if x != nil {
+		return x.CpuWaitSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetDiskWaitSeconds() float64 {
+	if x != nil {
+		return x.DiskWaitSeconds
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetSaturatedResource() Resource {
+	if x != nil {
+		return x.SaturatedResource
+	}
+	return Resource_RESOURCE_UNSPECIFIED
+}
+
+func (x *NodeLoad) GetUnhealthyReason() string {
+	if x != nil {
+		return x.UnhealthyReason
+	}
+	return ""
 }
 
 type NodeStatus struct {
@@ -2073,7 +2117,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xd9\x02\n" +
+	"\rSTATE_REMOVED\x10\x03\"\xca\x04\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -2082,7 +2126,13 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12)\n" +
 	"\x10disk_utilization\x18\a \x01(\x01R\x0fdiskUtilization\x124\n" +
-	"\x16queueing_delay_seconds\x18\b \x01(\x01R\x14queueingDelaySeconds\"p\n" +
+	"\x16queueing_delay_seconds\x18\b \x01(\x01R\x14queueingDelaySeconds\x12)\n" +
+	"\x10core_utilization\x18\n" +
+	" \x01(\x01R\x0fcoreUtilization\x12(\n" +
+	"\x10cpu_wait_seconds\x18\v \x01(\x01R\x0ecpuWaitSeconds\x12*\n" +
+	"\x11disk_wait_seconds\x18\f \x01(\x01R\x0fdiskWaitSeconds\x12C\n" +
+	"\x12saturated_resource\x18\r \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x12)\n" +
+	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"p\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x12\n" +
@@ -2283,83 +2333,85 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*RetainCaptureResponse)(nil),  // 32: splitkv.v1.RetainCaptureResponse
 	(*ReadShardRequest)(nil),       // 33: splitkv.v1.ReadShardRequest
 	(*ReadShardResponse)(nil),      // 34: splitkv.v1.ReadShardResponse
-	(*ShardStatus)(nil),            // 35: splitkv.v1.ShardStatus
-	(*Verification)(nil),           // 36: splitkv.v1.Verification
-	(*Split)(nil),                  // 37: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 38: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 39: splitkv.v1.Shard
-	(*Record)(nil),                 // 40: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 41: splitkv.v1.IdempotencyResult
-	(*SplitShardRequest)(nil),      // 42: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 43: splitkv.v1.SetCopyRateRequest
-	(*SplitShardResponse)(nil),     // 44: splitkv.v1.SplitShardResponse
+	(Resource)(0),                  // 35: splitkv.v1.Resource
+	(*ShardStatus)(nil),            // 36: splitkv.v1.ShardStatus
+	(*Verification)(nil),           // 37: splitkv.v1.Verification
+	(*Split)(nil),                  // 38: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 39: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 40: splitkv.v1.Shard
+	(*Record)(nil),                 // 41: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 42: splitkv.v1.IdempotencyResult
+	(*SplitShardRequest)(nil),      // 43: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 44: splitkv.v1.SetCopyRateRequest
+	(*SplitShardResponse)(nil),     // 45: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
-	1,  // 1: splitkv.v1.NodeStatus.node:type_name -> splitkv.v1.Node
-	2,  // 2: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
-	1,  // 3: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
-	3,  // 4: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	35, // 5: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
-	1,  // 6: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
-	2,  // 7: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	35, // 8: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	36, // 9: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
-	0,  // 10: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
-	3,  // 11: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	35, // 12: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	37, // 13: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	38, // 14: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	36, // 15: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	37, // 16: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	36, // 17: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	35, // 18: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	39, // 19: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	40, // 20: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	41, // 21: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	4,  // 22: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 23: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 24: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	10, // 25: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	12, // 26: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	14, // 27: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	42, // 28: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	16, // 29: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	18, // 30: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	20, // 31: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	43, // 32: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	21, // 33: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	22, // 34: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	23, // 35: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	25, // 36: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	27, // 37: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	33, // 38: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	29, // 39: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	31, // 40: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 41: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 42: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 43: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 44: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 45: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 46: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	44, // 47: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 48: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 49: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	17, // 50: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	17, // 51: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	35, // 52: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	35, // 53: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	24, // 54: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	26, // 55: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	28, // 56: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	34, // 57: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	30, // 58: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	32, // 59: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	41, // [41:60] is the sub-list for method output_type
-	22, // [22:41] is the sub-list for method input_type
-	22, // [22:22] is the sub-list for extension type_name
-	22, // [22:22] is the sub-list for extension extendee
-	0,  // [0:22] is the sub-list for field type_name
+	35, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
+	1,  // 2: splitkv.v1.NodeStatus.node:type_name -> splitkv.v1.Node
+	2,  // 3: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
+	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
+	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
+	36, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	1,  // 7: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
+	2,  // 8: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
+	36, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	37, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	0,  // 11: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
+	3,  // 12: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
+	36, // 13: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	38, // 14: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	39, // 15: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	37, // 16: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	38, // 17: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	37, // 18: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	36, // 19: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	40, // 20: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	41, // 21: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	42, // 22: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	4,  // 23: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 24: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 25: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	10, // 26: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	12, // 27: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	14, // 28: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	43, // 29: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	16, // 30: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	18, // 31: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	20, // 32: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	44, // 33: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	21, // 34: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	22, // 35: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	23, // 36: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	25, // 37: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	27, // 38: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	33, // 39: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	29, // 40: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	31, // 41: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 42: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 43: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 44: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	11, // 45: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	13, // 46: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	15, // 47: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	45, // 48: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	17, // 49: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 50: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	17, // 51: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	17, // 52: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	36, // 53: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	36, // 54: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	24, // 55: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	26, // 56: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	28, // 57: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	34, // 58: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	30, // 59: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	32, // 60: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	42, // [42:61] is the sub-list for method output_type
+	23, // [23:42] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }

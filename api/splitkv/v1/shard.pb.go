@@ -131,6 +131,61 @@ func (SplitPhase) EnumDescriptor() ([]byte, []int) {
 	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{1}
 }
 
+type Resource int32
+
+const (
+	Resource_RESOURCE_UNSPECIFIED  Resource = 0
+	Resource_RESOURCE_CPU          Resource = 1
+	Resource_RESOURCE_DISK         Resource = 2
+	Resource_RESOURCE_NETWORK      Resource = 3
+	Resource_RESOURCE_ORDERED_STEP Resource = 4
+)
+
+// Enum value maps for Resource.
+var (
+	Resource_name = map[int32]string{
+		0: "RESOURCE_UNSPECIFIED",
+		1: "RESOURCE_CPU",
+		2: "RESOURCE_DISK",
+		3: "RESOURCE_NETWORK",
+		4: "RESOURCE_ORDERED_STEP",
+	}
+	Resource_value = map[string]int32{
+		"RESOURCE_UNSPECIFIED":  0,
+		"RESOURCE_CPU":          1,
+		"RESOURCE_DISK":         2,
+		"RESOURCE_NETWORK":      3,
+		"RESOURCE_ORDERED_STEP": 4,
+	}
+)
+
+func (x Resource) Enum() *Resource {
+	p := new(Resource)
+	*p = x
+	return p
+}
+
+func (x Resource) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Resource) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_splitkv_v1_shard_proto_enumTypes[2].Descriptor()
+}
+
+func (Resource) Type() protoreflect.EnumType {
+	return &file_api_splitkv_v1_shard_proto_enumTypes[2]
+}
+
+func (x Resource) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Resource.Descriptor instead.
+func (Resource) EnumDescriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{2}
+}
+
 type Split_State int32
 
 const (
@@ -167,11 +222,11 @@ func (x Split_State) String() string {
 }
 
 func (Split_State) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_splitkv_v1_shard_proto_enumTypes[2].Descriptor()
+	return file_api_splitkv_v1_shard_proto_enumTypes[3].Descriptor()
 }
 
 func (Split_State) Type() protoreflect.EnumType {
-	return &file_api_splitkv_v1_shard_proto_enumTypes[2]
+	return &file_api_splitkv_v1_shard_proto_enumTypes[3]
 }
 
 func (x Split_State) Number() protoreflect.EnumNumber {
@@ -600,10 +655,17 @@ type ShardLoad struct {
 	RejectionsPerSecond float64                `protobuf:"fixed64,4,opt,name=rejections_per_second,json=rejectionsPerSecond,proto3" json:"rejections_per_second,omitempty"`
 	DiskBytes           uint64                 `protobuf:"varint,5,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	HotPartitions       []*HotPartition        `protobuf:"bytes,6,rep,name=hot_partitions,json=hotPartitions,proto3" json:"hot_partitions,omitempty"`
-	// The shard's own load exhausts a resource of its leader, or makes its writes queue.
-	Saturated     bool `protobuf:"varint,7,opt,name=saturated,proto3" json:"saturated,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Whether saturated_resource is set.
+	Saturated          bool    `protobuf:"varint,7,opt,name=saturated,proto3" json:"saturated,omitempty"`
+	ReadBytesPerSecond float64 `protobuf:"fixed64,8,opt,name=read_bytes_per_second,json=readBytesPerSecond,proto3" json:"read_bytes_per_second,omitempty"`
+	// All requests that reach the leader, whether they are served, queued or refused.
+	ArrivalsPerSecond float64 `protobuf:"fixed64,9,opt,name=arrivals_per_second,json=arrivalsPerSecond,proto3" json:"arrivals_per_second,omitempty"`
+	// What the shard's load saturates, at its leader.
+	SaturatedResource Resource `protobuf:"varint,10,opt,name=saturated_resource,json=saturatedResource,proto3,enum=splitkv.v1.Resource" json:"saturated_resource,omitempty"`
+	// The mean wait for the one task that orders all of the shard's requests.
+	OrderedStepWaitSeconds float64 `protobuf:"fixed64,11,opt,name=ordered_step_wait_seconds,json=orderedStepWaitSeconds,proto3" json:"ordered_step_wait_seconds,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -683,6 +745,34 @@ func (x *ShardLoad) GetSaturated() bool {
 		return x.Saturated
 	}
 	return false
+}
+
+func (x *ShardLoad) GetReadBytesPerSecond() float64 {
+	if x != nil {
+		return x.ReadBytesPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetArrivalsPerSecond() float64 {
+	if x != nil {
+		return x.ArrivalsPerSecond
+	}
+	return 0
+}
+
+func (x *ShardLoad) GetSaturatedResource() Resource {
+	if x != nil {
+		return x.SaturatedResource
+	}
+	return Resource_RESOURCE_UNSPECIFIED
+}
+
+func (x *ShardLoad) GetOrderedStepWaitSeconds() float64 {
+	if x != nil {
+		return x.OrderedStepWaitSeconds
+	}
+	return 0
 }
 
 type ReplicaStatus struct {
@@ -1399,7 +1489,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x12_seconds_until_cap\"B\n" +
 	"\fHotPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\xc8\x02\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xab\x04\n" +
 	"\tShardLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
@@ -1408,7 +1498,12 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x05 \x01(\x04R\tdiskBytes\x12?\n" +
 	"\x0ehot_partitions\x18\x06 \x03(\v2\x18.splitkv.v1.HotPartitionR\rhotPartitions\x12\x1c\n" +
-	"\tsaturated\x18\a \x01(\bR\tsaturated\"\xbc\x01\n" +
+	"\tsaturated\x18\a \x01(\bR\tsaturated\x121\n" +
+	"\x15read_bytes_per_second\x18\b \x01(\x01R\x12readBytesPerSecond\x12.\n" +
+	"\x13arrivals_per_second\x18\t \x01(\x01R\x11arrivalsPerSecond\x12C\n" +
+	"\x12saturated_resource\x18\n" +
+	" \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x129\n" +
+	"\x19ordered_step_wait_seconds\x18\v \x01(\x01R\x16orderedStepWaitSeconds\"\xbc\x01\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vmatch_index\x18\x02 \x01(\x04R\n" +
@@ -1470,7 +1565,13 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x12SPLIT_PHASE_REPLAY\x10\x02\x12\x15\n" +
 	"\x11SPLIT_PHASE_READY\x10\x03\x12\x17\n" +
 	"\x13SPLIT_PHASE_DROPPED\x10\x04\x12\x18\n" +
-	"\x14SPLIT_PHASE_CUT_OVER\x10\x05B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
+	"\x14SPLIT_PHASE_CUT_OVER\x10\x05*z\n" +
+	"\bResource\x12\x18\n" +
+	"\x14RESOURCE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fRESOURCE_CPU\x10\x01\x12\x11\n" +
+	"\rRESOURCE_DISK\x10\x02\x12\x14\n" +
+	"\x10RESOURCE_NETWORK\x10\x03\x12\x19\n" +
+	"\x15RESOURCE_ORDERED_STEP\x10\x04B7Z5github.com/finchline/splitkv/api/splitkv/v1;splitkvv1b\x06proto3"
 
 var (
 	file_api_splitkv_v1_shard_proto_rawDescOnce sync.Once
@@ -1484,45 +1585,47 @@ func file_api_splitkv_v1_shard_proto_rawDescGZIP() []byte {
 	return file_api_splitkv_v1_shard_proto_rawDescData
 }
 
-var file_api_splitkv_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_splitkv_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(Cut)(0),                   // 0: splitkv.v1.Cut
 	(SplitPhase)(0),            // 1: splitkv.v1.SplitPhase
-	(Split_State)(0),           // 2: splitkv.v1.Split.State
-	(*Split)(nil),              // 3: splitkv.v1.Split
-	(*SplitProgress)(nil),      // 4: splitkv.v1.SplitProgress
-	(*HotPartition)(nil),       // 5: splitkv.v1.HotPartition
-	(*ShardLoad)(nil),          // 6: splitkv.v1.ShardLoad
-	(*ReplicaStatus)(nil),      // 7: splitkv.v1.ReplicaStatus
-	(*ShardStatus)(nil),        // 8: splitkv.v1.ShardStatus
-	(*SplitShardRequest)(nil),  // 9: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil), // 10: splitkv.v1.SplitShardResponse
-	(*SetCopyRateRequest)(nil), // 11: splitkv.v1.SetCopyRateRequest
-	(*Verification)(nil),       // 12: splitkv.v1.Verification
-	(*Split_Parent)(nil),       // 13: splitkv.v1.Split.Parent
-	(*Split_Child)(nil),        // 14: splitkv.v1.Split.Child
-	(*Route)(nil),              // 15: splitkv.v1.Route
+	(Resource)(0),              // 2: splitkv.v1.Resource
+	(Split_State)(0),           // 3: splitkv.v1.Split.State
+	(*Split)(nil),              // 4: splitkv.v1.Split
+	(*SplitProgress)(nil),      // 5: splitkv.v1.SplitProgress
+	(*HotPartition)(nil),       // 6: splitkv.v1.HotPartition
+	(*ShardLoad)(nil),          // 7: splitkv.v1.ShardLoad
+	(*ReplicaStatus)(nil),      // 8: splitkv.v1.ReplicaStatus
+	(*ShardStatus)(nil),        // 9: splitkv.v1.ShardStatus
+	(*SplitShardRequest)(nil),  // 10: splitkv.v1.SplitShardRequest
+	(*SplitShardResponse)(nil), // 11: splitkv.v1.SplitShardResponse
+	(*SetCopyRateRequest)(nil), // 12: splitkv.v1.SetCopyRateRequest
+	(*Verification)(nil),       // 13: splitkv.v1.Verification
+	(*Split_Parent)(nil),       // 14: splitkv.v1.Split.Parent
+	(*Split_Child)(nil),        // 15: splitkv.v1.Split.Child
+	(*Route)(nil),              // 16: splitkv.v1.Route
 }
 var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Split.cut:type_name -> splitkv.v1.Cut
-	2,  // 1: splitkv.v1.Split.state:type_name -> splitkv.v1.Split.State
-	13, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
-	14, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
+	3,  // 1: splitkv.v1.Split.state:type_name -> splitkv.v1.Split.State
+	14, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
+	15, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
 	1,  // 4: splitkv.v1.SplitProgress.phase:type_name -> splitkv.v1.SplitPhase
-	5,  // 5: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
-	15, // 6: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
-	6,  // 7: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
-	7,  // 8: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
-	3,  // 9: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
-	4,  // 10: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
-	0,  // 11: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
-	3,  // 12: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	6,  // 5: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
+	2,  // 6: splitkv.v1.ShardLoad.saturated_resource:type_name -> splitkv.v1.Resource
+	16, // 7: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
+	7,  // 8: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
+	8,  // 9: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
+	4,  // 10: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
+	5,  // 11: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
+	0,  // 12: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
+	4,  // 13: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_shard_proto_init() }
@@ -1538,7 +1641,7 @@ func file_api_splitkv_v1_shard_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_shard_proto_rawDesc), len(file_api_splitkv_v1_shard_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

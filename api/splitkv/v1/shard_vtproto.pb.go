@@ -187,6 +187,10 @@ func (m *ShardLoad) CloneVT() *ShardLoad {
 	r.RejectionsPerSecond = m.RejectionsPerSecond
 	r.DiskBytes = m.DiskBytes
 	r.Saturated = m.Saturated
+	r.ReadBytesPerSecond = m.ReadBytesPerSecond
+	r.ArrivalsPerSecond = m.ArrivalsPerSecond
+	r.SaturatedResource = m.SaturatedResource
+	r.OrderedStepWaitSeconds = m.OrderedStepWaitSeconds
 	if rhs := m.HotPartitions; rhs != nil {
 		tmpContainer := make([]*HotPartition, len(rhs))
 		for k, v := range rhs {
@@ -647,6 +651,18 @@ func (this *ShardLoad) EqualVT(that *ShardLoad) bool {
 		}
 	}
 	if this.Saturated != that.Saturated {
+		return false
+	}
+	if this.ReadBytesPerSecond != that.ReadBytesPerSecond {
+		return false
+	}
+	if this.ArrivalsPerSecond != that.ArrivalsPerSecond {
+		return false
+	}
+	if this.SaturatedResource != that.SaturatedResource {
+		return false
+	}
+	if this.OrderedStepWaitSeconds != that.OrderedStepWaitSeconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1366,6 +1382,29 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OrderedStepWaitSeconds != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.OrderedStepWaitSeconds))))
+		i--
+		dAtA[i] = 0x59
+	}
+	if m.SaturatedResource != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaturatedResource))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.ArrivalsPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ArrivalsPerSecond))))
+		i--
+		dAtA[i] = 0x49
+	}
+	if m.ReadBytesPerSecond != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.ReadBytesPerSecond))))
+		i--
+		dAtA[i] = 0x41
 	}
 	if m.Saturated {
 		i--
@@ -2112,6 +2151,18 @@ func (m *ShardLoad) SizeVT() (n int) {
 	}
 	if m.Saturated {
 		n += 2
+	}
+	if m.ReadBytesPerSecond != 0 {
+		n += 9
+	}
+	if m.ArrivalsPerSecond != 0 {
+		n += 9
+	}
+	if m.SaturatedResource != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SaturatedResource))
+	}
+	if m.OrderedStepWaitSeconds != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3614,6 +3665,58 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Saturated = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadBytesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadBytesPerSecond = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ArrivalsPerSecond = float64(math.Float64frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaturatedResource", wireType)
+			}
+			m.SaturatedResource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaturatedResource |= Resource(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderedStepWaitSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OrderedStepWaitSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6182,6 +6285,58 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Saturated = bool(v != 0)
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadBytesPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ReadBytesPerSecond = float64(math.Float64frombits(v))
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ArrivalsPerSecond", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.ArrivalsPerSecond = float64(math.Float64frombits(v))
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SaturatedResource", wireType)
+			}
+			m.SaturatedResource = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SaturatedResource |= Resource(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OrderedStepWaitSeconds", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.OrderedStepWaitSeconds = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -276,12 +276,12 @@ func TestHotLeadersThenReplicasMoveToIdleNodes(t *testing.T) {
 	left, right := c.shards.get(2).commitSplit()
 	left.writesPerSecond, right.writesPerSecond, c.hotShards = 60_000, 60_000, []*modelShard{left, right}
 	c.waitUntil("the leaders are apart", 2*time.Second, func() bool { return left.leader != right.leader })
-	require.Zero(t, c.moveCount)
 	c.waitUntil("no node is under pressure", 5*time.Second+modelCopyDuration, func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.GetLoad().CpuUtilization >= 0.7 })
 	})
 	c.scheduler.RunFor(10 * time.Minute)
-	require.Equal(t, 3, c.commandCount, "one transfer, then one follower off each leader's node")
+	require.Equal(t, 2, c.moveCount)
+	require.Equal(t, 5, c.commandCount, "two splits, which the model declines, one transfer and the moves")
 }
 
 func TestPinnedShardKeepsItsLeaderAcrossSystemLeaders(t *testing.T) {

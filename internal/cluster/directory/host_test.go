@@ -200,6 +200,9 @@ func (n *testNode) GetLoad() *pb.NodeLoad {
 		}
 	}
 	load.CpuUtilization, load.QueueingDelaySeconds = min(load.CpuUtilization, 1), n.queueingDelay.Seconds()
+	if load.CoreUtilization = load.CpuUtilization; load.CpuUtilization >= 0.9 {
+		load.SaturatedResource = pb.Resource_RESOURCE_CPU
+	}
 	return load
 }
 

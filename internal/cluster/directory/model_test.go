@@ -152,7 +152,9 @@ func (s *modelShard) scheduleMoveEnd(move *peerpb.Move) {
 				replica.Role = pb.Replica_ROLE_VOTER
 			}
 		})
-		if s.leader.record.Id == move.FromNodeId {
+		if s.leader.record.Id == move.FromNodeId && to != nil {
+			s.setLeader(to)
+		} else if s.leader.record.Id == move.FromNodeId {
 			s.setLeader(nil)
 			s.elect()
 		}

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -17,32 +19,86 @@ const (
 	minImbalance        = 3
 	imbalanceDivisor    = 10
 	minScatterImbalance = 2
-	// maxBalanceCPU leaves a margin below cpuPressureLevel, so balance never causes relief.
+	// maxBalanceCPU leaves a margin below saturation, so balance never causes relief.
 	maxBalanceCPU = 0.55
+	// A shard below minDataBytes counts as empty.
+	minDataBytes = 1 << 20
 )
 
 func (n *node) isStable() bool { return n.LiveDuration >= stableDuration }
 
-// balance evens out the counts of all user shards.
+// balance evens out the bytes and counts of all user shards.
 func (p *planner) balance() {
-	p.spread(keys.Range{}, ReasonBalance, func(s *shard, from, to *node, fromCount, toCount int, work float64) bool {
-		if fromCount-toCount < max(minImbalance, fromCount/imbalanceDivisor) || s.pinned || s.hasVacated(to) || !to.isStable() {
-			return false
-		}
-		return work == 0 || to.work+work < from.work && !to.hadPressure && predictCPU(from, to, work) <= maxBalanceCPU
+	p.balanceBytes()
+	p.spread(keys.Range{}, ReasonBalance, func(s *shard, kind Kind, from, to *node, fromCount, toCount int) bool {
+		return fromCount-toCount >= max(minImbalance, fromCount/imbalanceDivisor) && isHarmless(s, kind, from, to) &&
+			(kind == TransferLeader || s.getDataBytes() == 0 || to.dataBytes+s.getDataBytes() <= from.dataBytes)
 	})
+}
+
+// isHarmless reports whether an optional action undoes no other, and burdens no busy node.
+func isHarmless(s *shard, kind Kind, from, to *node) bool {
+	if s.pinned || s.hasVacated(to) || !to.isStable() || !to.isHealthy() || !to.hasHeadroom() || !s.leader.hasHeadroom() ||
+		from.overload != nil {
+		return false
+	}
+	cost := s.followerWork[requestCost]
+	if kind == TransferLeader {
+		cost = s.getLeadershipCost()
+	}
+	return cost == 0 || to.work[requestCost]+cost < from.work[requestCost] && predictCPU(from, to, cost) <= maxBalanceCPU
+}
+
+func (s *Shard) getDataBytes() int64 {
+	if byteCount := int64(s.Load.GetDiskBytes()); byteCount >= minDataBytes && s.ShardID() != ids.SystemShard {
+		return byteCount
+	}
+	return 0
+}
+
+// balanceBytes applies the rule for counts to bytes, in units of the shard that
+// would move. Without it, a new node could get only empty shards.
+func (p *planner) balanceBytes() {
+	if slices.ContainsFunc(p.shards, func(s *shard) bool { return s.Load == nil }) {
+		return // The nodes' totals are unknown.
+	}
+	minBytes := int64(math.MaxInt64)
+	for _, n := range p.nodes {
+		if n.isAvailable() {
+			minBytes = min(minBytes, n.dataBytes)
+		}
+	}
+	p.targets = nil
+	for _, s := range p.shards {
+		byteCount := s.getDataBytes()
+		for index := 0; byteCount > 0 && index < len(s.voters) && s.isIdle(); index++ {
+			from := s.voters[index]
+			// Sizes differ, so the threshold lies between two and three shards.
+			limit := from.dataBytes - max(minImbalance*byteCount-byteCount/2, from.dataBytes/imbalanceDivisor)
+			// A node with one large shard must not give away all its small ones.
+			if from == s.leader || minBytes > limit || 2*byteCount*int64(from.replicaCount) < from.dataBytes {
+				continue
+			}
+			if p.targets == nil {
+				p.indexTargets(func(a, b *node) int { return cmp.Or(cmp.Compare(a.dataBytes, b.dataBytes), compareReplicaCounts(a, b)) }, acceptAnyNode)
+			}
+			if to := p.targets.findEquivalent(s, from); to != nil && to.dataBytes <= limit && isHarmless(s, MoveReplica, from, to) {
+				p.start(s, MoveReplica, from, to, ReasonBalance)
+			}
+		}
+	}
 }
 
 // scatter evens out the counts of the shards that overlap scope.
 func (p *planner) scatter(scope keys.Range) {
-	p.spread(scope, ReasonScatter, func(_ *shard, _, _ *node, fromCount, toCount int, _ float64) bool {
+	p.spread(scope, ReasonScatter, func(_ *shard, _ Kind, _, _ *node, fromCount, toCount int) bool {
 		return fromCount-toCount >= minScatterImbalance
 	})
 }
 
-// spreadPolicy decides whether to shift a replica or leader of s, which costs
-// work, between nodes that hold fromCount and toCount of them.
-type spreadPolicy func(s *shard, from, to *node, fromCount, toCount int, work float64) bool
+// spreadPolicy decides whether to shift a replica or leader of s between nodes
+// that hold fromCount and toCount of them.
+type spreadPolicy func(s *shard, kind Kind, from, to *node, fromCount, toCount int) bool
 
 func (p *planner) spread(scope keys.Range, reason Reason, allow spreadPolicy) {
 	p.setScope(scope)
@@ -52,7 +108,7 @@ func (p *planner) spread(scope keys.Range, reason Reason, allow spreadPolicy) {
 			continue
 		}
 		from, to := s.leader, s.findLeaderTarget(compareLeaderCounts)
-		if to != nil && allow(s, from, to, from.scopedLeaderCount, to.scopedLeaderCount, s.leaderWork-s.followerWork) {
+		if to != nil && allow(s, TransferLeader, from, to, from.scopedLeaderCount, to.scopedLeaderCount) {
 			p.start(s, TransferLeader, from, to, reason)
 		}
 	}
@@ -114,7 +170,7 @@ func (p *planner) spreadReplicas(reason Reason, allow spreadPolicy) {
 				p.indexTargets(compareReplicaCounts, acceptAnyNode)
 			}
 			to := p.targets.findEquivalent(s, from)
-			if to != nil && allow(s, from, to, from.scopedReplicaCount, to.scopedReplicaCount, s.followerWork) &&
+			if to != nil && allow(s, MoveReplica, from, to, from.scopedReplicaCount, to.scopedReplicaCount) &&
 				p.start(s, MoveReplica, from, to, reason) {
 				break
 			}

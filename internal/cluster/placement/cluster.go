@@ -1,23 +1,22 @@
 // Package placement decides which nodes hold and lead each shard.
 //
-// A split alone leaves both children on the same three nodes, and a dead node
-// leaves its shards one failure from an outage. Placement fixes both with two
-// actions: a leader transfer, which is nearly free, and a replica move, which
-// copies the shard.
+// One leader serves a hot shard, and a dead node leaves its shards one failure
+// from an outage. Placement fixes both with three actions: a split, a leader
+// transfer, which is nearly free, and a replica move, which copies the shard.
 //
 // The decisions are pure functions of a Cluster value. In order of priority:
 //
 //  1. Repair: replace replicas on dead or draining nodes, reach three voters,
 //     and separate voters that share a machine or zone.
-//  2. Relief: take work off nodes that are short of CPU, disk bandwidth or space.
-//  3. Balance: even out replica counts, then leader counts.
+//  2. Relief: split the hot shards of saturated nodes, and spread the work.
+//  3. Balance: even out bytes, replica counts, and then leader counts.
 //
 // The rules cannot oscillate under a steady load, because no rule worsens the
 // measure of a rule above it and each improves its own: the number of defects,
-// then the sums of squares of each node's work, replica count and leader count.
+// then the sums of squares of each node's work, bytes, replicas and leaders.
 //
-// Controller adds what needs memory: operations in flight, back-off, how long
-// a node has been under pressure, and shards that an operator has placed.
+// Controller adds what needs memory: operations in flight, back-off, the capacity
+// of saturated nodes, the budget of commands, and shards that an operator has placed.
 package placement
 
 import (
@@ -63,15 +62,17 @@ type Node struct {
 
 	// The Controller fills in the rest.
 
-	// hadPressure means that the node is under pressure, or was a moment ago.
-	hadPressure bool
-	// isDiskBound means that a recent reading, taken after the node's last relief, showed storage pressure.
-	isDiskBound bool
-	// isSaturated means the same of an overloaded shard that the node led.
-	isSaturated bool
-	// pressureDuration is how long the pressure has lasted. It is zero while the node's last relief takes effect.
-	pressureDuration time.Duration
+	// saturatedResource also covers the shards that the node leads.
+	saturatedResource pb.Resource
+	overload          *overload
+	// isAvoided means that a recent move to the node failed.
+	isAvoided bool
 }
+
+// isAvailable reports whether n may take replicas and leaders.
+func (n *Node) isAvailable() bool { return n.Health == Live && n.State == pb.Node_STATE_ACTIVE }
+
+func (n *Node) isHealthy() bool { return n.Load.GetUnhealthyReason() == "" }
 
 // Shard is one shard as its leader last reported it.
 type Shard struct {
@@ -86,8 +87,8 @@ type Shard struct {
 	inFlight *Action
 	// backingOff means that the last action failed recently.
 	backingOff bool
-	// overdue means that the running move has exceeded its timeout.
-	overdue bool
+	// maySplit means that the shard is busy enough, and that its last split has had its effect.
+	maySplit bool
 	// pinned exempts the shard from everything but a scatter and mandatory repair.
 	pinned bool
 	// vacated lists nodes to which relief and balance must not return the shard yet.
@@ -100,9 +101,11 @@ type Kind string
 // The kinds of Action.
 const (
 	// MoveReplica adds a voter on To and removes the one on From. Either may be zero.
+	// If From leads, To takes the leadership.
 	MoveReplica    Kind = "move"
 	CancelMove     Kind = "cancel"
 	TransferLeader Kind = "transfer"
+	SplitShard     Kind = "split"
 )
 
 // Reason names the rule that chose an Action.
@@ -110,17 +113,18 @@ type Reason string
 
 // The reasons for an Action.
 const (
-	ReasonStuckMove       Reason = "stuck move"
-	ReasonDeadNode        Reason = "dead node"
-	ReasonDrain           Reason = "drain"
-	ReasonVoterCount      Reason = "voter count"
-	ReasonDiversity       Reason = "shared machine or zone"
-	ReasonCPUPressure     Reason = "CPU pressure"
-	ReasonStoragePressure Reason = "storage pressure"
-	ReasonSaturation      Reason = "saturated shard"
-	ReasonDiskSpace       Reason = "disk space"
-	ReasonBalance         Reason = "balance"
-	ReasonScatter         Reason = "scatter"
+	ReasonStuckMove   Reason = "stuck move"
+	ReasonDeadNode    Reason = "dead node"
+	ReasonDrain       Reason = "drain"
+	ReasonVoterCount  Reason = "voter count"
+	ReasonDiversity   Reason = "shared machine or zone"
+	ReasonCPU         Reason = "saturated CPU"
+	ReasonDisk        Reason = "saturated disk"
+	ReasonNetwork     Reason = "saturated network"
+	ReasonOrderedStep Reason = "saturated ordered step"
+	ReasonDiskSpace   Reason = "disk space"
+	ReasonBalance     Reason = "balance"
+	ReasonScatter     Reason = "scatter"
 )
 
 // Action is one decision about one shard.
@@ -129,6 +133,8 @@ type Action struct {
 	Shard    ids.ShardID
 	From, To ids.NodeID
 	Reason   Reason
+	// PartCount is the number of children of a split.
+	PartCount int
 }
 
 // Command returns the request that makes the shard's leader perform the action.
@@ -137,6 +143,8 @@ func (a Action) Command() *peerpb.Command {
 	switch a.Kind {
 	case MoveReplica:
 		command.Action = &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To)}}
+	case SplitShard:
+		command.Action = &peerpb.Command_AutomaticSplitPartCount{AutomaticSplitPartCount: uint32(a.PartCount)}
 	case CancelMove:
 		command.Action = &peerpb.Command_Move{Move: &peerpb.Move{Cancel: true}}
 	case TransferLeader:
@@ -151,4 +159,11 @@ func (c *Cluster) findShard(id ids.ShardID) *Shard {
 		return nil
 	}
 	return &c.Shards[index]
+}
+
+func (c *Cluster) findNode(id ids.NodeID) *Node {
+	if index := uint64(id) - 1; index < uint64(len(c.Nodes)) {
+		return &c.Nodes[index]
+	}
+	return nil
 }

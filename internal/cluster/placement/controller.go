@@ -15,18 +15,15 @@ const (
 	PinDuration = 10 * time.Minute
 	// startTimeout is how long an action may take to show in a report.
 	startTimeout = 5 * time.Second
-	// A move is cancelled after minMoveTimeout plus its size at minMoveBytesPerSecond.
-	minMoveTimeout        = 5 * time.Minute
-	minMoveBytesPerSecond = 1 << 20
 	// settleDuration is how long load readings take to reflect a finished action.
-	settleDuration = 1500 * time.Millisecond
-	// maxPressureGap joins readings into one period. Storage pressure falls with
-	// each flush, and at a cutover, when the children start with empty memory tables.
-	maxPressureGap = 6 * time.Second
+	settleDuration = 2 * time.Second
 	// returnDelay keeps a shard from returning to a node when its load fluctuates.
 	returnDelay = 30 * time.Second
 	minBackOff  = 500 * time.Millisecond
 	maxBackOff  = 30 * time.Second
+	// A node to which a move failed gets no replica for a time that doubles with each failure.
+	minAvoidance = 15 * time.Second
+	maxAvoidance = 10 * time.Minute
 )
 
 // Controller turns successive views of a cluster into actions. It does no I/O
@@ -34,23 +31,29 @@ const (
 // Its memory is only advisory: a new Controller recovers running moves from
 // the shard descriptors, and the caller restores the pins.
 type Controller struct {
-	shards   map[ids.ShardID]*shardHistory
-	nodes    map[ids.NodeID]*nodeHistory
-	scatters []keys.Range
+	shards    map[ids.ShardID]*shardHistory
+	nodes     map[ids.NodeID]nodeHistory
+	overloads map[ids.NodeID]*overload
+	splits    splitHistory
+	budget    commandBudget
+	scatters  []keys.Range
 }
 
 // NewController returns a Controller with no history.
 func NewController() *Controller {
-	return &Controller{shards: map[ids.ShardID]*shardHistory{}, nodes: map[ids.NodeID]*nodeHistory{}}
+	return &Controller{
+		shards: map[ids.ShardID]*shardHistory{}, nodes: map[ids.NodeID]nodeHistory{}, overloads: map[ids.NodeID]*overload{},
+	}
 }
 
 // Decide returns the actions to start now. The caller sends each one's Command
 // and calls Fail if it is refused. Decide annotates cluster.
 func (c *Controller) Decide(now time.Duration, cluster *Cluster) []Action {
 	c.observe(now, cluster)
-	actions := c.begin(now, cluster, decide(cluster))
+	actions := c.begin(now, cluster, decide(cluster, c.budget.getAvailableCount(now, cluster)))
 	c.scatters = slices.DeleteFunc(c.scatters, func(scope keys.Range) bool {
 		p := newPlanner(cluster)
+		p.commandLimit = c.budget.getAvailableCount(now, cluster)
 		p.scatter(scope)
 		actions = append(actions, c.begin(now, cluster, p.actions)...)
 		return c.continueScatter(now, cluster, scope) == 0
@@ -58,8 +61,8 @@ func (c *Controller) Decide(now time.Duration, cluster *Cluster) []Action {
 	return actions
 }
 
-// HasPressure reports whether a node was under pressure recently, so that the next round is urgent.
-func (c *Controller) HasPressure() bool { return len(c.nodes) > 0 }
+// HasPressure reports whether a node is being relieved, so that the next round is urgent.
+func (c *Controller) HasPressure() bool { return len(c.overloads) > 0 }
 
 // Fail records that the command of action was refused or timed out.
 func (c *Controller) Fail(now time.Duration, action Action) {
@@ -129,6 +132,10 @@ func (c *Controller) begin(now time.Duration, cluster *Cluster, actions []Action
 		s, history := cluster.findShard(action.Shard), c.getHistory(action.Shard)
 		history.action, history.startTime, history.generation, history.load = &action, now, s.Generation, s.Load
 		s.inFlight = history.action
+		c.recordActivity(now, s, history)
+		if c.budget.spentCount++; action.Kind == SplitShard {
+			c.recordSplit(now, s)
+		}
 	}
 	return actions
 }

@@ -8,9 +8,10 @@ import (
 )
 
 type nodeHistory struct {
-	pressureStart, pressureEnd     time.Duration
-	diskBoundUntil, saturatedUntil time.Duration
-	settlingUntil                  time.Duration
+	// receivingUntil is when the node's signals no longer show its last snapshot.
+	receivingUntil time.Duration
+	// failureTime is when a move to the node last failed.
+	failureTime, avoidance time.Duration
 }
 
 type shardHistory struct {
@@ -20,9 +21,6 @@ type shardHistory struct {
 	// load is the reading at startTime. It stands in until loadUntil, while a new leader measures its own.
 	load      *pb.ShardLoad
 	loadUntil time.Duration
-
-	isMoving  bool
-	moveStart time.Duration
 
 	backOff, retryTime time.Duration
 	pinnedUntil        time.Duration
@@ -39,50 +37,55 @@ func (c *Controller) getHistory(id ids.ShardID) *shardHistory {
 	return history
 }
 
+func (c *Controller) getNodeHistory(n *Node) nodeHistory { return c.nodes[ids.NodeID(n.Id)] }
+
 // observe updates the histories from cluster, and annotates cluster from the histories.
 func (c *Controller) observe(now time.Duration, cluster *Cluster) {
-	for index := range cluster.Shards {
-		if s := &cluster.Shards[index]; s.IsMoving() {
-			c.getHistory(s.ShardID())
-		}
-	}
 	for id, history := range c.shards { // The iterations are independent, so map order has no effect.
 		if s := cluster.findShard(id); s == nil || !c.observeShard(now, s, history) {
 			delete(c.shards, id)
 		}
 	}
-	overloads := map[ids.NodeID]*pb.ShardLoad{}
-	for _, s := range cluster.Shards {
-		if IsOverloaded(s.Load) && !overloads[s.Leader].GetSaturated() {
-			overloads[s.Leader] = s.Load
+	for id, history := range c.nodes {
+		// A node that has restarted since may have been fixed.
+		if n := cluster.findNode(id); n != nil {
+			n.isAvoided = now-history.failureTime < min(history.avoidance, n.LiveDuration)
 		}
 	}
-	for index := range cluster.Nodes {
-		n := &cluster.Nodes[index]
-		c.observeNode(now, n, overloads[ids.NodeID(n.Id)])
-	}
+	c.updateOverloads(now, cluster)
+	c.updateSplits(now, cluster)
 }
 
 // observeShard reports whether history is still needed.
 func (c *Controller) observeShard(now time.Duration, s *Shard, history *shardHistory) bool {
-	if isMoving := s.IsMoving(); isMoving != history.isMoving {
-		history.isMoving, history.moveStart = isMoving, now
-	}
 	if history.action != nil {
+		c.recordActivity(now, s, history)
 		c.observeAction(now, s, history)
 	}
 	if now >= history.vacatedUntil {
 		history.vacated = nil
 	}
-	if now < history.loadUntil || history.action != nil && history.action.Kind == TransferLeader {
+	if now < history.loadUntil && s.Load.AdmittedPerSecond() == 0 {
 		s.Load = history.load
 	}
-	moveTimeout := minMoveTimeout + time.Duration(s.Load.GetDiskBytes()/minMoveBytesPerSecond)*time.Second
-	s.overdue = history.isMoving && now-history.moveStart > moveTimeout
 	s.inFlight, s.vacated = history.action, history.vacated
 	s.backingOff, s.pinned = now < history.retryTime, now < history.pinnedUntil
-	return history.action != nil || history.isMoving ||
-		now < max(history.retryTime+history.backOff+startTimeout, history.pinnedUntil, history.vacatedUntil)
+	return history.action != nil || now < max(history.retryTime+history.backOff+startTimeout, history.pinnedUntil, history.vacatedUntil)
+}
+
+// recordActivity notes the readings that the action in flight disturbs.
+func (c *Controller) recordActivity(now time.Duration, s *Shard, history *shardHistory) {
+	history.loadUntil = now + settleDuration
+	for _, replica := range s.Replicas {
+		if o := c.overloads[replica.NodeID()]; o != nil && (history.action.Kind == SplitShard || history.action.From == replica.NodeID()) {
+			o.actionTime = now
+		}
+	}
+	if action := history.action; action.Kind == MoveReplica {
+		target := c.nodes[action.To]
+		target.receivingUntil = now + settleDuration
+		c.nodes[action.To] = target
+	}
 }
 
 // observeAction ends the action in flight if s shows its outcome.
@@ -91,63 +94,45 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 	hasFailed := now-history.startTime > startTimeout
 	var hasSucceeded bool
 	switch action.Kind {
+	case SplitShard: // A parent that has split is no longer listed.
+		hasFailed = hasFailed && !s.Splitting
 	case TransferLeader:
 		hasSucceeded = s.Leader == action.To
 	case CancelMove:
-		hasSucceeded = !history.isMoving
+		hasSucceeded = !s.IsMoving()
 	case MoveReplica:
-		if history.isMoving {
+		if s.IsMoving() {
 			return
 		}
 		hasSucceeded = s.FindReplicaOnNode(action.From) == nil && (action.To == 0 || s.FindReplicaOnNode(action.To) != nil)
-		hasFailed = hasFailed || s.Generation > history.generation
-	}
-	if !hasSucceeded {
-		if hasFailed {
-			history.fail(now)
+		wasGivenUp := !hasSucceeded && s.Generation > history.generation
+		if hasFailed = hasFailed || wasGivenUp; hasSucceeded || wasGivenUp && !s.Splitting {
+			c.recordMoveResult(now, action.To, hasSucceeded)
 		}
-		return
 	}
-	history.action, history.backOff = nil, 0
-	history.vacated, history.vacatedUntil = append(history.vacated, action.From), now+returnDelay
-	if action.Kind == TransferLeader {
-		history.loadUntil = now + settleDuration
-	}
-	if source := c.nodes[action.From]; source != nil {
-		source.settlingUntil, source.diskBoundUntil, source.saturatedUntil = now+settleDuration, 0, 0
-	}
-}
-
-func (h *shardHistory) fail(now time.Duration) {
-	h.action = nil
-	h.backOff = min(max(2*h.backOff, minBackOff), maxBackOff)
-	h.retryTime = now + h.backOff
-}
-
-// observeNode takes the load of an overloaded shard that n leads, or nil.
-func (c *Controller) observeNode(now time.Duration, n *Node, overload *pb.ShardLoad) {
-	id := ids.NodeID(n.Id)
-	history := c.nodes[id]
 	switch {
-	case IsUnderPressure(n.Load) || overload != nil:
-		if history == nil {
-			history = &nodeHistory{pressureStart: now}
-			c.nodes[id] = history
-		}
-		history.pressureEnd = now
-	case history == nil || now-history.pressureEnd > maxPressureGap:
-		delete(c.nodes, id)
-		return
+	case hasSucceeded:
+		history.action, history.backOff = nil, 0
+		history.vacated, history.vacatedUntil = append(history.vacated, action.From), now+returnDelay
+	case hasFailed:
+		history.fail(now)
 	}
-	if n.hadPressure = true; now < history.settlingUntil {
-		return
+}
+
+func (c *Controller) recordMoveResult(now time.Duration, id ids.NodeID, hasSucceeded bool) {
+	target := c.nodes[id]
+	target.failureTime, target.avoidance = now, min(max(2*target.avoidance, minAvoidance), maxAvoidance)
+	if hasSucceeded {
+		target.avoidance = 0
 	}
-	if isDiskBound(n.Load) {
-		history.diskBoundUntil = now + maxPressureGap
+	c.nodes[id] = target
+}
+
+// fail leaves a shard whose split was declined free to move. splitHistory delays the next split.
+func (h *shardHistory) fail(now time.Duration) {
+	if h.action.Kind != SplitShard {
+		h.backOff = min(max(2*h.backOff, minBackOff), maxBackOff)
+		h.retryTime = now + h.backOff
 	}
-	if overload.GetSaturated() {
-		history.pressureStart, history.saturatedUntil = min(history.pressureStart, now-moveDelay), now+maxPressureGap
-	}
-	n.pressureDuration = history.pressureEnd - history.pressureStart
-	n.isDiskBound, n.isSaturated = now < history.diskBoundUntil, overload != nil || now < history.saturatedUntil
+	h.action = nil
 }

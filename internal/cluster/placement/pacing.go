@@ -25,6 +25,9 @@ type machine struct {
 	nodes                   []*node
 	receiveSlots, sendSlots int
 	slotLimit               int
+	// nodeSendSlotLimit applies to each of nodes.
+	nodeSendSlotLimit int
+	work              work
 }
 
 // getYieldingSlotLimit uses the mean delay of the machine's live nodes.
@@ -41,14 +44,15 @@ func (m *machine) getYieldingSlotLimit() int {
 	return machineMoveSlots
 }
 
-func (*machine) getFullSlotLimit() int { return machineMoveSlots }
-
-// setSlotLimits applies to the actions that follow.
-func (p *planner) setSlotLimits(getLimit func(*machine) int) {
+// setSlotLimits applies to the actions that follow. Relief keeps many receivers
+// busy from few senders, so one node may use all of its machine's slots.
+func (p *planner) setSlotLimits(isRelief bool) {
 	p.targets = nil // Its order depends on isFull.
 	for _, n := range p.nodes {
-		if n == n.machine.nodes[0] {
-			n.machine.slotLimit = getLimit(n.machine)
+		if m := n.machine; isRelief {
+			m.slotLimit, m.nodeSendSlotLimit = machineMoveSlots, machineMoveSlots
+		} else if n == m.nodes[0] {
+			m.slotLimit, m.nodeSendSlotLimit = m.getYieldingSlotLimit(), moveSlots
 		}
 		n.isFull = !n.hasReceiveSlot()
 	}
@@ -58,12 +62,16 @@ func (n *node) hasReceiveSlot() bool {
 	return n.receiveSlots < moveSlots && n.machine.receiveSlots < n.machine.slotLimit
 }
 
+func (n *node) hasSendSlot() bool {
+	return n.sendSlots < n.machine.nodeSendSlotLimit && n.machine.sendSlots < n.machine.slotLimit
+}
+
 func (s *shard) hasCapacity(kind Kind, to *node) bool {
 	switch {
 	case kind == TransferLeader:
 		return s.leader.transferCount < maxTransfers && to.transferCount < maxTransfers
 	case kind == MoveReplica && to != nil:
-		return s.leader.sendSlots < moveSlots && s.leader.machine.sendSlots < s.leader.machine.slotLimit && !to.isFull
+		return s.leader.hasSendSlot() && !to.isFull
 	default:
 		return true
 	}

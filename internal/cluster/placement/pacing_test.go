@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -41,20 +42,6 @@ func TestMovesArePacedForEachMachine(t *testing.T) {
 	}
 }
 
-func TestChildrenOfASaturatedShardMoveWithoutDelay(t *testing.T) {
-	m := newModel(6)
-	m.addShard(40_000, 1, 2, 3)
-	m.Shards[0].Load.Saturated = true
-	require.Empty(t, m.run(t, roundInterval), "a move does not help a single shard")
-	m.Shards = nil
-	m.addShard(20_000, 1, 2, 3)
-	m.addShard(20_000, 2, 1, 3)
-	moves := m.run(t, roundInterval)
-	require.Len(t, moves, 2)
-	require.ElementsMatch(t, []ids.NodeID{1, 2}, []ids.NodeID{moves[0].From, moves[1].From})
-	require.Empty(t, m.run(t, time.Hour))
-}
-
 func TestQueueingDelayLimitsRepairButNotRelief(t *testing.T) {
 	countMoves := func(queueingDelay time.Duration, prepare func(*model)) int {
 		m := newModel(6)
@@ -69,14 +56,18 @@ func TestQueueingDelayLimitsRepairButNotRelief(t *testing.T) {
 	loseNode := func(m *model) { m.Nodes[2].Health = Dead }
 	require.Equal(t, 2, countMoves(targetQueueingDelay, loseNode))
 	require.Equal(t, 1, countMoves(time.Second, loseNode), "repair must slow down, and must not stop")
-	require.Equal(t, 2, countMoves(time.Second, func(m *model) { m.Shards[0].Load.Saturated, m.Shards[1].Load.Saturated = true, true }))
+	require.Equal(t, 4, countMoves(time.Second, func(m *model) {
+		m.splitShard(m.Shards[0], 6)
+		m.splitShard(m.Shards[0], 6)
+		m.diskBytesPerSecond = 256 * 30_000
+	}))
 }
 
 func TestReliefKeepsTheSystemLeader(t *testing.T) {
 	m := newModel(5)
 	m.addShard(300, 1, 2, 3) // the system shard, while it records a repair
 	m.addShard(2000, 1, 4, 5)
-	m.Shards[0].Id, m.Shards[1].Load.RejectionsPerSecond = uint64(ids.SystemShard), 100
+	m.Shards[0].Id, m.Nodes[0].Load.SaturatedResource = uint64(ids.SystemShard), pb.Resource_RESOURCE_CPU
 	m.run(t, time.Minute)
 	require.EqualValues(t, 1, m.Shards[0].Leader)
 }

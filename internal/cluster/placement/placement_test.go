@@ -1,7 +1,7 @@
 package placement
 
 import (
-	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,137 +14,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
-
-const roundInterval = 250 * time.Millisecond
-
-// model is a cluster in which every action succeeds at once. Its CPU costs
-// differ from the planner's estimates, as real ones do.
-type model struct {
-	Cluster
-	controller *Controller
-	now        time.Duration
-	// leaderCost is the CPU cost of a write on the leader, relative to a follower.
-	leaderCost float64
-	// diskBytesPerSecond is the write rate above which a node has storage pressure; zero means none.
-	diskBytesPerSecond float64
-	// noise multiplies each reading.
-	noise func() float64
-}
-
-func newModel(nodeCount int) *model {
-	m := &model{controller: NewController(), leaderCost: 3, noise: func() float64 { return 1 }}
-	for index := range nodeCount {
-		record := &pb.Node{Id: uint64(index + 1), Machine: fmt.Sprint(index), State: pb.Node_STATE_ACTIVE}
-		m.Nodes = append(m.Nodes, Node{Node: record, LiveDuration: time.Hour, Load: &pb.NodeLoad{}})
-	}
-	return m
-}
-
-// addShard adds a shard of 256-byte writes that the first of voters leads.
-func (m *model) addShard(writesPerSecond float64, voters ...ids.NodeID) {
-	id := uint64(len(m.Shards) + 2)
-	descriptor := &pb.Shard{Id: id, Start: fmt.Appendf(nil, "%04d", id), End: fmt.Appendf(nil, "%04d", id+1)}
-	for _, voter := range voters {
-		descriptor.Replicas = append(descriptor.Replicas, &pb.Replica{NodeId: uint64(voter), Role: pb.Replica_ROLE_VOTER})
-	}
-	load := &pb.ShardLoad{WritesPerSecond: writesPerSecond, WriteBytesPerSecond: 256 * writesPerSecond, DiskBytes: 1 << 30}
-	m.Shards = append(m.Shards, Shard{Shard: descriptor, Leader: voters[0], Load: load})
-}
-
-// observe returns the cluster with fresh readings. A node can follow 300,000 writes/s.
-func (m *model) observe() *Cluster {
-	view := &Cluster{Nodes: slices.Clone(m.Nodes), Shards: slices.Clone(m.Shards), Frozen: m.Frozen}
-	cpu, writeBytes := make([]float64, len(m.Nodes)), make([]float64, len(m.Nodes))
-	for index, s := range m.Shards {
-		for _, replica := range s.Replicas {
-			cpu[replica.NodeId-1] += s.Load.WritesPerSecond / 300_000
-			writeBytes[replica.NodeId-1] += s.Load.WriteBytesPerSecond
-		}
-		cpu[s.Leader-1] += (m.leaderCost - 1) * s.Load.WritesPerSecond / 300_000
-		factor := m.noise()
-		view.Shards[index].Load = &pb.ShardLoad{
-			WritesPerSecond: s.Load.WritesPerSecond * factor, WriteBytesPerSecond: s.Load.WriteBytesPerSecond * factor, DiskBytes: s.Load.DiskBytes,
-			RejectionsPerSecond: s.Load.RejectionsPerSecond, Saturated: s.Load.Saturated,
-		}
-	}
-	for index := range view.Nodes {
-		load := view.Nodes[index].Load.CloneVT()
-		load.CpuUtilization = min(cpu[index]*m.noise(), 1)
-		if m.diskBytesPerSecond > 0 && writeBytes[index] > m.diskBytesPerSecond {
-			load.StoragePressure = 0.8
-		}
-		view.Nodes[index].Load = load
-	}
-	return view
-}
-
-func (m *model) decide() []Action {
-	m.now += roundInterval
-	return m.controller.Decide(m.now, m.observe())
-}
-
-func (m *model) apply(t require.TestingT, action Action) {
-	s := m.findShard(action.Shard)
-	if action.To != 0 {
-		require.Equal(t, Live, m.Nodes[action.To-1].Health, action)
-		require.Equal(t, pb.Node_STATE_ACTIVE, m.Nodes[action.To-1].State, action)
-		require.Equal(t, action.Kind == TransferLeader, s.FindReplicaOnNode(action.To) != nil, action)
-	}
-	if action.From == s.Leader {
-		s.Leader = action.To
-	}
-	if action.Kind != MoveReplica {
-		return
-	}
-	s.Shard = s.CloneVT()
-	s.Generation++
-	s.Replicas = slices.DeleteFunc(s.Replicas, func(r *pb.Replica) bool { return r.NodeID() == action.From })
-	if action.To != 0 {
-		s.Replicas = append(s.Replicas, &pb.Replica{NodeId: uint64(action.To), Role: pb.Replica_ROLE_VOTER})
-	}
-}
-
-// run applies every action for duration, and returns them.
-func (m *model) run(t require.TestingT, duration time.Duration) []Action {
-	var all []Action
-	for end := m.now + duration; m.now < end; {
-		for _, action := range m.decide() {
-			m.apply(t, action)
-			all = append(all, action)
-		}
-	}
-	return all
-}
-
-// settle runs until no action starts for longer than any of the controller's delays.
-func (m *model) settle(t require.TestingT) {
-	for range 20 {
-		if len(m.run(t, returnDelay+moveDelay+settleDuration)) == 0 {
-			return
-		}
-	}
-	require.Fail(t, "placement never came to rest", "next actions: %v", m.run(t, time.Minute))
-}
-
-func drawModel(t *rapid.T) *model {
-	m := newModel(rapid.IntRange(3, 12).Draw(t, "node_count"))
-	m.leaderCost = rapid.Float64Range(1.5, 6).Draw(t, "leader_cost")
-	m.diskBytesPerSecond = rapid.SampledFrom([]float64{0, 10 << 20}).Draw(t, "disk_bytes_per_second")
-	zoneCount, nodesPerMachine := rapid.IntRange(0, 4).Draw(t, "zone_count"), rapid.IntRange(1, 3).Draw(t, "nodes_per_machine")
-	var nodeIDs []ids.NodeID
-	for index, n := range m.Nodes {
-		n.Machine = fmt.Sprint(index / nodesPerMachine)
-		if zoneCount > 0 {
-			n.Zone = fmt.Sprint(index / nodesPerMachine % zoneCount)
-		}
-		nodeIDs = append(nodeIDs, ids.NodeID(n.Id))
-	}
-	for range rapid.IntRange(1, 30).Draw(t, "shard_count") {
-		rate := rapid.SampledFrom([]float64{0, 0, 50, 2000, 20_000, 70_000}).Draw(t, "rate") * rapid.Float64Range(0.5, 1.5).Draw(t, "factor")
-		m.addShard(rate, rapid.Permutation(nodeIDs).Draw(t, "voters")[:rapid.SampledFrom([]int{3, 3, 3, 1, 2}).Draw(t, "voter_count")]...)
-	}
-	return m
-}
 
 func TestPlacementComesToRestWithoutDefects(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
@@ -180,11 +49,12 @@ func TestEachActionLowersThePotential(t *testing.T) {
 		m := drawModel(t)
 		for previous := m.getPotential(); ; {
 			view := m.observe()
-			for index := range view.Nodes {
-				n := &view.Nodes[index]
-				n.pressureDuration, n.isDiskBound = time.Hour, n.Load.StoragePressure > 0
+			for index, n := range view.Nodes {
+				if IsUnderPressure(n.Load) {
+					view.Nodes[index].overload = &overload{resource: pb.Resource_RESOURCE_CPU, capacity: 300_000}
+				}
 			}
-			actions := decide(view)
+			actions := decide(view, math.MaxInt)
 			if len(actions) == 0 {
 				return
 			}
@@ -200,7 +70,7 @@ func TestEachActionLowersThePotential(t *testing.T) {
 
 func (m *model) getPotential() []float64 {
 	p := newPlanner(m.observe())
-	var missingVoters, conflicts, work, replicas, leaders float64
+	var missingVoters, conflicts, work, bytes, replicas, leaders float64
 	for _, s := range p.shards {
 		missingVoters += float64(ReplicationFactor - len(s.voters))
 		for _, n := range s.voters {
@@ -208,11 +78,12 @@ func (m *model) getPotential() []float64 {
 		}
 	}
 	for _, n := range p.nodes {
-		work += n.work * n.work
+		work += n.work[requestCost] * n.work[requestCost]
+		bytes += float64(n.dataBytes>>20) * float64(n.dataBytes>>20)
 		replicas += float64(n.replicaCount * n.replicaCount)
 		leaders += float64(n.leaderCount * n.leaderCount)
 	}
-	return []float64{missingVoters, conflicts, work, replicas, leaders}
+	return []float64{missingVoters, conflicts, math.Round(work), bytes, replicas, leaders}
 }
 
 func TestNoisyReadingsDoNotCauseOscillation(t *testing.T) {
@@ -236,43 +107,6 @@ func TestSpareNodesAloneCauseNoMove(t *testing.T) {
 	require.Empty(t, m.run(t, time.Minute))
 }
 
-func TestOneHotShardIsNotPassedAround(t *testing.T) {
-	m := newModel(6)
-	m.diskBytesPerSecond = 1 << 20
-	m.addShard(150_000, 1, 2, 3)
-	require.Empty(t, m.run(t, time.Minute))
-}
-
-func TestStoragePressureSeparatesTwoChildren(t *testing.T) {
-	m := newModel(6)
-	m.diskBytesPerSecond = 256 * 15_000
-	m.addShard(10_000, 1, 2, 3)
-	m.addShard(10_000, 2, 1, 3)
-	require.Len(t, m.run(t, 5*time.Second), 3)
-	for _, n := range m.observe().Nodes {
-		require.Zero(t, n.Load.StoragePressure)
-	}
-}
-
-func TestStoragePressureOutlastsACutover(t *testing.T) {
-	m := newModel(6)
-	m.diskBytesPerSecond = 256 * 15_000
-	m.addShard(20_000, 1, 2, 3)
-	require.Empty(t, m.run(t, 5*time.Second))
-	m.Shards, m.diskBytesPerSecond = nil, 0
-	m.addShard(10_000, 1, 2, 3)
-	m.addShard(10_000, 2, 1, 3)
-	require.Len(t, m.decide(), 2)
-}
-
-func TestRefusalsAloneSeparateTwoChildren(t *testing.T) {
-	m := newModel(6)
-	m.addShard(5000, 1, 2, 3)
-	m.addShard(5000, 2, 1, 3)
-	m.Shards[0].Load.RejectionsPerSecond = 1000
-	require.Equal(t, []Action{{MoveReplica, 3, 1, 4, ReasonSaturation}, {MoveReplica, 2, 2, 5, ReasonSaturation}}, m.run(t, time.Minute))
-}
-
 func TestNewNodeGetsReplicasAndLeaders(t *testing.T) {
 	m := newModel(4)
 	for index := range 40 {
@@ -293,7 +127,7 @@ func TestRepairSkipsNodeWithoutDiskSpace(t *testing.T) {
 	m.addShard(0, 1, 2, 3)
 	m.Nodes[2].Health = Dead
 	m.Nodes[3].Load = &pb.NodeLoad{DiskTotalBytes: 100 << 30, DiskFreeBytes: 5<<30 + 1<<20}
-	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode}}, m.decide())
+	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode, 0}}, m.decide())
 }
 
 func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
@@ -303,28 +137,61 @@ func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
 	m.Nodes[2].Health, m.Nodes[4].Health = Dead, Dead
 	require.Empty(t, m.run(t, time.Minute))
 	m.Nodes[4].Health = Live
-	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode}}, m.decide())
+	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode, 0}}, m.decide())
 }
 
 func TestFullDiskShedsReplicas(t *testing.T) {
 	m := newModel(4)
 	m.addShard(0, 1, 2, 3)
 	m.Nodes[1].Load = &pb.NodeLoad{DiskTotalBytes: 100 << 30, DiskFreeBytes: 1 << 30}
-	require.Equal(t, []Action{{MoveReplica, 2, 2, 4, ReasonDiskSpace}}, m.run(t, time.Minute))
+	require.Equal(t, []Action{{MoveReplica, 2, 2, 4, ReasonDiskSpace, 0}}, m.run(t, time.Minute))
 }
 
-func TestStuckMoveIsCancelled(t *testing.T) {
-	for _, health := range []Health{Live, Suspect} {
-		m := newModel(4)
-		m.addShard(0, 1, 2, 3, 4)
-		m.Shards[0].Replicas[3].Role, m.Nodes[3].Health = pb.Replica_ROLE_LEARNER, health
-		if health == Live {
-			require.Empty(t, m.decide())
-			m.now += time.Hour
+func TestMoveIsCancelledOnlyIfItsTargetIsUnavailable(t *testing.T) {
+	m := newModel(4)
+	m.addShard(0, 1, 2, 3, 4)
+	m.Shards[0].Replicas[3].Role = pb.Replica_ROLE_LEARNER
+	require.Empty(t, m.run(t, time.Hour))
+	m.Nodes[3].Health = Suspect
+	require.Equal(t, []Action{{Kind: CancelMove, Shard: 2, Reason: ReasonStuckMove}}, m.decide())
+	require.Empty(t, m.decide())
+}
+
+func TestRepairAvoidsTargetOfFailedMove(t *testing.T) {
+	m := newModel(5)
+	m.addShard(0, 1, 2, 3)
+	m.Nodes[2].Health = Dead
+	failedTarget := m.decide()[0].To
+	m.Shards[0].Generation += 2 // The leader added the learner, and removed it.
+	actions := m.run(t, 5*time.Second)
+	require.Len(t, actions, 1)
+	require.NotEqual(t, failedTarget, actions[0].To)
+}
+
+func TestNewNodeGetsShardsWithData(t *testing.T) {
+	m := newModel(4)
+	for index := range 16 {
+		if m.addShard(0, ids.NodeID(1+index%3), ids.NodeID(1+(index+1)%3), ids.NodeID(1+(index+2)%3)); index < 12 {
+			m.Shards[index].Load.DiskBytes = 0
 		}
-		require.Equal(t, []Action{{Kind: CancelMove, Shard: 2, Reason: ReasonStuckMove}}, m.decide())
-		require.Empty(t, m.decide())
 	}
+	m.settle(t)
+	added := newPlanner(m.observe()).nodes[3]
+	require.GreaterOrEqual(t, added.dataBytes, int64(2<<30))
+	require.InDelta(t, 12, added.replicaCount, 2)
+}
+
+func TestUnhealthyNodeGetsOnlyRepairs(t *testing.T) {
+	m := newModel(4)
+	for range 9 {
+		m.addShard(0, 1, 2, 3)
+	}
+	m.Nodes[1].Load.UnhealthyReason, m.Nodes[3].Load.UnhealthyReason = "full disk", "slow disk"
+	for _, action := range m.run(t, time.Minute) {
+		require.EqualValues(t, 3, action.To, action)
+	}
+	m.Nodes[1].Health = Dead
+	require.Len(t, m.run(t, time.Minute), 9)
 }
 
 func TestRefusedActionBacksOff(t *testing.T) {
@@ -351,21 +218,10 @@ func TestScatterFinishesAndIsNotUndone(t *testing.T) {
 		require.Zero(t, m.controller.Scatter(m.now, m.observe(), scope))
 		m.Frozen = false
 		for _, action := range m.run(t, 30*time.Second) {
+			if action.Kind == SplitShard {
+				break // A pin prevents no split, and does not pass to the children.
+			}
 			require.True(t, action.Shard >= 8 || action.Reason == ReasonVoterCount, action)
 		}
 	})
-}
-
-func TestPressureExtendsToNodesWithAsMuchWork(t *testing.T) {
-	m := newModel(6)
-	m.addShard(10_000, 1, 2, 3)
-	m.addShard(10_000, 2, 1, 3)
-	var actions []Action
-	for ; len(actions) == 0 && m.now < time.Minute; m.now += roundInterval {
-		view := m.observe()
-		view.Nodes[2].Load.StoragePressure = 1 // only the node that leads neither shard
-		actions = m.controller.Decide(m.now, view)
-	}
-	require.Len(t, actions, 2)
-	require.ElementsMatch(t, []ids.NodeID{1, 2}, []ids.NodeID{actions[0].From, actions[1].From}, "the leaders' nodes are relieved first")
 }

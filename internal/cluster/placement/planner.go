@@ -5,15 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-)
-
-// Work is an estimate of what a replica costs its node. The unit is one small
-// write applied by a follower, per second.
-const (
-	leaderWriteWork = 3
-	bytesPerWork    = 1 << 10
-	// minWork is the leader work below which a shard counts as having none.
-	minWork = 300
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 // planner holds the layout that the cluster will have once every action in
@@ -23,8 +15,10 @@ type planner struct {
 	shards  []*shard
 	frozen  bool
 	unpaced bool // ignores the pacing limits, to count the actions left
-	targets *targetIndex
-	actions []Action
+	// commandLimit bounds len(actions).
+	commandLimit int
+	targets      *targetIndex
+	actions      []Action
 }
 
 type node struct {
@@ -34,9 +28,12 @@ type node struct {
 	replicaCount, leaderCount int
 	// scopedReplicaCount and scopedLeaderCount cover the shards being balanced.
 	scopedReplicaCount, scopedLeaderCount int
-	work, writeBytes                      float64
-	// reportedWork is the work that produced Load.CpuUtilization.
-	reportedWork  float64
+	// work is what the replicas' requests demand, whether or not they are served.
+	work work
+	// reportedCost is the cost that produced Load.CpuUtilization.
+	reportedCost float64
+	// dataBytes counts the replicas of at least minDataBytes.
+	dataBytes     int64
 	incomingBytes uint64
 
 	receiveSlots, sendSlots, transferCount, leavingCount int
@@ -49,21 +46,24 @@ type shard struct {
 	*Shard
 	voters                   []*node
 	leader                   *node
-	leaderWork, followerWork float64
+	leaderWork, followerWork work
 	inScope                  bool
 	// busy means that the shard can take no further action in this round.
-	busy bool
+	busy         bool
+	hasNewAction bool
 }
 
 // decide returns the actions to start now, at most one for each shard.
-func decide(cluster *Cluster) []Action {
+func decide(cluster *Cluster, commandLimit int) []Action {
 	p := newPlanner(cluster)
+	p.commandLimit = commandLimit
 	p.repair()
 	if !p.frozen {
 		// Relief is what ends a delay, so it does not yield to one.
-		p.setSlotLimits((*machine).getFullSlotLimit)
+		p.setSlotLimits(true)
 		p.relieve()
-		p.setSlotLimits((*machine).getYieldingSlotLimit)
+		p.setSlotLimits(false)
+		p.freeDiskSpace()
 		p.balance()
 	}
 	return p.actions
@@ -82,7 +82,7 @@ func newPlanner(cluster *Cluster) *planner {
 		}
 		n.machine.nodes = append(n.machine.nodes, n)
 	}
-	p.setSlotLimits((*machine).getYieldingSlotLimit)
+	p.setSlotLimits(false)
 	shards := make([]shard, len(cluster.Shards))
 	voters := make([]*node, ReplicationFactor*len(shards))
 	for index := range shards {
@@ -92,7 +92,7 @@ func newPlanner(cluster *Cluster) *planner {
 		p.addShard(s)
 	}
 	for _, n := range p.nodes {
-		n.reportedWork = n.work
+		n.reportedCost = n.work[requestCost]
 	}
 	for _, s := range p.shards {
 		if action := s.getRunningAction(); action.Kind != "" {
@@ -104,9 +104,10 @@ func newPlanner(cluster *Cluster) *planner {
 
 // addShard charges s to its nodes as it was before any running move.
 func (p *planner) addShard(s *shard) {
-	writes, byteWork := s.Load.GetWritesPerSecond(), s.Load.GetWriteBytesPerSecond()/bytesPerWork
-	if work := leaderWriteWork*writes + byteWork + s.Load.GetReadsPerSecond() + s.Load.GetRejectionsPerSecond(); work >= minWork {
-		s.leaderWork, s.followerWork = work, writes+byteWork
+	if s.Leader != 0 { // The load of a parent that has split would count twice.
+		leaderWork, followerWork := getServedWork(s.Load)
+		s.leaderWork.addMultiple(leaderWork, signals.GetDemandRatio(s.Load))
+		s.followerWork.addMultiple(followerWork, signals.GetDemandRatio(s.Load))
 	}
 	incoming := s.getRunningAction()
 	for _, replica := range s.Replicas {
@@ -120,7 +121,7 @@ func (p *planner) addShard(s *shard) {
 		}
 		s.voters = append(s.voters, n)
 		n.addReplica(s, 1)
-		if s.leaderWork > 0 || n.isLowOnDisk() {
+		if s.leaderWork[requestCost] > 0 || n.isLowOnDisk() {
 			n.shards = append(n.shards, s)
 		}
 		if replica.NodeID() == s.Leader {
@@ -163,12 +164,18 @@ func (p *planner) findNode(id ids.NodeID) *node {
 
 // start records an action unless pacing forbids it, and reports whether it did.
 func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool {
-	if !p.unpaced && !s.hasCapacity(kind, to) {
+	if !p.hasBudget() || !p.unpaced && !s.hasCapacity(kind, to) {
 		return false
 	}
-	p.actions = append(p.actions, Action{Kind: kind, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Reason: reason})
+	p.addAction(s, Action{Kind: kind, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Reason: reason})
 	p.project(s, kind, from, to)
 	return true
+}
+
+func (p *planner) hasBudget() bool { return p.unpaced || len(p.actions) < p.commandLimit }
+
+func (p *planner) addAction(s *shard, action Action) {
+	p.actions, s.hasNewAction = append(p.actions, action), true
 }
 
 // project updates the layout as if the action had finished.
@@ -182,10 +189,8 @@ func (p *planner) project(s *shard, kind Kind, from, to *node) {
 	switch {
 	case kind == TransferLeader && s.leader != nil:
 		s.leader.transferCount++
-		s.leader.addLeader(s, -1)
 		to.transferCount++
-		to.addLeader(s, 1)
-		s.leader = to
+		s.setLeader(to)
 	case kind == MoveReplica:
 		if index := slices.Index(s.voters, from); index >= 0 {
 			s.voters = slices.Delete(s.voters, index, index+1)
@@ -197,13 +202,29 @@ func (p *planner) project(s *shard, kind Kind, from, to *node) {
 			to.addReplica(s, 1)
 			to.incomingBytes += s.Load.GetDiskBytes()
 		}
+		if to != nil && s.Leader != 0 && (s.Leader == from.getID() || s.Leader == to.getID()) {
+			s.setLeader(to)
+		}
 	}
+}
+
+func (s *shard) setLeader(n *node) {
+	if s.leader != nil {
+		s.leader.addLeader(s, -1)
+	}
+	s.leader = n
+	n.addLeader(s, 1)
+}
+
+func (n *node) addWork(added work, sign int) {
+	n.work.addMultiple(added, float64(sign))
+	n.machine.work.addMultiple(added, float64(sign))
 }
 
 func (n *node) addReplica(s *shard, sign int) {
 	n.replicaCount += sign
-	n.work += float64(sign) * s.followerWork
-	n.writeBytes += float64(sign) * s.Load.GetWriteBytesPerSecond()
+	n.dataBytes += int64(sign) * s.getDataBytes()
+	n.addWork(s.followerWork, sign)
 	if s.inScope {
 		n.scopedReplicaCount += sign
 	}
@@ -211,7 +232,8 @@ func (n *node) addReplica(s *shard, sign int) {
 
 func (n *node) addLeader(s *shard, sign int) {
 	n.leaderCount += sign
-	n.work += float64(sign) * (s.leaderWork - s.followerWork)
+	n.addWork(s.leaderWork, sign)
+	n.addWork(s.followerWork, -sign)
 	if s.inScope {
 		n.scopedLeaderCount += sign
 	}
@@ -224,20 +246,17 @@ func (n *node) getID() ids.NodeID {
 	return ids.NodeID(n.Id)
 }
 
-// isAvailable reports whether n may take replicas and leaders.
-func (n *node) isAvailable() bool { return n.Health == Live && n.State == pb.Node_STATE_ACTIVE }
-
 // isIdle reports whether s is free for an optional action: nothing runs on it
 // and every voter is available.
 func (s *shard) isIdle() bool {
 	return !s.busy && !slices.ContainsFunc(s.voters, func(n *node) bool { return !n.isAvailable() })
 }
 
-// findLeaderTarget returns the available follower that compare ranks first, or nil.
+// findLeaderTarget returns the available, healthy follower that compare ranks first, or nil.
 func (s *shard) findLeaderTarget(compare func(a, b *node) int) *node {
 	var best *node
 	for _, n := range s.voters {
-		if n != s.leader && n.isAvailable() && (best == nil || compare(n, best) < 0) {
+		if n != s.leader && n.isAvailable() && n.isHealthy() && (best == nil || compare(n, best) < 0) {
 			best = n
 		}
 	}

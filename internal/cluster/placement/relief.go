@@ -3,194 +3,213 @@ package placement
 import (
 	"cmp"
 	"slices"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 const (
-	// A node at or above one of these levels is under pressure.
-	cpuPressureLevel     = 0.7
-	diskPressureLevel    = 0.7
-	storagePressureLevel = 0.25
-	// So is the leader of a shard that is saturated, or refuses this share of its
-	// requests. That covers the limits that no reading shows.
-	refusalShare = 0.01
-	// Pressure must last this long before it moves a leader, and a replica. A
-	// shard that reports saturation has waited already.
-	transferDelay = 500 * time.Millisecond
-	moveDelay     = 2 * time.Second
-	// After a relief action, the target's load stays below this share of the source's load before it.
-	maxTargetShare = 0.85
+	// Relief brings a node down to targetUtilization of its capacity, or to the
+	// cluster's mean. That restores its latency, and works off its backlog.
+	targetUtilization = 0.55
+	// After a relief action, the target's work stays below this share of the source's work before it.
+	maxTargetShare = 0.9
 	// A relief action sheds at least this share of the source's work.
-	minReliefShare = 0.02
+	minReliefShare = 0.005
+	// A move takes about as long as copying moveOverheadBytes more.
+	moveOverheadBytes = 32 << 20
+	// maxCandidateCount bounds the targets that one round compares for each move.
+	maxCandidateCount = 256
 )
 
-// IsUnderPressure reports whether a node with this load needs relief.
-func IsUnderPressure(load *pb.NodeLoad) bool {
-	return load.GetCpuUtilization() >= cpuPressureLevel || isDiskBound(load)
+var reliefReasons = map[pb.Resource]Reason{
+	pb.Resource_RESOURCE_CPU:          ReasonCPU,
+	pb.Resource_RESOURCE_DISK:         ReasonDisk,
+	pb.Resource_RESOURCE_NETWORK:      ReasonNetwork,
+	pb.Resource_RESOURCE_ORDERED_STEP: ReasonOrderedStep,
 }
 
-func isDiskBound(load *pb.NodeLoad) bool {
-	return load.GetStoragePressure() >= storagePressureLevel || load.GetDiskUtilization() >= diskPressureLevel
+// reliefRound takes work off the overloaded nodes.
+type reliefRound struct {
+	*planner
+	mean work
+	// candidates are the nodes that may take work, those on the least busy machines first.
+	candidates []*node
+	// hasSpareMachine means that a replica can leave its machine.
+	hasSpareMachine bool
 }
 
-// IsOverloaded reports whether a shard with this load puts its leader under pressure.
-func IsOverloaded(load *pb.ShardLoad) bool {
-	return load.GetSaturated() || load.GetRejectionsPerSecond() > refusalShare*load.AdmittedPerSecond()
-}
-
-// relieve sheds work from the nodes under pressure, busiest first. All leader
-// transfers come before any move, because a shard takes one action at a time.
+// relieve first splits the shards that fit on no node. Transfers, which are
+// nearly free, come next, because a shard takes one action at a time.
 func (p *planner) relieve() {
-	p.propagatePressure()
+	p.splitStepBoundShards()
 	var sources []*node
 	for _, n := range p.nodes {
-		if n.isAvailable() && (n.pressureDuration >= transferDelay || n.isLowOnDisk()) {
+		if n.isAvailable() && n.overload != nil {
 			sources = append(sources, n)
 		}
 	}
 	if len(sources) == 0 {
 		return
 	}
-	slices.SortStableFunc(sources, func(a, b *node) int { return compareWork(b, a) })
-	p.indexTargets(compareWork, func(n *node) bool { return !n.hadPressure })
+	r := p.newReliefRound()
+	sources = slices.DeleteFunc(sources, func(n *node) bool { return r.getExcess(n) <= 1 })
 	for _, n := range sources {
-		slices.SortStableFunc(n.shards, func(a, b *shard) int { return cmp.Compare(b.leaderWork, a.leaderWork) })
-		p.shedLeaders(n)
+		r.splitHotShards(n)
 	}
+	sources = slices.DeleteFunc(sources, (*node).awaitsSplit)
 	for _, n := range sources {
-		if n.isLowOnDisk() {
-			p.shedLargestReplica(n)
-		} else if n.pressureDuration >= moveDelay && n.transferCount == 0 {
-			p.shedReplicas(n)
+		r.shedLeaders(n)
+		slices.SortStableFunc(n.shards, func(a, b *shard) int { return cmp.Compare(n.getDensity(b), n.getDensity(a)) })
+	}
+	// The sources share their shards, so they take turns, the most overloaded first.
+	for len(sources) > 0 && p.hasBudget() {
+		from := slices.MaxFunc(sources, func(a, b *node) int { return cmp.Compare(r.getExcess(a), r.getExcess(b)) })
+		if r.getExcess(from) <= 1 || !r.shedReplica(from) {
+			sources = slices.DeleteFunc(sources, func(n *node) bool { return n == from })
 		}
 	}
 }
 
-// propagatePressure extends a node's pressure to each node that shares a shard
-// with it and has about as much work, or more. The readings of such a node can
-// lag by several flushes, and meanwhile the shard's one move could go to a node
-// that needs it less.
-func (p *planner) propagatePressure() {
-	type link struct {
-		source Node // a copy, so that pressure travels one step only
-		peer   *node
-	}
-	var links []link
+func (p *planner) newReliefRound() *reliefRound {
+	r := &reliefRound{planner: p}
+	var total work
+	availableCount, machines := 0, map[*machine]bool{}
 	for _, n := range p.nodes {
-		if !n.isAvailable() || n.pressureDuration < transferDelay {
+		if n.isAvailable() {
+			availableCount, machines[n.machine] = availableCount+1, true
+			total.addMultiple(n.work, 1)
+		}
+		if n.canTakeWork() && !n.isAvoided {
+			r.candidates = append(r.candidates, n)
+		}
+	}
+	r.mean.addMultiple(total, 1/float64(availableCount))
+	r.hasSpareMachine = len(machines) > ReplicationFactor
+	slices.SortStableFunc(r.candidates, requestCost.compareTargets)
+	r.candidates = r.candidates[:min(len(r.candidates), maxCandidateCount)]
+	return r
+}
+
+// getExcess returns the overloaded node's projected work, as a multiple of what it should keep.
+func (r *reliefRound) getExcess(n *node) float64 {
+	o := n.overload
+	if o.isInferred && o.resource == pb.Resource_RESOURCE_CPU && n.Load.GetCoreUtilization() < targetUtilization {
+		return 0 // It is larger than its peer, or has not got its share yet.
+	}
+	return n.work[o.dimension] / max(targetUtilization*o.capacity, r.mean[o.dimension])
+}
+
+// canTakeWork also excludes a node whose cores other processes, such as other nodes, keep busy.
+func (n *node) canTakeWork() bool {
+	const maxForeignUtilization = 0.8
+	return n.isAvailable() && n.isHealthy() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
+		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
+}
+
+// compareTargets ranks nodes by the work of their machines, whose cores and disk they share.
+func (d dimension) compareTargets(a, b *node) int {
+	return cmp.Or(cmp.Compare(a.machine.getMeanWork(d), b.machine.getMeanWork(d)), cmp.Compare(a.work[d], b.work[d]), compareReplicaCounts(a, b))
+}
+
+func (r *reliefRound) shedLeaders(from *node) {
+	if from.overload.dimension != requestCost {
+		return // Every replica writes the same bytes.
+	}
+	slices.SortStableFunc(from.shards, func(a, b *shard) int { return cmp.Compare(b.getLeadershipCost(), a.getLeadershipCost()) })
+	for _, s := range from.shards {
+		// A new system leader would restart every timeout, and so halt a running repair.
+		if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard || r.getExcess(from) <= 1 {
 			continue
 		}
-		for _, s := range n.shards {
-			for _, peer := range s.voters {
-				if peer != n && s.leaderWork > 0 && min(peer.work, peer.reportedWork) > maxTargetShare*n.reportedWork {
-					links = append(links, link{*n.Node, peer})
-				}
+		to := s.findLeaderTarget(requestCost.compareTargets)
+		if to != nil && to.canTakeWork() && !s.hasVacated(to) && isRelief(from, to, s.getLeadershipCost()) {
+			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
+		}
+	}
+}
+
+// getDensity returns the work that moving s takes off the overloaded node n, for each byte copied.
+func (n *node) getDensity(s *shard) float64 {
+	shifted := s.getWorkOn(n)[n.overload.dimension]
+	if s.leader == n && n.overload.dimension == writtenBytes {
+		shifted *= 2 // Only the leader's backlog of flushes slows a shard's writes.
+	}
+	return shifted / float64(s.Load.GetDiskBytes()+moveOverheadBytes)
+}
+
+// shedReplica starts the densest move that helps, and reports whether there was one.
+func (r *reliefRound) shedReplica(from *node) bool {
+	// A shard that another node is moving will be free long before a far larger one has moved.
+	const maxDensityRatio = 8
+	var minDensity float64
+	for _, s := range from.shards {
+		switch {
+		case s.pinned || !slices.Contains(s.voters, from) || s.ShardID() == ids.SystemShard:
+		case from.getDensity(s) < minDensity:
+			return false
+		case !s.isIdle() || !s.leader.hasSendSlot():
+			minDensity = max(minDensity, from.getDensity(s)/maxDensityRatio)
+		default:
+			if to := r.findTarget(s, from); to != nil {
+				return r.start(s, MoveReplica, from, to, reliefReasons[from.overload.resource])
 			}
 		}
 	}
-	for _, l := range links {
-		l.peer.pressureDuration = max(l.peer.pressureDuration, l.source.pressureDuration)
-		l.peer.isDiskBound = l.peer.isDiskBound || l.source.isDiskBound
-		l.peer.isSaturated = l.peer.isSaturated || l.source.isSaturated
-		l.peer.hadPressure = true
-	}
+	return false
 }
 
-func compareWork(a, b *node) int {
-	return cmp.Or(cmp.Compare(a.work, b.work), compareReplicaCounts(a, b))
-}
-
-func (p *planner) shedLeaders(from *node) {
-	for _, s := range from.shards {
-		reason := from.getPressure()
-		if reason == "" {
-			return
-		}
-		// A new system leader would restart every timeout, and so halt a running repair.
-		if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard {
-			continue
-		}
-		to := s.findLeaderTarget(compareWork)
-		// Under storage pressure a transfer saves no write, but it lets the slow node trail the quorum.
-		if to != nil && !s.hasVacated(to) && isRelief(from, to, s.leaderWork-s.followerWork, reason) {
-			p.start(s, TransferLeader, from, to, reason)
+func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
+	d := from.overload.dimension
+	shifted, tolerated := s.getWorkOn(from)[d], s.countConflicts(from, from)
+	for _, to := range r.candidates {
+		if !to.isFull && isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
+			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
+			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated {
+			best = to
 		}
 	}
+	return best
 }
 
-func (p *planner) shedReplicas(from *node) {
-	for _, s := range from.shards {
-		reason := from.getPressure()
-		if reason == "" || from.leavingCount >= moveSlots/largeShardSlots {
-			return
-		}
-		if s.leader == from || s.pinned || !s.isIdle() {
-			continue
-		}
-		to := p.targets.findEquivalent(s, from)
-		if to == nil || s.hasVacated(to) || !isRelief(from, to, s.followerWork, reason) {
-			continue
-		}
-		if reason != ReasonStoragePressure || to.writeBytes+s.Load.WriteBytesPerSecond <= maxTargetShare*from.writeBytes {
-			p.start(s, MoveReplica, from, to, reason)
-		}
+// relievesMachine allows a move within one machine only if there is no other. Its nodes may have their own cores and disks.
+func (r *reliefRound) relievesMachine(from, to *node, shifted float64) bool {
+	if to.machine == from.machine {
+		return !r.hasSpareMachine
 	}
+	d := from.overload.dimension
+	return to.machine.getMeanWork(d)+shifted/float64(len(to.machine.nodes)) < from.machine.getMeanWork(d)
 }
 
-// shedLargestReplica frees disk space, one replica at a time.
-func (p *planner) shedLargestReplica(from *node) {
-	slices.SortStableFunc(from.shards, func(a, b *shard) int { return cmp.Compare(b.Load.GetDiskBytes(), a.Load.GetDiskBytes()) })
-	for _, s := range from.shards {
-		if from.leavingCount > 0 || s.Load.GetDiskBytes() < largeShardBytes {
-			return
-		}
-		if s.leader == from || s.pinned || !s.isIdle() {
-			continue
-		}
-		if to := p.targets.findEquivalent(s, from); to != nil {
-			p.start(s, MoveReplica, from, to, ReasonDiskSpace)
-		}
-	}
-}
-
-// getPressure returns the pressure that n will still be under once the
-// projected actions finish, or "" if there is none. Only CPU is proportional to
-// work; for the others, a new reading must show what an action gained.
-func (n *node) getPressure() Reason {
-	switch {
-	case n.pressureDuration < transferDelay || n.reportedWork == 0:
-		return ""
-	case n.isDiskBound && n.leavingCount == 0:
-		return ReasonStoragePressure
-	case n.Load.GetCpuUtilization()*n.work/n.reportedWork >= cpuPressureLevel:
-		return ReasonCPUPressure
-	case n.isSaturated && n.leavingCount+n.transferCount == 0:
-		return ReasonSaturation
-	default:
-		return ""
-	}
-}
+func (m *machine) getMeanWork(d dimension) float64 { return m.work[d] / float64(len(m.nodes)) }
 
 // isRelief reports whether shifting work leaves both nodes clearly better off
 // than from was. That lowers the sum of squares of work, so the reverse action
 // cannot also pass.
-func isRelief(from, to *node, work float64, reason Reason) bool {
-	if work < minReliefShare*from.work || to.work+work > maxTargetShare*from.work || to.isDiskBound {
-		return false
-	}
-	limit := cpuPressureLevel
-	if reason == ReasonCPUPressure {
-		limit = maxTargetShare * from.Load.CpuUtilization
-	}
-	return predictCPU(from, to, work) <= limit
+func isRelief(from, to *node, shifted float64) bool {
+	d := from.overload.dimension
+	return shifted >= minReliefShare*from.work[d] && to.work[d]+shifted <= maxTargetShare*from.work[d]
 }
 
-// predictCPU estimates the utilization of to after it takes work, at the CPU cost that from pays for it.
-func predictCPU(from, to *node, work float64) float64 {
-	return to.Load.GetCpuUtilization() + (to.work-to.reportedWork+work)*from.Load.GetCpuUtilization()/max(from.reportedWork, work)
+// freeDiskSpace moves the largest followers off nodes that are short of it, one at a time.
+func (p *planner) freeDiskSpace() {
+	for _, from := range p.nodes {
+		if !from.isAvailable() || !from.isLowOnDisk() {
+			continue
+		}
+		slices.SortStableFunc(from.shards, func(a, b *shard) int { return cmp.Compare(b.Load.GetDiskBytes(), a.Load.GetDiskBytes()) })
+		for _, s := range from.shards {
+			if from.leavingCount > 0 || s.Load.GetDiskBytes() < largeShardBytes {
+				break
+			}
+			if s.leader == from || s.pinned || !s.isIdle() {
+				continue
+			}
+			if to := p.getRepairTargets().findEquivalent(s, from); to != nil {
+				p.start(s, MoveReplica, from, to, ReasonDiskSpace)
+			}
+		}
+	}
 }
 
 func (s *shard) hasVacated(n *node) bool { return slices.Contains(s.vacated, n.getID()) }

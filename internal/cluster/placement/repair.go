@@ -52,7 +52,7 @@ func (p *planner) cancelStuckMove(s *shard) {
 	}
 	for _, replica := range s.Replicas {
 		n := p.findNode(replica.NodeID())
-		if n != nil && !replica.IsVoter() && (s.overdue || !n.isAvailable() || n.isLowOnDisk()) {
+		if n != nil && !replica.IsVoter() && (!n.isAvailable() || n.isLowOnDisk()) {
 			p.start(s, CancelMove, nil, nil, ReasonStuckMove)
 			return
 		}

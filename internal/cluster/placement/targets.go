@@ -20,7 +20,7 @@ const (
 // the number of zones. Without it, a round that repairs a lost zone compares
 // every shard with every node.
 type targetIndex struct {
-	// zones holds each zone's candidates: those with a free slot first, then by rank.
+	// zones holds each zone's candidates: healthy ones, and those with a free slot, first, then by rank.
 	zones     [][]*node
 	zoneIndex map[string]int
 	rank      func(a, b *node) int
@@ -31,7 +31,9 @@ type targetIndex struct {
 // indexTargets makes the available nodes that pass accept the candidates for new replicas.
 func (p *planner) indexTargets(rank func(a, b *node) int, accept func(*node) bool) {
 	t := &targetIndex{zoneIndex: map[string]int{}, rank: rank, unpaced: p.unpaced}
-	t.accept = func(n *node) bool { return n != nil && n.isAvailable() && n.hasDiskSpace(0) && accept(n) }
+	t.accept = func(n *node) bool {
+		return n != nil && n.isAvailable() && !n.isAvoided && n.hasDiskSpace(0) && accept(n)
+	}
 	for _, n := range p.nodes {
 		if t.accept(n) {
 			zone := t.getZone(n)
@@ -57,6 +59,12 @@ func (t *targetIndex) getZone(n *node) *[]*node {
 }
 
 func (t *targetIndex) compare(a, b *node) int {
+	if a.isHealthy() != b.isHealthy() {
+		if a.isHealthy() {
+			return -1
+		}
+		return 1
+	}
 	if !t.unpaced && a.isFull != b.isFull {
 		if a.isFull {
 			return 1

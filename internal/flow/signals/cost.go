@@ -26,3 +26,25 @@ func GetRequestCost(request *pb.Request, meanReadBytes int) int {
 		return leaderWriteCost + request.Load.SizeVT()/bytesPerCost
 	}
 }
+
+// GetFollowerCost returns what the requests that a shard serves cost each follower, per second.
+func GetFollowerCost(load *pb.ShardLoad) float64 {
+	return load.GetWritesPerSecond() + load.GetWriteBytesPerSecond()/bytesPerCost
+}
+
+// GetLeaderCost returns what they cost the leader, per second.
+func GetLeaderCost(load *pb.ShardLoad) float64 {
+	return leaderWriteCost*load.GetWritesPerSecond() + load.GetReadsPerSecond() +
+		(load.GetWriteBytesPerSecond()+load.GetReadBytesPerSecond())/bytesPerCost
+}
+
+// GetDemandRatio returns how many requests arrive for each that is served. It is
+// bounded, because retries arrive too, and a stalled shard serves nearly none.
+func GetDemandRatio(load *pb.ShardLoad) float64 {
+	const maxRatio = 16
+	served, arriving := load.AdmittedPerSecond(), load.GetArrivalsPerSecond()
+	if served == 0 || arriving == 0 {
+		return 1
+	}
+	return min(arriving/served, maxRatio)
+}

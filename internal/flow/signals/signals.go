@@ -6,7 +6,11 @@
 // resource that the node's own work saturates from one that is slow, which no split relieves.
 package signals
 
-import "time"
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
 
 // Resources is a recent reading of one node's resources.
 type Resources struct {
@@ -16,7 +20,6 @@ type Resources struct {
 	CPUUtilization float64
 	// CoreUtilization also counts the kernel's and other processes' use of those cores.
 	CoreUtilization float64
-	CoreCount       float64
 
 	// DiskWait is the mean wait of writes for the disk's bandwidth.
 	DiskWait time.Duration
@@ -28,4 +31,7 @@ type Resources struct {
 
 	// NetworkWait is how much longer than the shortest the round trips to most peers take.
 	NetworkWait time.Duration
+
+	// Saturated is the result of the node's NodeDetector.
+	Saturated pb.Resource
 }

@@ -1483,6 +1483,7 @@ type Command struct {
 	//	*Command_Move
 	//	*Command_TransferLeaderNodeId
 	//	*Command_ChecksumId
+	//	*Command_AutomaticSplitPartCount
 	//	*Command_SetCopyRate
 	Action        isCommand_Action `protobuf_oneof:"action"`
 	unknownFields protoimpl.UnknownFields
@@ -1587,6 +1588,15 @@ func (x *Command) GetChecksumId() uint64 {
 	return 0
 }
 
+func (x *Command) GetAutomaticSplitPartCount() uint32 {
+	if x != nil {
+		if x, ok := x.Action.(*Command_AutomaticSplitPartCount); ok {
+			return x.AutomaticSplitPartCount
+		}
+	}
+	return 0
+}
+
 func (x *Command) GetSetCopyRate() *v1.SetCopyRateRequest {
 	if x != nil {
 		if x, ok := x.Action.(*Command_SetCopyRate); ok {
@@ -1624,6 +1634,10 @@ type Command_ChecksumId struct {
 	ChecksumId uint64 `protobuf:"varint,7,opt,name=checksum_id,json=checksumId,proto3,oneof"`
 }
 
+type Command_AutomaticSplitPartCount struct {
+	AutomaticSplitPartCount uint32 `protobuf:"varint,15,opt,name=automatic_split_part_count,json=automaticSplitPartCount,proto3,oneof"`
+}
+
 type Command_SetCopyRate struct {
 	SetCopyRate *v1.SetCopyRateRequest `protobuf:"bytes,12,opt,name=set_copy_rate,json=setCopyRate,proto3,oneof"`
 }
@@ -1639,6 +1653,8 @@ func (*Command_Move) isCommand_Action() {}
 func (*Command_TransferLeaderNodeId) isCommand_Action() {}
 
 func (*Command_ChecksumId) isCommand_Action() {}
+
+func (*Command_AutomaticSplitPartCount) isCommand_Action() {}
 
 func (*Command_SetCopyRate) isCommand_Action() {}
 
@@ -2545,7 +2561,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12\x19\n" +
 	"\bis_unfit\x18\x03 \x01(\bR\aisUnfit\x12\x1f\n" +
 	"\vis_advising\x18\x04 \x01(\bR\n" +
-	"isAdvising\"\x99\x03\n" +
+	"isAdvising\"\xd8\x03\n" +
 	"\aCommand\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12;\n" +
 	"\n" +
@@ -2555,7 +2571,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04move\x18\x05 \x01(\v2\x15.splitkv.peer.v1.MoveH\x00R\x04move\x127\n" +
 	"\x17transfer_leader_node_id\x18\x06 \x01(\x04H\x00R\x14transferLeaderNodeId\x12!\n" +
 	"\vchecksum_id\x18\a \x01(\x04H\x00R\n" +
-	"checksumId\x12D\n" +
+	"checksumId\x12=\n" +
+	"\x1aautomatic_split_part_count\x18\x0f \x01(\rH\x00R\x17automaticSplitPartCount\x12D\n" +
 	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\b\n" +
 	"\x06action\"\v\n" +
 	"\tGetStatus\"~\n" +
@@ -2753,6 +2770,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 		(*Command_Move)(nil),
 		(*Command_TransferLeaderNodeId)(nil),
 		(*Command_ChecksumId)(nil),
+		(*Command_AutomaticSplitPartCount)(nil),
 		(*Command_SetCopyRate)(nil),
 	}
 	type x struct{}

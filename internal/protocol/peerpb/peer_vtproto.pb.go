@@ -510,6 +510,15 @@ func (m *Command_ChecksumId) CloneVT() isCommand_Action {
 	return r
 }
 
+func (m *Command_AutomaticSplitPartCount) CloneVT() isCommand_Action {
+	if m == nil {
+		return (*Command_AutomaticSplitPartCount)(nil)
+	}
+	r := new(Command_AutomaticSplitPartCount)
+	r.AutomaticSplitPartCount = m.AutomaticSplitPartCount
+	return r
+}
+
 func (m *Command_SetCopyRate) CloneVT() isCommand_Action {
 	if m == nil {
 		return (*Command_SetCopyRate)(nil)
@@ -1578,6 +1587,23 @@ func (this *Command_SetCopyRate) EqualVT(thatIface isCommand_Action) bool {
 		} else if !proto.Equal(p, q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_AutomaticSplitPartCount) EqualVT(thatIface isCommand_Action) bool {
+	that, ok := thatIface.(*Command_AutomaticSplitPartCount)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.AutomaticSplitPartCount != that.AutomaticSplitPartCount {
+		return false
 	}
 	return true
 }
@@ -3399,6 +3425,18 @@ func (m *Command_SetCopyRate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Command_AutomaticSplitPartCount) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_AutomaticSplitPartCount) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AutomaticSplitPartCount))
+	i--
+	dAtA[i] = 0x78
+	return len(dAtA) - i, nil
+}
 func (m *GetStatus) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -4742,6 +4780,15 @@ func (m *Command_SetCopyRate) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	return n
+}
+func (m *Command_AutomaticSplitPartCount) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 1 + protohelpers.SizeOfVarint(uint64(m.AutomaticSplitPartCount))
 	return n
 }
 func (m *GetStatus) SizeVT() (n int) {
@@ -8396,6 +8443,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Action = &Command_SetCopyRate{SetCopyRate: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutomaticSplitPartCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &Command_AutomaticSplitPartCount{AutomaticSplitPartCount: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13483,6 +13550,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Action = &Command_SetCopyRate{SetCopyRate: v}
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AutomaticSplitPartCount", wireType)
+			}
+			var v uint32
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Action = &Command_AutomaticSplitPartCount{AutomaticSplitPartCount: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

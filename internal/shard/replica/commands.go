@@ -42,6 +42,8 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 			l.coordinator.abort(action.AbortSplitId, "aborted by an operator", finish)
 		case *peerpb.Command_SetCopyRate:
 			l.coordinator.setCopyRate(action.SetCopyRate, finish)
+		case *peerpb.Command_AutomaticSplitPartCount:
+			l.load.startSplit(action.AutomaticSplitPartCount, finish)
 		case *peerpb.Command_Move:
 			l.mover.start(action.Move, finish)
 		case *peerpb.Command_TransferLeaderNodeId:

@@ -6,11 +6,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/reshard"
-	"github.com/finchline/splitkv/internal/shard/splitkeys"
 )
 
 // quiesceTicks is how long a leader is idle before it stops its timers.
@@ -64,7 +62,7 @@ func newLeader(r *Replica) *leader {
 	l.clockGate.leader, l.writes.leader, l.reads.leader, l.coordinator.leader = l, l, l, l
 	l.mover.leader, l.transfer.leader, l.sweeper.leader, l.catchUp.leader = l, l, l, l
 	l.followers = followers{leader: l, byID: make(map[ids.ReplicaID]*follower)}
-	l.load = loadMonitor{leader: l, sampler: splitkeys.NewSampler(r.shared.Runtime), windowStart: l.start}
+	l.load = newLoadMonitor(l)
 	l.createQueues()
 	l.heartbeats = heartbeats{leader: l, controlIndex: r.group.lastIndex}
 	l.writes.versions = r.shared.Versions.NewNamespace()
@@ -101,7 +99,7 @@ func (l *leader) admit(calls []Call) {
 	l.updateAdmission()
 	for _, call := range calls {
 		request := call.Request()
-		l.load.sampler.Observe(request.FirstKey(), signals.GetRequestCost(request, 0), l.now)
+		l.load.countArrival(request)
 		switch {
 		case !request.IsWrite():
 			l.reads.admit(call)

@@ -1,116 +1,156 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/splitkeys"
 )
 
 const (
-	loadWindow        = 500 * time.Millisecond
+	// A window of fewer than minWindowRequests lasts maxLoadWindow, to steady its rates.
+	minWindowRequests = 100
+	maxLoadWindow     = 2 * signals.SampleInterval
 	hotPartitionCount = 5
-
-	// After a split or an abort, placement has splitCooldown to bring relief.
-	splitCooldown = time.Minute
-	// moveCooldown lets a move show its effect, and lets the next one start.
-	moveCooldown = 15 * time.Second
-	// declineCooldown follows a split that was declined.
-	declineCooldown = 5 * time.Second
+	// abortCooldown separates an aborted split from the next split by size.
+	abortCooldown = time.Minute
 )
 
-type loadCounts struct {
-	writeCount, writeBytes, readCount, rejectionCount int
+// loadWindow accumulates one sample of a leader's load.
+type loadWindow struct {
+	start                                        time.Duration
+	writeCount, writeBytes, readCount, readBytes int
+	scanCount, scanBytes                         int
+	// arrivalCount includes the requests that are refused, and observedCost only those that the sampler saw.
+	arrivalCount, rejectionCount, observedCost int
+	tickCount                                  int
+	totalStepWait, minReadWait, minWriteWait   time.Duration
 }
 
-// loadMonitor measures a leader's load, and splits the shard when it is
-// saturated or too large.
+func newLoadWindow(start time.Duration) loadWindow {
+	return loadWindow{start: start, minReadWait: math.MaxInt64, minWriteWait: math.MaxInt64}
+}
+
+// loadMonitor measures a leader's load, for placement to decide on, and splits the shard when it is too large.
 type loadMonitor struct {
-	leader  *leader
-	sampler *splitkeys.Sampler
+	leader   *leader
+	sampler  *splitkeys.Sampler
+	detector signals.ShardDetector
 
-	window      loadCounts
-	windowStart time.Duration
-	load        *pb.ShardLoad // of the last window
+	window        loadWindow
+	load          *pb.ShardLoad // of the last window
+	meanScanBytes int
 
-	saturation saturationDetector
 	// lastDelayTime is about when a write was last delayed, or zero.
 	lastDelayTime  time.Duration
-	nextSplitTime  time.Duration
 	declinedReason string
 }
 
-func (m *loadMonitor) tick() {
-	l := m.leader
-	if m.saturation.delayedCount > 0 {
-		m.lastDelayTime = l.now
-	}
-	if l.now-m.windowStart < loadWindow {
-		return
-	}
-	seconds := min(l.now-m.windowStart, 2*loadWindow).Seconds() // quiescence does not count
-	m.load = &pb.ShardLoad{
-		WritesPerSecond:     float64(m.window.writeCount) / seconds,
-		WriteBytesPerSecond: float64(m.window.writeBytes) / seconds,
-		ReadsPerSecond:      float64(m.window.readCount) / seconds,
-		RejectionsPerSecond: float64(m.window.rejectionCount) / seconds,
-		HotPartitions:       m.sampler.GetSamples().ListHotPartitions(hotPartitionCount),
-	}
-	m.window, m.windowStart = loadCounts{}, l.now
-	m.sampler.Adjust(m.load.OfferedPerSecond(), l.now)
-	resources := l.shared.Host.GetResourceSignals()
-	m.saturation.endWindow(m.load, nodeUsage{
-		cpuUtilization: resources.CPUUtilization, diskUtilization: resources.DiskUtilization,
-		storagePressure: l.replica.GetStoragePressure(), runQueueDelay: resources.RunQueueDelay,
-	})
-	m.load.Saturated = m.saturation.isSaturated()
-	l.replica.publishStatus()
+func newLoadMonitor(l *leader) loadMonitor {
+	return loadMonitor{leader: l, sampler: splitkeys.NewSampler(l.shared.Runtime), window: newLoadWindow(l.start)}
+}
 
-	isDiskContended := l.shared.isDiskContended()
-	l.writes.SetDiskContended(isDiskContended)
-	if l.replica.applied.Shard.IsMoving() {
-		m.nextSplitTime = l.now + moveCooldown
+func (m *loadMonitor) countArrival(request *pb.Request) {
+	cost := signals.GetRequestCost(request, m.meanScanBytes)
+	m.window.arrivalCount++
+	m.window.observedCost += cost
+	m.sampler.Observe(request.FirstKey(), cost, m.leader.now)
+}
+
+func (m *loadMonitor) countReads(class readClass, count, byteCount int) {
+	w := &m.window
+	w.readCount, w.readBytes = w.readCount+count, w.readBytes+byteCount
+	if class == costlyReads {
+		w.scanCount, w.scanBytes = w.scanCount+count, w.scanBytes+byteCount
 	}
-	if m.load.Saturated {
-		m.startSplit()
+}
+
+// recordProposalDelay takes the time from a write's arrival to its proposal.
+func (m *loadMonitor) recordProposalDelay(delay time.Duration) {
+	const maxDelay = 20 * time.Millisecond
+	if delay > maxDelay {
+		m.lastDelayTime = m.leader.now
 	}
+}
+
+// recordStepWait takes the wait of a tick for the Raft queue.
+func (m *loadMonitor) recordStepWait(wait time.Duration) {
+	m.window.tickCount++
+	m.window.totalStepWait += min(wait, 4*signals.MaxWait) // One stall does not make a saturated window.
+}
+
+func (m *loadMonitor) tick() {
+	l, w := m.leader, &m.window
+	w.minWriteWait = min(w.minWriteWait, l.writes.queue.GetDelay(l.now))
+	w.minReadWait = min(w.minReadWait,
+		max(l.reads.classes[cheapReads].queue.GetDelay(l.now), l.reads.classes[costlyReads].queue.GetDelay(l.now)))
+	if age := l.now - w.start; age >= maxLoadWindow || age >= signals.SampleInterval-TickInterval/2 && w.arrivalCount >= minWindowRequests {
+		m.endWindow(min(age, 2*maxLoadWindow).Seconds()) // quiescence does not count
+	}
+}
+
+func (m *loadMonitor) endWindow(seconds float64) {
+	l, w := m.leader, m.window
+	m.window = newLoadWindow(l.now)
+	if w.scanCount > 0 {
+		m.meanScanBytes = w.scanBytes / w.scanCount
+	}
+	m.sampler.Adjust(float64(w.observedCost)/seconds, l.now)
+	m.load = &pb.ShardLoad{
+		WritesPerSecond:        float64(w.writeCount) / seconds,
+		WriteBytesPerSecond:    float64(w.writeBytes) / seconds,
+		ReadsPerSecond:         float64(w.readCount) / seconds,
+		ReadBytesPerSecond:     float64(w.readBytes) / seconds,
+		RejectionsPerSecond:    float64(w.rejectionCount) / seconds,
+		ArrivalsPerSecond:      float64(w.arrivalCount) / seconds,
+		OrderedStepWaitSeconds: w.totalStepWait.Seconds() / float64(max(w.tickCount, 1)),
+		HotPartitions:          m.sampler.GetSamples().ListHotPartitions(hotPartitionCount),
+	}
+	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
+		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: l.shared.Host.GetResourceSignals(),
+	})
+	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
+	l.replica.publishStatus()
+	l.writes.SetDiskContended(l.shared.isDiskContended())
 }
 
 // reset clears the load of a group that is about to quiesce.
 func (m *loadMonitor) reset() {
-	m.load, m.saturation = nil, saturationDetector{}
+	m.load, m.detector = nil, signals.ShardDetector{}
 	m.leader.replica.publishStatus()
 }
 
+// considerSize is not urgent, so it cancels no move, and discards no snapshot's progress.
 func (m *loadMonitor) considerSize() {
-	r := m.leader.replica
-	m.sampler.Adjust(m.load.AdmittedPerSecond(), r.shared.Runtime.Elapsed())
+	l, r := m.leader, m.leader.replica
+	m.sampler.Adjust(signals.GetLeaderCost(m.load), r.shared.Runtime.Elapsed())
 	r.publishStatus()
-	// Size is not urgent, and a cutover would discard what a snapshot has copied.
-	if r.applied.store.DiskBytes() > r.shared.Config.AutoSplitBytes && !m.leader.followers.isSendingSnapshot() {
-		m.startSplit()
+	last := r.applied.Split
+	isCoolingDown := last.GetState() == pb.Split_STATE_ABORTED &&
+		l.shared.Peers.ClusterTime().Sub(ids.Timestamp(last.EndTimeMicros)) < abortCooldown
+	if r.applied.store.DiskBytes() > r.shared.Config.AutoSplitBytes && !isCoolingDown && !l.followers.isSendingSnapshot() &&
+		reshard.CheckBegin(r.applied.Shard, last) == nil {
+		r.wake()
+		m.startSplit(2, func(error) {})
 	}
 }
 
-func (m *loadMonitor) startSplit() {
+// startSplit begins an automatic split.
+func (m *loadMonitor) startSplit(partCount uint32, done func(error)) {
 	l := m.leader
-	applied := &l.replica.applied
-	now := l.shared.Runtime.Elapsed()
-	sinceLastSplit := l.shared.Peers.ClusterTime().Sub(ids.Timestamp(applied.Split.GetEndTimeMicros()))
-	if now < m.nextSplitTime || sinceLastSplit < splitCooldown || reshard.CheckBegin(applied.Shard, applied.Split) != nil {
-		return
-	}
-	m.nextSplitTime = now + declineCooldown
-	l.replica.wake()
-	l.coordinator.begin(&pb.SplitShardRequest{}, true, func(_ *pb.SplitShardResponse, err error) {
+	request := &pb.SplitShardRequest{PartCount: min(partCount, uint32(pb.GetMaxSplitChildren(l.shared.Host.GetClusterVersion())))}
+	l.coordinator.begin(request, true, func(_ *pb.SplitShardResponse, err error) {
 		if reason := status.Convert(err).Message(); reason != m.declinedReason {
 			if m.declinedReason = reason; err != nil {
 				l.replica.logger.Info("automatic split declined", "reason", reason)
 			}
 		}
+		done(err)
 	})
 }

@@ -26,7 +26,8 @@ func (r *Replica) Tick() {
 		return
 	}
 	if count := r.unservedTicks.Add(1); count == 1 {
-		r.post(r.tick)
+		postTime := r.shared.Runtime.Elapsed()
+		r.post(func() { r.tick(postTime) })
 	} else if count%stuckTicks == 0 && r.View().IsLeader && r.shared.Peers.GetTimeoutExtension(0) <= time.Duration(count)*TickInterval {
 		r.sendWakes(&peerpb.Wake{}) // Its node answers pings, so a quiescent follower would wait for ever.
 	}

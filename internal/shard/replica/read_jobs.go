@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
@@ -64,7 +65,8 @@ type readJob struct {
 	store   *storage.Store
 	reader  kv.Reader
 	// These are left for the Raft queue to end.
-	due, expired, failed []Call
+	due, expired, failed     []Call
+	servedCount, servedBytes int
 }
 
 // startJobs keeps the class's scheduler supplied.
@@ -101,6 +103,7 @@ func (p *readPipeline) startJob(calls []Call, now ids.Timestamp) {
 		}
 		r.queue.Post(func() {
 			reads.jobCount--
+			l.load.countReads(class, job.servedCount, job.servedBytes)
 			p.finishJob(job)
 		})
 		return true
@@ -144,6 +147,7 @@ func (j *readJob) serveCalls(calls []Call) {
 		switch response, err := j.reader.Read(call.Request()); {
 		case err == nil:
 			servedCount++
+			j.countResponse(response)
 			call.Respond(response)
 		case errors.Is(err, kv.ErrExpiryPending):
 			j.due = append(j.due, call)
@@ -153,4 +157,11 @@ func (j *readJob) serveCalls(calls []Call) {
 		}
 	}
 	r.shared.Counters.Reads.Add(servedCount)
+}
+
+func (j *readJob) countResponse(response *pb.Response) {
+	j.servedCount++
+	for _, record := range response.Records {
+		j.servedBytes += len(record.Key) + len(record.Value)
+	}
 }

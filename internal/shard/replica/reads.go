@@ -126,7 +126,6 @@ func (p *readPipeline) startRound() {
 	round.calls, _, expired = p.unconfirmed.Pop(maxRoundCalls, maxRoundBytes, l.now)
 	l.rejectExcess(admission.ExpiredFailure, expired...)
 	p.rounds, p.barriers = append(p.rounds, round), nil
-	l.load.window.readCount += len(round.calls)
 	l.group.raft.RequestRead(round.id)
 }
 

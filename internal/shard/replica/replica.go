@@ -13,6 +13,7 @@ import (
 	"log/slog"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -205,7 +206,7 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	r.election.observe(message, envelope.Quiesce)
 }
 
-func (r *Replica) tick() {
+func (r *Replica) tick(postTime time.Duration) {
 	r.unservedTicks.Store(0)
 	r.recovery.tick()
 	r.reporter.tick()
@@ -214,6 +215,7 @@ func (r *Replica) tick() {
 		r.prepareTime()
 	}
 	if r.leader != nil {
+		r.leader.load.recordStepWait(r.shared.Runtime.Elapsed() - postTime)
 		r.leader.tick()
 	} else {
 		r.election.tick()

@@ -53,7 +53,9 @@ func (r *Replica) shedWrites(calls []Call) []Call {
 func (l *leader) updateShedder() {
 	shedder := &l.replica.shedder
 	if shedder.shedCount.Load() > 0 {
-		l.countRejections(int(shedder.shedCount.Swap(0)))
+		shedCount := int(shedder.shedCount.Swap(0))
+		l.load.window.arrivalCount += shedCount
+		l.countRejections(shedCount)
 		if shedder.wasOverloaded.Swap(false) {
 			l.writes.queue.RecordOverload()
 		}

@@ -138,7 +138,7 @@ func (w *writePipeline) proposeEntry() bool {
 func (w *writePipeline) respondCommitted() {
 	l := w.leader
 	for committed := w.PopCommitted(l.group.commit); committed != nil; committed = w.PopCommitted(l.group.commit) {
-		l.load.saturation.observeCommit(len(committed.Calls), l.now-committed.Arrival, l.now-committed.Time)
+		l.load.recordProposalDelay(committed.Time - committed.Arrival)
 		w.queue.Execution.CountFinished(len(committed.Calls))
 		if len(committed.Calls) < minHandoffCalls {
 			respondEvaluated(committed, &l.shared.Counters)

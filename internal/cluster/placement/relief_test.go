@@ -1,0 +1,164 @@
+package placement
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+func countActions(actions []Action, kind Kind) (count int) {
+	for _, action := range actions {
+		if action.Kind == kind {
+			count++
+		}
+	}
+	return count
+}
+
+func TestOverloadEndsAndNothingOscillates(t *testing.T) {
+	for name, test := range map[string]struct {
+		nodeCount       int
+		writesPerSecond float64
+		limit           func(*model)
+		reliefDuration  time.Duration
+	}{
+		"CPU, no spare node": {3, 150_000, func(*model) {}, time.Second},
+		"CPU":                {12, 150_000, func(*model) {}, time.Second},
+		"CPU, ten times":     {40, 1_000_000, func(*model) {}, 25 * time.Second},
+		"network":            {12, 60_000, func(m *model) { m.networkBytesPerSecond = 2 * 256 * 15_000 }, 10 * time.Second},
+		"disk":               {12, 50_000, func(m *model) { m.diskBytesPerSecond, m.snapshotBytesPerSecond = 256*33_000, 16<<20 }, 30 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(test.nodeCount)
+			random := rand.New(rand.NewPCG(1, 2))
+			m.noise, m.snapshotBytesPerSecond = func() float64 { return 0.95 + random.Float64()/10 }, 128<<20
+			m.addShard(test.writesPerSecond, 1, 2, 3)
+			m.Shards[0].Load.DiskBytes = 2 << 30
+			test.limit(m)
+			initialDemand := m.getPeakDemand()
+			for m.getPeakDemand() > 1 {
+				m.run(t, roundInterval)
+				require.LessOrEqual(t, m.getPeakDemand(), 1.001*initialDemand, "relief lowered the goodput")
+				require.LessOrEqual(t, m.now, test.reliefDuration)
+			}
+			m.run(t, 3*time.Minute)
+			require.Less(t, m.getPeakDemand(), 0.9)
+			require.Empty(t, m.run(t, 10*time.Minute))
+			require.LessOrEqual(t, len(m.Shards), 2*test.nodeCount)
+		})
+	}
+}
+
+func TestShardThatNoSplitHelpsStaysWhole(t *testing.T) {
+	for name, prepare := range map[string]func() *model{
+		"every disk writes all of it": func() *model {
+			m := newModel(3)
+			m.diskBytesPerSecond = 1 << 20
+			return m
+		},
+		"its node is slow": func() *model {
+			m := newModel(6)
+			m.Nodes[0].Load = &pb.NodeLoad{UnhealthyReason: "slow disk", SaturatedResource: pb.Resource_RESOURCE_DISK}
+			return m
+		},
+	} {
+		m := prepare()
+		m.addShard(30_000, 1, 2, 3)
+		require.Empty(t, m.run(t, time.Minute), name)
+	}
+}
+
+func TestHotShardWhoseSplitIsDeclinedIsNotPassedAround(t *testing.T) {
+	m := newModel(6)
+	m.addShard(150_000, 1, 2, 3)
+	for m.now < time.Minute {
+		for _, action := range m.decide() {
+			require.Equal(t, SplitShard, action.Kind)
+			m.controller.Fail(m.now, action)
+		}
+	}
+}
+
+// countSplitsOfMovingLoad gives all load to the newest shard each period, for ten minutes.
+func countSplitsOfMovingLoad(t *testing.T, period time.Duration) (splitCount int) {
+	m := newModel(6)
+	m.addShard(0, 1, 2, 3)
+	for m.now < 10*time.Minute {
+		for index := range m.Shards {
+			m.Shards[index].Load = &pb.ShardLoad{}
+		}
+		m.Shards[len(m.Shards)-1].Load = &pb.ShardLoad{WritesPerSecond: 120_000, WriteBytesPerSecond: 256 * 120_000}
+		splitCount += countActions(m.run(t, period), SplitShard)
+	}
+	return splitCount
+}
+
+func TestMovingLoadSplitsAgainOnlyWhileSplitsLast(t *testing.T) {
+	require.Equal(t, 40, countSplitsOfMovingLoad(t, 15*time.Second))
+	require.LessOrEqual(t, countSplitsOfMovingLoad(t, time.Second), 10)
+}
+
+func TestOrderedStepSplitsWithoutSaturatedNode(t *testing.T) {
+	m := newModel(3)
+	m.addShard(30_000, 1, 2, 3)
+	m.Shards[0].Load.SaturatedResource = pb.Resource_RESOURCE_ORDERED_STEP
+	require.Equal(t, []Action{{Kind: SplitShard, Shard: 2, Reason: ReasonOrderedStep, PartCount: 3}}, m.run(t, time.Minute))
+}
+
+func TestReliefMovesToOtherMachines(t *testing.T) {
+	m := newModel(10)
+	for index, n := range m.Nodes {
+		n.Machine = fmt.Sprint(index % 5)
+	}
+	m.diskBytesPerSecond = 256 * 40_000
+	m.addShard(50_000, 1, 2, 3)
+	actions := m.run(t, 3*time.Second)
+	require.Positive(t, countActions(actions, MoveReplica))
+	for _, action := range actions {
+		if action.Kind == MoveReplica && action.Reason == ReasonDisk {
+			require.Contains(t, []string{"3", "4"}, m.Nodes[action.To-1].Machine, action)
+		}
+	}
+}
+
+// newLargeModel has 1,950 nodes, whose 10,000 shards take about the given fraction of their CPU.
+func newLargeModel(utilization float64) *model {
+	m := newModel(1950)
+	var records []*pb.Node
+	for index, n := range m.Nodes {
+		n.Machine, records = fmt.Sprint(index/2), append(records, n.Node)
+	}
+	for _, voters := range AssignNodes(records, 10_000) {
+		m.addShard(utilization*300_000*1950/10_000/5, voters...)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	m.noise = func() float64 { return 0.9 + random.Float64()/5 }
+	return m
+}
+
+func TestEvenLoadOnALargeClusterCausesHardlyAnyCommand(t *testing.T) {
+	for _, utilization := range []float64{0.001, 0.5, 0.9, 2} {
+		actions := newLargeModel(utilization).run(t, 5*time.Second)
+		require.Zero(t, countActions(actions, SplitShard), utilization)
+		require.Less(t, len(actions), 50, utilization)
+	}
+}
+
+func TestCommandsHaveABudgetForTheWholeCluster(t *testing.T) {
+	m := newLargeModel(2)
+	for index := range 600 {
+		m.Nodes[index].State = pb.Node_STATE_DRAINING
+	}
+	var actions []Action
+	for m.now < 2*time.Second {
+		actions = append(actions, m.decide()...)
+	}
+	require.InEpsilon(t, minCommandsPerSecond*(m.now+burstDuration).Seconds(), len(actions), 0.1)
+	require.LessOrEqual(t, actions[0].From, ids.NodeID(600))
+}

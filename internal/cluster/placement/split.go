@@ -1,0 +1,137 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/signals"
+)
+
+const (
+	// A shard splits if it alone takes maxShardUtilization of a node's capacity,
+	// into children that take childUtilization.
+	maxShardUtilization = 0.6
+	childUtilization    = 0.25
+	// So does one of childUtilization that would take too long to move, into children of childBytes.
+	maxMovedBytes = 1 << 30
+	childBytes    = 128 << 20
+
+	// The children of a split may split minSplitDelay after it, when their loads are
+	// known. If they need to within lastingReliefDuration more, the next delay doubles.
+	// So load that no split helps causes ever fewer.
+	minSplitDelay         = 1500 * time.Millisecond
+	maxSplitDelay         = time.Hour
+	lastingReliefDuration = 5 * time.Second
+)
+
+// splitRecord is a recent automatic split.
+type splitRecord struct {
+	parent   ids.ShardID
+	keyRange keys.Range
+	// endTime is the last time at which the split was running.
+	endTime, delay time.Duration
+}
+
+// splitHistory is ordered by start, so that a shard's nearest ancestor is the last one that overlaps it.
+type splitHistory []splitRecord
+
+func (h splitHistory) findAncestor(s *Shard) *splitRecord {
+	for index := len(h) - 1; index >= 0; index-- {
+		if h[index].keyRange.Overlaps(s.Range()) {
+			return &h[index]
+		}
+	}
+	return nil
+}
+
+func (c *Controller) recordSplit(now time.Duration, s *Shard) {
+	record := splitRecord{parent: s.ShardID(), keyRange: s.Range(), endTime: now, delay: minSplitDelay}
+	if ancestor := c.splits.findAncestor(s); ancestor != nil && ancestor.parent == s.ShardID() {
+		ancestor.endTime = now // The leader declined the last attempt, or the split aborted.
+		return
+	} else if ancestor != nil {
+		record.delay = min(2*ancestor.delay, maxSplitDelay)
+	}
+	c.splits = append(c.splits, record)
+}
+
+// updateSplits sets maySplit of each shard.
+func (c *Controller) updateSplits(now time.Duration, cluster *Cluster) {
+	for index, record := range c.splits {
+		if parent := cluster.findShard(record.parent); parent != nil && (parent.Splitting || parent.Leader == 0) {
+			c.splits[index].endTime = now
+		}
+	}
+	c.splits = slices.DeleteFunc(c.splits, func(record splitRecord) bool { return now > record.endTime+record.delay+lastingReliefDuration })
+	for index := range cluster.Shards {
+		if s := &cluster.Shards[index]; signals.GetLeaderCost(s.Load) >= signals.MinSaturatingCost && s.ShardID() != ids.SystemShard {
+			ancestor := c.splits.findAncestor(s)
+			s.maySplit = ancestor == nil || now >= ancestor.endTime+ancestor.delay
+		}
+	}
+}
+
+// canSplit holds during a move for balance, which the leader then cancels.
+func (s *shard) canSplit() bool {
+	return s.maySplit && s.leader != nil && !s.isSplitting() && !s.hasNewAction &&
+		(s.inFlight == nil && !s.IsMoving() || s.inFlight != nil && s.inFlight.Reason == ReasonBalance)
+}
+
+func (s *shard) isSplitting() bool {
+	return s.Splitting || s.inFlight != nil && s.inFlight.Kind == SplitShard
+}
+
+// awaitsSplit reports whether a running split is about to change much of the overloaded node's work.
+func (n *node) awaitsSplit() bool {
+	return slices.ContainsFunc(n.shards, func(s *shard) bool {
+		return s.isSplitting() && s.getWorkOn(n)[n.overload.dimension] > n.work[n.overload.dimension]/2
+	})
+}
+
+// splitStepBoundShards gives each voter a child to lead. That needs no other node.
+func (p *planner) splitStepBoundShards() {
+	for _, s := range p.shards {
+		if s.Load.GetSaturatedResource() == pb.Resource_RESOURCE_ORDERED_STEP && s.canSplit() {
+			p.startSplit(s, ReplicationFactor, ReasonOrderedStep)
+		}
+	}
+}
+
+func (r *reliefRound) splitHotShards(from *node) {
+	o := from.overload
+	for _, s := range from.shards {
+		utilization, byteCount := s.getWorkOn(from)[o.dimension]/o.capacity, s.Load.GetDiskBytes()
+		if !s.canSplit() || utilization < childUtilization || utilization < maxShardUtilization && byteCount < maxMovedBytes {
+			continue
+		}
+		hasRoom, spareCount := false, 0
+		for _, to := range r.candidates {
+			if minSkew*to.work[o.dimension] < from.work[o.dimension] {
+				if hasRoom = true; !slices.Contains(s.voters, to) {
+					spareCount++
+				}
+			}
+		}
+		if hasRoom {
+			r.startSplit(s, choosePartCount(utilization, byteCount, spareCount), reliefReasons[o.resource])
+		}
+	}
+}
+
+// choosePartCount returns a multiple of the number of voters, so that they lead
+// equal shares at once. Each child costs batching, so there are at most two for each spare node.
+func choosePartCount(utilization float64, byteCount uint64, spareCount int) int {
+	partCount := min(max(utilization/childUtilization, float64(byteCount/childBytes)), float64(ReplicationFactor+2*spareCount))
+	return ReplicationFactor * min(int(math.Ceil(partCount/ReplicationFactor)), pb.MaxSplitChildren/ReplicationFactor)
+}
+
+func (p *planner) startSplit(s *shard, partCount int, reason Reason) {
+	if p.hasBudget() {
+		p.addAction(s, Action{Kind: SplitShard, Shard: s.ShardID(), Reason: reason, PartCount: partCount})
+		s.Splitting, s.busy = true, true
+	}
+}

@@ -1,0 +1,56 @@
+package placement
+
+import (
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/signals"
+)
+
+// dimension is a measure of load.
+type dimension int
+
+const (
+	// requestCost is in the unit of package signals, per second.
+	requestCost dimension = iota
+	// writtenBytes is the growth of the log, per second.
+	writtenBytes
+	dimensionCount
+)
+
+// work is what a replica, or all of a node's, takes in each dimension.
+type work [dimensionCount]float64
+
+// minCost is the leader's cost below which a shard counts as having no work.
+const minCost = 300
+
+func (w *work) addMultiple(other work, factor float64) {
+	for index := range w {
+		w[index] += factor * other[index]
+	}
+}
+
+// getServedWork returns the work of the requests that a shard serves, on its leader and on each follower.
+func getServedWork(load *pb.ShardLoad) (leader, follower work) {
+	if cost := signals.GetLeaderCost(load); cost >= minCost {
+		return work{cost, load.WriteBytesPerSecond}, work{signals.GetFollowerCost(load), load.WriteBytesPerSecond}
+	}
+	return work{}, work{}
+}
+
+// getWorkOn returns the work that s demands of its voter n.
+func (s *shard) getWorkOn(n *node) work {
+	if n == s.leader {
+		return s.leaderWork
+	}
+	return s.followerWork
+}
+
+// getLeadershipCost returns what a transfer of s's leadership shifts.
+func (s *shard) getLeadershipCost() float64 {
+	return s.leaderWork[requestCost] - s.followerWork[requestCost]
+}
+
+// predictCPU estimates the utilization of to after it takes cost, at the price that from pays for it.
+func predictCPU(from, to *node, cost float64) float64 {
+	addedCost := to.work[requestCost] - to.reportedCost + cost
+	return to.Load.GetCpuUtilization() + addedCost*from.Load.GetCpuUtilization()/max(from.reportedCost, cost)
+}

@@ -1,0 +1,94 @@
+package signals
+
+import (
+	"math/bits"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// SampleInterval is the period at which the detectors take readings.
+const SampleInterval = 250 * time.Millisecond
+
+const (
+	// MaxWait is the longest acceptable wait for one resource. A request waits for about six in turn.
+	MaxWait = 4 * time.Millisecond
+	// A resource has no headroom from fullUtilization on. Below minOwnUtilization,
+	// the node's own work is not what makes it slow.
+	fullUtilization   = 0.9
+	minOwnUtilization = 0.35
+	// maxStoragePressure is where a backlog of flushes or compactions starts to slow writes noticeably.
+	maxStoragePressure = 0.25
+	// MinSaturatingCost is the least cost a second, about 1,000 small writes, that a
+	// shard must serve to count as the cause of its waits.
+	MinSaturatingCost = 3000
+)
+
+// history has a bit for each sample, the newest lowest.
+type history uint32
+
+// addSample reports whether the sample is set, and so are minCount of the last 2*minCount.
+// They need not be adjacent, as a backlog comes and goes with the flushes.
+func (h *history) addSample(isSet bool, minCount int) bool {
+	if *h <<= 1; isSet {
+		*h |= 1
+	}
+	return isSet && bits.OnesCount64(uint64(*h)&(1<<(2*minCount)-1)) >= minCount
+}
+
+const samplesPerSecond = int(time.Second / SampleInterval)
+
+// NodeDetector finds the resource that a node's own work saturates.
+type NodeDetector struct{ cpu, disk history }
+
+// AddSample returns the resource that has been saturated for about a second, if any.
+func (d *NodeDetector) AddSample(r Resources) pb.Resource {
+	isCPUBound := d.cpu.addSample(r.CPUUtilization >= minOwnUtilization &&
+		(r.RunQueueDelay >= MaxWait || r.CoreUtilization >= fullUtilization), samplesPerSecond)
+	switch {
+	case d.disk.addSample(r.DiskUtilization >= fullUtilization || r.StoragePressure >= maxStoragePressure, samplesPerSecond):
+		return pb.Resource_RESOURCE_DISK
+	case isCPUBound:
+		return pb.Resource_RESOURCE_CPU
+	}
+	return pb.Resource_RESOURCE_UNSPECIFIED
+}
+
+// ShardSample is a reading of a shard's leader.
+type ShardSample struct {
+	Load *pb.ShardLoad
+	// ReadWait and WriteWait are the shortest waits of the oldest queued request since
+	// the last sample. They are zero unless the queue never emptied.
+	ReadWait, WriteWait time.Duration
+	Node                Resources
+}
+
+// ShardDetector finds the resource that limits one shard.
+type ShardDetector struct{ step, reads, writes history }
+
+// AddSample returns the resource that the shard's load saturates, if any.
+func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
+	// A backlog that shrinks was left by a stall that has ended.
+	const minDemandRatio = 0.95
+	isBusy := GetLeaderCost(sample.Load) >= MinSaturatingCost
+	isBacklogged := isBusy && GetDemandRatio(sample.Load) >= minDemandRatio
+	stepWait := time.Duration(sample.Load.OrderedStepWaitSeconds * float64(time.Second))
+	isStepBound := d.step.addSample(isBacklogged && stepWait >= MaxWait && sample.Node.RunQueueDelay < MaxWait &&
+		sample.Node.CoreUtilization < fullUtilization, samplesPerSecond)
+	isReadBound := d.reads.addSample(isBacklogged && sample.ReadWait >= MaxWait, samplesPerSecond)
+	// Writes also queue at a leader that is slow. That one loses its leadership sooner.
+	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, 4*samplesPerSecond)
+	switch {
+	case isBusy && sample.Node.Saturated != pb.Resource_RESOURCE_UNSPECIFIED:
+		return sample.Node.Saturated
+	case isStepBound:
+		return pb.Resource_RESOURCE_ORDERED_STEP
+	case isReadBound && sample.Node.DiskWait < MaxWait: // Scans get only a part of the cores.
+		return pb.Resource_RESOURCE_CPU
+	case isReadBound, isWriteBound && sample.Node.DiskWait > max(sample.Node.NetworkWait, MaxWait):
+		return pb.Resource_RESOURCE_DISK
+	case isWriteBound:
+		return pb.Resource_RESOURCE_NETWORK
+	}
+	return pb.Resource_RESOURCE_UNSPECIFIED
+}

@@ -1,0 +1,55 @@
+package signals
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func TestNodeIsSaturatedOnlyByItsOwnLastingWork(t *testing.T) {
+	for name, test := range map[string]struct {
+		Resources
+		expected pb.Resource
+	}{
+		"busy without waits": {Resources: Resources{CPUUtilization: 0.8, CoreUtilization: 0.85, DiskUtilization: 0.8}},
+		"starved by others":  {Resources: Resources{CPUUtilization: 0.1, CoreUtilization: 1, RunQueueDelay: time.Second}},
+		"slow disk":          {Resources: Resources{DiskWait: time.Second}},
+		"waits for cores":    {Resources{CPUUtilization: 0.6, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
+		"flushes are behind": {Resources{StoragePressure: 0.5}, pb.Resource_RESOURCE_DISK},
+	} {
+		var detector NodeDetector
+		for range samplesPerSecond - 1 {
+			require.Zero(t, detector.AddSample(test.Resources), name)
+		}
+		require.Equal(t, test.expected, detector.AddSample(test.Resources), name)
+		require.Zero(t, detector.AddSample(Resources{}), name)
+	}
+}
+
+func TestShardNamesTheResourceThatLimitsIt(t *testing.T) {
+	growing := &pb.ShardLoad{WritesPerSecond: 5000, ArrivalsPerSecond: 8000}
+	for name, test := range map[string]struct {
+		ShardSample
+		expected pb.Resource
+	}{
+		"quiet shard on a saturated node": {ShardSample: ShardSample{
+			Load: &pb.ShardLoad{WritesPerSecond: 50}, Node: Resources{Saturated: pb.Resource_RESOURCE_CPU},
+		}},
+		"shrinking backlog": {ShardSample: ShardSample{Load: &pb.ShardLoad{WritesPerSecond: 9000, ArrivalsPerSecond: 5000}, WriteWait: time.Second}},
+		"few large scans": {
+			ShardSample{Load: &pb.ShardLoad{ReadsPerSecond: 500, ReadBytesPerSecond: 80 << 20}, ReadWait: time.Second}, pb.Resource_RESOURCE_CPU,
+		},
+		"ordered step":    {ShardSample{Load: &pb.ShardLoad{WritesPerSecond: 5000, OrderedStepWaitSeconds: 0.01}}, pb.Resource_RESOURCE_ORDERED_STEP},
+		"reads from disk": {ShardSample{Load: growing, WriteWait: time.Second, Node: Resources{DiskWait: time.Second}}, pb.Resource_RESOURCE_DISK},
+		"replication":     {ShardSample{Load: growing, WriteWait: time.Second}, pb.Resource_RESOURCE_NETWORK},
+	} {
+		var detector ShardDetector
+		for range 5 * samplesPerSecond {
+			detector.AddSample(test.ShardSample)
+		}
+		require.Equal(t, test.expected, detector.AddSample(test.ShardSample), name)
+	}
+}

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"sync/atomic"
+
+	"github.com/finchline/splitkv/internal/flow/signals"
+)
+
+// resourceMonitor adds the node's own signals to those of Options.GetResourceSignals.
+type resourceMonitor struct {
+	detector signals.NodeDetector
+	latest   atomic.Pointer[signals.Resources]
+}
+
+// sampleResources runs each signals.SampleInterval.
+func (n *Node) sampleResources() {
+	resources := n.options.GetResourceSignals()
+	resources.NetworkWait = n.shared.Peers.GetQueueingDelay()
+	for _, r := range n.replicas.list() {
+		if !r.View().IsFrozen {
+			resources.StoragePressure = max(resources.StoragePressure, min(r.GetStoragePressure(), 1))
+		}
+	}
+	resources.Saturated = n.resources.detector.AddSample(resources)
+	n.resources.latest.Store(&resources)
+}
+
+func (h replicaHost) GetResourceSignals() (resources signals.Resources) {
+	if latest := h.resources.latest.Load(); latest != nil {
+		resources = *latest
+	}
+	resources.DiskFreeBytes = h.housekeeper.diskFreeBytes.Load()
+	return resources
+}
