@@ -141,6 +141,9 @@ func (c *Client) addConnection(node *nodeselect.Node, socket *greetedSocket) err
 	c.recordContact(added, &socket.greeting, now)
 	c.connections = append(c.connections, make([]*connection, max(0, node.Index+1-len(c.connections)))...)
 	c.connections[node.Index] = added
+	for _, address := range socket.MemberAddresses {
+		c.selector.AddNode(address)
+	}
 	c.selector.MarkReady(node, socket.Reached.NodeID, now)
 	return nil
 }

@@ -41,9 +41,8 @@ type mockCluster struct {
 type mockNode struct {
 	listener net.Listener
 	// paused makes the node discard what it reads, pings included.
-	paused   atomic.Bool
-	identity atomic.Pointer[rpc.Identity]
-	sockets  sync.Map
+	paused  atomic.Bool
+	sockets sync.Map
 	// routes, if set, answers queries for routes. Otherwise the node is of a release that knows none.
 	routes atomic.Pointer[routing.Table]
 }
@@ -67,7 +66,6 @@ func startMock(t testing.TB, handle func(exchange) *pb.Response) *mockCluster {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		node := &mockNode{listener: listener}
-		node.identity.Store(&rpc.Identity{ClusterID: "mock", NodeID: ids.NodeID(index + 1), ClusterVersion: ids.ClusterVersion2})
 		cluster.nodes = append(cluster.nodes, node)
 		t.Cleanup(node.kill)
 		go func() {
@@ -107,7 +105,9 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 	if err != nil {
 		return
 	}
-	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) (rpc.Identity, error) { return *n.identity.Load(), nil })
+	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) (rpc.Welcome, error) {
+		return rpc.Welcome{Identity: rpc.Identity{ClusterID: "mock", NodeID: ids.NodeID(nodeIndex + 1)}}, nil
+	})
 	if err != nil {
 		return
 	}

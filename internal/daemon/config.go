@@ -11,6 +11,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/finchline/splitkv/internal/node/relay"
+
 	"github.com/dustin/go-humanize"
 
 	"github.com/finchline/splitkv/internal/flow/budget"
@@ -45,6 +47,7 @@ type Config struct {
 
 	// SeedDirectory holds table files that a founder's user shard starts with.
 	SeedDirectory string
+	RelayConfig   relay.Config
 	// FaultInput, if set, supplies lines of two booleans: whether to drop
 	// inbound and outbound peer messages.
 	FaultInput io.Reader

@@ -53,6 +53,7 @@ type daemon struct {
 	server    *server.Server
 	admin     *admin.Service
 	bootstrap *bootstrap.Service
+	members   memberSample
 	faults    faultInjector
 }
 
@@ -152,6 +153,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			AutoSplitBytes:         config.AutoSplitBytes,
 			SnapshotBytesPerSecond: config.SnapshotBytesPerSecond,
 		},
+		RelayConfig:     config.RelayConfig,
 		DirectoryConfig: directory.Config{DeadNodeTimeout: config.DeadNodeTimeout},
 	}
 }
@@ -184,7 +186,8 @@ func (d *daemon) serve(ctx context.Context) error {
 		MaxClusterVersion: uint32(ids.MaxClusterVersion),
 	}
 	d.server = server.New(server.Options{
-		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity, Budget: config.Budget,
+		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
+		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget,
 	})
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial,

@@ -16,6 +16,3 @@ func (n *Node) newRelayOptions() relay.Options {
 }
 
 func (n *Node) canRelay() bool { return !n.shared.Peers.IsDraining(n.shared.NodeID) }
-
-// CountAdvisedRelays returns the number of nodes to which this one sends its clients.
-func (n *Node) CountAdvisedRelays() int { return n.gateway.Advisor.CountRelays() }

@@ -20,6 +20,7 @@ type Stats struct {
 	Storage  storage.EngineStats
 
 	ForwardedCount, RedirectCount int64
+	AdvisedRelayCount             int
 	// LeaderlessCount and SplittingCount are numbers of local replicas.
 	LeaderlessCount, SplittingCount int
 	// Leaders holds the status of each shard that the node leads.
@@ -32,7 +33,8 @@ func (n *Node) Stats() Stats {
 		Counters: &n.shared.Counters, Log: n.shared.Log.Stats(), LogBytes: n.shared.Log.DiskBytes(),
 		Storage:        n.shared.Engine.Stats(),
 		ForwardedCount: n.gateway.ForwardedCount.Load(), RedirectCount: n.gateway.RedirectCount.Load(),
-		Leaders: directoryHost{n}.ListLeaders(),
+		AdvisedRelayCount: n.gateway.Advisor.CountRelays(),
+		Leaders:           directoryHost{n}.ListLeaders(),
 	}
 	for _, r := range n.replicas.list() {
 		view := r.View()

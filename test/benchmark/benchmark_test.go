@@ -55,6 +55,13 @@ func TestLocalClusterOptions(t *testing.T) {
 	}
 }
 
+// The leader alone could answer only five requests in six.
+func TestRelaysCarryMoreThanTheLeadersPacketRate(t *testing.T) {
+	result := runOnSale(t, "--local-nodes 3 --packet-rate 7000 --rate 8400 --connections 300 --mix single-key --surge-at 1s")
+	require.Positive(t, result.RelayedShare)
+	require.Zero(t, result.FailedCount+result.UnknownCount, "%+v", result.Failures)
+}
+
 func TestRemoteCluster(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{})
 	endpoints := "--endpoints " + strings.Join(cluster.Endpoints(), ",")

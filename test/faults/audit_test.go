@@ -62,14 +62,17 @@ type audit struct {
 
 func startAudit(t *testing.T) *audit { return startAuditOfBinary(t, harness.GetBinary(t)) }
 
-func startAuditOfBinary(t *testing.T, binary string) *audit {
+func startAuditOfBinary(t *testing.T, binary string, nodeArguments ...string) *audit {
+	if *usesRelays {
+		nodeArguments = append(nodeArguments, eagerRelaysFlag)
+	}
 	a := &audit{t: t, history: newHistory()}
 	a.logs = &logWatcher{t: t, history: a.history}
 	var err error
 	a.artifactDirectory, err = os.MkdirTemp("", "splitkv-faults-")
 	require.NoError(t, err)
 	a.cluster = harness.StartCluster(t, localcluster.Options{
-		Binary: binary, NodeCount: nodeCount, Output: a.logs, NodeArguments: []string{"--cache-size", "64MiB"},
+		Binary: binary, NodeCount: nodeCount, Output: a.logs, NodeArguments: append(nodeArguments, "--cache-size", "64MiB"),
 	})
 	t.Cleanup(a.saveArtifacts)
 	a.kv = connect(t, a.cluster.Endpoints())

@@ -20,11 +20,13 @@ var (
 	faultInterval   = flag.Int("fault-interval", 6, "splits for each fault in TestConsecutiveSplits")
 	pauseTrialCount = flag.Int("pause-trials", 0, "trials of each fault and role in TestCutoverPause")
 	pausePartCount  = flag.Int("pause-parts", 2, "children of each split in TestCutoverPause")
+	usesRelays      = flag.Bool("relays", false, "make the Go clients of every test use relays")
 	keepsLogs       = flag.Bool("keep-logs", false, "keep the node logs of a run that passes")
 )
 
 const (
-	maxWritePause = 1500 * time.Millisecond
+	maxWritePause   = 1500 * time.Millisecond
+	eagerRelaysFlag = "--eager-relays"
 	// maxMissCount bounds the consecutive faults that may miss their split.
 	maxMissCount = 10
 )
@@ -94,6 +96,19 @@ func runConsecutiveSplits(t *testing.T, maxExtraChildCount int) {
 		}
 		a.runUntilHit(newPlan(&f))
 	}
+	a.finish()
+}
+
+// TestFaultsWithRelays hits leaders and followers in turn. In so small a cluster, both are also relays.
+func TestFaultsWithRelays(t *testing.T) {
+	t.Parallel()
+	a := startAuditOfBinary(t, harness.GetBinary(t), eagerRelaysFlag)
+	for index, f := range singleFaults {
+		plan := newRandomPlan(&f)
+		plan.targetsLeader = index%2 == 0
+		a.runUntilHit(plan)
+	}
+	assert.Positive(t, a.workload.clients[len(a.workload.clients)-1].(goClient).Stats().RelayedAttemptCount)
 	a.finish()
 }
 

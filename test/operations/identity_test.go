@@ -79,3 +79,17 @@ func TestNoCallerFollowsAddressIntoOtherCluster(t *testing.T) {
 	other.run("get", "seat").RequireFailure(t, exitNotFound, "")
 	require.False(t, other.getStatus().AutomationFrozen)
 }
+
+func TestIdleClientOutlivesItsEndpoints(t *testing.T) {
+	t.Parallel()
+	ctx, cluster := harness.NewContext(t), startCluster(t, localcluster.Options{NodeCount: 6})
+	store, err := client.New(ctx, client.Config{Endpoints: cluster.Endpoints()[:3]})
+	require.NoError(t, err)
+	defer store.Close()
+	for index := range 3 {
+		cluster.runOnNode(5, "node", "drain", formatID(cluster.NodeID(index))).RequireSuccess(t)
+		require.NoError(t, cluster.Stop(index))
+	}
+	_, err = store.Put(t.Context(), "key", nil)
+	require.NoError(t, err)
+}

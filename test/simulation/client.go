@@ -2,13 +2,14 @@ package simulation
 
 import (
 	"cmp"
-	"math"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/node/gateway"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
@@ -41,11 +42,15 @@ func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 type Client struct {
 	// Gateway, if set, receives every attempt. Otherwise the first goes to a random machine.
 	Gateway *Machine
+	// DialCount counts the dials of a NewSelectingClient.
+	DialCount int
 
 	cluster *Cluster
 	id      uint64
 	window  retry.Window
 	budget  retry.Budget
+	// connections is set in a NewSelectingClient.
+	connections *connectionSet
 }
 
 // NewClient returns a client with an identity of its own.
@@ -75,67 +80,102 @@ func (client *Client) Execute(request *pb.Request) *pb.Response {
 
 // call is one request's series of attempts.
 type call struct {
-	client  *Client
-	request *pb.Request
-	state   retry.State
-	next    *Machine           // the target of the next attempt; nil means any
-	done    func(*pb.Response) // nil once finished
+	client            *Client
+	request           *pb.Request
+	state             retry.State
+	selection         nodeselect.Call
+	timeout, deadline time.Duration
+	// attemptNumber changes when an attempt begins or ends.
+	attemptNumber int
+	next          *Machine           // the target of the next attempt; nil means any
+	done          func(*pb.Response) // nil once finished
 }
 
 func (client *Client) retry(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
-	c := client.cluster
-	k := &call{client: client, request: request.CloneVT(), state: retry.State{IsWrite: request.IsWrite()}, done: done}
-	if request.IsWrite() {
+	client.budget.Deposit(client.cluster.Elapsed())
+	client.startCall(nodeselect.Call{Request: request.CloneVT()}, timeout, done)
+}
+
+func (client *Client) startCall(selection nodeselect.Call, timeout time.Duration, done func(*pb.Response)) {
+	c, request := client.cluster, selection.Request
+	k := &call{client: client, request: request, selection: selection, state: retry.State{IsWrite: request.IsWrite()}, done: done}
+	if k.timeout, k.deadline = timeout, c.Elapsed()+timeout; request.IsWrite() {
 		k.request.Txn.WriteId = client.NewWriteID(timeout)
 	}
 	c.openRequestCount++
-	client.budget.Deposit(c.Elapsed())
 	c.After(timeout, func() { k.finish(k.state.Abort("timeout")) })
 	k.sendAttempt()
 }
 
 func (k *call) sendAttempt() {
-	if k.done == nil {
-		return
+	switch {
+	case k.done == nil:
+	case k.client.connections != nil:
+		k.client.connections.sendAttempt(k)
+	default:
+		k.sendToAnyMachine()
 	}
-	c, request := k.client.cluster, k.request.CloneVT()
-	request.Generation = math.MaxUint64 // asks for the route
+}
+
+func (k *call) sendToAnyMachine() {
+	c := k.client.cluster
+	k.request.Generation = nodeselect.UnknownGeneration
 	target := cmp.Or(k.client.Gateway, k.next, drawElement(c, c.Machines))
 	k.next = nil
 	if !target.IsRunning() && !target.isPowerOff { // connection refused
 		c.After(10*time.Millisecond, k.sendAttempt)
 		return
 	}
+	k.transmit(target, func(response *pb.Response, isCurrent bool) {
+		if isCurrent {
+			k.endAttempt(response)
+		}
+	})
+	attemptNumber := k.attemptNumber
+	c.After(k.state.GetAttemptTimeout(firstAttemptTimeout), func() {
+		if k.attemptNumber == attemptNumber {
+			k.endAttempt(retry.NewLostResponse("attempt timeout"))
+		}
+	})
+}
+
+// transmit begins an attempt. receive gets its response, unless that is lost.
+func (k *call) transmit(target *Machine, receive func(response *pb.Response, isCurrent bool)) {
+	c, request := k.client.cluster, k.request.CloneVT()
 	if inDoubt := k.state.BeginAttempt(); request.IsWrite() {
 		request.Txn.WriteId.SentMicros = int64(c.Now())
 		request.Txn.WriteId.InDoubt, request.Txn.WriteId.Watermark = inDoubt, k.client.window.GetWatermark()
 	}
-	isCurrent := true
-	endAttempt := func(response *pb.Response) {
-		if isCurrent && k.done != nil {
-			isCurrent = false
-			k.handleResponse(response)
-		}
-	}
-	c.After(k.state.GetAttemptTimeout(firstAttemptTimeout), func() { endAttempt(retry.NewLostResponse("attempt timeout")) })
+	k.attemptNumber++
+	attemptNumber := k.attemptNumber
 	c.After(c.Network.drawClientDelay(), func() {
 		target.Send(request, func(response *pb.Response) {
 			if !c.drawChance(c.Network.LossRate) {
-				endAttempt(response)
+				receive(response, k.attemptNumber == attemptNumber)
 			}
 		})
 	})
 }
 
-func (k *call) handleResponse(response *pb.Response) {
+// forgetAttempt makes the current attempt's response, if any, count as late.
+func (k *call) forgetAttempt() {
+	if k.attemptNumber++; k.client.connections != nil {
+		s := k.client.connections
+		s.inFlight = slices.DeleteFunc(s.inFlight, func(other *call) bool { return other == k })
+	}
+}
+
+func (k *call) endAttempt(response *pb.Response) {
 	c := k.client.cluster
+	k.forgetAttempt()
 	decision := k.state.Decide(response, &k.client.budget, c.Rand().Float64)
-	if decision.Result != nil {
+	if decision = k.state.FitDeadline(decision, k.timeout, k.deadline-c.Elapsed()); decision.Result != nil {
 		k.finish(decision.Result)
 		return
 	}
-	// The Go client retries only on a connection that it has heard from or newly dialed.
-	if k.next = c.drawRunningMachine(); len(response.Routes) > 0 {
+	if s := k.client.connections; s != nil {
+		s.RecordRetry(&k.selection, decision.AvoidNode, c.Elapsed())
+	} else if k.next = c.drawRunningMachine(); len(response.Routes) > 0 {
 		if leader := c.FindMachine(ids.NodeID(response.Routes[0].LeaderNodeId)); leader != nil && leader.IsRunning() {
 			k.next = leader
 		}
@@ -151,6 +191,7 @@ func (k *call) finish(response *pb.Response) {
 	if k.done = nil; k.request.IsWrite() {
 		k.client.window.FinishWrite(k.request.Txn.WriteId.Sequence)
 	}
+	k.forgetAttempt()
 	k.client.cluster.openRequestCount--
 	done(response)
 }

@@ -39,6 +39,8 @@ type Options struct {
 	// MayAbandonRequests gives part of the workload short timeouts, no WriteID,
 	// or a retry under an idempotency key. Otherwise every request persists.
 	MayAbandonRequests bool
+	// HasSelectingClients makes the workload use NewSelectingClient.
+	HasSelectingClients bool
 	// MaxTaskDelay, if set, replaces that of each sim.Process.
 	MaxTaskDelay time.Duration
 	// HasUniformDisks removes the random slow steps of every disk.
@@ -57,6 +59,8 @@ type Cluster struct {
 	Machines []*Machine
 	Network  *Network
 	History  *History
+	// RelayedAttemptCount counts the attempts of clients that followed relay advice.
+	RelayedAttemptCount int
 
 	t        testing.TB
 	options  Options

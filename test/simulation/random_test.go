@@ -10,6 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/finchline/splitkv/internal/node/relay"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -63,13 +65,17 @@ func drawOptions(seed uint64) Options {
 		initialVersion = ids.ClusterVersion1
 	}
 	return Options{
-		InitialVersion: initialVersion,
-		MaxTaskDelay:   20 * time.Microsecond << random.IntN(7),
-		Seed:           seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
+		HasSelectingClients: seed%3 != 0,
+		InitialVersion:      initialVersion,
+		MaxTaskDelay:        20 * time.Microsecond << random.IntN(7),
+		Seed:                seed, NodeCount: 3 + random.IntN(3), SplitKeys: [][]byte{[]byte("p04#")}[:random.IntN(2)],
 		Automation: random.IntN(4) > 0, MayAbandonRequests: true, Log: getLogWriter(),
 		Configure: func(options *node.Options) {
 			options.Storage.TableBytes, options.Config.LogRetainBytes = tableBytes, retainBytes
 			options.Storage.TableIndexBytes = tableIndexBytes
+			// Relays are advised all the time, or only in surges.
+			options.RelayConfig = relay.EagerConfig
+			options.RelayConfig.MinRate *= float64(1 + 8*(seed%3/2))
 			setDiskUtilization(options, float64(seed/2%2)) // selects how snapshots end
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
 			options.Log.SegmentBytes, options.Config.SnapshotBytesPerSecond = segmentBytes, snapshotRate
@@ -115,7 +121,7 @@ func TestRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			c, report := runRandomFaults(t, seed)
-			t.Logf("%v simulated: %+v", c.Elapsed().Round(time.Second), report)
+			t.Logf("%v simulated, %d relayed attempts: %+v", c.Elapsed().Round(time.Second), c.RelayedAttemptCount, report)
 		})
 	}
 }

@@ -57,7 +57,11 @@ func (c *Cluster) StartWorkload() { c.StartWorkloadThrough(nil) }
 func (c *Cluster) StartWorkloadThrough(gateways []*Machine) {
 	w := &workload{Cluster: c, lastSeen: map[string]*pb.Record{}}
 	for range clientCount {
-		client := c.NewClient()
+		newClient := c.NewClient
+		if c.options.HasSelectingClients {
+			newClient = c.NewSelectingClient
+		}
+		client := newClient()
 		client.Gateway = drawElement(c, gateways)
 		for range loopsPerClient {
 			w.scheduleOperation(client)

@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -95,8 +96,8 @@ func (s *Server) serveConnection(accepted *connection, handoff *handoffListener)
 	}
 	connection.Close()
 	accepted.release()
-	// A port probe, or a caller that came too early or too late, is routine.
-	if !errors.Is(err, io.EOF) && status.Code(err) != codes.Unavailable && s.draining.Err() == nil {
+	// A port probe, or a caller that gave up or came too early or too late, is routine.
+	if !errors.Is(err, io.EOF) && !errors.Is(err, syscall.ECONNRESET) && status.Code(err) != codes.Unavailable && s.draining.Err() == nil {
 		s.counters.refusedConnections.Add(1)
 		s.refusals.warn("refused a connection", "remote", connection.RemoteAddr().String(), "error", err)
 	}
@@ -122,10 +123,14 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 	if protocol == rpc.ProtocolGRPC {
 		return func() { handoff.offer(caller) }, nil
 	}
-	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) (rpc.Identity, error) {
+	conn, hello, err := rpc.AcceptFrames(connection, protocol, func(hello *peerpb.Hello) (rpc.Welcome, error) {
 		// The check comes first, because a node that passes it has its identity.
 		err := s.checkHello(protocol, identity, hello)
-		return s.options.GetIdentity(), err
+		welcome := rpc.Welcome{Identity: s.options.GetIdentity()}
+		if err == nil && protocol == rpc.ProtocolKV && s.options.SampleMemberAddresses != nil {
+			welcome.MemberAddresses = s.options.SampleMemberAddresses()
+		}
+		return welcome, err
 	})
 	if protocol == rpc.ProtocolPeer {
 		accepted.isPeer.Store(true)

@@ -68,6 +68,8 @@ type Options struct {
 	Budget      *budget.Budget
 	// GetIdentity returns the zero Identity until the node is a member.
 	GetIdentity func() rpc.Identity
+	// SampleMemberAddresses, if set, supplies rpc.Welcome.MemberAddresses.
+	SampleMemberAddresses func() []string
 }
 
 var (

@@ -130,8 +130,10 @@ type HelloReply struct {
 	MaxClusterVersion uint32 `protobuf:"varint,5,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The version that the node knows its cluster to have reached.
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For a client: the addresses of a few nodes of the cluster.
+	MemberAddresses []string `protobuf:"bytes,7,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *HelloReply) Reset() {
@@ -206,6 +208,13 @@ func (x *HelloReply) GetClusterVersion() uint32 {
 	return 0
 }
 
+func (x *HelloReply) GetMemberAddresses() []string {
+	if x != nil {
+		return x.MemberAddresses
+	}
+	return nil
+}
+
 var File_internal_protocol_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
@@ -221,7 +230,7 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
 	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12.\n" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12\x12\n" +
-	"\x04lane\x18\f \x01(\tR\x04lane\"\xcb\x01\n" +
+	"\x04lane\x18\f \x01(\tR\x04lane\"\xf6\x01\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -230,7 +239,8 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x04 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x12'\n" +
-	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersionB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12)\n" +
+	"\x10member_addresses\x18\a \x03(\tR\x0fmemberAddressesB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_handshake_proto_rawDescOnce sync.Once

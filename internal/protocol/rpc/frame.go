@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bufio"
+	"bytes"
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
@@ -33,6 +34,8 @@ type Conn struct {
 	Socket *eventloop.Socket
 	// Reached is the node that accepted the connection. Only the dialer has it.
 	Reached Identity
+	// MemberAddresses is that of the Welcome.
+	MemberAddresses []string
 	// ReachedMaxVersion is the highest cluster version that its release knows, or zero for version 1.
 	ReachedMaxVersion ids.ClusterVersion
 	// Reserve, if set, precedes the allocation for each frame. Receive returns its error.
@@ -70,6 +73,10 @@ func (c *Conn) Send(message Message) error {
 	}
 	binary.LittleEndian.PutUint32(frame, uint32(size))
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Checksum(payload, castagnoli))
+	if queue := frameQueue.Load(); queue != nil {
+		*queue <- queuedFrame{c.Conn, bytes.Clone(frame)}
+		return nil
+	}
 	_, err := c.Write(frame)
 	return err
 }

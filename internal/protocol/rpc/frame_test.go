@@ -99,7 +99,7 @@ func TestSendRefusesOversizedMessage(t *testing.T) {
 
 func TestAcceptFramesRefusesOtherWireVersion(t *testing.T) {
 	connection := &memoryConn{input: bytes.NewReader(encodeFrames(t, &peerpb.Hello{WireVersion: wireVersion + 1}))}
-	_, _, err := AcceptFrames(connection, ProtocolKV, func(*peerpb.Hello) (Identity, error) { return Identity{}, nil })
+	_, _, err := AcceptFrames(connection, ProtocolKV, func(*peerpb.Hello) (Welcome, error) { return Welcome{}, nil })
 	require.ErrorContains(t, err, "wire version 2")
 	var reply peerpb.HelloReply
 	require.NoError(t, newReceiver(connection.output.Bytes()).Receive(&reply))

@@ -125,7 +125,7 @@ func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
 	if err := c.Receive(&reply); err != nil {
 		return fmt.Errorf("not accepted (is it a splitkv node, and are the TLS settings right?): %w", err)
 	}
-	c.ReachedMaxVersion = ids.ClusterVersion(reply.MaxClusterVersion)
+	c.ReachedMaxVersion, c.MemberAddresses = ids.ClusterVersion(reply.MaxClusterVersion), reply.MemberAddresses
 	c.Reached = Identity{
 		ClusterID: reply.ClusterId, NodeID: ids.NodeID(reply.NodeId), ClusterVersion: ids.ClusterVersion(reply.ClusterVersion),
 	}
@@ -145,10 +145,17 @@ func ReadPreface(connection net.Conn) (Protocol, net.Conn, error) {
 	return Protocol(preface[len(magic)]), connection, nil
 }
 
-// AcceptFrames completes the handshake after ReadPreface. checkHello returns this node's
-// Identity. Its error, which should be a gRPC status, is sent to the dialer and returned.
+// Welcome is what a node tells the dialer of a connection.
+type Welcome struct {
+	Identity
+	// MemberAddresses lets a client find the cluster once the nodes that it knew have left.
+	MemberAddresses []string
+}
+
+// AcceptFrames completes the handshake after ReadPreface. An error from
+// checkHello, which should be a gRPC status, is sent to the dialer and returned.
 func AcceptFrames(
-	connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) (Identity, error),
+	connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) (Welcome, error),
 ) (*Conn, *peerpb.Hello, error) {
 	conn := newConn(connection, protocol.getReadBufferBytes())
 	if protocol == ProtocolPeer && conn.Socket != nil {
@@ -162,7 +169,7 @@ func AcceptFrames(
 		return nil, nil, err
 	}
 	conn.Reserve = nil
-	var self Identity
+	var self Welcome
 	var refusal error
 	if hello.WireVersion != wireVersion {
 		refusal = status.Errorf(codes.FailedPrecondition, "caller speaks wire version %d, but this node speaks version %d",
@@ -174,6 +181,7 @@ func AcceptFrames(
 	err := conn.Send(&peerpb.HelloReply{
 		Code: uint32(reply.Code()), Message: reply.Message(), ClusterId: self.ClusterID, NodeId: uint64(self.NodeID),
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), ClusterVersion: uint32(self.ClusterVersion),
+		MemberAddresses: self.MemberAddresses,
 	})
 	if refusal != nil {
 		return nil, nil, refusal

@@ -48,7 +48,7 @@ func TestDialProbesEachSecondOnlyDuringHandshake(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, 1, getKeepAliveIdleSeconds(t, accepted.RemoteAddr()))
 
-	_, _, err = AcceptFrames(connection, protocol, func(*peerpb.Hello) (Identity, error) { return Identity{}, nil })
+	_, _, err = AcceptFrames(connection, protocol, func(*peerpb.Hello) (Welcome, error) { return Welcome{}, nil })
 	require.NoError(t, err)
 	require.NoError(t, <-dialResult)
 	defer dialed.Close()

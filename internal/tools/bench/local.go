@@ -41,6 +41,9 @@ func (c *cluster) startLocal(ctx context.Context, sales []*workload.Sale, abort 
 	if local.DiskBytesPerSecond > 0 {
 		options.NodeArguments = append(options.NodeArguments, "--disk-throttle", strconv.FormatInt(local.DiskBytesPerSecond, 10))
 	}
+	if local.PacketsPerSecond > 0 {
+		options.NodeArguments = append(options.NodeArguments, "--packet-rate", fmt.Sprint(local.PacketsPerSecond))
+	}
 	if c.tls = nil; local.TLS {
 		options.CertsDirectory = filepath.Join(directory, "certs")
 		if err := c.createCertificates(options.CertsDirectory); err != nil {

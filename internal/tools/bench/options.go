@@ -87,6 +87,7 @@ type LocalOptions struct {
 	ShardCount         int
 	TLS                bool
 	DiskBytesPerSecond int64
+	PacketsPerSecond   uint
 	SharePreload       bool
 	FreezeAutomation   bool
 	NodeArguments      []string
@@ -183,9 +184,9 @@ func (o *Options) validateLocal() error {
 		return errors.New("--faults needs --local-nodes of at least 3")
 	case local.NodeCount == 0 && (local.CoresPerNode > 0 || local.ShardCount > 0 || local.TLS || local.DiskBytesPerSecond > 0 ||
 		local.SharePreload || local.FreezeAutomation || len(local.NodeArguments) > 0 ||
-		local.ParentDirectory != "" || local.KeepData):
+		local.ParentDirectory != "" || local.KeepData || local.PacketsPerSecond > 0):
 		return errors.New("--cores-per-node, --shards, --tls, --disk-throttle, --share-preload, " +
-			"--freeze-automation, --node-arg, --data-dir and --keep-data need --local-nodes")
+			"--packet-rate, --freeze-automation, --node-arg, --data-dir and --keep-data need --local-nodes")
 	case local.SharePreload && (o.SaleCount > 1 || o.NeighborRate > 0 || local.ShardCount > 1):
 		return errors.New("--share-preload seeds a single shard, so it excludes --onsales, --neighbor-rate and --shards")
 	}

@@ -257,7 +257,7 @@ func (r *run) offerLoad(ctx context.Context, result *Result) error {
 			return driver.Run(ctx, driver.Options{
 				Generators: driver.ListGenerators(t.sales), Clients: t.connections.listClients(), Recorder: t.recorder,
 				BaseRate: t.mix.GetRequestRate(t.baseRate), SurgeRate: t.mix.GetRequestRate(t.rate), SurgeTime: r.options.SurgeAt,
-				SurgeEnd: r.options.SurgeEnd, CallerCount: t.callerCount,
+				SurgeEnd: r.options.SurgeEnd, CallerCount: t.callerCount, HasBursts: t.mix.HasBursts,
 				Timeout: r.options.RequestTimeout, MaxInFlight: r.options.MaxInFlight,
 				Seed: r.options.Seed + uint64(index), GetTime: r.getTime,
 			}, stop)

@@ -117,6 +117,7 @@ func (f *onSaleFlags) addLocalFlags(flags *pflag.FlagSet) {
 	flags.IntVar(&local.ShardCount, "shards", 0, "add idle shards until the local cluster has this many")
 	flags.BoolVar(&local.TLS, "tls", false, "use mutual TLS in the local cluster")
 	flags.Var((*byteSize)(&local.DiskBytesPerSecond), "disk-throttle", "bytes per second of each local node's disk")
+	flags.UintVar(&local.PacketsPerSecond, "packet-rate", 0, "packets per second that each local node can send")
 	flags.BoolVar(&local.SharePreload, "share-preload", false,
 		"write the preload once, as files that all local replicas hard-link")
 	flags.BoolVar(&local.FreezeAutomation, "freeze-automation", false, "turn off automatic splits and moves in the local cluster")

@@ -5,6 +5,9 @@ import (
 	"log/slog"
 	"net"
 
+	"github.com/finchline/splitkv/internal/node/relay"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
+
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/internal/cluster/directory"
@@ -15,9 +18,10 @@ import (
 
 func newNodeStartCommand() *cobra.Command {
 	var (
-		config              daemon.Config
-		logLevel, logFormat string
-		injectsFaults       bool
+		config                        daemon.Config
+		logLevel, logFormat           string
+		injectsFaults, hasEagerRelays bool
+		packetRate                    uint
 	)
 	command := &cobra.Command{
 		Use:   "start --data-dir DIRECTORY",
@@ -31,6 +35,12 @@ leaderships, finishes its requests and exits.`,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			if config.Logger, err = newLogger(command, logLevel, logFormat); err != nil {
 				return err
+			}
+			if hasEagerRelays {
+				config.RelayConfig = relay.EagerConfig
+			}
+			if packetRate > 0 {
+				rpc.LimitFrameRate(int(packetRate))
 			}
 			if injectsFaults {
 				config.FaultInput = command.InOrStdin()
@@ -82,7 +92,11 @@ leaderships, finishes its requests and exits.`,
 	flags.StringVar(&logFormat, "log-format", outputText, "text or json")
 	flags.StringVar(&config.SeedDirectory, "seed-dir", "", "table files with which a founder's user shard starts")
 	flags.BoolVar(&injectsFaults, "fault-injection", false, "read network faults from standard input")
-	flags.Lookup("seed-dir").Hidden, flags.Lookup("fault-injection").Hidden = true, true
+	flags.BoolVar(&hasEagerRelays, "eager-relays", false, "advise relays under any load")
+	flags.UintVar(&packetRate, "packet-rate", 0, "cap on the frames sent per second, to model a machine's limit of packets")
+	for _, name := range []string{"seed-dir", "fault-injection", "eager-relays", "packet-rate"} {
+		flags.Lookup(name).Hidden = true
+	}
 	requireFlags(command, "data-dir")
 	completeFlag(command, "log-level", "debug", "info", "warn", "error")
 	completeFlag(command, "log-format", outputText, outputJSON)

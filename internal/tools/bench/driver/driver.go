@@ -28,6 +28,9 @@ const (
 	maxBurst = 256
 	// lostResponseTimeout is how long past its timeout a request may stay unanswered.
 	lostResponseTimeout = 30 * time.Second
+
+	burstFactor                = 2.5
+	burstPeriod, burstDuration = 5 * time.Second, 500 * time.Millisecond
 )
 
 // Client sends requests to a store.
@@ -64,6 +67,8 @@ type Options struct {
 	SurgeTime           time.Duration
 	// SurgeEnd, if set, is when BaseRate applies again.
 	SurgeEnd time.Duration
+	// HasBursts multiplies SurgeRate by burstFactor at the end of each burstPeriod.
+	HasBursts bool
 	// CallerCount, if set, closes the loop of the surge: that many requests are always in flight.
 	CallerCount int
 	Timeout     time.Duration
@@ -77,6 +82,13 @@ type Options struct {
 }
 
 func (o *Options) hasSurgeEnded(now time.Duration) bool { return o.SurgeEnd != 0 && now >= o.SurgeEnd }
+
+func (o *Options) getSurgeRate(now time.Duration) float64 {
+	if o.HasBursts && (now-o.SurgeTime)%burstPeriod >= burstPeriod-burstDuration {
+		return burstFactor * o.SurgeRate
+	}
+	return o.SurgeRate
+}
 
 // Run offers load until stop is closed or ctx ends. It returns once every
 // request has been checked and recorded, or at once if ctx ends.
@@ -126,6 +138,7 @@ type lane struct {
 type completion struct {
 	operation             *workload.Operation
 	response              *pb.Response
+	client                Client
 	scheduled, start, end time.Duration
 }
 
@@ -162,7 +175,7 @@ func (l *lane) scheduleArrival() {
 	if l.options.hasSurgeEnded(l.nextArrival) {
 		l.nextArrival += drawGap(l.options.BaseRate)
 	} else if l.nextArrival >= l.options.SurgeTime {
-		l.nextArrival += drawGap(l.options.SurgeRate)
+		l.nextArrival += drawGap(l.options.getSurgeRate(l.nextArrival))
 	} else if l.nextArrival += drawGap(l.options.BaseRate); l.nextArrival > l.options.SurgeTime {
 		l.nextArrival = l.options.SurgeTime + drawGap(l.options.SurgeRate)
 	}
@@ -195,12 +208,15 @@ func (l *lane) sendArrivals(limit time.Duration) (isBehind bool) {
 }
 
 func (l *lane) sendRequest(scheduled, start time.Duration) {
-	operation := l.generator.BeginOperation(start)
+	l.submit(l.generator.BeginOperation(start), l.clients[l.random.IntN(len(l.clients))], scheduled, start)
+}
+
+func (l *lane) submit(operation *workload.Operation, client Client, scheduled, start time.Duration) {
 	l.inFlightCount++
-	l.clients[l.random.IntN(len(l.clients))].Submit(&operation.Request, l.options.Timeout, func(response *pb.Response) {
+	client.Submit(&operation.Request, l.options.Timeout, func(response *pb.Response) {
 		end := l.options.GetTime()
 		l.mutex.Lock()
-		l.completed = append(l.completed, completion{operation, response, scheduled, start, end})
+		l.completed = append(l.completed, completion{operation, response, client, scheduled, start, end})
 		l.mutex.Unlock()
 	})
 }
@@ -218,6 +234,10 @@ func (l *lane) checkResponses() {
 			scheduled: c.scheduled, start: c.start, end: c.end,
 			failure: c.response.Failure,
 		})
+		if next := c.operation.Next; next != nil {
+			// Its latency includes that of the request that it follows.
+			l.submit(next, c.client, c.scheduled, c.start)
+		}
 		l.generator.ReleaseOperation(c.operation)
 	}
 	l.inFlightCount -= len(completed)

@@ -28,6 +28,9 @@ func (g *Generator) EndOperation(operation *Operation, response *pb.Response, en
 			isWellFormed = g.endApplied(operation, response, end)
 		case outcome == pb.Outcome_OUTCOME_APPLIED && operation.Request.Get != nil:
 			isWellFormed = g.endGet(operation, response, end)
+			if g.sale.options.Mix.readsBeforeWrites && operation.Next == nil {
+				operation.Next = g.beginOrder()
+			}
 		case outcome == pb.Outcome_OUTCOME_APPLIED:
 			isWellFormed = g.endRowScan(operation, response, end)
 		case outcome == pb.Outcome_OUTCOME_CONFLICT && isWrite:
@@ -137,6 +140,9 @@ func (g *Generator) endGet(operation *Operation, response *pb.Response, end time
 	record, isValid := parseRecord(found)
 	if isValid {
 		g.reportViolation(t, index, g.getRegisters(t).EndObserved(operation.accesses[0], record, end))
+		if g.sale.options.Mix.readsBeforeWrites && g.carts.CanBegin(index) {
+			operation.Next = g.beginRegisterWrite(t, index, 1, checker.Write{IfVersion: record.Version, Stamp: g.allocateStamp()}, valueBytes, end)
+		}
 	}
 	return isValid
 }

@@ -17,6 +17,8 @@ import (
 // Mix describes the traffic of a sale.
 type Mix struct {
 	Name string
+	// HasBursts asks the driver for bursts on top of the surge.
+	HasBursts bool
 	// Relative frequencies of writes.
 	seats, carts, counters, orders int
 	// Relative frequencies of reads, on the same scale.
@@ -30,6 +32,8 @@ type Mix struct {
 	valueStyle   valueStyle
 
 	hasHotPartition, hasMovingHotSpot, hasMonotonicOrders, hasMassExpiry bool
+	// readsBeforeWrites makes each arrival a get, whose answer a write follows.
+	readsBeforeWrites bool
 }
 
 func listMixes() []Mix {
@@ -50,6 +54,8 @@ func listMixes() []Mix {
 		derive("json-values", func(m *Mix) { m.valueStyle = jsonStyle }),
 		derive("mass-expiry", func(m *Mix) { m.hasMassExpiry, m.seats, m.carts = true, 50, 20 }),
 		derive("seat-maps", func(m *Mix) { m.gets, m.seatMaps = 170, 30 }),
+		derive("bursts", func(m *Mix) { m.HasBursts = true }),
+		{Name: "read-then-write", gets: 100, readsBeforeWrites: true},
 		{Name: "reads-only", gets: 100},
 		{Name: "single-key", carts: 100},
 	}
@@ -77,8 +83,8 @@ func FindMix(name string) (Mix, error) {
 // IsPortable reports whether the mix does without TTLs and increments.
 func (m Mix) IsPortable() bool { return m.seats+m.counters == 0 }
 
-// GetRequestRate returns the rate of all requests at writeRate. A mix without
-// writes takes writeRate as its read rate.
+// GetRequestRate returns the rate of all requests at writeRate. A mix whose
+// arrivals are all reads takes writeRate as their rate.
 func (m Mix) GetRequestRate(writeRate float64) float64 {
 	if m.getWriteWeight() == 0 {
 		return writeRate

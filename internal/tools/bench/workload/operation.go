@@ -17,6 +17,8 @@ type Operation struct {
 	Request pb.Request
 	// Region is below RegionCount.
 	Region int
+	// Next, if EndOperation sets it, must be sent by the same client.
+	Next *Operation
 
 	address  address
 	accesses []checker.Access

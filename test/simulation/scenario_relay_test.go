@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/node/relay"
+)
+
+const (
+	saleClientCount = 40
+	// The clients send 400 requests a second during the surge, and 40 otherwise.
+	surgeInterval, calmInterval = 100 * time.Millisecond, time.Second
+)
+
+// relayedSale is a surge of increments on seven nodes, whose leader has advised relays.
+type relayedSale struct {
+	*Cluster
+	clients    []*Client
+	interval   time.Duration
+	maxLatency time.Duration
+}
+
+func startRelayedSale(t *testing.T) *relayedSale {
+	s := &relayedSale{interval: calmInterval, Cluster: NewCluster(t, Options{
+		Seed: *firstSeed, NodeCount: 7, HasUniformDisks: true, Log: getLogWriter(),
+		Configure: func(options *node.Options) {
+			options.RelayConfig, options.Storage.TableBytes = relay.Config{MinRate: 150, SampleSize: 8}, 1<<20
+		},
+	})}
+	for index := range saleClientCount {
+		s.clients = append(s.clients, s.NewSelectingClient())
+		s.scheduleIncrement(s.clients[index], fmt.Sprint(formatPartition(index%partitionCount), index))
+	}
+	s.RunFor(3 * time.Second)
+	s.interval = surgeInterval
+	require.Zero(t, s.measure(2*time.Second).relayedCount, "no packet queues yet")
+	leader := s.FindLeader(splitKey)
+	for _, m := range s.Machines {
+		s.Network.Congest(leader, m, Congestion{Delay: 10 * time.Millisecond})
+	}
+	s.WaitUntil("the leader advises relays", func() bool { return leader.Node().Stats().AdvisedRelayCount > 0 })
+	s.Network.Heal()
+	require.LessOrEqual(t, s.measure(2*time.Second).dialCount, saleClientCount)
+	return s
+}
+
+func (s *relayedSale) scheduleIncrement(client *Client, key string) {
+	s.After(s.DrawDuration(0, 2*s.interval), func() {
+		if start := s.Elapsed(); !s.isQuiescing {
+			begun := s.History.Begin(NewIncrement(key))
+			client.retry(begun.Request, requestTimeout, func(response *pb.Response) {
+				begun.Finish(response)
+				s.maxLatency = max(s.maxLatency, s.Elapsed()-start)
+			})
+			s.scheduleIncrement(client, key)
+		}
+	})
+}
+
+type saleCounts struct{ dialCount, relayedCount int }
+
+func (s *relayedSale) measure(duration time.Duration) (counts saleCounts) {
+	for _, client := range s.clients {
+		client.DialCount = 0
+	}
+	s.RelayedAttemptCount, s.maxLatency = 0, 0
+	s.RunFor(duration)
+	for _, client := range s.clients {
+		counts.dialCount += client.DialCount
+	}
+	counts.relayedCount = s.RelayedAttemptCount
+	return counts
+}
+
+func (s *relayedSale) findRelay() *Machine {
+	shard := s.FindRoute(splitKey).Shard
+	return s.Machines[slices.IndexFunc(s.Machines, func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) == nil })]
+}
+
+func TestRelayedSaleSurvivesFault(t *testing.T) {
+	for name, test := range map[string]struct {
+		inject       func(*relayedSale)
+		maxLatency   time.Duration
+		maxDialCount int
+	}{
+		"split":              {func(s *relayedSale) { s.Split(splitKey, pb.Cut_CUT_LINK) }, 250 * time.Millisecond, 0},
+		"leader killed":      {func(s *relayedSale) { s.FindLeader(splitKey).Kill() }, 250 * time.Millisecond, 0},
+		"leader loses power": {func(s *relayedSale) { s.FindLeader(splitKey).LosePower(false) }, time.Second, saleClientCount / 2},
+		"relay killed":       {func(s *relayedSale) { s.findRelay().Kill() }, 300 * time.Millisecond, saleClientCount * 2},
+		"relay loses power":  {func(s *relayedSale) { s.findRelay().LosePower(false) }, 500 * time.Millisecond, saleClientCount},
+		"relay is cut off":   {func(s *relayedSale) { s.Network.Isolate(s.findRelay()) }, 500 * time.Millisecond, saleClientCount},
+	} {
+		runParallel(t, name, func(t *testing.T) {
+			s := startRelayedSale(t)
+			test.inject(s)
+			require.LessOrEqual(t, s.measure(3*time.Second).dialCount, test.maxDialCount)
+			require.Less(t, s.maxLatency, test.maxLatency)
+			require.Greater(t, s.measure(time.Second).relayedCount, 300, "the advice has ended")
+			s.Check()
+		})
+	}
+}
+
+func TestClientsReturnToLeaderAfterSurge(t *testing.T) {
+	t.Parallel()
+	s := startRelayedSale(t)
+	s.interval = calmInterval
+	s.RunFor(10 * time.Second)
+	require.Equal(t, saleCounts{}, s.measure(2*time.Second))
+	s.Check()
+}
