@@ -135,7 +135,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
 		GetResourceSignals: func() signals.Resources {
 			resources := usage.getCPUSignals()
-			resources.DiskUtilization, resources.DiskWait = fs.GetUtilization(), fs.GetWait()
+			resources.DiskUtilization, resources.DiskWait, resources.DiskBytesPerSecond = fs.GetUtilization(), fs.GetWait(), fs.GetBandwidth()
 			return resources
 		},
 		Budget:    config.Budget,

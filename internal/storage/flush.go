@@ -9,6 +9,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
 	"github.com/finchline/splitkv/internal/storage/rowtable"
 )
@@ -84,7 +85,7 @@ func (s *Store) startFlushLocked() {
 		attempt := &flushAttempt{tables: sealed[0], spans: s.spans, observedSpans: s.flusher.observedSpans}
 		s.flusher.attempt = attempt
 		limiter := &s.engine.largeFlushes
-		if attempt.tables.ByteCount <= maxSmallFlushBytes {
+		if attempt.tables.ByteCount*int64(1+attempt.tables.Attachment.siblingCount) <= maxSmallFlushBytes {
 			limiter = &s.engine.smallFlushes
 		}
 		limiter.start(func() { s.runFlush(attempt) })
@@ -234,12 +235,20 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 	if !namespace.IsUsed() {
 		return generation
 	}
+	// Inherited tables hold the rows of every sibling, and the flush has sorted them.
+	if tables.Attachment.encodeState != nil {
+		for _, span := range spans {
+			cursor := memtable.NewCursor(tables.Views, span.Start, span.End)
+			for key, value := cursor.Next(); key != nil; key, value = cursor.Next() {
+				s.engine.rowCache.Refresh(namespace, generation, key, value)
+			}
+		}
+		return generation
+	}
 	prefetch := func(keys [][]byte) { s.engine.rowCache.Prefetch(namespace, keys) }
 	for _, view := range slices.Backward(tables.Views) {
 		for key, value := range view.AllRows(prefetch) {
-			if containsKey(spans, key) {
-				s.engine.rowCache.Refresh(namespace, generation, key, value)
-			}
+			s.engine.rowCache.Refresh(namespace, generation, key, value)
 		}
 	}
 	return generation

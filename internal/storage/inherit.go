@@ -13,10 +13,14 @@ import (
 	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
 
-// firstFlushDelay, with as much jitter, keeps the children's first flushes and
-// compactions out of the moment in which their leaders work off the cutover's
-// backlog. A child that splits again meanwhile does neither.
-const firstFlushDelay = 200 * time.Millisecond
+const (
+	// firstFlushDelay, with as much jitter, keeps the children's first flushes out
+	// of the moment in which their leaders work off the cutover's backlog.
+	firstFlushDelay = 200 * time.Millisecond
+	// A new child often splits again or moves away, either of which discards a
+	// compaction. It therefore starts only urgent ones for compactionDelay.
+	compactionDelay = 10 * time.Second
+)
 
 // Handover is what a frozen parent holds in memory, for its children to inherit.
 type Handover struct {
@@ -34,7 +38,7 @@ type Handover struct {
 // Freeze ends the store's life as a writer, at the last applied mark. It cancels
 // a flush that has not begun to ingest, because childCount children write the
 // same rows. A restart therefore replays the log up to that mark again. Snapshot
-// and Checkpoint keep working until Close.
+// keeps working until ReleaseMemory, and Checkpoint until Close.
 func (s *Store) Freeze(childCount int) *Handover {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -49,6 +53,16 @@ func (s *Store) Freeze(childCount int) *Handover {
 	}
 	s.freezeLocked()
 	return handover
+}
+
+// ReleaseMemory freezes the store and drops its references to its memory tables,
+// so that they end with the children's first flushes. Snapshot fails from then on.
+func (s *Store) ReleaseMemory() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.freezeLocked()
+	s.buffer.DropRows()
+	s.isReleased = true
 }
 
 // CanComplete reports whether the handover holds every change that the files of child lack.
@@ -67,7 +81,7 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
 	s.buffer.Inherit(&sealedTables{
 		Views: handover.views, ByteCount: handover.childBytes,
-		Attachment: seal{record: stateRecord{mark: handover.mark}, encodeState: encodeState},
+		Attachment: seal{record: stateRecord{mark: handover.mark}, encodeState: encodeState, siblingCount: handover.childCount - 1},
 	})
 	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).release()
 	s.mu.Unlock()
@@ -75,6 +89,7 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	// The parent's running ingestion may still write to s and to the row cache.
 	handover.parent.PostIO(s.queue.release)
 	runtime := s.engine.options.Runtime
+	runtime.After(compactionDelay, s.DeferCompactions())
 	if len(handover.views) >= writebuffer.MaxSealedCount {
 		runtime.Go(s.startFirstFlush) // each generation adds a table that reads must probe
 	} else {

@@ -28,7 +28,7 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 	snapshot := &Snapshot{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.onClosed != nil {
+	if s.onClosed != nil || s.isReleased {
 		return nil, ErrClosed
 	}
 	snapshot.mark, snapshot.files, snapshot.namespace, snapshot.spans = s.mark, s.files, s.namespace, s.spans

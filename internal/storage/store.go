@@ -61,6 +61,7 @@ type Store struct {
 	namespace   *rowcache.Namespace
 	spans       []keys.Span // if set, rows outside them are inherited and belong to a sibling
 	inherited   bool
+	isReleased  bool // see ReleaseMemory
 	onDurable   func(Mark)
 	onClosed    func() // set by Close
 }
@@ -70,6 +71,8 @@ type seal struct {
 	record stateRecord
 	// encodeState, set only for inherited tables, supplies the state of record.
 	encodeState func() []byte
+	// siblingCount other stores flush as much of the same tables, at about the same time.
+	siblingCount int
 	// waiters go to the I/O queue once the tables are durable, a flush has failed, or the store is frozen.
 	waiters []func()
 }

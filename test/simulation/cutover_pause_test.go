@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -73,11 +74,25 @@ func (s *scenario) onPacket(match matcher, action func()) {
 
 // Each cutover appoints the leader and one follower, so the three roles include an appointee and a plain follower.
 func TestAnyOneFaultPausesCutoverBriefly(t *testing.T) {
+	runSingleFaults(t, slices.Collect(maps.Keys(cutoverSteps)), (*scenario).prepareSplit)
+}
+
+func TestAnyOneFaultPausesCutoverIntoManyChildrenBriefly(t *testing.T) {
+	runSingleFaults(t, []string{"at a random time"}, func(s *scenario) (*pb.Split, func()) {
+		isReady := matchReport(pb.SplitPhase_SPLIT_PHASE_READY)
+		readyReports, split := s.Network.Drop(isReady), s.beginSplitInto(16, pb.Cut_CUT_LINK)
+		s.waitForPacket("follower is ready", isReady.from(s.follower))
+		s.waitForPacket("other is ready", isReady.from(s.other))
+		return split, readyReports.Release
+	})
+}
+
+func runSingleFaults(t *testing.T, steps []string, prepareSplit func(*scenario) (split *pb.Split, release func())) {
 	type variant struct{ fault, role, step string }
 	variants := map[string]variant{}
 	for fault := range singleFaults {
 		for _, role := range []string{"leader", "follower", "other"} {
-			for step := range cutoverSteps {
+			for _, step := range steps {
 				variants[fmt.Sprintf("%s/%s/%s", fault, role, step)] = variant{fault, role, step}
 			}
 		}
@@ -86,7 +101,7 @@ func TestAnyOneFaultPausesCutoverBriefly(t *testing.T) {
 		m, isInjected := map[string]*Machine{"leader": s.leader, "follower": s.follower, "other": s.other}[v.role], false
 		// The Go client leaves a faulty node by probes that test/faults covers. These clients use the others.
 		s.StartWorkloadThrough(slices.DeleteFunc(slices.Clone(s.Machines), func(other *Machine) bool { return other == m }))
-		split, release := s.prepareSplit()
+		split, release := prepareSplit(s)
 		cutoverSteps[v.step](s, m, split, func() {
 			singleFaults[v.fault](s, m)
 			isInjected = true

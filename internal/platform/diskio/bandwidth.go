@@ -185,12 +185,17 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 }
 
 func (e *bandwidthEstimator) getUtilization() float64 {
-	bandwidth := e.rate
+	bandwidth := e.getBandwidth()
 	if bandwidth == 0 {
 		return 0
 	}
-	if !e.isFixed {
-		bandwidth = max(e.rate, e.peakRate)
-	}
 	return writeAmplification * e.foregroundRate / bandwidth
+}
+
+// getBandwidth returns zero while the bandwidth is unknown.
+func (e *bandwidthEstimator) getBandwidth() float64 {
+	if e.rate == 0 || e.isFixed {
+		return e.rate
+	}
+	return max(e.rate, e.peakRate)
 }

@@ -57,6 +57,13 @@ func (s *Scheduler) GetUtilization() float64 {
 	return s.writes.bandwidth.getUtilization()
 }
 
+// GetBandwidth returns the write bandwidth in bytes per second, or zero while it is unknown.
+func (s *Scheduler) GetBandwidth() float64 {
+	s.writes.lockAndAdvance()
+	defer s.writes.mu.Unlock()
+	return s.writes.bandwidth.getBandwidth()
+}
+
 // GetWait returns how long requests have recently waited for one log batch or one read.
 func (s *Scheduler) GetWait() time.Duration { return max(s.writes.getWait(), s.reads.getWait()) }
 

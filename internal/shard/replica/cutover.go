@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -11,6 +12,10 @@ import (
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
+
+// memoryReleaseDelay lets the requests that met a cutover leave the frozen parent,
+// which may stay for minutes after its children have flushed its rows.
+const memoryReleaseDelay = 2 * time.Second
 
 // enterSplitState does the local work of the split transition that control caused.
 func (a *applier) enterSplitState(control *statepb.Control) {
@@ -120,6 +125,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 		}
 	}
 	if len(states) == 0 {
+		a.shared.Runtime.After(memoryReleaseDelay, a.store.ReleaseMemory)
 		return
 	}
 	if a.staging == nil {
@@ -136,6 +142,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 			// The task follows the children's start, so that it can stop one.
 			defer a.shared.Runtime.Go(r.prepareSplitVerification(record, parent, stores, states))
 		}
+		a.shared.Runtime.After(memoryReleaseDelay, parent.ReleaseMemory)
 		for index, store := range stores {
 			if store != nil {
 				a.shared.LifeCycle.StartChild(Options{

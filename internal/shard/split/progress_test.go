@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 func TestProgressShowsBacklogWhileACopyWaitsForTheFlush(t *testing.T) {
@@ -35,4 +38,12 @@ func TestMeterPredictsTheCapAcrossAFlush(t *testing.T) {
 		require.InDelta(t, 99-second, report.GetSecondsUntilCap(), 1e-9)
 	}
 	require.InDelta(t, 180, meter.Report(Progress{DiskBytes: 100}, 20*time.Second, 1000).GetSecondsUntilCap(), 1e-9)
+}
+
+func TestEstimateFollowsTheSlowerOfCopyRateAndDisk(t *testing.T) {
+	link, paced := &pb.Split{}, &pb.Split{Cut: pb.Cut_CUT_COPY, CopyBytesPerSecond: 50 << 20}
+	busy := signals.Resources{DiskBytesPerSecond: 100 << 20, DiskUtilization: 0.8}
+	require.Less(t, EstimateSeconds(link, 25<<30, busy), 1.0)
+	require.InDelta(t, 20, EstimateSeconds(paced, 1000<<20, signals.Resources{}), 1)
+	require.InDelta(t, 50, EstimateSeconds(paced, 1000<<20, busy), 1)
 }

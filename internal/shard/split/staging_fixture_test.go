@@ -117,6 +117,9 @@ func (f *stagingFixture) activate(states []StateEncoder) (children []*storage.St
 // finish activates both children, and checks what a power loss leaves of them.
 func (f *stagingFixture) finish() {
 	children := f.activate(childStates)
+	f.parent.ReleaseMemory()
+	_, err := f.parent.Snapshot()
+	require.ErrorIs(f.t, err, storage.ErrClosed)
 	for _, child := range children {
 		f.WaitForDurable(f.t, child, f.applied)
 	}

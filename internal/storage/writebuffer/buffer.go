@@ -145,6 +145,16 @@ func (b *Buffer[_]) Freeze() {
 	b.isFrozen = true
 }
 
+// DropRows empties the tables of a frozen buffer, which must have no writer.
+func (b *Buffer[A]) DropRows() {
+	var emptied []*Sealed[A]
+	for _, tables := range b.sealed {
+		emptied = append(emptied, &Sealed[A]{Attachment: tables.Attachment})
+	}
+	b.setSealed(emptied)
+	b.active, b.activeView = memtable.New(0), memtable.View{}
+}
+
 // IsFrozen reports whether Freeze was called.
 func (b *Buffer[_]) IsFrozen() bool { return b.isFrozen }
 
