@@ -21,6 +21,9 @@ type scanPage struct {
 	records                 []*pb.Record
 	byteCount, skippedCount int
 	nextStart               []byte
+	// The unused parts of the blocks from which records are allocated.
+	spareRecords []pb.Record
+	spareBytes   []byte
 
 	// partition is that of the last row, and partitionOffset the number of records before it.
 	partition           []byte
@@ -52,10 +55,28 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 	case isFull:
 		p.nextStart = bytes.Clone(key)
 	case stored.isPresent():
-		p.records = append(p.records, copyRecord(key, stored))
+		p.records = append(p.records, p.copyRecord(key, stored))
 		p.byteCount += len(key) + len(stored.value)
 	default:
 		p.skippedCount++
 	}
 	return !isFull
+}
+
+// copyRecord allocates from blocks that grow with the page, so a short page wastes little.
+func (p *scanPage) copyRecord(key []byte, stored record) *pb.Record {
+	const minBlockRecords, maxBlockRecords, maxBlockBytes = 4, 256, 32 << 10
+	size, blockCount := len(key)+len(stored.value), min(max(len(p.records), minBlockRecords), maxBlockRecords)
+	if len(p.spareRecords) == 0 {
+		p.spareRecords = make([]pb.Record, blockCount)
+	}
+	if len(p.spareBytes) < size {
+		p.spareBytes = make([]byte, size*max(1, min(blockCount, maxBlockBytes/size)))
+	}
+	copied, buffer := &p.spareRecords[0], p.spareBytes
+	p.spareRecords, p.spareBytes = p.spareRecords[1:], buffer[size:]
+	copy(buffer[copy(buffer, key):], stored.value)
+	copied.Key, copied.Value = buffer[:len(key):len(key)], buffer[len(key):size:size]
+	copied.Version, copied.ExpiresAtMicros = uint64(stored.version), int64(stored.expiry)
+	return copied
 }
