@@ -25,6 +25,9 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		return
 	}
 	c.waiting.removeCall(call)
+	if c.throttleAttempt(call, now) {
+		return
+	}
 	c.selector.BeginAttempt(&call.Call, node, now)
 
 	c.stats.AttemptCount++
@@ -106,6 +109,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
+			c.recordOverload(call, response, now)
 			c.endAttempt(call, response, now)
 		}
 	}
@@ -120,7 +124,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration) {
 	decision := call.retry.Decide(response, &c.budget, rand.Float64)
 	if !c.config.NaiveRetries {
-		decision = call.retry.FitDeadline(decision, call.deadline-call.start, call.deadline-now)
+		decision = call.retry.FitDeadline(decision, call.getTimeout(), call.deadline-now)
 	}
 	if decision.Result != nil {
 		c.finishCall(call, decision.Result)

@@ -107,6 +107,7 @@ type Client struct {
 	writeID       pb.WriteID // the identity; the rest is overwritten for each attempt
 	window        retry.Window
 	budget        retry.Budget
+	throttle      retry.Throttle
 	clusterEpoch  ids.Timestamp // the cluster's time when readClock returned zero
 	wallEpoch     ids.Timestamp // the same by the local wall clock, which no node can mislead
 	lastDialError error

@@ -7,13 +7,13 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
-// Writes from minLargeWriteBytes on have a queue of their own, so that a bulk load delays no seat hold.
-const minLargeWriteBytes = 16 << 10
+// MinLargeWriteBytes is the size from which writes queue apart, so that a bulk load delays no seat hold.
+const MinLargeWriteBytes = 16 << 10
 
 const smallWrites, largeWrites = 0, 1
 
 func getWriteClass(size int) int {
-	if size >= minLargeWriteBytes {
+	if size >= MinLargeWriteBytes {
 		return largeWrites
 	}
 	return smallWrites

@@ -11,9 +11,6 @@ import (
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
-// maxUnsyncedBytes bounds the node's memory while its log waits for the disk.
-const maxUnsyncedBytes = 256 << 20
-
 // group connects a raftgroup.Group to the node's log, the network and the apply queue.
 type group struct {
 	replica *Replica
@@ -66,7 +63,7 @@ func (g *group) findNode(id ids.ReplicaID) ids.NodeID {
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
-		shared.Log.PendingBytes() < maxUnsyncedBytes && shared.Host.GetResourceSignals().DiskFreeBytes >= shared.Config.DiskReserveBytes/4
+		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && shared.Host.GetResourceSignals().DiskFreeBytes >= shared.Config.DiskReserveBytes/4
 }
 
 func (g *group) processReady() {

@@ -13,6 +13,9 @@ const MaintenanceInterval = 10 * time.Second
 // idleFlushBytes is the most unflushed log that an idle replica keeps in memory.
 const idleFlushBytes = 1 << 20
 
+// idleRetryBytes is the most that an idle shard keeps of expired retry results.
+const idleRetryBytes = 64 << 10
+
 // Maintain does the work that even a quiescent replica has.
 func (r *Replica) Maintain() {
 	r.post(func() {
@@ -24,6 +27,10 @@ func (r *Replica) Maintain() {
 		if r.leader != nil {
 			r.leader.sweeper.maintain()
 			r.leader.load.considerSize()
+			if r.quiescent.Load() && r.applied.retryBytes > idleRetryBytes {
+				r.wake()
+				r.leader.writes.RequestEntry() // only log time expires results
+			}
 		}
 	})
 }
