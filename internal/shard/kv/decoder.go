@@ -19,6 +19,10 @@ type decoder struct {
 func (d *decoder) fail() { d.data, d.err = nil, ErrMalformed }
 
 func (d *decoder) readUvarint() uint64 {
+	if data := d.data; len(data) > 0 && data[0] < 0x80 {
+		d.data = data[1:]
+		return uint64(data[0])
+	}
 	value, size := binary.Uvarint(d.data)
 	if size <= 0 {
 		d.fail()

@@ -4,60 +4,108 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sort"
 	"sync"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // The memory of a session with its map entry, and of a result without its detail.
-const sessionBytes, storedResultBytes = 112, 56
+const sessionBytes, storedResultBytes = 136, 56
 
 // session holds one client's results.
 type session struct {
 	watermark uint64
 	// deadline is the latest of the client's results, including discarded ones.
 	// The watermark must stay until then, to refuse their delayed attempts.
-	deadline  ids.Timestamp
-	results   []storedResult // ascending by sequence
+	deadline ids.Timestamp
+	// Both lists ascend by sequence. Most results have no detail, and so no pointer.
+	results   []resultHeader
+	details   []resultDetail
 	byteCount int
 }
 
-func (s *session) search(sequence uint64) (int, bool) {
-	if count := len(s.results); count == 0 || s.results[count-1].sequence < sequence {
+type (
+	resultHeader = sequenced[resultFields]
+	resultDetail = sequenced[[]byte]
+
+	resultFields struct {
+		deadline ids.Timestamp
+		version  ids.Version
+	}
+	sequenced[T any] struct {
+		sequence uint64
+		value    T
+	}
+)
+
+func searchSequence[T any](list []sequenced[T], sequence uint64) (index int, exists bool) {
+	if count := len(list); count == 0 || list[count-1].sequence < sequence {
 		return count, false
 	}
-	return slices.BinarySearchFunc(s.results, sequence, func(r storedResult, sequence uint64) int {
-		return cmp.Compare(r.sequence, sequence)
-	})
+	// Sequences are distinct, which bounds the index. A watermark is near the start.
+	list = list[:min(max(sequence, list[0].sequence)-list[0].sequence, uint64(len(list)-1))+1]
+	index = sort.Search(len(list), func(index int) bool { return list[index].sequence >= sequence })
+	return index, list[index].sequence == sequence
+}
+
+// insertSequence reports whether element was new.
+func insertSequence[T any](list *[]sequenced[T], element sequenced[T]) bool {
+	index, exists := searchSequence(*list, element.sequence)
+	if index == len(*list) {
+		*list = append(*list, element)
+	} else if !exists {
+		*list = slices.Insert(*list, index, element)
+	}
+	return !exists
+}
+
+func removeFirst[T any](list []T, count int) []T {
+	// Moving the rest keeps the capacity, but is worth it only while they are few.
+	if len(list)-count <= max(count, 64) {
+		return slices.Delete(list, 0, count)
+	}
+	return list[count:]
 }
 
 func (s *session) add(watermark uint64, stored storedResult) {
 	s.deadline = max(s.deadline, stored.deadline)
 	if watermark > s.watermark {
 		s.watermark = watermark
-		acknowledged, _ := s.search(watermark)
-		s.byteCount -= countResultBytes(s.results[:acknowledged])
-		// Moving the rest keeps the capacity, but is worth it only while they are few.
-		if len(s.results)-acknowledged <= max(acknowledged, 64) {
-			s.results = slices.Delete(s.results, 0, acknowledged)
-		} else {
-			s.results = s.results[acknowledged:]
+		resultCount, _ := searchSequence(s.results, watermark)
+		detailCount, _ := searchSequence(s.details, watermark)
+		s.byteCount -= countResultBytes(resultCount, s.details[:detailCount])
+		s.results, s.details = removeFirst(s.results, resultCount), removeFirst(s.details, detailCount)
+	}
+	if stored.sequence != 0 && insertSequence(&s.results, resultHeader{stored.sequence, resultFields{stored.deadline, stored.version}}) {
+		if s.byteCount += storedResultBytes + len(stored.detail); len(stored.detail) > 0 {
+			insertSequence(&s.details, resultDetail{stored.sequence, stored.detail})
 		}
 	}
-	if index, exists := s.search(stored.sequence); !exists && stored.sequence != 0 {
-		s.results = slices.Insert(s.results, index, stored)
-		s.byteCount += storedResultBytes + len(stored.detail)
+}
+
+func (s *session) getResult(index int) storedResult {
+	header := s.results[index]
+	stored := storedResult{header.sequence, header.value.deadline, result{version: header.value.version}}
+	if index, exists := searchSequence(s.details, header.sequence); exists {
+		stored.detail = s.details[index].value
 	}
+	return stored
 }
 
 func (s *session) removeExpired(logTime ids.Timestamp) {
-	s.results = slices.DeleteFunc(s.results, func(r storedResult) bool { return r.deadline < logTime })
-	s.byteCount = sessionBytes + countResultBytes(s.results)
+	s.results = slices.DeleteFunc(s.results, func(r resultHeader) bool { return r.value.deadline < logTime })
+	s.details = slices.DeleteFunc(s.details, func(d resultDetail) bool {
+		_, exists := searchSequence(s.results, d.sequence)
+		return !exists
+	})
+	s.byteCount = sessionBytes + countResultBytes(len(s.results), s.details)
 }
 
-func countResultBytes(results []storedResult) (byteCount int) {
-	for index := range results {
-		byteCount += storedResultBytes + len(results[index].detail)
+func countResultBytes(resultCount int, details []resultDetail) int {
+	byteCount := resultCount * storedResultBytes
+	for _, detail := range details {
+		byteCount += len(detail.value)
 	}
 	return byteCount
 }
@@ -91,12 +139,12 @@ func (g *generation) encode() []byte {
 	data := make([]byte, 0, g.byteCount/4)
 	for _, client := range clients {
 		s := g.sessions[client]
-		if count := len(s.results); count == 0 || s.results[count-1].deadline != s.deadline {
+		if count := len(s.results); count == 0 || s.results[count-1].value.deadline != s.deadline {
 			// Sequence 0 is no write. It carries the session's watermark and deadline.
 			data = appendResult(data, client, s.watermark, storedResult{deadline: s.deadline})
 		}
-		for _, stored := range s.results {
-			data = appendResult(data, client, s.watermark, stored)
+		for index := range s.results {
+			data = appendResult(data, client, s.watermark, s.getResult(index))
 		}
 	}
 	return data

@@ -74,6 +74,14 @@ type RetryTable struct {
 	logTime        ids.Timestamp
 	// The sums over generations.
 	byteCount, sessionCount int
+	// recent saves most lookups, because one client's writes come in runs.
+	recent locatedSession
+}
+
+type locatedSession struct {
+	client     clientID
+	session    *session
+	generation *generation
 }
 
 // DecodeRetryTable is the inverse of Encode. Empty data is the empty table.
@@ -140,8 +148,12 @@ func (t *RetryTable) GetSize() (totalBytes, ownBytes int) {
 
 // findSession returns nil for an unknown client. The caller must not change the session.
 func (t *RetryTable) findSession(client clientID) (*session, *generation) {
+	if t.recent.client == client && t.recent.session != nil {
+		return t.recent.session, t.recent.generation
+	}
 	for _, g := range slices.Backward(t.generations) {
 		if s := g.sessions[client]; s != nil {
+			t.recent = locatedSession{client, s, g}
 			return s, g
 		}
 	}
@@ -162,13 +174,13 @@ func (t *RetryTable) getMutableSession(client clientID) (*session, *generation) 
 	case s == nil:
 		s = &session{}
 	case holder.isShared():
-		s = &session{watermark: s.watermark, deadline: s.deadline, results: slices.Clone(s.results)}
+		s = &session{watermark: s.watermark, deadline: s.deadline, results: slices.Clone(s.results), details: slices.Clone(s.details)}
 	default:
 		delete(holder.sessions, client)
 		t.countChange(holder, -s.byteCount, -1)
 	}
 	s.removeExpired(t.logTime)
-	newest.sessions[client] = s
+	newest.sessions[client], t.recent = s, locatedSession{client, s, newest}
 	t.countChange(newest, s.byteCount, 1)
 	return s, newest
 }
@@ -194,14 +206,14 @@ func (t *RetryTable) find(id *pb.WriteID) (stored *result, acknowledged bool) {
 	if s == nil {
 		return nil, false
 	}
-	if index, exists := s.search(id.Sequence); exists {
-		return &s.results[index].result, false
+	if index, exists := searchSequence(s.results, id.Sequence); exists {
+		return new(s.getResult(index).result), false
 	}
 	return nil, id.Sequence < s.watermark
 }
 
 func (t *RetryTable) prune(logTime ids.Timestamp) {
-	t.logTime = logTime
+	t.logTime, t.recent = logTime, locatedSession{}
 	for index, g := range slices.Backward(t.generations) {
 		if g.deadline < logTime || len(g.sessions) == 0 {
 			t.byteCount, t.sessionCount = t.byteCount-g.byteCount, t.sessionCount-len(g.sessions)
