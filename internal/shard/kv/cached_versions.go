@@ -68,7 +68,7 @@ func (c CachedVersions) resolveTargets(targets []fetchTarget) []fetchTarget {
 
 func (c CachedVersions) resolveTarget(target *fetchTarget, key *versioncache.Key) bool {
 	header, found := key.Get()
-	*target.row = record{version: header.Version, expiry: header.Expiry}
+	target.row.record = record{version: header.Version, expiry: header.Expiry}
 	return found && meetsCondition(target.row.asOf(c.LogTime), target.condition)
 }
 

@@ -191,7 +191,7 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	storeKey := appendIdempotencyKey(nil, txn)
 	_, _, fetched := write.splitRows()
 
-	if stored := e.idempotency.get(storeKey, *fetched).asOf(e.entry.LogTime); stored.isPresent() {
+	if stored := e.idempotency.get(storeKey, fetched).asOf(e.entry.LogTime); stored.isPresent() {
 		encodedResult, matches := bytes.CutPrefix(stored.value, fingerprint)
 		if !matches {
 			response.Outcome = pb.Outcome_OUTCOME_REJECTED
@@ -243,11 +243,11 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 	e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(highestVersion))
 	version := e.assignVersion()
 	for index, loaded := range records {
-		if isConditional && e.getRecord(loaded.Key, write.rows[index]).version != ids.Version(load.ExpectedVersions[index]) {
+		if isConditional && e.getRecord(loaded.Key, &write.rows[index]).version != ids.Version(load.ExpectedVersions[index]) {
 			response.ConflictingIndexes = append(response.ConflictingIndexes, uint32(index))
 			continue
 		}
-		e.putRecord(loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
+		e.putRecord(hashKey(loaded.Key), loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
 	}
 	response.Outcome = pb.Outcome_OUTCOME_APPLIED
 	response.Version, response.LoadedCount = uint64(version), uint32(len(records))
@@ -269,13 +269,13 @@ func (e *Evaluator) assignVersion() ids.Version {
 	return e.entry.LastVersion
 }
 
-func (e *Evaluator) putRecord(userKey []byte, r record) {
+func (e *Evaluator) putRecord(hash keyHash, userKey []byte, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
 	e.entry.addEffect(e.storeKey, r)
-	e.records.put(e.index, userKey, r)
+	e.records.put(e.index, hash, userKey, r)
 }
 
 func (e *Evaluator) putIdempotencyRow(storeKey []byte, r record) {
 	e.entry.addEffect(storeKey, r)
-	e.idempotency.put(e.index, storeKey, r)
+	e.idempotency.put(e.index, hashKey(storeKey), storeKey, r)
 }

@@ -26,13 +26,19 @@ type Write struct {
 	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
 	RequestTime ids.Timestamp
 	// rows holds one record for each condition, one for each mutation, and one
-	// for the idempotency key. Those that evaluation does not read stay zero. A
+	// for the idempotency key. Records that evaluation does not read stay zero. A
 	// load has one for each conditional record, and an unused last one.
-	rows []record
+	rows []fetchedRow
 	// operandCount is the number of rows that were read, without the idempotency key's.
 	operandCount int
 	// isOversized says that rows is incomplete, because it passed pb.MaxStoredOperandBytes.
 	isOversized bool
+}
+
+// fetchedRow is a stored record, with the hash of its key.
+type fetchedRow struct {
+	record
+	hash keyHash
 }
 
 // Fetch reads the rows of writes from source. It is the part of evaluation
@@ -65,7 +71,7 @@ func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount,
 		}
 		row, err := source.Get(target.storeKey)
 		if err == nil {
-			*target.row, err = decodeRecord(row)
+			target.row.record, err = decodeRecord(row)
 		}
 		if err != nil {
 			return 0, 0, err
@@ -83,7 +89,7 @@ func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount,
 type fetchTarget struct {
 	storeKey   []byte
 	writeIndex int
-	row        *record
+	row        *fetchedRow
 	// condition is nil unless the row is only tested.
 	condition *pb.Condition
 }
@@ -104,7 +110,7 @@ func (p *fetchPlan) release() {
 }
 
 // addTarget takes p.keyBuffer with the target's key appended.
-func (p *fetchPlan) addTarget(keyBuffer []byte, writeIndex int, row *record, condition *pb.Condition) {
+func (p *fetchPlan) addTarget(keyBuffer []byte, writeIndex int, row *fetchedRow, condition *pb.Condition) {
 	p.targets, p.keyBuffer = append(p.targets, fetchTarget{keyBuffer[len(p.keyBuffer):], writeIndex, row, condition}), keyBuffer
 }
 
@@ -114,12 +120,13 @@ func (p *fetchPlan) addWrites(writes []Write) {
 	for index := range writes {
 		rowCount += countRows(writes[index].Request)
 	}
-	rows := make([]record, rowCount)
+	rows := make([]fetchedRow, rowCount)
 	for writeIndex := range writes {
 		write := &writes[writeIndex]
 		count := countRows(write.Request)
 		write.rows, rows, write.operandCount = rows[:count], rows[count:], 0
 		for index, loaded := range write.Request.Load.GetConditionalRecords() {
+			write.rows[index].hash = hashKey(loaded.Key)
 			p.addTarget(keys.AppendRecordKey(p.keyBuffer, loaded.Key), writeIndex, &write.rows[index], nil)
 		}
 		txn := write.Request.Txn
@@ -128,15 +135,17 @@ func (p *fetchPlan) addWrites(writes []Write) {
 		}
 		conditionRows, mutationRows, idempotencyRow := write.splitRows()
 		for index, condition := range txn.Conditions {
+			conditionRows[index].hash = hashKey(condition.Key)
 			p.addTarget(keys.AppendRecordKey(p.keyBuffer, condition.Key), writeIndex, &conditionRows[index], condition)
 		}
 		for index, mutation := range txn.Mutations {
-			if readsRecord(mutation) {
+			if mutationRows[index].hash = hashKey(mutation.Key); readsRecord(mutation) {
 				p.addTarget(keys.AppendRecordKey(p.keyBuffer, mutation.Key), writeIndex, &mutationRows[index], nil)
 			}
 		}
 		if len(txn.IdempotencyKey) > 0 {
 			p.addTarget(appendIdempotencyKey(p.keyBuffer, txn), writeIndex, idempotencyRow, nil)
+			idempotencyRow.hash = hashKey(p.targets[len(p.targets)-1].storeKey)
 		}
 	}
 }
@@ -148,7 +157,7 @@ func countRows(request *pb.Request) int {
 	return len(request.Load.GetConditionalRecords()) + 1
 }
 
-func (w *Write) splitRows() (conditions, mutations []record, idempotency *record) {
+func (w *Write) splitRows() (conditions, mutations []fetchedRow, idempotency *fetchedRow) {
 	conditionCount, last := len(w.Request.Txn.Conditions), len(w.rows)-1
 	return w.rows[:conditionCount], w.rows[conditionCount:last], &w.rows[last]
 }

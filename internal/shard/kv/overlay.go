@@ -9,6 +9,14 @@ import (
 
 const minOverlayCapacity = 16
 
+// overlaySeed affects only the chain that a key joins, never a result.
+var overlaySeed = maphash.MakeSeed()
+
+// keyHash is a key's hash in every overlay, so that a fetch can compute it.
+type keyHash uint64
+
+func hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(overlaySeed, key)) }
+
 // overlay holds the leader's own effects that a fetched row may not reflect,
 // so that writes to a hot key pipeline without waiting to be applied.
 //
@@ -17,7 +25,6 @@ const minOverlayCapacity = 16
 // first released one. A release therefore needs no lookup and no deletion,
 // as it would in a map.
 type overlay struct {
-	seed maphash.Seed
 	// ring holds the effects numbered from first up to end, at their number
 	// modulo its length. Both lengths are powers of two.
 	ring       []overlayEffect
@@ -29,7 +36,7 @@ type overlay struct {
 type effectNumber uint64
 
 type overlayEffect struct {
-	hash  uint64
+	hash  keyHash
 	older effectNumber // the next in its chain
 	index ids.Index
 	key   []byte
@@ -37,7 +44,7 @@ type overlayEffect struct {
 }
 
 func newOverlay() overlay {
-	o := overlay{seed: maphash.MakeSeed(), first: 1, end: 1}
+	o := overlay{first: 1, end: 1}
 	o.resize(minOverlayCapacity)
 	return o
 }
@@ -48,12 +55,12 @@ func (o *overlay) getEffect(number effectNumber) *overlayEffect {
 	return &o.ring[int(number)&(len(o.ring)-1)]
 }
 
-func (o *overlay) getChain(hash uint64) *effectNumber {
-	return &o.chains[hash&uint64(len(o.chains)-1)]
+func (o *overlay) getChain(hash keyHash) *effectNumber {
+	return &o.chains[hash&keyHash(len(o.chains)-1)]
 }
 
 // findLink returns the link to key's newest effect, or nil if it has none.
-func (o *overlay) findLink(hash uint64, key []byte) *effectNumber {
+func (o *overlay) findLink(hash keyHash, key []byte) *effectNumber {
 	for link := o.getChain(hash); *link >= o.first; {
 		effect := o.getEffect(*link)
 		if effect.hash == hash && bytes.Equal(effect.key, key) {
@@ -66,11 +73,12 @@ func (o *overlay) findLink(hash uint64, key []byte) *effectNumber {
 
 // put records the effect of the entry at index. key and the record's value
 // must never change, because the overlay keeps them without a copy.
-func (o *overlay) put(index ids.Index, key []byte, r record) {
+func (o *overlay) put(index ids.Index, hash keyHash, key []byte, r record) {
 	if int(o.end-o.first) == len(o.ring) {
 		o.resize(2 * len(o.ring))
 	}
-	*o.getEffect(o.end) = overlayEffect{hash: maphash.Bytes(o.seed, key), index: index, key: key, record: r}
+	effect := o.getEffect(o.end)
+	effect.hash, effect.index, effect.key, effect.record = hash, index, key, r
 	o.linkEffect(o.end)
 	o.end++
 }
@@ -87,7 +95,7 @@ func (o *overlay) linkEffect(number effectNumber) {
 
 func (o *overlay) resize(capacity int) {
 	previous := *o
-	o.ring, o.chains = make([]overlayEffect, capacity), make([]effectNumber, 2*capacity)
+	o.ring, o.chains = make([]overlayEffect, capacity), make([]effectNumber, 4*capacity)
 	for number := o.first; number < o.end; number++ {
 		*o.getEffect(number) = *previous.getEffect(number)
 		o.linkEffect(number)
@@ -95,14 +103,14 @@ func (o *overlay) resize(capacity int) {
 }
 
 // get returns the newest record of key, given the one that was fetched.
-func (o *overlay) get(key []byte, fetched record) record {
-	if link := o.findLink(maphash.Bytes(o.seed, key), key); link != nil {
+func (o *overlay) get(key []byte, fetched *fetchedRow) record {
+	if link := o.findLink(fetched.hash, key); link != nil {
 		return o.getEffect(*link).record
 	}
-	return fetched
+	return fetched.record
 }
 
-func (o *overlay) has(key []byte) bool { return o.findLink(maphash.Bytes(o.seed, key), key) != nil }
+func (o *overlay) has(key []byte) bool { return o.findLink(hashKey(key), key) != nil }
 
 func (o *overlay) release(through ids.Index) {
 	for ; !o.isEmpty() && o.getEffect(o.first).index <= through; o.first++ {

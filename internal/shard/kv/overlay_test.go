@@ -23,14 +23,14 @@ func TestOverlayMatchesMap(t *testing.T) {
 		for index := 1; index < 100; index++ {
 			for range random.IntN(10) {
 				key := byte(random.IntN(keyCount))
-				o.put(ids.Index(index), []byte{key}, record{version: ids.Version(index)})
+				o.put(ids.Index(index), hashKey([]byte{key}), []byte{key}, record{version: ids.Version(index)})
 				expected[key] = ids.Version(index)
 			}
 			through := max(index-random.IntN(lag)-lag/2, 0)
 			o.release(ids.Index(through))
 			maps.DeleteFunc(expected, func(_ byte, version ids.Version) bool { return version <= ids.Version(through) })
 			for key := range byte(keyCount) {
-				if actual := o.get([]byte{key}, record{}).version; actual != expected[key] {
+				if actual := o.get([]byte{key}, &fetchedRow{hash: hashKey([]byte{key})}).version; actual != expected[key] {
 					t.Fatalf("key %d has version %d, expected %d", key, actual, expected[key])
 				}
 			}

@@ -38,7 +38,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		response.Outcome, response.Current, response.Counters = pb.Outcome_OUTCOME_CONFLICT, current.toProto(key), nil
 	}
 	for index, condition := range txn.Conditions {
-		if current := e.getRecord(condition.Key, conditionRows[index]); !meetsCondition(current, condition) {
+		if current := e.getRecord(condition.Key, &conditionRows[index]); !meetsCondition(current, condition) {
 			setConflict(condition.Key, current)
 			return
 		}
@@ -55,7 +55,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		case mutation.Kind == pb.Mutation_KIND_DELETE:
 			next = record{}
 		case readsRecord(mutation):
-			current := e.getRecord(mutation.Key, mutationRows[index])
+			current := e.getRecord(mutation.Key, &mutationRows[index])
 			if !modifyRecord(e.getStaged(mutation.Key, current), mutation, &next, response) {
 				setConflict(mutation.Key, current)
 				return
@@ -69,13 +69,13 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		response.Outcome, response.Failure, response.Counters = pb.Outcome_OUTCOME_REJECTED, oversizedOperands, nil
 		return
 	}
-	for _, staged := range e.staged {
-		e.putRecord(staged.key, staged.record)
+	for index := range e.staged {
+		e.putRecord(mutationRows[index].hash, e.staged[index].key, e.staged[index].record)
 	}
 	response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, uint64(e.assignVersion())
 }
 
-func (e *Evaluator) getRecord(key []byte, fetched record) record {
+func (e *Evaluator) getRecord(key []byte, fetched *fetchedRow) record {
 	return e.records.get(key, fetched).asOf(e.entry.LogTime)
 }
 
