@@ -22,8 +22,12 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// treeDegree is small because an update copies each tree node on its path.
-const treeDegree = 8
+const (
+	// treeDegree is small because an update copies each tree node on its path.
+	treeDegree = 8
+	// Up to maxListedSegments, each update also builds a list, which is faster to search.
+	maxListedSegments = 64
+)
 
 // Table maps keys and shard IDs to routes. It is safe for concurrent use, and
 // reads take no lock. Routes passed in and returned must not be modified.
@@ -37,6 +41,8 @@ type Table struct {
 type index struct {
 	segments *btree.BTreeG[segment] // disjoint, ordered by start
 	shards   *btree.BTreeG[shardEntry]
+	// listed is nil, or holds all segments.
+	listed []segment
 }
 
 // segment is a maximal range of keys for which route is the newest.
@@ -63,7 +69,24 @@ func NewTable() *Table {
 }
 
 // Lookup returns the newest route for a user key, or nil if none is known.
-func (t *Table) Lookup(key []byte) *pb.Route { return t.current.Load().findSegment(key).route }
+func (t *Table) Lookup(key []byte) *pb.Route {
+	x := t.current.Load()
+	if x.listed == nil {
+		return x.findSegment(key).route
+	}
+	candidates := x.listed
+	for len(candidates) > 1 {
+		if middle := len(candidates) / 2; bytes.Compare(key, candidates[middle].Start) < 0 {
+			candidates = candidates[:middle]
+		} else {
+			candidates = candidates[middle:]
+		}
+	}
+	if !candidates[0].Contains(key) {
+		return nil
+	}
+	return candidates[0].route
+}
 
 // Get returns the shard's route, or nil if it is unknown or wholly superseded.
 func (t *Table) Get(id ids.ShardID) *pb.Route { return t.current.Load().getRoute(id) }
@@ -145,7 +168,15 @@ func (t *Table) Update(route *pb.Route) bool {
 }
 
 func (t *Table) publishDraft() {
-	t.current.Store(&index{segments: t.draft.segments.Clone(), shards: t.draft.shards.Clone()})
+	next := &index{segments: t.draft.segments.Clone(), shards: t.draft.shards.Clone()}
+	if count := next.segments.Len(); 0 < count && count <= maxListedSegments {
+		next.listed = make([]segment, 0, count)
+		next.segments.Ascend(func(s segment) bool {
+			next.listed = append(next.listed, s)
+			return true
+		})
+	}
+	t.current.Store(next)
 }
 
 func isNewer(route, known *pb.Route) bool {
