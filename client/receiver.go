@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // maxReceiverCount connections of a process have a goroutine each. With thousands,
@@ -23,13 +24,13 @@ var getSharedLoops = sync.OnceValue(func() *eventloop.Group {
 
 // startReceiving handles connection's responses until it fails, and then drops it.
 func (c *Client) startReceiving(connection *connection) error {
-	var batch pb.ResponseBatch
+	var batch rpc.ResponseDecoder
 	handleReadiness := func(int) (isDone bool) {
 		err := connection.socket.Receive(&batch)
 		for ; err == nil; err = connection.socket.Receive(&batch) {
-			c.handleResponses(connection, &batch)
+			c.handleResponses(connection, &batch.ResponseBatch)
 			clear(batch.Responses)
-			batch = pb.ResponseBatch{Responses: batch.Responses[:0]}
+			batch.ResponseBatch = pb.ResponseBatch{Responses: batch.Responses[:0]}
 		}
 		if errors.Is(err, eventloop.ErrWouldBlock) {
 			return false

@@ -73,8 +73,7 @@ func checkFieldCounts(request []byte) error {
 	}
 	var fieldCount, loadFieldCount int
 	for number, operation := range listFields(request) {
-		content, _ := protowire.ConsumeBytes(operation)
-		for range listFields(content) {
+		for range listFields(operation) {
 			if number == requestLoadField {
 				loadFieldCount++
 			} else {
@@ -88,13 +87,12 @@ func checkFieldCounts(request []byte) error {
 	return nil
 }
 
-// listFields yields the encoded value of each field of message, up to a malformed one.
+// listFields yields the content, if any, of each field of message, up to a malformed one.
 func listFields(message []byte) iter.Seq2[protowire.Number, []byte] {
 	return func(yield func(protowire.Number, []byte) bool) {
 		for rest := message; len(rest) > 0; {
-			_, _, tagLength := protowire.ConsumeTag(rest)
-			number, _, length := protowire.ConsumeField(rest)
-			if length < 0 || !yield(number, rest[tagLength:length]) {
+			number, content, length := parseField(rest)
+			if length < 0 || !yield(number, content) {
 				return
 			}
 			rest = rest[length:]
@@ -140,20 +138,13 @@ func (d *requestDecoder) decodeTxn(txn *pb.TxnRequest, data []byte) error {
 func decodeFields(message Message, data []byte, fieldSet uint64, decodeContent func(protowire.Number, []byte) error) error {
 	mergedBytes := 0
 	for offset := 0; offset < len(data); {
-		number, wireType, tagLength := protowire.ConsumeTag(data[offset:])
-		if tagLength < 0 {
-			return protowire.ParseError(tagLength)
-		}
-		if wireType != protowire.BytesType || fieldSet>>number&1 == 0 {
-			length := protowire.ConsumeFieldValue(number, wireType, data[offset+tagLength:])
-			if offset += tagLength + length; length < 0 {
-				return protowire.ParseError(length)
-			}
-			continue
-		}
-		content, length := protowire.ConsumeBytes(data[offset+tagLength:])
+		number, content, length := parseField(data[offset:])
 		if length < 0 {
 			return protowire.ParseError(length)
+		}
+		if content == nil || fieldSet>>number&1 == 0 {
+			offset += length
+			continue
 		}
 		if err := mergeFields(message, data[mergedBytes:offset]); err != nil {
 			return err
@@ -161,10 +152,39 @@ func decodeFields(message Message, data []byte, fieldSet uint64, decodeContent f
 		if err := decodeContent(number, content); err != nil {
 			return err
 		}
-		offset += tagLength + length
+		offset += length
 		mergedBytes = offset
 	}
 	return mergeFields(message, data[mergedBytes:])
+}
+
+// parseField is protowire.ConsumeField, and also returns the content of a length-delimited field.
+func parseField(data []byte) (number protowire.Number, content []byte, length int) {
+	// Most fields have a tag of one byte, and a length of one or two.
+	if len(data) > 2 && data[0]&0x87 == byte(protowire.BytesType) && data[0] >= 8 && data[1]&data[2] < 0x80 {
+		start, size := 2, int(data[1])
+		if size >= 0x80 {
+			start, size = 3, size&0x7f|int(data[2])<<7
+		}
+		if end := start + size; end <= len(data) {
+			return protowire.Number(data[0] >> 3), data[start:end], end
+		}
+	}
+	number, wireType, tagLength := protowire.ConsumeTag(data)
+	switch {
+	case tagLength < 0:
+		return 0, nil, tagLength
+	case wireType == protowire.BytesType:
+		content, length = protowire.ConsumeBytes(data[tagLength:])
+	case wireType == protowire.VarintType:
+		_, length = protowire.ConsumeVarint(data[tagLength:])
+	default:
+		length = protowire.ConsumeFieldValue(number, wireType, data[tagLength:])
+	}
+	if length < 0 {
+		return 0, nil, length
+	}
+	return number, content, tagLength + length
 }
 
 func mergeFields(message Message, fields []byte) error {
