@@ -13,6 +13,7 @@ import (
 	"math"
 	"os"
 	"os/signal"
+	"runtime/pprof"
 	"slices"
 	"syscall"
 	"time"
@@ -52,7 +53,7 @@ type options struct {
 	dragonboatDepth                            int
 	duration, latencyLimit                     time.Duration
 	isSingleTrial                              bool
-	splitkvBinary, valkeyBinary                string
+	splitkvBinary, valkeyBinary, profilePath   string
 	serverCores                                [][]int
 }
 
@@ -84,6 +85,7 @@ func parseOptions() (o *options, err error) {
 	pflag.StringVar(&o.splitkvBinary, "splitkv", "splitkv", "the splitkv program")
 	pflag.StringVar(&o.valkeyBinary, "valkey", "valkey-server", "the Valkey program")
 	pflag.IntVar(&o.dragonboatDepth, "dragonboat-depth", 1, "unanswered batches on each connection to Dragonboat")
+	pflag.StringVar(&o.profilePath, "cpu-profile", "", "file for a CPU profile of the driver")
 	pflag.Parse()
 	for _, name := range o.storeNames {
 		if stores[name] == nil || o.firstRates[name] < minRate {
@@ -107,6 +109,17 @@ func compareStores(ctx context.Context) error {
 	o, err := parseOptions()
 	if err != nil {
 		return err
+	}
+	if o.profilePath != "" {
+		profile, err := os.Create(o.profilePath)
+		if err != nil {
+			return err
+		}
+		defer profile.Close()
+		if err := pprof.StartCPUProfile(profile); err != nil {
+			return err
+		}
+		defer pprof.StopCPUProfile()
 	}
 	capacities := map[string][]int{}
 	for range o.repeatCount {

@@ -12,9 +12,6 @@ import (
 	"github.com/finchline/splitkv/client"
 )
 
-// minSharedLoopConnections is the number of clients from which the manual advises ShareEventLoops.
-const minSharedLoopConnections = 1000
-
 // startSplitKV founds a cluster of one shard, with the default settings.
 func startSplitKV(ctx context.Context, o *options, group *servers.Group) (connectFunc, error) {
 	endpoints := strings.Join(group.ClientAddresses, ",")
@@ -25,16 +22,14 @@ func startSplitKV(ctx context.Context, o *options, group *servers.Group) (connec
 		}
 	}
 	connect := func(ctx context.Context, t *trial) (connection, error) {
-		store, err := client.New(ctx, client.Config{
-			Endpoints: group.ClientAddresses, ShareEventLoops: o.connectionCount >= minSharedLoopConnections,
-		})
+		store, err := client.New(ctx, client.Config{Endpoints: group.ClientAddresses})
 		if err != nil {
 			return nil, err
 		}
 		if _, err = store.BatchGet(ctx, "seat/"); err != nil { // Its response carries the route.
 			store.Close()
 		}
-		return splitkvConnection{store, t}, err
+		return &splitkvConnection{Client: store, trial: t}, err
 	}
 	return connect, servers.WaitUntil(ctx, func() error {
 		if output, err := exec.CommandContext(ctx, o.splitkvBinary, "cluster", "init", "--endpoints", endpoints).CombinedOutput(); err != nil {
@@ -48,6 +43,10 @@ func startSplitKV(ctx context.Context, o *options, group *servers.Group) (connec
 type splitkvConnection struct {
 	*client.Client
 	trial *trial
+
+	mutex sync.Mutex
+	// answered goes to unused whenever that, which only submitHold touches, is empty.
+	answered, unused []*holdRequest
 }
 
 // holdRequest is one request with all its parts. The client returns it at the callback, for the next hold.
@@ -55,13 +54,10 @@ type holdRequest struct {
 	pb.Request
 	record [recordBytes]byte
 	id     holdID
-	trial  *trial
 	done   func(*pb.Response)
 }
 
-var holdRequests sync.Pool
-
-func newHoldRequest() *holdRequest {
+func (c *splitkvConnection) newRequest() *holdRequest {
 	r := &holdRequest{}
 	key, value := r.record[:keyBytes], r.record[keyBytes:]
 	r.Txn = &pb.TxnRequest{
@@ -71,21 +67,28 @@ func newHoldRequest() *holdRequest {
 	r.done = func(response *pb.Response) {
 		switch response.Outcome {
 		case pb.Outcome_OUTCOME_APPLIED:
-			r.trial.recordAnswer(r.id, nil)
+			c.trial.recordAnswer(r.id, nil)
 		case pb.Outcome_OUTCOME_CONFLICT:
-			r.trial.recordAnswer(r.id, append(value[:0], response.Current.GetValue()...))
+			c.trial.recordAnswer(r.id, append(value[:0], response.Current.GetValue()...))
 		}
-		holdRequests.Put(r)
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.answered = append(c.answered, r)
 	}
 	return r
 }
 
-func (c splitkvConnection) submitHold(id holdID) {
-	r, _ := holdRequests.Get().(*holdRequest)
-	if r == nil {
-		r = newHoldRequest()
+func (c *splitkvConnection) submitHold(id holdID) {
+	if len(c.unused) == 0 {
+		c.mutex.Lock()
+		c.unused, c.answered = c.answered, c.unused
+		c.mutex.Unlock()
 	}
-	r.id, r.trial = id, c.trial
+	if len(c.unused) == 0 {
+		c.unused = append(c.unused, c.newRequest())
+	}
+	r := c.unused[len(c.unused)-1]
+	r.id, c.unused = id, c.unused[:len(c.unused)-1]
 	id.appendRecord(r.record[:0])
 	c.Submit(&r.Request, requestTimeout, r.done)
 }
