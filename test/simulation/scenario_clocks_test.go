@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -22,5 +24,22 @@ func TestClocksThatAreWrongInTurnExpireNothing(t *testing.T) {
 			s.RunFor(10 * maxLinkDelay) // longer than a round trip
 		}
 		s.requireValue(seatKey, "held")
+	})
+}
+
+// With one voter silent, no round can show that the leader's recent bounds have fallen behind.
+func TestFrozenLeaderWithRecentBoundsDoesNotShortenTTL(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const ttl = 5 * time.Second
+		s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote))
+		s.Network.Isolate(s.other)
+		resume := s.leader.Freeze()
+		s.RunFor(3 * time.Second)
+		resume()
+		start := s.Elapsed()
+		s.executeThrough(s.leader, newPutIfAbsent(seatKey, "held", ttl))
+		s.leader.SetClockOffset(0)
+		s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
+		s.NotZero(s.executeOnce(s.leader, NewGet(seatKey)).Records[0].Version)
 	})
 }
