@@ -83,8 +83,8 @@ func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
 func (e *election) awaitFirstLeader(firstLeader ids.ReplicaID) {
 	r := e.replica
 	term, delay := r.group.term, candidateStagger*time.Duration(1+e.getRank(firstLeader))
-	if r.shared.Peers.IsLive(r.group.findNode(firstLeader)) {
-		delay += appointmentTimeout
+	if node := r.group.findNode(firstLeader); r.shared.Peers.IsLive(node) {
+		delay += appointmentTimeout + r.shared.Peers.GetTimeoutExtension(node)/2
 	}
 	e.campaignAfter(delay, func() bool { return r.group.term == term })
 }
