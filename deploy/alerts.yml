@@ -79,6 +79,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "A cutover on {{ $labels.instance }} paused writes for more than 2 s."
+      - alert: SplitkvShardStaysSaturated
+        expr: max_over_time(splitkv_shard_saturated[1m]) > 0
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Shard {{ $labels.shard }} saturates the {{ $labels.resource }} of {{ $labels.instance }}, and automation has not relieved it."
 
   - name: splitkv-disks
     rules:

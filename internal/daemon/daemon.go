@@ -188,6 +188,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	d.server = server.New(server.Options{
 		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,
 		SampleMemberAddresses: d.sampleMemberAddresses, Budget: config.Budget,
+		RecordCall: func(caller string, request any, err error) { d.admin.RecordCall(caller, request, err) },
 	})
 	d.admin = admin.New(admin.Options{
 		Self: self, HTTPAddress: httpAddress, Dial: d.dial,

@@ -1362,6 +1362,208 @@ func (x *AbortSplitRequest) GetSplitId() uint64 {
 	return 0
 }
 
+// Event is one change of the cluster. Its texts are for people, and may change between releases.
+type Event struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Id              uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	BeginTimeMicros int64                  `protobuf:"varint,2,opt,name=begin_time_micros,json=beginTimeMicros,proto3" json:"begin_time_micros,omitempty"`
+	// Zero while the action runs, or if its outcome is unknown.
+	EndTimeMicros int64 `protobuf:"varint,3,opt,name=end_time_micros,json=endTimeMicros,proto3" json:"end_time_micros,omitempty"`
+	// "placement"; "operator" and a certificate's name; or "shard", for a change that its members made.
+	Actor         string `protobuf:"bytes,4,opt,name=actor,proto3" json:"actor,omitempty"`
+	ShardId       uint64 `protobuf:"varint,5,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Action        string `protobuf:"bytes,6,opt,name=action,proto3" json:"action,omitempty"`
+	Reason        string `protobuf:"bytes,7,opt,name=reason,proto3" json:"reason,omitempty"`
+	Outcome       string `protobuf:"bytes,8,opt,name=outcome,proto3" json:"outcome,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Event) Reset() {
+	*x = Event{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Event) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Event) ProtoMessage() {}
+
+func (x *Event) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Event.ProtoReflect.Descriptor instead.
+func (*Event) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *Event) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *Event) GetBeginTimeMicros() int64 {
+	if x != nil {
+		return x.BeginTimeMicros
+	}
+	return 0
+}
+
+func (x *Event) GetEndTimeMicros() int64 {
+	if x != nil {
+		return x.EndTimeMicros
+	}
+	return 0
+}
+
+func (x *Event) GetActor() string {
+	if x != nil {
+		return x.Actor
+	}
+	return ""
+}
+
+func (x *Event) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *Event) GetAction() string {
+	if x != nil {
+		return x.Action
+	}
+	return ""
+}
+
+func (x *Event) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Event) GetOutcome() string {
+	if x != nil {
+		return x.Outcome
+	}
+	return ""
+}
+
+type ListEventsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Zero selects all events.
+	ShardId uint64 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// How many of the newest to return; zero means all.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsRequest) Reset() {
+	*x = ListEventsRequest{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsRequest) ProtoMessage() {}
+
+func (x *ListEventsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsRequest.ProtoReflect.Descriptor instead.
+func (*ListEventsRequest) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ListEventsRequest) GetShardId() uint64 {
+	if x != nil {
+		return x.ShardId
+	}
+	return 0
+}
+
+func (x *ListEventsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListEventsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Oldest first.
+	Events        []*Event `protobuf:"bytes,1,rep,name=events,proto3" json:"events,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListEventsResponse) Reset() {
+	*x = ListEventsResponse{}
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListEventsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListEventsResponse) ProtoMessage() {}
+
+func (x *ListEventsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListEventsResponse.ProtoReflect.Descriptor instead.
+func (*ListEventsResponse) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ListEventsResponse) GetEvents() []*Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
+}
+
 type MoveShardRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	ShardId    uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -1369,13 +1571,15 @@ type MoveShardRequest struct {
 	ToNodeId   uint64                 `protobuf:"varint,3,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// Allows a move after which more of the shard's voters share a machine or a zone.
 	AllowSharedFailureDomain bool `protobuf:"varint,4,opt,name=allow_shared_failure_domain,json=allowSharedFailureDomain,proto3" json:"allow_shared_failure_domain,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// In place of the nodes: gives up the running move, unless it is already swapping the voters.
+	Cancel        bool `protobuf:"varint,5,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveShardRequest) Reset() {
 	*x = MoveShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1387,7 +1591,7 @@ func (x *MoveShardRequest) String() string {
 func (*MoveShardRequest) ProtoMessage() {}
 
 func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1400,7 +1604,7 @@ func (x *MoveShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MoveShardRequest.ProtoReflect.Descriptor instead.
 func (*MoveShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *MoveShardRequest) GetShardId() uint64 {
@@ -1431,6 +1635,13 @@ func (x *MoveShardRequest) GetAllowSharedFailureDomain() bool {
 	return false
 }
 
+func (x *MoveShardRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
 type TransferLeaderRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ShardId       uint64                 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
@@ -1441,7 +1652,7 @@ type TransferLeaderRequest struct {
 
 func (x *TransferLeaderRequest) Reset() {
 	*x = TransferLeaderRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1664,7 @@ func (x *TransferLeaderRequest) String() string {
 func (*TransferLeaderRequest) ProtoMessage() {}
 
 func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1677,7 @@ func (x *TransferLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TransferLeaderRequest.ProtoReflect.Descriptor instead.
 func (*TransferLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *TransferLeaderRequest) GetShardId() uint64 {
@@ -1492,7 +1703,7 @@ type VerifyShardRequest struct {
 
 func (x *VerifyShardRequest) Reset() {
 	*x = VerifyShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1715,7 @@ func (x *VerifyShardRequest) String() string {
 func (*VerifyShardRequest) ProtoMessage() {}
 
 func (x *VerifyShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1728,7 @@ func (x *VerifyShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyShardRequest.ProtoReflect.Descriptor instead.
 func (*VerifyShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *VerifyShardRequest) GetShardId() uint64 {
@@ -1536,7 +1747,7 @@ type VerifyShardResponse struct {
 
 func (x *VerifyShardResponse) Reset() {
 	*x = VerifyShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1759,7 @@ func (x *VerifyShardResponse) String() string {
 func (*VerifyShardResponse) ProtoMessage() {}
 
 func (x *VerifyShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1772,7 @@ func (x *VerifyShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VerifyShardResponse.ProtoReflect.Descriptor instead.
 func (*VerifyShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *VerifyShardResponse) GetVerifications() []*Verification {
@@ -1581,7 +1792,7 @@ type ScatterRequest struct {
 
 func (x *ScatterRequest) Reset() {
 	*x = ScatterRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1804,7 @@ func (x *ScatterRequest) String() string {
 func (*ScatterRequest) ProtoMessage() {}
 
 func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1817,7 @@ func (x *ScatterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterRequest.ProtoReflect.Descriptor instead.
 func (*ScatterRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ScatterRequest) GetStart() []byte {
@@ -1633,7 +1844,7 @@ type ScatterResponse struct {
 
 func (x *ScatterResponse) Reset() {
 	*x = ScatterResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1645,7 +1856,7 @@ func (x *ScatterResponse) String() string {
 func (*ScatterResponse) ProtoMessage() {}
 
 func (x *ScatterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1658,7 +1869,7 @@ func (x *ScatterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScatterResponse.ProtoReflect.Descriptor instead.
 func (*ScatterResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ScatterResponse) GetPendingCount() uint32 {
@@ -1676,7 +1887,7 @@ type ConfirmDiskRequest struct {
 
 func (x *ConfirmDiskRequest) Reset() {
 	*x = ConfirmDiskRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1899,7 @@ func (x *ConfirmDiskRequest) String() string {
 func (*ConfirmDiskRequest) ProtoMessage() {}
 
 func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1912,7 @@ func (x *ConfirmDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskRequest.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
 }
 
 type ConfirmDiskResponse struct {
@@ -1713,7 +1924,7 @@ type ConfirmDiskResponse struct {
 
 func (x *ConfirmDiskResponse) Reset() {
 	*x = ConfirmDiskResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1936,7 @@ func (x *ConfirmDiskResponse) String() string {
 func (*ConfirmDiskResponse) ProtoMessage() {}
 
 func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1949,7 @@ func (x *ConfirmDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmDiskResponse.ProtoReflect.Descriptor instead.
 func (*ConfirmDiskResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ConfirmDiskResponse) GetReplicaCount() uint32 {
@@ -1756,7 +1967,7 @@ type CaptureClusterRequest struct {
 
 func (x *CaptureClusterRequest) Reset() {
 	*x = CaptureClusterRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1979,7 @@ func (x *CaptureClusterRequest) String() string {
 func (*CaptureClusterRequest) ProtoMessage() {}
 
 func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1992,7 @@ func (x *CaptureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureClusterRequest.ProtoReflect.Descriptor instead.
 func (*CaptureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
 }
 
 type CaptureClusterResponse struct {
@@ -1799,7 +2010,7 @@ type CaptureClusterResponse struct {
 
 func (x *CaptureClusterResponse) Reset() {
 	*x = CaptureClusterResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1811,7 +2022,7 @@ func (x *CaptureClusterResponse) String() string {
 func (*CaptureClusterResponse) ProtoMessage() {}
 
 func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[29]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1824,7 +2035,7 @@ func (x *CaptureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureClusterResponse.ProtoReflect.Descriptor instead.
 func (*CaptureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{29}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CaptureClusterResponse) GetCaptureId() uint64 {
@@ -1873,7 +2084,7 @@ type RetainCaptureRequest struct {
 
 func (x *RetainCaptureRequest) Reset() {
 	*x = RetainCaptureRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +2096,7 @@ func (x *RetainCaptureRequest) String() string {
 func (*RetainCaptureRequest) ProtoMessage() {}
 
 func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[30]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +2109,7 @@ func (x *RetainCaptureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCaptureRequest.ProtoReflect.Descriptor instead.
 func (*RetainCaptureRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{30}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *RetainCaptureRequest) GetCaptureId() uint64 {
@@ -1925,7 +2136,7 @@ type RetainCaptureResponse struct {
 
 func (x *RetainCaptureResponse) Reset() {
 	*x = RetainCaptureResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1937,7 +2148,7 @@ func (x *RetainCaptureResponse) String() string {
 func (*RetainCaptureResponse) ProtoMessage() {}
 
 func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[31]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1950,7 +2161,7 @@ func (x *RetainCaptureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetainCaptureResponse.ProtoReflect.Descriptor instead.
 func (*RetainCaptureResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{31}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RetainCaptureResponse) GetByteCount() uint64 {
@@ -1972,7 +2183,7 @@ type ReadShardRequest struct {
 
 func (x *ReadShardRequest) Reset() {
 	*x = ReadShardRequest{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2195,7 @@ func (x *ReadShardRequest) String() string {
 func (*ReadShardRequest) ProtoMessage() {}
 
 func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[32]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2208,7 @@ func (x *ReadShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardRequest.ProtoReflect.Descriptor instead.
 func (*ReadShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{32}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReadShardRequest) GetStart() []byte {
@@ -2037,7 +2248,7 @@ type ReadShardResponse struct {
 
 func (x *ReadShardResponse) Reset() {
 	*x = ReadShardResponse{}
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2049,7 +2260,7 @@ func (x *ReadShardResponse) String() string {
 func (*ReadShardResponse) ProtoMessage() {}
 
 func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_admin_proto_msgTypes[33]
+	mi := &file_api_splitkv_v1_admin_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2062,7 +2273,7 @@ func (x *ReadShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardResponse.ProtoReflect.Descriptor instead.
 func (*ReadShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{33}
+	return file_api_splitkv_v1_admin_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReadShardResponse) GetShard() *Shard {
@@ -2208,14 +2419,29 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x12ListSplitsResponse\x12)\n" +
 	"\x06splits\x18\x01 \x03(\v2\x11.splitkv.v1.SplitR\x06splits\".\n" +
 	"\x11AbortSplitRequest\x12\x19\n" +
-	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\"\xac\x01\n" +
+	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\"\xe6\x01\n" +
+	"\x05Event\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
+	"\x11begin_time_micros\x18\x02 \x01(\x03R\x0fbeginTimeMicros\x12&\n" +
+	"\x0fend_time_micros\x18\x03 \x01(\x03R\rendTimeMicros\x12\x14\n" +
+	"\x05actor\x18\x04 \x01(\tR\x05actor\x12\x19\n" +
+	"\bshard_id\x18\x05 \x01(\x04R\ashardId\x12\x16\n" +
+	"\x06action\x18\x06 \x01(\tR\x06action\x12\x16\n" +
+	"\x06reason\x18\a \x01(\tR\x06reason\x12\x18\n" +
+	"\aoutcome\x18\b \x01(\tR\aoutcome\"D\n" +
+	"\x11ListEventsRequest\x12\x19\n" +
+	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"?\n" +
+	"\x12ListEventsResponse\x12)\n" +
+	"\x06events\x18\x01 \x03(\v2\x11.splitkv.v1.EventR\x06events\"\xc4\x01\n" +
 	"\x10MoveShardRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12 \n" +
 	"\ffrom_node_id\x18\x02 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x03 \x01(\x04R\btoNodeId\x12=\n" +
-	"\x1ballow_shared_failure_domain\x18\x04 \x01(\bR\x18allowSharedFailureDomain\"K\n" +
+	"\x1ballow_shared_failure_domain\x18\x04 \x01(\bR\x18allowSharedFailureDomain\x12\x16\n" +
+	"\x06cancel\x18\x05 \x01(\bR\x06cancel\"K\n" +
 	"\x15TransferLeaderRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"/\n" +
@@ -2256,7 +2482,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12,\n" +
 	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12N\n" +
-	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults2\xc8\v\n" +
+	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults2\x95\f\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +
@@ -2270,7 +2496,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"SplitShard\x12\x1d.splitkv.v1.SplitShardRequest\x1a\x1e.splitkv.v1.SplitShardResponse\x12E\n" +
 	"\bGetSplit\x12\x1b.splitkv.v1.GetSplitRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12K\n" +
 	"\n" +
-	"ListSplits\x12\x1d.splitkv.v1.ListSplitsRequest\x1a\x1e.splitkv.v1.ListSplitsResponse\x12I\n" +
+	"ListSplits\x12\x1d.splitkv.v1.ListSplitsRequest\x1a\x1e.splitkv.v1.ListSplitsResponse\x12K\n" +
+	"\n" +
+	"ListEvents\x12\x1d.splitkv.v1.ListEventsRequest\x1a\x1e.splitkv.v1.ListEventsResponse\x12I\n" +
 	"\n" +
 	"AbortSplit\x12\x1d.splitkv.v1.AbortSplitRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12K\n" +
 	"\vSetCopyRate\x12\x1e.splitkv.v1.SetCopyRateRequest\x1a\x1c.splitkv.v1.GetSplitResponse\x12B\n" +
@@ -2296,7 +2524,7 @@ func file_api_splitkv_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_api_splitkv_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(Node_State)(0),                // 0: splitkv.v1.Node.State
 	(*Node)(nil),                   // 1: splitkv.v1.Node
@@ -2319,99 +2547,105 @@ var file_api_splitkv_v1_admin_proto_goTypes = []any{
 	(*ListSplitsRequest)(nil),      // 18: splitkv.v1.ListSplitsRequest
 	(*ListSplitsResponse)(nil),     // 19: splitkv.v1.ListSplitsResponse
 	(*AbortSplitRequest)(nil),      // 20: splitkv.v1.AbortSplitRequest
-	(*MoveShardRequest)(nil),       // 21: splitkv.v1.MoveShardRequest
-	(*TransferLeaderRequest)(nil),  // 22: splitkv.v1.TransferLeaderRequest
-	(*VerifyShardRequest)(nil),     // 23: splitkv.v1.VerifyShardRequest
-	(*VerifyShardResponse)(nil),    // 24: splitkv.v1.VerifyShardResponse
-	(*ScatterRequest)(nil),         // 25: splitkv.v1.ScatterRequest
-	(*ScatterResponse)(nil),        // 26: splitkv.v1.ScatterResponse
-	(*ConfirmDiskRequest)(nil),     // 27: splitkv.v1.ConfirmDiskRequest
-	(*ConfirmDiskResponse)(nil),    // 28: splitkv.v1.ConfirmDiskResponse
-	(*CaptureClusterRequest)(nil),  // 29: splitkv.v1.CaptureClusterRequest
-	(*CaptureClusterResponse)(nil), // 30: splitkv.v1.CaptureClusterResponse
-	(*RetainCaptureRequest)(nil),   // 31: splitkv.v1.RetainCaptureRequest
-	(*RetainCaptureResponse)(nil),  // 32: splitkv.v1.RetainCaptureResponse
-	(*ReadShardRequest)(nil),       // 33: splitkv.v1.ReadShardRequest
-	(*ReadShardResponse)(nil),      // 34: splitkv.v1.ReadShardResponse
-	(Resource)(0),                  // 35: splitkv.v1.Resource
-	(*ShardStatus)(nil),            // 36: splitkv.v1.ShardStatus
-	(*Verification)(nil),           // 37: splitkv.v1.Verification
-	(*Split)(nil),                  // 38: splitkv.v1.Split
-	(*SplitProgress)(nil),          // 39: splitkv.v1.SplitProgress
-	(*Shard)(nil),                  // 40: splitkv.v1.Shard
-	(*Record)(nil),                 // 41: splitkv.v1.Record
-	(*IdempotencyResult)(nil),      // 42: splitkv.v1.IdempotencyResult
-	(*SplitShardRequest)(nil),      // 43: splitkv.v1.SplitShardRequest
-	(*SetCopyRateRequest)(nil),     // 44: splitkv.v1.SetCopyRateRequest
-	(*SplitShardResponse)(nil),     // 45: splitkv.v1.SplitShardResponse
+	(*Event)(nil),                  // 21: splitkv.v1.Event
+	(*ListEventsRequest)(nil),      // 22: splitkv.v1.ListEventsRequest
+	(*ListEventsResponse)(nil),     // 23: splitkv.v1.ListEventsResponse
+	(*MoveShardRequest)(nil),       // 24: splitkv.v1.MoveShardRequest
+	(*TransferLeaderRequest)(nil),  // 25: splitkv.v1.TransferLeaderRequest
+	(*VerifyShardRequest)(nil),     // 26: splitkv.v1.VerifyShardRequest
+	(*VerifyShardResponse)(nil),    // 27: splitkv.v1.VerifyShardResponse
+	(*ScatterRequest)(nil),         // 28: splitkv.v1.ScatterRequest
+	(*ScatterResponse)(nil),        // 29: splitkv.v1.ScatterResponse
+	(*ConfirmDiskRequest)(nil),     // 30: splitkv.v1.ConfirmDiskRequest
+	(*ConfirmDiskResponse)(nil),    // 31: splitkv.v1.ConfirmDiskResponse
+	(*CaptureClusterRequest)(nil),  // 32: splitkv.v1.CaptureClusterRequest
+	(*CaptureClusterResponse)(nil), // 33: splitkv.v1.CaptureClusterResponse
+	(*RetainCaptureRequest)(nil),   // 34: splitkv.v1.RetainCaptureRequest
+	(*RetainCaptureResponse)(nil),  // 35: splitkv.v1.RetainCaptureResponse
+	(*ReadShardRequest)(nil),       // 36: splitkv.v1.ReadShardRequest
+	(*ReadShardResponse)(nil),      // 37: splitkv.v1.ReadShardResponse
+	(Resource)(0),                  // 38: splitkv.v1.Resource
+	(*ShardStatus)(nil),            // 39: splitkv.v1.ShardStatus
+	(*Verification)(nil),           // 40: splitkv.v1.Verification
+	(*Split)(nil),                  // 41: splitkv.v1.Split
+	(*SplitProgress)(nil),          // 42: splitkv.v1.SplitProgress
+	(*Shard)(nil),                  // 43: splitkv.v1.Shard
+	(*Record)(nil),                 // 44: splitkv.v1.Record
+	(*IdempotencyResult)(nil),      // 45: splitkv.v1.IdempotencyResult
+	(*SplitShardRequest)(nil),      // 46: splitkv.v1.SplitShardRequest
+	(*SetCopyRateRequest)(nil),     // 47: splitkv.v1.SetCopyRateRequest
+	(*SplitShardResponse)(nil),     // 48: splitkv.v1.SplitShardResponse
 }
 var file_api_splitkv_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Node.state:type_name -> splitkv.v1.Node.State
-	35, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
+	38, // 1: splitkv.v1.NodeLoad.saturated_resource:type_name -> splitkv.v1.Resource
 	1,  // 2: splitkv.v1.NodeStatus.node:type_name -> splitkv.v1.Node
 	2,  // 3: splitkv.v1.NodeStatus.load:type_name -> splitkv.v1.NodeLoad
 	1,  // 4: splitkv.v1.InitClusterResponse.nodes:type_name -> splitkv.v1.Node
 	3,  // 5: splitkv.v1.GetClusterResponse.nodes:type_name -> splitkv.v1.NodeStatus
-	36, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
+	39, // 6: splitkv.v1.GetClusterResponse.unavailable_shards:type_name -> splitkv.v1.ShardStatus
 	1,  // 7: splitkv.v1.GetNodeResponse.node:type_name -> splitkv.v1.Node
 	2,  // 8: splitkv.v1.GetNodeResponse.load:type_name -> splitkv.v1.NodeLoad
-	36, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
-	37, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
+	39, // 9: splitkv.v1.GetNodeResponse.unavailable_replicas:type_name -> splitkv.v1.ShardStatus
+	40, // 10: splitkv.v1.GetNodeResponse.verification:type_name -> splitkv.v1.Verification
 	0,  // 11: splitkv.v1.SetNodeStateRequest.state:type_name -> splitkv.v1.Node.State
 	3,  // 12: splitkv.v1.SetNodeStateResponse.status:type_name -> splitkv.v1.NodeStatus
-	36, // 13: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
-	38, // 14: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
-	39, // 15: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
-	37, // 16: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
-	38, // 17: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
-	37, // 18: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
-	36, // 19: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
-	40, // 20: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
-	41, // 21: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
-	42, // 22: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	4,  // 23: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
-	6,  // 24: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
-	8,  // 25: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
-	10, // 26: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
-	12, // 27: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
-	14, // 28: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
-	43, // 29: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
-	16, // 30: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
-	18, // 31: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
-	20, // 32: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
-	44, // 33: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
-	21, // 34: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
-	22, // 35: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
-	23, // 36: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
-	25, // 37: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
-	27, // 38: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
-	33, // 39: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
-	29, // 40: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
-	31, // 41: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
-	5,  // 42: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
-	7,  // 43: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
-	9,  // 44: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
-	11, // 45: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
-	13, // 46: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
-	15, // 47: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
-	45, // 48: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
-	17, // 49: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
-	19, // 50: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
-	17, // 51: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
-	17, // 52: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
-	36, // 53: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
-	36, // 54: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
-	24, // 55: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
-	26, // 56: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
-	28, // 57: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
-	34, // 58: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
-	30, // 59: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
-	32, // 60: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
-	42, // [42:61] is the sub-list for method output_type
-	23, // [23:42] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	39, // 13: splitkv.v1.ListShardsResponse.shards:type_name -> splitkv.v1.ShardStatus
+	41, // 14: splitkv.v1.GetSplitResponse.split:type_name -> splitkv.v1.Split
+	42, // 15: splitkv.v1.GetSplitResponse.progress:type_name -> splitkv.v1.SplitProgress
+	40, // 16: splitkv.v1.GetSplitResponse.verifications:type_name -> splitkv.v1.Verification
+	41, // 17: splitkv.v1.ListSplitsResponse.splits:type_name -> splitkv.v1.Split
+	21, // 18: splitkv.v1.ListEventsResponse.events:type_name -> splitkv.v1.Event
+	40, // 19: splitkv.v1.VerifyShardResponse.verifications:type_name -> splitkv.v1.Verification
+	39, // 20: splitkv.v1.CaptureClusterResponse.shards:type_name -> splitkv.v1.ShardStatus
+	43, // 21: splitkv.v1.ReadShardResponse.shard:type_name -> splitkv.v1.Shard
+	44, // 22: splitkv.v1.ReadShardResponse.records:type_name -> splitkv.v1.Record
+	45, // 23: splitkv.v1.ReadShardResponse.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	4,  // 24: splitkv.v1.Admin.InitCluster:input_type -> splitkv.v1.InitClusterRequest
+	6,  // 25: splitkv.v1.Admin.GetCluster:input_type -> splitkv.v1.GetClusterRequest
+	8,  // 26: splitkv.v1.Admin.GetNode:input_type -> splitkv.v1.GetNodeRequest
+	10, // 27: splitkv.v1.Admin.SetNodeState:input_type -> splitkv.v1.SetNodeStateRequest
+	12, // 28: splitkv.v1.Admin.SetAutomation:input_type -> splitkv.v1.SetAutomationRequest
+	14, // 29: splitkv.v1.Admin.ListShards:input_type -> splitkv.v1.ListShardsRequest
+	46, // 30: splitkv.v1.Admin.SplitShard:input_type -> splitkv.v1.SplitShardRequest
+	16, // 31: splitkv.v1.Admin.GetSplit:input_type -> splitkv.v1.GetSplitRequest
+	18, // 32: splitkv.v1.Admin.ListSplits:input_type -> splitkv.v1.ListSplitsRequest
+	22, // 33: splitkv.v1.Admin.ListEvents:input_type -> splitkv.v1.ListEventsRequest
+	20, // 34: splitkv.v1.Admin.AbortSplit:input_type -> splitkv.v1.AbortSplitRequest
+	47, // 35: splitkv.v1.Admin.SetCopyRate:input_type -> splitkv.v1.SetCopyRateRequest
+	24, // 36: splitkv.v1.Admin.MoveShard:input_type -> splitkv.v1.MoveShardRequest
+	25, // 37: splitkv.v1.Admin.TransferLeader:input_type -> splitkv.v1.TransferLeaderRequest
+	26, // 38: splitkv.v1.Admin.VerifyShard:input_type -> splitkv.v1.VerifyShardRequest
+	28, // 39: splitkv.v1.Admin.Scatter:input_type -> splitkv.v1.ScatterRequest
+	30, // 40: splitkv.v1.Admin.ConfirmDisk:input_type -> splitkv.v1.ConfirmDiskRequest
+	36, // 41: splitkv.v1.Admin.ReadShard:input_type -> splitkv.v1.ReadShardRequest
+	32, // 42: splitkv.v1.Admin.CaptureCluster:input_type -> splitkv.v1.CaptureClusterRequest
+	34, // 43: splitkv.v1.Admin.RetainCapture:input_type -> splitkv.v1.RetainCaptureRequest
+	5,  // 44: splitkv.v1.Admin.InitCluster:output_type -> splitkv.v1.InitClusterResponse
+	7,  // 45: splitkv.v1.Admin.GetCluster:output_type -> splitkv.v1.GetClusterResponse
+	9,  // 46: splitkv.v1.Admin.GetNode:output_type -> splitkv.v1.GetNodeResponse
+	11, // 47: splitkv.v1.Admin.SetNodeState:output_type -> splitkv.v1.SetNodeStateResponse
+	13, // 48: splitkv.v1.Admin.SetAutomation:output_type -> splitkv.v1.SetAutomationResponse
+	15, // 49: splitkv.v1.Admin.ListShards:output_type -> splitkv.v1.ListShardsResponse
+	48, // 50: splitkv.v1.Admin.SplitShard:output_type -> splitkv.v1.SplitShardResponse
+	17, // 51: splitkv.v1.Admin.GetSplit:output_type -> splitkv.v1.GetSplitResponse
+	19, // 52: splitkv.v1.Admin.ListSplits:output_type -> splitkv.v1.ListSplitsResponse
+	23, // 53: splitkv.v1.Admin.ListEvents:output_type -> splitkv.v1.ListEventsResponse
+	17, // 54: splitkv.v1.Admin.AbortSplit:output_type -> splitkv.v1.GetSplitResponse
+	17, // 55: splitkv.v1.Admin.SetCopyRate:output_type -> splitkv.v1.GetSplitResponse
+	39, // 56: splitkv.v1.Admin.MoveShard:output_type -> splitkv.v1.ShardStatus
+	39, // 57: splitkv.v1.Admin.TransferLeader:output_type -> splitkv.v1.ShardStatus
+	27, // 58: splitkv.v1.Admin.VerifyShard:output_type -> splitkv.v1.VerifyShardResponse
+	29, // 59: splitkv.v1.Admin.Scatter:output_type -> splitkv.v1.ScatterResponse
+	31, // 60: splitkv.v1.Admin.ConfirmDisk:output_type -> splitkv.v1.ConfirmDiskResponse
+	37, // 61: splitkv.v1.Admin.ReadShard:output_type -> splitkv.v1.ReadShardResponse
+	33, // 62: splitkv.v1.Admin.CaptureCluster:output_type -> splitkv.v1.CaptureClusterResponse
+	35, // 63: splitkv.v1.Admin.RetainCapture:output_type -> splitkv.v1.RetainCaptureResponse
+	44, // [44:64] is the sub-list for method output_type
+	24, // [24:44] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_admin_proto_init() }
@@ -2427,7 +2661,7 @@ func file_api_splitkv_v1_admin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_admin_proto_rawDesc), len(file_api_splitkv_v1_admin_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

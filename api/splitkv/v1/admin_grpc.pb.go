@@ -28,6 +28,7 @@ const (
 	Admin_SplitShard_FullMethodName     = "/splitkv.v1.Admin/SplitShard"
 	Admin_GetSplit_FullMethodName       = "/splitkv.v1.Admin/GetSplit"
 	Admin_ListSplits_FullMethodName     = "/splitkv.v1.Admin/ListSplits"
+	Admin_ListEvents_FullMethodName     = "/splitkv.v1.Admin/ListEvents"
 	Admin_AbortSplit_FullMethodName     = "/splitkv.v1.Admin/AbortSplit"
 	Admin_SetCopyRate_FullMethodName    = "/splitkv.v1.Admin/SetCopyRate"
 	Admin_MoveShard_FullMethodName      = "/splitkv.v1.Admin/MoveShard"
@@ -57,6 +58,7 @@ type AdminClient interface {
 	SplitShard(ctx context.Context, in *SplitShardRequest, opts ...grpc.CallOption) (*SplitShardResponse, error)
 	GetSplit(ctx context.Context, in *GetSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	ListSplits(ctx context.Context, in *ListSplitsRequest, opts ...grpc.CallOption) (*ListSplitsResponse, error)
+	ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error)
 	AbortSplit(ctx context.Context, in *AbortSplitRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
 	// SetCopyRate changes the pace of a running split's copy cut. It needs cluster version 2.
 	SetCopyRate(ctx context.Context, in *SetCopyRateRequest, opts ...grpc.CallOption) (*GetSplitResponse, error)
@@ -171,6 +173,16 @@ func (c *adminClient) ListSplits(ctx context.Context, in *ListSplitsRequest, opt
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListSplitsResponse)
 	err := c.cc.Invoke(ctx, Admin_ListSplits_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *adminClient) ListEvents(ctx context.Context, in *ListEventsRequest, opts ...grpc.CallOption) (*ListEventsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListEventsResponse)
+	err := c.cc.Invoke(ctx, Admin_ListEvents_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -303,6 +315,7 @@ type AdminServer interface {
 	SplitShard(context.Context, *SplitShardRequest) (*SplitShardResponse, error)
 	GetSplit(context.Context, *GetSplitRequest) (*GetSplitResponse, error)
 	ListSplits(context.Context, *ListSplitsRequest) (*ListSplitsResponse, error)
+	ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error)
 	AbortSplit(context.Context, *AbortSplitRequest) (*GetSplitResponse, error)
 	// SetCopyRate changes the pace of a running split's copy cut. It needs cluster version 2.
 	SetCopyRate(context.Context, *SetCopyRateRequest) (*GetSplitResponse, error)
@@ -359,6 +372,9 @@ func (UnimplementedAdminServer) GetSplit(context.Context, *GetSplitRequest) (*Ge
 }
 func (UnimplementedAdminServer) ListSplits(context.Context, *ListSplitsRequest) (*ListSplitsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListSplits not implemented")
+}
+func (UnimplementedAdminServer) ListEvents(context.Context, *ListEventsRequest) (*ListEventsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListEvents not implemented")
 }
 func (UnimplementedAdminServer) AbortSplit(context.Context, *AbortSplitRequest) (*GetSplitResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AbortSplit not implemented")
@@ -569,6 +585,24 @@ func _Admin_ListSplits_Handler(srv interface{}, ctx context.Context, dec func(in
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(AdminServer).ListSplits(ctx, req.(*ListSplitsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Admin_ListEvents_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListEventsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(AdminServer).ListEvents(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Admin_ListEvents_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(AdminServer).ListEvents(ctx, req.(*ListEventsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -788,6 +822,10 @@ var Admin_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListSplits",
 			Handler:    _Admin_ListSplits_Handler,
+		},
+		{
+			MethodName: "ListEvents",
+			Handler:    _Admin_ListEvents_Handler,
 		},
 		{
 			MethodName: "AbortSplit",

@@ -597,7 +597,7 @@ func (x *SplitProgress) GetSecondsUntilCap() float64 {
 type HotPartition struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Partition []byte                 `protobuf:"bytes,1,opt,name=partition,proto3" json:"partition,omitempty"`
-	// The fraction of the shard's recent requests.
+	// The fraction of the cost of the shard's recent requests.
 	Share         float64 `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -647,6 +647,59 @@ func (x *HotPartition) GetShare() float64 {
 	return 0
 }
 
+// HotKey is the first key of many requests.
+type HotKey struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Share         float64                `protobuf:"fixed64,2,opt,name=share,proto3" json:"share,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HotKey) Reset() {
+	*x = HotKey{}
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HotKey) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HotKey) ProtoMessage() {}
+
+func (x *HotKey) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HotKey.ProtoReflect.Descriptor instead.
+func (*HotKey) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HotKey) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *HotKey) GetShare() float64 {
+	if x != nil {
+		return x.Share
+	}
+	return 0
+}
+
 type ShardLoad struct {
 	state               protoimpl.MessageState `protogen:"open.v1"`
 	WritesPerSecond     float64                `protobuf:"fixed64,1,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
@@ -663,14 +716,15 @@ type ShardLoad struct {
 	// What the shard's load saturates, at its leader.
 	SaturatedResource Resource `protobuf:"varint,10,opt,name=saturated_resource,json=saturatedResource,proto3,enum=splitkv.v1.Resource" json:"saturated_resource,omitempty"`
 	// The mean wait for the one task that orders all of the shard's requests.
-	OrderedStepWaitSeconds float64 `protobuf:"fixed64,11,opt,name=ordered_step_wait_seconds,json=orderedStepWaitSeconds,proto3" json:"ordered_step_wait_seconds,omitempty"`
+	OrderedStepWaitSeconds float64   `protobuf:"fixed64,11,opt,name=ordered_step_wait_seconds,json=orderedStepWaitSeconds,proto3" json:"ordered_step_wait_seconds,omitempty"`
+	HotKeys                []*HotKey `protobuf:"bytes,12,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
 	*x = ShardLoad{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[3]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +736,7 @@ func (x *ShardLoad) String() string {
 func (*ShardLoad) ProtoMessage() {}
 
 func (x *ShardLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[3]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +749,7 @@ func (x *ShardLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardLoad.ProtoReflect.Descriptor instead.
 func (*ShardLoad) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{3}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShardLoad) GetWritesPerSecond() float64 {
@@ -775,6 +829,13 @@ func (x *ShardLoad) GetOrderedStepWaitSeconds() float64 {
 	return 0
 }
 
+func (x *ShardLoad) GetHotKeys() []*HotKey {
+	if x != nil {
+		return x.HotKeys
+	}
+	return nil
+}
+
 type ReplicaStatus struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	NodeId     uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -791,7 +852,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[4]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +864,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[4]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +877,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{4}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReplicaStatus) GetNodeId() uint64 {
@@ -883,7 +944,7 @@ type ShardStatus struct {
 
 func (x *ShardStatus) Reset() {
 	*x = ShardStatus{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[5]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -895,7 +956,7 @@ func (x *ShardStatus) String() string {
 func (*ShardStatus) ProtoMessage() {}
 
 func (x *ShardStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[5]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -908,7 +969,7 @@ func (x *ShardStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardStatus.ProtoReflect.Descriptor instead.
 func (*ShardStatus) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{5}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShardStatus) GetRoute() *Route {
@@ -1016,7 +1077,7 @@ type SplitShardRequest struct {
 
 func (x *SplitShardRequest) Reset() {
 	*x = SplitShardRequest{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[6]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1028,7 +1089,7 @@ func (x *SplitShardRequest) String() string {
 func (*SplitShardRequest) ProtoMessage() {}
 
 func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[6]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1041,7 +1102,7 @@ func (x *SplitShardRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShardRequest.ProtoReflect.Descriptor instead.
 func (*SplitShardRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{6}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SplitShardRequest) GetShardId() uint64 {
@@ -1116,7 +1177,7 @@ type SplitShardResponse struct {
 
 func (x *SplitShardResponse) Reset() {
 	*x = SplitShardResponse{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[7]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1189,7 @@ func (x *SplitShardResponse) String() string {
 func (*SplitShardResponse) ProtoMessage() {}
 
 func (x *SplitShardResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[7]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1202,7 @@ func (x *SplitShardResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitShardResponse.ProtoReflect.Descriptor instead.
 func (*SplitShardResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{7}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitShardResponse) GetSplit() *Split {
@@ -1182,7 +1243,7 @@ type SetCopyRateRequest struct {
 
 func (x *SetCopyRateRequest) Reset() {
 	*x = SetCopyRateRequest{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1194,7 +1255,7 @@ func (x *SetCopyRateRequest) String() string {
 func (*SetCopyRateRequest) ProtoMessage() {}
 
 func (x *SetCopyRateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[8]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1207,7 +1268,7 @@ func (x *SetCopyRateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetCopyRateRequest.ProtoReflect.Descriptor instead.
 func (*SetCopyRateRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{8}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SetCopyRateRequest) GetSplitId() uint64 {
@@ -1244,7 +1305,7 @@ type Verification struct {
 
 func (x *Verification) Reset() {
 	*x = Verification{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1317,7 @@ func (x *Verification) String() string {
 func (*Verification) ProtoMessage() {}
 
 func (x *Verification) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[9]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1330,7 @@ func (x *Verification) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Verification.ProtoReflect.Descriptor instead.
 func (*Verification) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{9}
+	return file_api_splitkv_v1_shard_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Verification) GetNodeId() uint64 {
@@ -1331,7 +1392,7 @@ type Split_Parent struct {
 
 func (x *Split_Parent) Reset() {
 	*x = Split_Parent{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1404,7 @@ func (x *Split_Parent) String() string {
 func (*Split_Parent) ProtoMessage() {}
 
 func (x *Split_Parent) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[10]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1384,7 +1445,7 @@ type Split_Child struct {
 
 func (x *Split_Child) Reset() {
 	*x = Split_Child{}
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1396,7 +1457,7 @@ func (x *Split_Child) String() string {
 func (*Split_Child) ProtoMessage() {}
 
 func (x *Split_Child) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_shard_proto_msgTypes[11]
+	mi := &file_api_splitkv_v1_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1489,7 +1550,10 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x12_seconds_until_cap\"B\n" +
 	"\fHotPartition\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\xab\x04\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"0\n" +
+	"\x06HotKey\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xda\x04\n" +
 	"\tShardLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
@@ -1503,7 +1567,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x13arrivals_per_second\x18\t \x01(\x01R\x11arrivalsPerSecond\x12C\n" +
 	"\x12saturated_resource\x18\n" +
 	" \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x129\n" +
-	"\x19ordered_step_wait_seconds\x18\v \x01(\x01R\x16orderedStepWaitSeconds\"\xbc\x01\n" +
+	"\x19ordered_step_wait_seconds\x18\v \x01(\x01R\x16orderedStepWaitSeconds\x12-\n" +
+	"\bhot_keys\x18\f \x03(\v2\x12.splitkv.v1.HotKeyR\ahotKeys\"\xbc\x01\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vmatch_index\x18\x02 \x01(\x04R\n" +
@@ -1586,7 +1651,7 @@ func file_api_splitkv_v1_shard_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_shard_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_splitkv_v1_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(Cut)(0),                   // 0: splitkv.v1.Cut
 	(SplitPhase)(0),            // 1: splitkv.v1.SplitPhase
@@ -1595,37 +1660,39 @@ var file_api_splitkv_v1_shard_proto_goTypes = []any{
 	(*Split)(nil),              // 4: splitkv.v1.Split
 	(*SplitProgress)(nil),      // 5: splitkv.v1.SplitProgress
 	(*HotPartition)(nil),       // 6: splitkv.v1.HotPartition
-	(*ShardLoad)(nil),          // 7: splitkv.v1.ShardLoad
-	(*ReplicaStatus)(nil),      // 8: splitkv.v1.ReplicaStatus
-	(*ShardStatus)(nil),        // 9: splitkv.v1.ShardStatus
-	(*SplitShardRequest)(nil),  // 10: splitkv.v1.SplitShardRequest
-	(*SplitShardResponse)(nil), // 11: splitkv.v1.SplitShardResponse
-	(*SetCopyRateRequest)(nil), // 12: splitkv.v1.SetCopyRateRequest
-	(*Verification)(nil),       // 13: splitkv.v1.Verification
-	(*Split_Parent)(nil),       // 14: splitkv.v1.Split.Parent
-	(*Split_Child)(nil),        // 15: splitkv.v1.Split.Child
-	(*Route)(nil),              // 16: splitkv.v1.Route
+	(*HotKey)(nil),             // 7: splitkv.v1.HotKey
+	(*ShardLoad)(nil),          // 8: splitkv.v1.ShardLoad
+	(*ReplicaStatus)(nil),      // 9: splitkv.v1.ReplicaStatus
+	(*ShardStatus)(nil),        // 10: splitkv.v1.ShardStatus
+	(*SplitShardRequest)(nil),  // 11: splitkv.v1.SplitShardRequest
+	(*SplitShardResponse)(nil), // 12: splitkv.v1.SplitShardResponse
+	(*SetCopyRateRequest)(nil), // 13: splitkv.v1.SetCopyRateRequest
+	(*Verification)(nil),       // 14: splitkv.v1.Verification
+	(*Split_Parent)(nil),       // 15: splitkv.v1.Split.Parent
+	(*Split_Child)(nil),        // 16: splitkv.v1.Split.Child
+	(*Route)(nil),              // 17: splitkv.v1.Route
 }
 var file_api_splitkv_v1_shard_proto_depIdxs = []int32{
 	0,  // 0: splitkv.v1.Split.cut:type_name -> splitkv.v1.Cut
 	3,  // 1: splitkv.v1.Split.state:type_name -> splitkv.v1.Split.State
-	14, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
-	15, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
+	15, // 2: splitkv.v1.Split.parents:type_name -> splitkv.v1.Split.Parent
+	16, // 3: splitkv.v1.Split.children:type_name -> splitkv.v1.Split.Child
 	1,  // 4: splitkv.v1.SplitProgress.phase:type_name -> splitkv.v1.SplitPhase
 	6,  // 5: splitkv.v1.ShardLoad.hot_partitions:type_name -> splitkv.v1.HotPartition
 	2,  // 6: splitkv.v1.ShardLoad.saturated_resource:type_name -> splitkv.v1.Resource
-	16, // 7: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
-	7,  // 8: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
-	8,  // 9: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
-	4,  // 10: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
-	5,  // 11: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
-	0,  // 12: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
-	4,  // 13: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 7: splitkv.v1.ShardLoad.hot_keys:type_name -> splitkv.v1.HotKey
+	17, // 8: splitkv.v1.ShardStatus.route:type_name -> splitkv.v1.Route
+	8,  // 9: splitkv.v1.ShardStatus.load:type_name -> splitkv.v1.ShardLoad
+	9,  // 10: splitkv.v1.ShardStatus.replicas:type_name -> splitkv.v1.ReplicaStatus
+	4,  // 11: splitkv.v1.ShardStatus.split:type_name -> splitkv.v1.Split
+	5,  // 12: splitkv.v1.ShardStatus.split_progress:type_name -> splitkv.v1.SplitProgress
+	0,  // 13: splitkv.v1.SplitShardRequest.cut:type_name -> splitkv.v1.Cut
+	4,  // 14: splitkv.v1.SplitShardResponse.split:type_name -> splitkv.v1.Split
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_shard_proto_init() }
@@ -1635,14 +1702,14 @@ func file_api_splitkv_v1_shard_proto_init() {
 	}
 	file_api_splitkv_v1_kv_proto_init()
 	file_api_splitkv_v1_shard_proto_msgTypes[1].OneofWrappers = []any{}
-	file_api_splitkv_v1_shard_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_splitkv_v1_shard_proto_msgTypes[8].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_shard_proto_rawDesc), len(file_api_splitkv_v1_shard_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -55,6 +55,8 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 		return &directorypb.Answer{Cluster: l.describeCluster(now)}
 	case *directorypb.Call_ReadShardReports:
 		return &directorypb.Answer{Shards: l.readShardReports(request.ReadShardReports, now)}
+	case *directorypb.Call_ListEvents:
+		return &directorypb.Answer{Events: l.events.list(request.ListEvents)}
 	case *directorypb.Call_ListSplits:
 		return &directorypb.Answer{Splits: l.splits.list()}
 	case *directorypb.Call_GetSplitId:
@@ -85,6 +87,9 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		settings := l.settings.CloneVT()
 		settings.AutomationFrozen = request.SetAutomation.GetFrozen()
 		l.setSettings(settings)
+		return &directorypb.Answer{}
+	case *directorypb.Call_RecordEvent:
+		l.events.setOutcome(request.RecordEvent.CloneVT(), request.RecordEvent.Outcome)
 		return &directorypb.Answer{}
 	case *directorypb.Call_PinShardId:
 		l.controller.Pin(now, placement.Pin{Shard: ids.ShardID(request.PinShardId), Duration: placement.PinDuration})

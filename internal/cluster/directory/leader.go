@@ -31,6 +31,7 @@ type leader struct {
 	registry   registry
 	shards     shardIndex
 	splits     splitHistory
+	events     eventLog
 	settings   *directorypb.Settings
 	answers    answerCache
 	controller *placement.Controller
@@ -44,11 +45,12 @@ func startLeader(service *Service, term ids.Term) *leader {
 		service:    service,
 		store:      store,
 		registry:   registry{store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout},
-		splits:     splitHistory{store: store},
+		events:     eventLog{store: store, running: map[ids.ShardID]*runningAction{}},
 		settings:   &directorypb.Settings{},
 		controller: placement.NewController(),
 	}
-	l.shards = shardIndex{store: store, routes: routing.NewTable(), onSuperseded: func(id ids.ShardID) {
+	l.splits = splitHistory{store: store, onEnd: l.recordSplitEvent}
+	l.shards = shardIndex{store: store, routes: routing.NewTable(), onChange: l.recordShardEvents, onSuperseded: func(id ids.ShardID) {
 		l.splits.finishRunning(id, math.MaxUint64, pb.Split_STATE_COMPLETED)
 	}}
 	store.open(l.load)
@@ -72,6 +74,7 @@ func (l *leader) load(stored *contents) {
 		}
 	}
 	l.loadPins()
+	l.events.load(stored.events)
 	l.isLoaded = true
 	s.options.Logger.Info("leading the directory", "term", l.store.term, "node_count", len(l.registry.members),
 		"shard_count", len(l.shards.records.keys)-1)
@@ -182,10 +185,13 @@ func (l *leader) execute(action placement.Action) {
 	logger := s.options.Logger.With("action", action.Kind, "shard", action.Shard,
 		"from_node", action.From, "to_node", action.To, "reason", action.Reason)
 	logger.Info("placement action started")
+	recordResult := l.events.beginAction(action)
 	s.options.Host.ExecuteCommand(action.Command(), func(result *peerpb.CommandResult) {
-		if result.Code != 0 {
-			logger.Info("placement action failed", "error", result.Message)
-			s.post(func() { l.controller.Fail(s.getElapsed(), action) })
-		}
+		s.post(func() {
+			if recordResult(result.Message); result.Code != 0 {
+				logger.Info("placement action failed", "error", result.Message)
+				l.controller.Fail(s.getElapsed(), action)
+			}
+		})
 	})
 }

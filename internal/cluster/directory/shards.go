@@ -17,6 +17,8 @@ type shardIndex struct {
 	records sortedMap[ids.ShardID, shardRecord]
 	// onSuperseded is called when a shard's descendants cover its whole range.
 	onSuperseded func(ids.ShardID)
+	// onChange is called when a known shard's descriptor or term changes.
+	onChange func(previous, current *pb.ShardStatus)
 }
 
 type shardRecord struct {
@@ -76,7 +78,9 @@ func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardSt
 		if shard.Generation < known.Shard.Generation || shard.Generation == known.Shard.Generation && route.Term < known.Term {
 			return false
 		}
-		isChanged = shard.Generation > known.Shard.Generation || route.Term > known.Term
+		if isChanged = shard.Generation > known.Shard.Generation || route.Term > known.Term; isChanged {
+			x.onChange(record.status, status)
+		}
 		// Only the end of a move is published, and no change of leader: the old
 		// route still names a member, and forwarding corrects the rest.
 		if shard.Generation > known.Shard.Generation && !shard.IsMoving() {

@@ -21,6 +21,8 @@ const (
 type splitHistory struct {
 	store   *store
 	records sortedMap[ids.SplitID, splitState]
+	// onEnd is called when a split has completed or aborted.
+	onEnd func(*pb.Split)
 }
 
 type splitState struct {
@@ -76,6 +78,9 @@ func (h *splitHistory) record(split *pb.Split) {
 	}
 	state.split = split
 	h.store.putSplit(split)
+	if split.State > pb.Split_STATE_RUNNING {
+		h.onEnd(split)
+	}
 	// A shard runs one split at a time, so an earlier one was aborted, even if that report was lost.
 	h.finishRunning(ids.ShardID(split.ParentId), split.BeginIndex, pb.Split_STATE_ABORTED)
 }
@@ -88,6 +93,7 @@ func (h *splitHistory) finishRunning(parent ids.ShardID, limit uint64, outcome p
 			state.split = state.split.CloneVT()
 			state.split.State = outcome
 			h.store.putSplit(state.split)
+			h.onEnd(state.split)
 		}
 	}
 }

@@ -30,6 +30,7 @@ const (
 	nodeRecord     recordKind = 'n'
 	routeRecord    recordKind = 'r'
 	settingsRecord recordKind = 's'
+	eventRecord    recordKind = 'v' // from cluster version 2
 	splitRecord    recordKind = 'x'
 )
 
@@ -84,6 +85,7 @@ type write struct {
 type contents struct {
 	entries []*directorypb.Entry // in revision order
 	splits  []*pb.Split
+	events  []*pb.Event
 }
 
 // open reads every record and takes over the head. It calls done only if that
@@ -138,6 +140,10 @@ func (s *store) decodeRecord(record *pb.Record, c *contents) error {
 			return err
 		}
 		return fmt.Errorf("the system shard has format %d; this version reads up to %d", s.head.Format, format)
+	case eventRecord:
+		event := &pb.Event{}
+		c.events = append(c.events, event)
+		return event.UnmarshalVT(record.Value)
 	case splitRecord:
 		split := &pb.Split{}
 		c.splits = append(c.splits, split)

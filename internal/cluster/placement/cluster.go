@@ -20,6 +20,7 @@
 package placement
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -135,6 +136,24 @@ type Action struct {
 	Reason   Reason
 	// PartCount is the number of children of a split.
 	PartCount int
+}
+
+// Describe says what the action does to its shard.
+func (a Action) Describe() string {
+	switch {
+	case a.Kind == SplitShard:
+		return fmt.Sprintf("split into %d", a.PartCount)
+	case a.Kind == TransferLeader:
+		return fmt.Sprintf("change the leader from node %d to node %d", a.From, a.To)
+	case a.Kind == CancelMove:
+		return "cancel the move"
+	case a.From == 0:
+		return fmt.Sprintf("add a replica on node %d", a.To)
+	case a.To == 0:
+		return fmt.Sprintf("remove the replica on node %d", a.From)
+	default:
+		return fmt.Sprintf("move a replica from node %d to node %d", a.From, a.To)
+	}
 }
 
 // Command returns the request that makes the shard's leader perform the action.

@@ -20,6 +20,11 @@ func (s *Service) Scatter(ctx context.Context, request *pb.ScatterRequest) (*pb.
 
 // MoveShard implements pb.AdminServer.
 func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (*pb.ShardStatus, error) {
+	if request.Cancel && request.FromNodeId|request.ToNodeId != 0 {
+		return nil, status.Error(codes.InvalidArgument, "cancel excludes from_node_id and to_node_id")
+	} else if request.Cancel {
+		return s.relocate(ctx, placement.Action{Kind: placement.CancelMove, Shard: ids.ShardID(request.ShardId)}.Command())
+	}
 	if request.FromNodeId == 0 || request.ToNodeId == 0 || request.FromNodeId == request.ToNodeId {
 		return nil, status.Errorf(codes.InvalidArgument, "a move needs two different nodes, but is from %d to %d",
 			request.FromNodeId, request.ToNodeId)

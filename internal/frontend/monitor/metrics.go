@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"strconv"
+	"strings"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -95,6 +96,30 @@ func collectReplicas(out emitter, stats node.Stats, load *pb.NodeLoad, unavailab
 	out.emitGauge("disk_size_bytes", "Size of the data directory's file system.", float64(load.DiskTotalBytes))
 	out.emitGauge("storage_pressure_ratio", "0 when flushes and compactions keep up; 1 when they stop writes.",
 		load.StoragePressure)
+	collectSignals(out, load)
+}
+
+func collectSignals(out emitter, load *pb.NodeLoad) {
+	for resource, seconds := range map[pb.Resource]float64{
+		pb.Resource_RESOURCE_CPU: load.CpuWaitSeconds, pb.Resource_RESOURCE_DISK: load.DiskWaitSeconds,
+		pb.Resource_RESOURCE_NETWORK: load.QueueingDelaySeconds,
+	} {
+		out.withResource(resource).emitGauge("resource_wait_seconds", "How long work has recently waited for a resource.", seconds)
+	}
+	out.emitGauge("disk_utilization_ratio", "Share of the disk's bandwidth that writes need; 0 while that is unknown.", load.DiskUtilization)
+	out.emitSaturation("saturated", "1 while the node's work saturates a resource.", load.SaturatedResource)
+}
+
+func (e emitter) emitSaturation(name, help string, resource pb.Resource) {
+	if resource == pb.Resource_RESOURCE_UNSPECIFIED {
+		e.withLabel("resource", "none").emitGauge(name, help, 0)
+	} else {
+		e.withResource(resource).emitGauge(name, help, 1)
+	}
+}
+
+func (e emitter) withResource(resource pb.Resource) emitter {
+	return e.withLabel("resource", strings.ToLower(strings.TrimPrefix(resource.String(), "RESOURCE_")))
 }
 
 func collectStorage(out emitter, stats node.Stats) {
@@ -122,6 +147,8 @@ func collectShard(out emitter, status *pb.ShardStatus) {
 	out.emitGauge("shard_writes_per_second", "A shard's recent write rate.", load.GetWritesPerSecond())
 	out.emitGauge("shard_reads_per_second", "A shard's recent read rate.", load.GetReadsPerSecond())
 	out.emitGauge("shard_size_bytes", "Size of the leader's store.", float64(load.GetDiskBytes()))
+	out.emitGauge("shard_ordered_step_wait_seconds", "Mean wait for the task that orders a shard's requests.", load.GetOrderedStepWaitSeconds())
+	out.emitSaturation("shard_saturated", "1 while a shard's load saturates a resource.", load.GetSaturatedResource())
 	hottestShare := 0.0
 	for _, hot := range load.GetHotPartitions() {
 		hottestShare = max(hottestShare, hot.Share)

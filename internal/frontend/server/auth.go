@@ -50,6 +50,7 @@ var accessTable = map[string]access{
 	pb.Admin_GetNode_FullMethodName:        inspectAccess,
 	pb.Admin_ListShards_FullMethodName:     inspectAccess,
 	pb.Admin_GetSplit_FullMethodName:       inspectAccess,
+	pb.Admin_ListEvents_FullMethodName:     inspectAccess,
 	pb.Admin_ListSplits_FullMethodName:     inspectAccess,
 	pb.Admin_InitCluster_FullMethodName:    operateAccess,
 	pb.Admin_SetNodeState_FullMethodName:   operateAccess,
@@ -130,6 +131,9 @@ func (s *Server) guardCall(ctx context.Context, method string, request any, call
 	logger.Info("admin action")
 	if err = call(); err != nil {
 		logger.Warn("admin action failed", "error", err)
+	}
+	if s.options.RecordCall != nil {
+		s.options.RecordCall(caller.identity.Name, request, err)
 	}
 	return err
 }

@@ -70,6 +70,8 @@ type Options struct {
 	GetIdentity func() rpc.Identity
 	// SampleMemberAddresses, if set, supplies rpc.Welcome.MemberAddresses.
 	SampleMemberAddresses func() []string
+	// RecordCall, if set, follows each audited call.
+	RecordCall func(caller string, request any, err error)
 }
 
 var (

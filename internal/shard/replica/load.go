@@ -17,7 +17,7 @@ const (
 	// A window of fewer than minWindowRequests lasts maxLoadWindow, to steady its rates.
 	minWindowRequests = 100
 	maxLoadWindow     = 2 * signals.SampleInterval
-	hotPartitionCount = 5
+	hotSpotCount      = 5
 	// abortCooldown separates an aborted split from the next split by size.
 	abortCooldown = time.Minute
 )
@@ -110,8 +110,8 @@ func (m *loadMonitor) endWindow(seconds float64) {
 		RejectionsPerSecond:    float64(w.rejectionCount) / seconds,
 		ArrivalsPerSecond:      float64(w.arrivalCount) / seconds,
 		OrderedStepWaitSeconds: w.totalStepWait.Seconds() / float64(max(w.tickCount, 1)),
-		HotPartitions:          m.sampler.GetSamples().ListHotPartitions(hotPartitionCount),
 	}
+	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
 		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: l.shared.Host.GetResourceSignals(),
 	})

@@ -47,25 +47,29 @@ func (s Samples) getTotalWeight() (weight float64) {
 	return weight
 }
 
-// listPartitions returns a unit for each sampled partition, in order of first appearance.
-func (s Samples) listPartitions() (partitions []unit) {
+func (s sample) getKey() []byte       { return s.key }
+func (s sample) getPartition() []byte { return s.partition }
+
+// groupSamples returns a unit for each distinct result of getGroup, in order of first appearance.
+func (s Samples) groupSamples(getGroup func(sample) []byte) (groups []unit) {
 	totalWeight, indexes := s.getTotalWeight(), make(map[string]int, len(s.list))
 	for position, next := range s.list {
-		index, isKnown := indexes[string(next.partition)]
+		group := getGroup(next)
+		index, isKnown := indexes[string(group)]
 		if !isKnown {
-			index = len(partitions)
-			indexes[string(next.partition)] = index
-			partitions = append(partitions, unit{first: next.partition, last: next.partition, oldest: position})
+			index = len(groups)
+			indexes[string(group)] = index
+			groups = append(groups, unit{first: group, last: group, oldest: position})
 		}
-		partitions[index].share += next.weight / totalWeight
-		partitions[index].newest = position
+		groups[index].share += next.weight / totalWeight
+		groups[index].newest = position
 	}
-	return partitions
+	return groups
 }
 
 // listUnits returns the units in key order.
 func (s Samples) listUnits() (units []unit) {
-	partitions := s.listPartitions()
+	partitions := s.groupSamples(sample.getPartition)
 	slices.SortFunc(partitions, func(a, b unit) int { return bytes.Compare(a.first, b.first) })
 	sequenceEnd, sequenceStartTime := 0, 0
 	for index, next := range partitions {
@@ -91,15 +95,29 @@ func (s Samples) isSimultaneous(partitions []unit) bool {
 	return (newest-oldest)*sequenceDivisor < len(s.list)
 }
 
-// ListHotPartitions returns up to limit of the busiest partitions, busiest first.
-func (s Samples) ListHotPartitions(limit int) (hottest []*pb.HotPartition) {
+// ListHotSpots returns up to limit of the busiest partitions, and of the keys that stand out, busiest first.
+// It runs for every load window, and so reads only the newest samples.
+func (s Samples) ListHotSpots(limit int) (partitions []*pb.HotPartition, hotKeys []*pb.HotKey) {
+	const maxSampleCount, minKeySampleCount = 512, 4
 	if s.IsIdle() {
-		return nil
+		return nil, nil
 	}
-	for _, next := range s.listPartitions() {
-		index := sort.Search(len(hottest), func(index int) bool { return hottest[index].Share < next.share })
-		if index < limit {
-			hottest = slices.Insert(hottest[:min(len(hottest), limit-1)], index, &pb.HotPartition{Partition: next.first, Share: next.share})
+	s.list = s.list[max(len(s.list)-maxSampleCount, 0):]
+	for _, hot := range selectHottest(s.groupSamples(sample.getPartition), limit) {
+		partitions = append(partitions, &pb.HotPartition{Partition: hot.first, Share: hot.share})
+	}
+	for _, hot := range selectHottest(s.groupSamples(sample.getKey), limit) {
+		if hot.share*float64(len(s.list)) >= minKeySampleCount {
+			hotKeys = append(hotKeys, &pb.HotKey{Key: hot.first, Share: hot.share})
+		}
+	}
+	return partitions, hotKeys
+}
+
+func selectHottest(units []unit, limit int) (hottest []unit) {
+	for _, next := range units {
+		if index := sort.Search(len(hottest), func(index int) bool { return hottest[index].share < next.share }); index < limit {
+			hottest = slices.Insert(hottest[:min(len(hottest), limit-1)], index, next)
 		}
 	}
 	return hottest

@@ -14,6 +14,7 @@ import (
 	"bytes"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -36,8 +37,9 @@ type Sampler struct {
 }
 
 type sample struct {
-	partition []byte
-	elapsed   time.Duration
+	// partition is a prefix of key.
+	key, partition []byte
+	elapsed        time.Duration
 	// weight is the request's cost in strides, divided by its probability of being sampled.
 	weight float64
 }
@@ -56,7 +58,8 @@ func (s *Sampler) Observe(key []byte, cost int, elapsed time.Duration) {
 	if len(s.samples) == sampleCapacity {
 		s.samples = s.samples[1:]
 	}
-	s.samples = append(s.samples, sample{bytes.Clone(keys.Partition(key)), elapsed, strideCount / -math.Expm1(-strideCount)})
+	key = bytes.Clone(key)
+	s.samples = append(s.samples, sample{key, slices.Clip(keys.Partition(key)), elapsed, strideCount / -math.Expm1(-strideCount)})
 }
 
 // Adjust sets the sampling rate for the given load and drops old samples.

@@ -58,7 +58,10 @@ func TestHotPartitionGetsItsOwnChild(t *testing.T) {
 		return drawSeat(random, step)
 	})
 	require.Equal(t, []string{"seat/0500#", "seat/0500$"}, chooseAutomatically(t, samples, 6, estimateNoBytes))
-	require.Equal(t, "seat/0500#", string(samples.ListHotPartitions(5)[0].Partition))
+	partitions, hotKeys := samples.ListHotSpots(5)
+	require.Equal(t, "seat/0500#", string(partitions[0].Partition))
+	require.Len(t, hotKeys, 1)
+	require.Equal(t, "seat/0500#counter", string(hotKeys[0].Key))
 }
 
 func TestSequentialKeysKeepTheGapIntoWhichTheyMove(t *testing.T) {

@@ -49,7 +49,9 @@ func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error 
 		default:
 		}
 		if second > 0 {
-			r.options.Observer.ObserveSecond(r.describeSecond(second-1), split)
+			live := r.describeSecond(second - 1)
+			live.P99Ms = toMilliseconds(r.traffic[0].recorder.TakeRecentP99())
+			r.options.Observer.ObserveSecond(live, split)
 		}
 	}
 }

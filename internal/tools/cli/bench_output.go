@@ -27,8 +27,12 @@ func (p *benchPrinter) ObserveEvent(message string) {
 }
 
 func (p *benchPrinter) ObserveSecond(second bench.Second, split *pb.GetSplitResponse) {
-	line := fmt.Sprintf("%4d s %9s applied %7s conflicts %7s reads   p99 %6.1f ms", second.Second+1,
-		humanize.Comma(second.AppliedCount), humanize.Comma(second.ConflictCount), humanize.Comma(second.ReadCount), second.P99Ms)
+	latency := fmt.Sprintf("p99 %6.1f ms", second.P99Ms)
+	if second.P99Ms == 0 {
+		latency = "no answer"
+	}
+	line := fmt.Sprintf("%4d s %9s applied %7s conflicts %7s reads   %s", second.Second+1,
+		humanize.Comma(second.AppliedCount), humanize.Comma(second.ConflictCount), humanize.Comma(second.ReadCount), latency)
 	if second.ScanCount > 0 {
 		line += fmt.Sprintf("   %s scans", humanize.Comma(second.ScanCount))
 	}

@@ -18,6 +18,7 @@ func newClusterCommand(options *globalOptions) *cobra.Command {
 		newClusterStartCommand(options),
 		newClusterInitCommand(options),
 		newClusterStatusCommand(options),
+		newClusterEventsCommand(options),
 		newAutomationCommand(options, "freeze", "Stop automatic splits and moves", true),
 		newAutomationCommand(options, "unfreeze", "Resume automatic splits and moves", false),
 	)

@@ -98,18 +98,18 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	}
 	printRow(output, "Version:", version)
 	fmt.Fprintln(output)
-	printRow(output, "NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "CPU", "DISK FREE")
+	printRow(output, "NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "CPU", "DISK FREE", "SATURATED")
 	for _, status := range cluster.Nodes {
 		node, load := status.Node, status.Load
 		cells := []any{node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), formatEnum(node.State)}
 		switch {
 		case cluster.SystemLeaderNodeId == 0:
-			cells = append(cells, "unknown", "-", "-", "-", "-")
+			cells = append(cells, "unknown", "-", "-", "-", "-", "-")
 		case !status.Live:
-			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-")
+			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-", "-")
 		default:
 			cells = append(cells, "yes", load.GetReplicaCount(), load.GetLeaderCount(),
-				formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()))
+				formatPercent(load.GetCpuUtilization()), humanize.IBytes(load.GetDiskFreeBytes()), formatResource(load.GetSaturatedResource()))
 		}
 		printRow(output, cells...)
 	}

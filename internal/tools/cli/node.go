@@ -50,6 +50,7 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 					fmt.Sprintf("%s, peak %s", humanize.IBytes(node.RssBytes), humanize.IBytes(node.PeakRssBytes)))
 				printRow(output, "Disk:", fmt.Sprintf("%s free of %s",
 					humanize.IBytes(load.GetDiskFreeBytes()), humanize.IBytes(load.GetDiskTotalBytes())))
+				printNodeSignals(output, load)
 				printUnavailable(output, node.UnavailableReplicas)
 			})
 		}),

@@ -90,7 +90,11 @@ func newShardListCommand(options *globalOptions) *cobra.Command {
 			if limit > 0 {
 				listing.Shards = listing.Shards[:min(limit, uint(len(listing.Shards)))]
 			}
-			return printShards(command, options, listing)
+			return options.printResult(command, listing, func(output io.Writer) {
+				if printShardTable(output, listing.Shards...); len(arguments) > 0 && len(listing.Shards) == 1 {
+					printHotSpots(output, listing.Shards[0].Load)
+				}
+			})
 		}),
 	}
 	selector = addRangeFlags(command)
@@ -143,17 +147,21 @@ func formatReplicas(shard *pb.Shard) string {
 }
 
 func describeShardState(status *pb.ShardStatus) string {
+	var saturation string
+	if resource := status.Load.GetSaturatedResource(); resource != pb.Resource_RESOURCE_UNSPECIFIED {
+		saturation = "; saturates the " + formatResource(resource)
+	}
 	switch {
 	case status.UnavailableReason != "":
 		return "unavailable: " + status.UnavailableReason
 	case status.Split.GetState() == pb.Split_STATE_RUNNING:
-		return fmt.Sprintf("splitting (split %d)", status.Split.Id)
+		return fmt.Sprintf("splitting (split %d)%s", status.Split.Id, saturation)
 	case status.Moving:
-		return "moving"
+		return "moving" + saturation
 	case status.SplitDeclinedReason != "":
-		return "serving; not split: " + status.SplitDeclinedReason
+		return "serving" + saturation + "; not split: " + status.SplitDeclinedReason
 	}
-	return "serving"
+	return "serving" + saturation
 }
 
 // getShard returns the status of the first shard that request selects.

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 
@@ -18,13 +19,13 @@ func newShardMoveCommand(options *globalOptions) *cobra.Command {
 		detach  bool
 	)
 	command := &cobra.Command{
-		Use:   "move SHARD_ID --from NODE_ID --to NODE_ID",
+		Use:   "move SHARD_ID {--from NODE_ID --to NODE_ID | --cancel}",
 		Short: "Move one replica of a shard to another node",
 		Args:  cobra.ExactArgs(1),
 		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) error {
 			request.ShardId = shardID
 			status, err := admin.MoveShard(command.Context(), &request)
-			if err == nil && !detach {
+			if err == nil && !detach && !request.Cancel {
 				status, err = waitForMove(command, admin, &request)
 			}
 			if err != nil {
@@ -38,7 +39,10 @@ func newShardMoveCommand(options *globalOptions) *cobra.Command {
 	command.Flags().BoolVar(&detach, "detach", false, "return once the move has begun")
 	command.Flags().BoolVar(&request.AllowSharedFailureDomain, "allow-shared-failure-domain", false,
 		"move even if one machine or zone then holds more of the voters, so that losing it can lose writes")
-	requireFlags(command, "from", "to")
+	command.Flags().BoolVar(&request.Cancel, "cancel", false, "give up the shard's running move")
+	command.MarkFlagsRequiredTogether("from", "to")
+	command.MarkFlagsOneRequired("from", "cancel")
+	command.MarkFlagsMutuallyExclusive("from", "cancel")
 	return command
 }
 
@@ -60,7 +64,8 @@ func waitForMove(
 	shard := status.Route.Shard
 	if shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)) != nil ||
 		!shard.FindReplicaOnNode(ids.NodeID(move.ToNodeId)).IsVoter() {
-		return nil, fmt.Errorf("the move was given up; shard %d is on nodes %s", shard.Id, formatReplicas(shard))
+		return nil, fmt.Errorf("the move was given up (%s); shard %d is on nodes %s",
+			cmp.Or(status.MoveFailureReason, "the leader has changed since"), shard.Id, formatReplicas(shard))
 	}
 	return status, nil
 }
@@ -71,11 +76,15 @@ func describeMove(status *pb.ShardStatus) string {
 	for _, replica := range status.Replicas {
 		switch {
 		case shard.FindReplicaOnNode(ids.NodeID(replica.NodeId)).IsVoter():
+		case replica.SnapshotTotalBytes > 0 && replica.SnapshotBytes == replica.SnapshotTotalBytes:
+			line += fmt.Sprintf(", node %d syncs and opens its snapshot of %s", replica.NodeId, humanize.IBytes(replica.SnapshotBytes))
 		case replica.SnapshotTotalBytes > 0:
-			line += fmt.Sprintf(", snapshot %s of %s",
+			line += fmt.Sprintf(", snapshot %s of about %s",
 				humanize.IBytes(replica.SnapshotBytes), humanize.IBytes(replica.SnapshotTotalBytes))
 		case replica.MatchIndex > 0:
 			line += fmt.Sprintf(", log index %d of %d", replica.MatchIndex, max(replica.MatchIndex, status.AppliedIndex))
+		default:
+			line += fmt.Sprintf(", waiting for node %d to accept a snapshot", replica.NodeId)
 		}
 	}
 	return line

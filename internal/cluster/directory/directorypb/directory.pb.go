@@ -1044,6 +1044,8 @@ type Call struct {
 	//	*Call_GetCluster
 	//	*Call_ListSplits
 	//	*Call_GetSplitId
+	//	*Call_RecordEvent
+	//	*Call_ListEvents
 	//	*Call_ReadShardReports
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
@@ -1175,6 +1177,24 @@ func (x *Call) GetGetSplitId() uint64 {
 	return 0
 }
 
+func (x *Call) GetRecordEvent() *v1.Event {
+	if x != nil {
+		if x, ok := x.Request.(*Call_RecordEvent); ok {
+			return x.RecordEvent
+		}
+	}
+	return nil
+}
+
+func (x *Call) GetListEvents() *v1.ListEventsRequest {
+	if x != nil {
+		if x, ok := x.Request.(*Call_ListEvents); ok {
+			return x.ListEvents
+		}
+	}
+	return nil
+}
+
 func (x *Call) GetReadShardReports() *ReadShardReports {
 	if x != nil {
 		if x, ok := x.Request.(*Call_ReadShardReports); ok {
@@ -1224,6 +1244,14 @@ type Call_GetSplitId struct {
 	GetSplitId uint64 `protobuf:"varint,10,opt,name=get_split_id,json=getSplitId,proto3,oneof"`
 }
 
+type Call_RecordEvent struct {
+	RecordEvent *v1.Event `protobuf:"bytes,20,opt,name=record_event,json=recordEvent,proto3,oneof"`
+}
+
+type Call_ListEvents struct {
+	ListEvents *v1.ListEventsRequest `protobuf:"bytes,21,opt,name=list_events,json=listEvents,proto3,oneof"`
+}
+
 type Call_ReadShardReports struct {
 	ReadShardReports *ReadShardReports `protobuf:"bytes,11,opt,name=read_shard_reports,json=readShardReports,proto3,oneof"`
 }
@@ -1245,6 +1273,10 @@ func (*Call_GetCluster) isCall_Request() {}
 func (*Call_ListSplits) isCall_Request() {}
 
 func (*Call_GetSplitId) isCall_Request() {}
+
+func (*Call_RecordEvent) isCall_Request() {}
+
+func (*Call_ListEvents) isCall_Request() {}
 
 func (*Call_ReadShardReports) isCall_Request() {}
 
@@ -1423,6 +1455,7 @@ type Answer struct {
 	Cluster      *v1.GetClusterResponse `protobuf:"bytes,5,opt,name=cluster,proto3" json:"cluster,omitempty"`
 	Splits       []*v1.Split            `protobuf:"bytes,6,rep,name=splits,proto3" json:"splits,omitempty"`
 	PendingCount uint32                 `protobuf:"varint,7,opt,name=pending_count,json=pendingCount,proto3" json:"pending_count,omitempty"`
+	Events       []*v1.Event            `protobuf:"bytes,20,rep,name=events,proto3" json:"events,omitempty"`
 	Split        *v1.Split              `protobuf:"bytes,8,opt,name=split,proto3" json:"split,omitempty"`
 	// For a prefix of ReadShardReports.shard_ids.
 	Shards        []*v1.ShardStatus `protobuf:"bytes,9,rep,name=shards,proto3" json:"shards,omitempty"`
@@ -1507,6 +1540,13 @@ func (x *Answer) GetPendingCount() uint32 {
 		return x.PendingCount
 	}
 	return 0
+}
+
+func (x *Answer) GetEvents() []*v1.Event {
+	if x != nil {
+		return x.Events
+	}
+	return nil
 }
 
 func (x *Answer) GetSplit() *v1.Split {
@@ -1607,7 +1647,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x91\x05\n" +
+	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x8b\x06\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
@@ -1623,7 +1663,10 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"listSplits\x12\"\n" +
 	"\fget_split_id\x18\n" +
 	" \x01(\x04H\x00R\n" +
-	"getSplitId\x12V\n" +
+	"getSplitId\x126\n" +
+	"\frecord_event\x18\x14 \x01(\v2\x11.splitkv.v1.EventH\x00R\vrecordEvent\x12@\n" +
+	"\vlist_events\x18\x15 \x01(\v2\x1d.splitkv.v1.ListEventsRequestH\x00R\n" +
+	"listEvents\x12V\n" +
 	"\x12read_shard_reports\x18\v \x01(\v2&.splitkv.directory.v1.ReadShardReportsH\x00R\x10readShardReportsB\t\n" +
 	"\arequest\"J\n" +
 	"\x10ReadShardReports\x12\x1b\n" +
@@ -1636,7 +1679,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
 	"\vchild_count\x18\x03 \x01(\rR\n" +
-	"childCount\"\xd6\x02\n" +
+	"childCount\"\x81\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +
@@ -1644,7 +1687,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x04node\x18\x04 \x01(\v2\x16.splitkv.v1.NodeStatusR\x04node\x128\n" +
 	"\acluster\x18\x05 \x01(\v2\x1e.splitkv.v1.GetClusterResponseR\acluster\x12)\n" +
 	"\x06splits\x18\x06 \x03(\v2\x11.splitkv.v1.SplitR\x06splits\x12#\n" +
-	"\rpending_count\x18\a \x01(\rR\fpendingCount\x12'\n" +
+	"\rpending_count\x18\a \x01(\rR\fpendingCount\x12)\n" +
+	"\x06events\x18\x14 \x03(\v2\x11.splitkv.v1.EventR\x06events\x12'\n" +
 	"\x05split\x18\b \x01(\v2\x11.splitkv.v1.SplitR\x05split\x12/\n" +
 	"\x06shards\x18\t \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shardsBEZCgithub.com/finchline/splitkv/internal/cluster/directory/directorypbb\x06proto3"
 
@@ -1692,9 +1736,11 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*v1.ScatterRequest)(nil),       // 26: splitkv.v1.ScatterRequest
 	(*v1.GetClusterRequest)(nil),    // 27: splitkv.v1.GetClusterRequest
 	(*v1.ListSplitsRequest)(nil),    // 28: splitkv.v1.ListSplitsRequest
-	(*v1.NodeStatus)(nil),           // 29: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 30: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 31: splitkv.v1.Split
+	(*v1.Event)(nil),                // 29: splitkv.v1.Event
+	(*v1.ListEventsRequest)(nil),    // 30: splitkv.v1.ListEventsRequest
+	(*v1.NodeStatus)(nil),           // 31: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 32: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 33: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	19, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
@@ -1728,18 +1774,21 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	26, // 28: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
 	27, // 29: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
 	28, // 30: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	15, // 31: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	19, // 32: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	29, // 33: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	30, // 34: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	31, // 35: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	31, // 36: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	23, // 37: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	38, // [38:38] is the sub-list for method output_type
-	38, // [38:38] is the sub-list for method input_type
-	38, // [38:38] is the sub-list for extension type_name
-	38, // [38:38] is the sub-list for extension extendee
-	0,  // [0:38] is the sub-list for field type_name
+	29, // 31: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	30, // 32: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	15, // 33: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	19, // 34: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	31, // 35: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	32, // 36: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	33, // 37: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	29, // 38: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	33, // 39: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	23, // 40: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -1757,6 +1806,8 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Call_GetCluster)(nil),
 		(*Call_ListSplits)(nil),
 		(*Call_GetSplitId)(nil),
+		(*Call_RecordEvent)(nil),
+		(*Call_ListEvents)(nil),
 		(*Call_ReadShardReports)(nil),
 	}
 	type x struct{}

@@ -75,15 +75,26 @@ type Recorder struct {
 	// latencies has a histogram for each second of scheduled time.
 	latencies                    []*hdrhistogram.Histogram
 	refusalLatencies, sendDelays *hdrhistogram.Histogram
-	failures                     map[string]Failure
+	// recentLatencies holds the requests that have ended since the last TakeRecentP99.
+	recentLatencies *hdrhistogram.Histogram
+	failures        map[string]Failure
 }
 
 // NewRecorder returns a recorder whose FindRecoveryTime uses latencyLimit.
 func NewRecorder(latencyLimit time.Duration) *Recorder {
 	return &Recorder{
 		latencyLimit: latencyLimit, refusalLatencies: newHistogram(), sendDelays: newHistogram(),
-		failures: map[string]Failure{},
+		recentLatencies: newHistogram(), failures: map[string]Failure{},
 	}
+}
+
+// TakeRecentP99 covers the requests that have ended since its last call, and is zero if none has.
+// The p99 of a second's own requests is not known until the slowest of them have ended.
+func (r *Recorder) TakeRecentP99() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	defer r.recentLatencies.Reset()
+	return getPercentile(r.recentLatencies, 99)
 }
 
 func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 2) }
@@ -114,6 +125,7 @@ func (r *Recorder) addSamples(samples []sample) {
 			*histogram = newHistogram()
 		}
 		recordDuration(*histogram, latency)
+		recordDuration(r.recentLatencies, latency)
 		recordDuration(r.sendDelays, s.start-s.scheduled)
 
 		scheduled := getOrGrow(&r.slots, int(s.scheduled/slotDuration))

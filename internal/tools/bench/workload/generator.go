@@ -57,9 +57,9 @@ func newGenerator(sale *Sale, id int) *Generator {
 		seatCount = mix.seatRowCount * seatsPerRow
 	}
 	g.seats = checker.NewRegisters(seatCount, true)
-	g.cartSkew = newSkew(g.carts.GetKeyCount(), mix.hasMovingHotSpot, g.random)
-	g.counterSkew = newSkew(len(g.counters), mix.hasMovingHotSpot, g.random)
-	g.seatRowSkew = newSkew(seatCount/seatsPerRow, mix.hasMovingHotSpot, g.random)
+	g.cartSkew = newSkew(g.carts.GetKeyCount(), mix.motion, g.random)
+	g.counterSkew = newSkew(len(g.counters), mix.motion, g.random)
+	g.seatRowSkew = newSkew(seatCount/seatsPerRow, mix.motion, g.random)
 	return g
 }
 

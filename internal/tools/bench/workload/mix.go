@@ -30,8 +30,9 @@ type Mix struct {
 	// seatRowCount limits a generator's rows of seats; zero means all.
 	seatRowCount int
 	valueStyle   valueStyle
+	motion       hotSpotMotion
 
-	hasHotPartition, hasMovingHotSpot, hasMonotonicOrders, hasMassExpiry bool
+	hasHotPartition, hasMonotonicOrders, hasMassExpiry bool
 	// readsBeforeWrites makes each arrival a get, whose answer a write follows.
 	readsBeforeWrites bool
 }
@@ -48,7 +49,7 @@ func listMixes() []Mix {
 		derive("default", func(*Mix) {}),
 		{Name: "failed-holds", seats: 90, carts: 4, counters: 2, orders: 4, gets: 10, seatContention: 0.97, seatRowCount: 64},
 		derive("hot-partition", func(m *Mix) { m.hasHotPartition, m.carts, m.counters, m.orders = true, 10, 40, 25 }),
-		derive("moving-hot-spot", func(m *Mix) { m.hasMovingHotSpot = true }),
+		derive("moving-hot-spot", func(m *Mix) { m.motion = jumpingHotSpot }),
 		{Name: "monotonic-orders", carts: 10, orders: 90, gets: 10, hasMonotonicOrders: true},
 		derive("large-values", func(m *Mix) { m.largeValueShare = 0.02 }),
 		derive("json-values", func(m *Mix) { m.valueStyle = jsonStyle }),
@@ -56,6 +57,10 @@ func listMixes() []Mix {
 		derive("seat-maps", func(m *Mix) { m.gets, m.seatMaps = 170, 30 }),
 		derive("bursts", func(m *Mix) { m.HasBursts = true }),
 		{Name: "read-then-write", gets: 100, readsBeforeWrites: true},
+		{Name: "seat-map-readers", seats: 10, seatMaps: 100, seatContention: 0.2},
+		{Name: "orders-and-seats", seats: 44, orders: 56, gets: 10, seatContention: 0.2, hasMonotonicOrders: true},
+		{Name: "sell-out", seats: 60, carts: 40, gets: 10, seatContention: 0.2, motion: slidingHotSpot},
+		{Name: "hot-counter", carts: 15, counters: 85, gets: 10, hasHotPartition: true},
 		{Name: "reads-only", gets: 100},
 		{Name: "single-key", carts: 100},
 	}
