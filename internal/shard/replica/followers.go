@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 )
 
@@ -53,7 +54,7 @@ type follower struct {
 	meanLag      float64
 	isRecovering bool
 	missingSince time.Duration
-	usage        followerUsage
+	usage        leadership.Usage
 	isOldRelease bool
 	// unansweredSince is when the first append or heartbeat since its last response was sent, or zero.
 	unansweredSince time.Duration
@@ -90,7 +91,7 @@ func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	state.unansweredSince = 0
 	state.mayLackEntries = messageType == raftpb.MsgHeartbeatResp && f.getProgress(sender).Match < l.group.lastIndex
 	if messageType == raftpb.MsgHeartbeatResp || !state.isOldRelease {
-		state.usage.storagePressure, state.usage.cpuUtilization = envelope.StoragePressure, envelope.CpuUtilization
+		state.usage.StoragePressure, state.usage.CPUUtilization = envelope.StoragePressure, envelope.CpuUtilization
 	}
 
 	// Raft never lowers a match index within a term, so a follower that has
@@ -126,7 +127,7 @@ func (f *followers) tick() {
 	for _, state := range f.byID {
 		if state.hasResponded {
 			state.meanLag += (max(float64(group.commit)-float64(state.applied), 0) - state.meanLag) / lagAverageTicks
-			state.usage.tick()
+			state.usage.Tick()
 		}
 	}
 	f.checkQuorum()

@@ -211,7 +211,7 @@ func (l *leader) isIdle() bool {
 	return applied.Entry.Index == l.group.lastIndex && len(l.controls) == 0 &&
 		!reshard.IsRunning(applied.Split) && !applied.isFrozen() && !applied.Shard.IsMoving() &&
 		l.clockGate.isEmpty() && l.writes.isEmpty() && l.reads.isEmpty() &&
-		l.transfer.target == 0
+		l.transfer.GetTarget() == 0
 }
 
 func (l *leader) close() {

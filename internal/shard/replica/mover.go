@@ -38,7 +38,7 @@ func (m *mover) getProgress(member *pb.Replica) membership.Progress {
 	progress := membership.Progress{
 		IsLive: l.shared.Peers.IsLive(member.NodeID()), HasResponded: state.hasResponded, IsMissing: state.missingSince != 0,
 		IsCurrent: l.followers.isCurrent(id), Lag: l.group.commit - min(state.applied, l.group.commit),
-		CPUUtilization: state.usage.cpuUtilization,
+		CPUUtilization: state.usage.CPUUtilization,
 	}
 	progress.SnapshotBytes, _ = state.snapshot.getProgress()
 	return progress

@@ -1,32 +1,25 @@
 package replica
 
 import (
-	"time"
-
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/membership"
 )
 
 const (
-	// transferTimeout bounds the wait for a target to become current.
-	transferTimeout = 2 * time.Second
 	// A leader transfers leadership once its store has finished no work for maxStalledTicks.
 	maxStalledTicks = 16
 )
 
-// leaderTransfer hands leadership over with no write in doubt: it holds new
-// writes, waits for the proposed ones, and only then asks Raft.
+// leaderTransfer runs a leadership.Transfer.
 type leaderTransfer struct {
-	leader   *leader
-	target   ids.ReplicaID
-	deadline time.Duration
-	done     []func(error)
-	// isRequested means that Raft has been asked.
-	isRequested bool
+	leadership.Transfer
+	leader *leader
+	done   []func(error)
 
 	// shardIndex is at or after the entry that made shard the descriptor.
 	shard      *pb.Shard
@@ -43,17 +36,11 @@ func (t *leaderTransfer) start(node ids.NodeID, done func(error)) {
 		done(nil)
 	case !member.IsVoter() || member.Role == pb.Replica_ROLE_OUTGOING:
 		done(status.Errorf(codes.FailedPrecondition, "shard %d has no voter on node %d", r.shardID, node))
-	case t.target != 0 && t.target != member.ReplicaID():
+	case t.GetTarget() != 0 && t.GetTarget() != member.ReplicaID():
 		done(status.Errorf(codes.FailedPrecondition, "shard %d is already changing its leader", r.shardID))
 	default:
-		t.setTarget(member.ReplicaID())
+		t.Start(member.ReplicaID(), r.shared.Runtime.Elapsed())
 		t.done = append(t.done, done)
-	}
-}
-
-func (t *leaderTransfer) setTarget(target ids.ReplicaID) {
-	if t.target == 0 {
-		t.target, t.deadline = target, t.leader.shared.Runtime.Elapsed()+transferTimeout
 	}
 }
 
@@ -63,10 +50,10 @@ func (t *leaderTransfer) handOver() {
 	r := t.leader.replica
 	if incoming := membership.FindRole(r.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil &&
 		t.leader.followers.isCurrent(incoming.ReplicaID()) {
-		t.setTarget(incoming.ReplicaID())
+		t.Start(incoming.ReplicaID(), r.shared.Runtime.Elapsed())
 	}
 	if successors := t.listSuccessors(); len(successors) > 0 {
-		t.setTarget(successors[r.shared.Runtime.Uint64()%uint64(len(successors))])
+		t.Start(successors[r.shared.Runtime.Uint64()%uint64(len(successors))].ID, r.shared.Runtime.Elapsed())
 	}
 }
 
@@ -87,14 +74,10 @@ func (t *leaderTransfer) advance() {
 	if applied := &l.replica.applied; applied.Shard != t.shard {
 		t.shard, t.shardIndex = applied.Shard, applied.Entry.Index
 	}
-	if t.target == 0 || t.isRequested {
-		return
+	if target := t.GetTarget(); target != 0 && t.Advance(t.isEligible(target), l.writes.HasProposals()) {
+		l.group.raft.TransferLeader(target)
 	}
-	l.holds.set(holdTransfer, l.holds.contains(holdTransfer) || t.isEligible(t.target))
-	if l.holds.contains(holdTransfer) && !l.writes.HasProposals() {
-		t.isRequested = true
-		l.group.raft.TransferLeader(t.target)
-	}
+	l.holds.set(holdTransfer, t.IsHoldingWrites())
 }
 
 func (t *leaderTransfer) tick() {
@@ -104,15 +87,15 @@ func (t *leaderTransfer) tick() {
 		t.lastApplied, t.stalledTicks = r.applied.Entry.Index, 0
 	}
 	switch {
-	case t.isRequested && !l.group.raft.IsTransferring(), !t.isRequested && t.target != 0 && l.now > t.deadline:
+	case t.HasFailed(l.now, l.group.raft.IsTransferring()):
 		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time",
-			l.group.findNode(t.target), r.shardID))
-	case t.target != 0:
+			l.group.findNode(t.GetTarget()), r.shardID))
+	case t.GetTarget() != 0:
 	case l.shared.Peers.IsDraining(l.shared.NodeID):
 		t.handOver()
 	case t.isStalled(), l.shared.isDiskFull() && l.hasVoterWithDiskSpace():
-		if t.handOver(); t.target != 0 {
-			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.target),
+		if t.handOver(); t.GetTarget() != 0 {
+			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.GetTarget()),
 				"unapplied_count", l.group.commit-t.lastApplied)
 		}
 	}
@@ -122,7 +105,7 @@ func (t *leaderTransfer) finish(err error) {
 	for _, done := range t.done {
 		done(err)
 	}
-	t.target, t.done, t.isRequested = 0, nil, false
+	t.Transfer, t.done = leadership.Transfer{}, nil
 	t.leader.holds.set(holdTransfer, false)
 }
 

@@ -1,0 +1,2 @@
+// Package leadership decides when a leader should give way, and to whom.
+package leadership
