@@ -37,19 +37,17 @@ func (d *daemon) injectFaults() {
 }
 
 func (d *daemon) injectFault(line string) error {
-	var inbound, outbound bool
-	if _, err := fmt.Sscan(line, &inbound, &outbound); err == nil {
-		d.transport.SetBlocked(inbound, outbound)
-		return nil
-	}
 	var sendDelay, logSyncDelay int64
 	var lossRate float64
-	if _, err := fmt.Sscanf(line, "slow %d %d %g", &sendDelay, &logSyncDelay, &lossRate); err != nil {
-		return err
+	if _, err := fmt.Sscanf(line, "slow %d %d %g", &sendDelay, &logSyncDelay, &lossRate); err == nil {
+		d.faults.sendDelay.Store(sendDelay)
+		d.faults.logSyncDelay.Store(logSyncDelay)
+		return dropInboundPackets(lossRate)
 	}
-	d.faults.sendDelay.Store(sendDelay)
-	d.faults.logSyncDelay.Store(logSyncDelay)
-	return dropInboundPackets(lossRate)
+	var inbound, outbound bool
+	_, err := fmt.Sscan(line, &inbound, &outbound) // reads most other words as false, so it comes last
+	d.transport.SetBlocked(inbound, outbound)
+	return err
 }
 
 // delayedNetwork delays the messages to other nodes, and keeps their order.

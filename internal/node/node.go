@@ -46,6 +46,8 @@ type Network interface {
 	// Send never blocks, and returns false only if message was certainly not
 	// sent. message must not change afterwards.
 	Send(to ids.NodeID, message *peerpb.Message) bool
+	// GetSegmentCounts returns how many packets were sent to a node so far, and how many were lost.
+	GetSegmentCounts(to ids.NodeID) (sentCount, lostCount int64)
 }
 
 // Options configures a Node.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
@@ -87,7 +89,12 @@ func (n *Node) Start() (err error) {
 	n.diskVersion.Store(identity.FormatVersion)
 	n.replicas = newReplicaSet(n)
 	shared.LifeCycle = n.replicas
+	shared.Health = leadership.NewMonitor(shared.NodeID)
 	shared.Peers = peers.NewTracker(peers.Options{
+		GetHealth: shared.Health.GetSample,
+		OnRoundTrip: func(node ids.NodeID, roundTrip time.Duration, sample *peerpb.HealthSample) {
+			shared.Health.ObserveRoundTrip(node, roundTrip, sample, options.Runtime.Elapsed())
+		},
 		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange, MaxClusterVersion: options.MaxClusterVersion,
 		Send: func(to ids.NodeID, ping *peerpb.Ping) { n.sendWithEpoch(to, &peerpb.Message{Ping: ping}) },
 	})
@@ -136,6 +143,7 @@ func (n *Node) Start() (err error) {
 	}
 	n.directory.Start()
 	n.housekeeper.start()
+	(&healthSampler{node: n}).scheduleReading()
 	return nil
 }
 

@@ -69,6 +69,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		CpuUtilization:       resources.CPUUtilization,
 		DiskUtilization:      resources.DiskUtilization,
 		DiskFreeBytes:        uint64(resources.DiskFreeBytes),
+		UnhealthyReason:      n.getUnhealthyReason(),
 		DiskTotalBytes:       uint64(n.housekeeper.diskTotalBytes.Load()),
 		QueueingDelaySeconds: resources.NetworkWait.Seconds(),
 		CoreUtilization:      resources.CoreUtilization,

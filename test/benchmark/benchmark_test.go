@@ -3,7 +3,9 @@ package benchmark_test
 
 import (
 	"encoding/json"
+	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -40,6 +42,23 @@ func TestEachFaultGetsASplit(t *testing.T) {
 	require.Len(t, result.Splits, 4)
 	require.Len(t, result.Faults, 4)
 	require.Zero(t, result.FailedCount+result.UnknownCount, "%+v", result.Failures)
+}
+
+func TestSlowLeaderIsReplaced(t *testing.T) {
+	for _, fault := range []string{"slow-network", "packet-loss", "slow-disk", "slow-cpu"} {
+		t.Run(fault, func(t *testing.T) {
+			directory := t.TempDir()
+			output := harness.Run(t, strings.Fields("bench onsale --rate 1000 --connections 8 --shard-size 4MiB --duration 3s --local-nodes 3 "+
+				"--no-split --freeze-automation --fault-duration 6s --keep-data --faults "+fault+" --data-dir "+directory)...).RequireSuccess(t)
+			require.Contains(t, output, " 0 failed, 0 unknown")
+			paths, err := filepath.Glob(filepath.Join(directory, "*", "*.log"))
+			require.NoError(t, err)
+			require.True(t, slices.ContainsFunc(paths, func(path string) bool {
+				log, err := os.ReadFile(path)
+				return err == nil && strings.Contains(string(log), "node is unhealthy")
+			}))
+		})
+	}
 }
 
 func TestLocalClusterOptions(t *testing.T) {

@@ -99,6 +99,8 @@ type noNetwork struct{}
 
 func (noNetwork) Send(ids.NodeID, *peerpb.Message) bool { return false }
 
+func (noNetwork) GetSegmentCounts(ids.NodeID) (sentCount, lostCount int64) { return 0, 0 }
+
 func startNodeAt(t *testing.T, directory string, now time.Time) *node.Node {
 	system := env.NewSystem()
 	t.Cleanup(system.Close)

@@ -84,6 +84,7 @@ func (c *Cluster) Heal() {
 	}
 	for _, m := range c.Machines {
 		m.stalls, m.syncsUntilFailure, m.isDiskFull = nil, 0, false
+		m.slowdown = Slowdown{}
 		m.Disk.SetFreeBytes(sim.DiskBytes)
 		if m.clockOffset != 0 {
 			m.SetClockOffset(0)

@@ -91,6 +91,7 @@ func (c *Cluster) listTransientFaults() []fault {
 		setRate(&n.LossRate, 0.3), setRate(&n.DuplicationRate, 0.5), setRate(&n.ReorderRate, 0.3),
 		skewClock,
 		c.congestLinks,
+		c.slowDownAtRandom,
 		func(m *Machine) (undo func()) {
 			c.After(c.drawFaultDuration(), skewClock(m))
 			return c.congestLinks(m)

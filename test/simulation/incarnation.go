@@ -166,6 +166,9 @@ func (i *incarnation) reach(failpoint string) {
 	for isInTask := true; isInTask && slices.ContainsFunc(m.stalls, isStalled); {
 		isInTask = i.process.Sleep(5 * time.Millisecond)
 	}
+	if failpoint == "raftlog.before-sync" && m.slowdown.LogSyncDelay > 0 {
+		i.process.Sleep(m.slowdown.LogSyncDelay)
+	}
 	limit := maxDiskDelay
 	if !c.options.HasUniformDisks && c.Rand().IntN(slowDiskPeriod) == 0 {
 		limit = maxSlowDiskDelay

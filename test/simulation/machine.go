@@ -45,6 +45,7 @@ type Machine struct {
 	running     *incarnation // nil while the machine is down
 	detector    *diskio.MemoryRollbackDetector
 	clockOffset time.Duration
+	slowdown    Slowdown
 	isPowerOff  bool
 	stalls      []*string // prefixes of failpoints
 	// syncsUntilFailure, if positive, counts down to a failed sync.

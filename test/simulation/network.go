@@ -68,6 +68,7 @@ type Congestion struct {
 type link struct {
 	isBlocked  bool
 	congestion Congestion
+	segments   segmentCounts
 	// queueEnd is when the last queued byte leaves the sender.
 	queueEnd    time.Duration
 	lastArrival time.Duration
@@ -169,7 +170,7 @@ func (n *Network) deliverLate(packet *Packet) {
 // Deliver sends packet past all filters and blocks, after the link's earlier packets.
 func (n *Network) Deliver(packet *Packet) {
 	c, l := n.cluster, n.getLink(packet.From, packet.To)
-	c.After(l.scheduleArrival(packet, c.Elapsed()+c.DrawDuration(minLinkDelay, maxLinkDelay))-c.Elapsed(), func() {
+	c.After(l.scheduleArrival(packet, c.Elapsed()+l.transmit(packet.From)+c.DrawDuration(minLinkDelay, maxLinkDelay))-c.Elapsed(), func() {
 		receiver := packet.To.running
 		if !packet.To.IsRunning() || packet.To.ID != packet.toID {
 			return

@@ -82,6 +82,7 @@ func collectReplicas(out emitter, stats node.Stats, load *pb.NodeLoad, unavailab
 		float64(stats.LeaderlessCount))
 	out.emitGauge("unavailable_replicas", "Replicas that cannot vote because they are recovering or damaged.",
 		float64(unavailableCount))
+	collectHealth(out, stats.Leaders, load)
 	out.emitGauge("splitting_replicas", "Replicas in a running split.", float64(stats.SplittingCount))
 	out.emitCounter("raft_proposals_total", "Log entries proposed; one entry carries many writes.",
 		float64(counters.Proposals.Load()))

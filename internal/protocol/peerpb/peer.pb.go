@@ -132,7 +132,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Message is one-way. Besides disk_epoch and carried_ping, exactly one field is set.
@@ -1178,13 +1178,17 @@ func (x *Ping) GetNeedsReply() bool {
 	return false
 }
 
-// HealthSample holds the sender's recent local delays.
+// HealthSample holds the sender's recent measurements, from which its peers estimate how well it would lead.
 type HealthSample struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	LogSyncMicros  uint32                 `protobuf:"varint,1,opt,name=log_sync_micros,json=logSyncMicros,proto3" json:"log_sync_micros,omitempty"`
-	RunQueueMicros uint32                 `protobuf:"varint,2,opt,name=run_queue_micros,json=runQueueMicros,proto3" json:"run_queue_micros,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state                 protoimpl.MessageState `protogen:"open.v1"`
+	LogSyncMicros         uint32                 `protobuf:"varint,1,opt,name=log_sync_micros,json=logSyncMicros,proto3" json:"log_sync_micros,omitempty"`
+	SchedulingDelayMicros uint32                 `protobuf:"varint,2,opt,name=scheduling_delay_micros,json=schedulingDelayMicros,proto3" json:"scheduling_delay_micros,omitempty"`
+	CoreCount             float32                `protobuf:"fixed32,3,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	Links                 []*LinkSample          `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
+	// The sender has found itself slow, and takes no leadership.
+	IsSlow        bool `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HealthSample) Reset() {
@@ -1224,9 +1228,100 @@ func (x *HealthSample) GetLogSyncMicros() uint32 {
 	return 0
 }
 
-func (x *HealthSample) GetRunQueueMicros() uint32 {
+func (x *HealthSample) GetSchedulingDelayMicros() uint32 {
 	if x != nil {
-		return x.RunQueueMicros
+		return x.SchedulingDelayMicros
+	}
+	return 0
+}
+
+func (x *HealthSample) GetCoreCount() float32 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *HealthSample) GetLinks() []*LinkSample {
+	if x != nil {
+		return x.Links
+	}
+	return nil
+}
+
+func (x *HealthSample) GetIsSlow() bool {
+	if x != nil {
+		return x.IsSlow
+	}
+	return false
+}
+
+// LinkSample describes what the sender of a HealthSample sends to one peer.
+type LinkSample struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	NodeId          uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	RoundTripMicros uint32                 `protobuf:"varint,2,opt,name=round_trip_micros,json=roundTripMicros,proto3" json:"round_trip_micros,omitempty"`
+	// Older segments count less.
+	SentSegmentCount float32 `protobuf:"fixed32,3,opt,name=sent_segment_count,json=sentSegmentCount,proto3" json:"sent_segment_count,omitempty"`
+	LostSegmentCount float32 `protobuf:"fixed32,4,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LinkSample) Reset() {
+	*x = LinkSample{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LinkSample) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LinkSample) ProtoMessage() {}
+
+func (x *LinkSample) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
+func (*LinkSample) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *LinkSample) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *LinkSample) GetRoundTripMicros() uint32 {
+	if x != nil {
+		return x.RoundTripMicros
+	}
+	return 0
+}
+
+func (x *LinkSample) GetSentSegmentCount() float32 {
+	if x != nil {
+		return x.SentSegmentCount
+	}
+	return 0
+}
+
+func (x *LinkSample) GetLostSegmentCount() float32 {
+	if x != nil {
+		return x.LostSegmentCount
 	}
 	return 0
 }
@@ -1251,7 +1346,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1263,7 +1358,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1276,7 +1371,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -1335,7 +1430,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1442,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1455,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -1415,7 +1510,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1427,7 +1522,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1440,7 +1535,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -1492,7 +1587,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1504,7 +1599,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1517,7 +1612,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -1666,7 +1761,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1773,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1786,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -1710,7 +1805,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1722,7 +1817,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1735,7 +1830,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -1779,7 +1874,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1791,7 +1886,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1804,7 +1899,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -1854,7 +1949,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1866,7 +1961,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1879,7 +1974,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -1956,7 +2051,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1968,7 +2063,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1981,7 +2076,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -2064,7 +2159,7 @@ type SeedRequest struct {
 
 func (x *SeedRequest) Reset() {
 	*x = SeedRequest{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2076,7 +2171,7 @@ func (x *SeedRequest) String() string {
 func (*SeedRequest) ProtoMessage() {}
 
 func (x *SeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2089,7 +2184,7 @@ func (x *SeedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
 func (*SeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SeedRequest) GetLearnerId() uint64 {
@@ -2112,7 +2207,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2219,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2232,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2178,7 +2273,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2190,7 +2285,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2203,7 +2298,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2232,7 +2327,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2244,7 +2339,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2257,7 +2352,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2291,7 +2386,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2303,7 +2398,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2316,7 +2411,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2347,7 +2442,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2454,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2467,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2538,10 +2633,20 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x03R\theldNanos\x12#\n" +
 	"\rrequest_nanos\x18\v \x01(\x03R\frequestNanos\x12\x1f\n" +
 	"\vneeds_reply\x18\f \x01(\bR\n" +
-	"needsReply\"`\n" +
+	"needsReply\"\xd9\x01\n" +
 	"\fHealthSample\x12&\n" +
-	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x12(\n" +
-	"\x10run_queue_micros\x18\x02 \x01(\rR\x0erunQueueMicros\"\xee\x01\n" +
+	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
+	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x03 \x01(\x02R\tcoreCount\x121\n" +
+	"\x05links\x18\x04 \x03(\v2\x1b.splitkv.peer.v1.LinkSampleR\x05links\x12\x17\n" +
+	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\"\xad\x01\n" +
+	"\n" +
+	"LinkSample\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12*\n" +
+	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12,\n" +
+	"\x12sent_segment_count\x18\x03 \x01(\x02R\x10sentSegmentCount\x12,\n" +
+	"\x12lost_segment_count\x18\x04 \x01(\x02R\x10lostSegmentCount\"\xee\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
@@ -2665,7 +2770,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -2682,29 +2787,30 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*Absence)(nil),               // 12: splitkv.peer.v1.Absence
 	(*Ping)(nil),                  // 13: splitkv.peer.v1.Ping
 	(*HealthSample)(nil),          // 14: splitkv.peer.v1.HealthSample
-	(*Forward)(nil),               // 15: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 16: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 17: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 18: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 19: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 20: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 21: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 22: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 23: splitkv.peer.v1.SnapshotOffer
-	(*SeedRequest)(nil),           // 24: splitkv.peer.v1.SeedRequest
-	(*SeedReport)(nil),            // 25: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 26: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 27: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 28: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 29: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 30: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 31: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 32: splitkv.v1.Request
-	(*v1.Response)(nil),           // 33: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 34: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 35: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 36: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 37: splitkv.v1.SplitShardResponse
+	(*LinkSample)(nil),            // 15: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 16: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 17: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 18: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 19: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 20: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 21: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 22: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 23: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 24: splitkv.peer.v1.SnapshotOffer
+	(*SeedRequest)(nil),           // 25: splitkv.peer.v1.SeedRequest
+	(*SeedReport)(nil),            // 26: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 27: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 28: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 29: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 30: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 31: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 32: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 33: splitkv.v1.Request
+	(*v1.Response)(nil),           // 34: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 35: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 36: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 37: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 38: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
@@ -2712,50 +2818,51 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 2: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
 	10, // 3: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
 	10, // 4: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	29, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	15, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	16, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	22, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	30, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	16, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	17, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	23, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
 	2,  // 9: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
 	5,  // 10: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
 	7,  // 11: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
 	8,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
 	9,  // 13: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
 	12, // 14: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	24, // 15: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
-	25, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	25, // 15: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
+	26, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
 	11, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
 	6,  // 18: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	30, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	31, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	31, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	31, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	32, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	32, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
 	0,  // 22: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
 	14, // 23: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	32, // 24: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	18, // 25: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	17, // 26: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	33, // 27: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	21, // 28: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	17, // 29: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	19, // 30: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	34, // 31: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	20, // 32: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	35, // 33: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	36, // 34: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	37, // 35: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	23, // 36: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	27, // 37: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	27, // 38: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	28, // 39: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	31, // 40: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	26, // 41: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 42: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	36, // 43: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	15, // 24: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	33, // 25: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	19, // 26: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	18, // 27: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	34, // 28: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	22, // 29: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	18, // 30: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	20, // 31: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	35, // 32: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	21, // 33: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	36, // 34: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	37, // 35: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	38, // 36: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	24, // 37: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	28, // 38: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	28, // 39: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	29, // 40: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	32, // 41: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	27, // 42: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 43: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	37, // 44: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2763,7 +2870,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[16].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[17].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -2779,7 +2886,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

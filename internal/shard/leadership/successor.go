@@ -36,10 +36,14 @@ func (u *Usage) Tick() {
 type Candidate struct {
 	ID ids.ReplicaID
 	Usage
+	IsSlow bool
 }
 
 // SelectSuccessors keeps those of candidates that could best take over requestsPerSecond.
 func SelectSuccessors(candidates []Candidate, requestsPerSecond float64) []Candidate {
+	if slices.ContainsFunc(candidates, func(candidate Candidate) bool { return !candidate.IsSlow }) {
+		candidates = slices.DeleteFunc(candidates, func(candidate Candidate) bool { return candidate.IsSlow })
+	}
 	keepLowest := func(tolerance float64, getValue func(Candidate) float64) {
 		lowest := math.Inf(1)
 		for _, candidate := range candidates {

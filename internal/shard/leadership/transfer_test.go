@@ -27,9 +27,12 @@ func TestTransferHoldsWritesOnlyOnceTargetIsEligible(t *testing.T) {
 	require.True(t, transfer.HasFailed(0, false))
 }
 
-func TestSuccessorHasLeastStoragePressureThenMostCPU(t *testing.T) {
+func TestSuccessorIsHealthyAndHasLeastStoragePressureThenMostCPU(t *testing.T) {
 	selectIDs := func(requestsPerSecond float64) (selected []ids.ReplicaID) {
-		candidates := []Candidate{{1, Usage{StoragePressure: 0.1}}, {2, Usage{CPUUtilization: 0.6}}, {3, Usage{CPUUtilization: 0.2}}}
+		candidates := []Candidate{
+			{ID: 1, Usage: Usage{StoragePressure: 0.1}}, {ID: 2, Usage: Usage{CPUUtilization: 0.6}},
+			{ID: 3, Usage: Usage{CPUUtilization: 0.2}}, {ID: 4, IsSlow: true},
+		}
 		for index := range candidates {
 			candidates[index].Tick()
 		}

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 )
 
 const (
@@ -77,8 +78,11 @@ func (l *leader) countRejections(count int) {
 }
 
 func (l *leader) reject(failure *pb.Failure, calls ...Call) {
-	if len(calls) > 0 {
-		l.countRejections(len(calls))
+	if len(calls) == 0 {
+		return
+	}
+	if l.countRejections(len(calls)); failure == stalled {
+		failure = l.describeStall()
 	}
 	for _, call := range calls {
 		call.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure})
@@ -89,7 +93,8 @@ func (l *leader) reject(failure *pb.Failure, calls ...Call) {
 // that is cut off fills too, but there "overloaded" would be wrong: clients stay
 // with an overloaded node and shed load, and they must leave this one.
 func (l *leader) rejectExcess(failure *pb.Failure, calls ...Call) {
-	if len(calls) > 0 && !l.followers.hasHeardMajority(isolationDelay) {
+	isStalled := l.stall.GetCause() != leadership.NoStall && l.stall.GetCause() != leadership.StorageStall
+	if len(calls) > 0 && (isStalled || !l.followers.hasHeardMajority(isolationDelay)) {
 		failure = stalled
 	}
 	l.reject(failure, calls...)

@@ -83,6 +83,7 @@ func (r *Replica) describe() *pb.ShardStatus {
 		SplitProgress:       l.coordinator.describe(),
 		SplitDeclinedReason: l.load.declinedReason,
 		MoveFailureReason:   l.mover.failureReason,
+		UnavailableReason:   l.getStallDescription(),
 		Moving:              r.applied.Shard.IsMoving(),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
@@ -32,6 +33,7 @@ type Shared struct {
 	Catalog   *catalog.Catalog
 	Engine    *storage.Engine
 	Peers     *peers.Tracker
+	Health    *leadership.Monitor
 	Snapshots *snapshot.Manager
 	Host      Host
 	LifeCycle LifeCycle

@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
@@ -42,6 +43,7 @@ type leader struct {
 	coordinator splitCoordinator
 	mover       mover
 	transfer    leaderTransfer
+	stall       leadership.StallDetector
 	load        loadMonitor
 	sweeper     sweeper
 }
@@ -193,6 +195,7 @@ func (l *leader) tick() {
 	l.followers.tick()
 	l.writes.expire()
 	l.reads.expire()
+	l.checkProgress()
 	l.transfer.tick()
 	l.coordinator.tick()
 	l.followers.tickSnapshots()

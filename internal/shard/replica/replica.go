@@ -22,6 +22,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage"
@@ -54,6 +55,7 @@ type Replica struct {
 	applied     appliedReport
 	waiters     []appliedWaiter
 	group       *group
+	deposal     leadership.Deposal
 	election    election
 	expiredRows expiredRows
 	recovery    recovery
@@ -201,6 +203,8 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 		if !r.leader.followers.permit(sender, message) {
 			return
 		}
+	} else if !r.filterSlowLeader(sender, message) {
+		return
 	}
 	r.group.raft.Step(message)
 	r.election.observe(message, envelope.Quiesce)

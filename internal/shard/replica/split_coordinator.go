@@ -213,6 +213,10 @@ func (c *splitCoordinator) tick() {
 // connected, and spreads the others over the ready members that are not slow.
 func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID {
 	l := c.leader
+	isSlow := func(id ids.ReplicaID) bool { return l.shared.Health.IsSlow(l.group.findNode(id)) }
+	if healthy := slices.DeleteFunc(slices.Clone(ready), isSlow); len(healthy) > 0 {
+		ready = healthy
+	}
 	first := ready[max(slices.Index(ready, l.replica.id), 0)]
 	others := l.followers.excludeSlowFollowers(slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first }))
 	rand.New(l.shared.Runtime).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })

@@ -21,7 +21,9 @@ func (t *leaderTransfer) listSuccessors() []leadership.Candidate {
 	for _, member := range l.replica.applied.Shard.Replicas {
 		if id := member.ReplicaID(); member.Role == pb.Replica_ROLE_VOTER && id != l.replica.id && t.isEligible(id) &&
 			(!needsDiskSpace || l.shared.Peers.HasDiskSpace(member.NodeID())) {
-			candidates = append(candidates, leadership.Candidate{ID: id, Usage: l.followers.get(id).usage})
+			candidates = append(candidates, leadership.Candidate{
+				ID: id, Usage: l.followers.get(id).usage, IsSlow: l.shared.Health.IsSlow(member.NodeID()),
+			})
 		}
 	}
 	return leadership.SelectSuccessors(candidates, l.load.load.AdmittedPerSecond())

@@ -10,11 +10,6 @@ import (
 	"github.com/finchline/splitkv/internal/shard/membership"
 )
 
-const (
-	// A leader transfers leadership once its store has finished no work for maxStalledTicks.
-	maxStalledTicks = 16
-)
-
 // leaderTransfer runs a leadership.Transfer.
 type leaderTransfer struct {
 	leadership.Transfer
@@ -24,9 +19,6 @@ type leaderTransfer struct {
 	// shardIndex is at or after the entry that made shard the descriptor.
 	shard      *pb.Shard
 	shardIndex ids.Index
-
-	lastApplied  ids.Index
-	stalledTicks int
 }
 
 func (t *leaderTransfer) start(node ids.NodeID, done func(error)) {
@@ -36,6 +28,10 @@ func (t *leaderTransfer) start(node ids.NodeID, done func(error)) {
 		done(nil)
 	case !member.IsVoter() || member.Role == pb.Replica_ROLE_OUTGOING:
 		done(status.Errorf(codes.FailedPrecondition, "shard %d has no voter on node %d", r.shardID, node))
+	case r.shared.Health.IsSlow(node) && !r.shared.Health.IsSlow(r.shared.NodeID):
+		done(status.Errorf(codes.FailedPrecondition, "node %d is slower than its peers, and takes no leadership", node))
+	case r.shared.Peers.IsLive(node) && !r.shared.Peers.HasDiskSpace(node) && !r.shared.isDiskFull():
+		done(status.Errorf(codes.FailedPrecondition, "the disk of node %d is full", node))
 	case t.GetTarget() != 0 && t.GetTarget() != member.ReplicaID():
 		done(status.Errorf(codes.FailedPrecondition, "shard %d is already changing its leader", r.shardID))
 	default:
@@ -62,12 +58,9 @@ func (t *leaderTransfer) handOver() {
 // entries too, unless the leader has stalled and may never apply them.
 func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 	l := t.leader
-	return (len(l.controls) == 0 || t.isStalled()) && !l.shared.Peers.IsDraining(l.group.findNode(id)) &&
+	return (len(l.controls) == 0 || l.stall.IsStoreStalled()) && !l.shared.Peers.IsDraining(l.group.findNode(id)) &&
 		l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
 }
-
-// isStalled reports whether entries or fetches have waited for maxStalledTicks, and nothing was applied.
-func (t *leaderTransfer) isStalled() bool { return t.stalledTicks >= maxStalledTicks }
 
 func (t *leaderTransfer) advance() {
 	l := t.leader
@@ -83,9 +76,6 @@ func (t *leaderTransfer) advance() {
 func (t *leaderTransfer) tick() {
 	l := t.leader
 	r := l.replica
-	if t.stalledTicks++; r.applied.Entry.Index != t.lastApplied || t.lastApplied >= l.group.commit && !l.writes.HasRunningFetches() {
-		t.lastApplied, t.stalledTicks = r.applied.Entry.Index, 0
-	}
 	switch {
 	case t.HasFailed(l.now, l.group.raft.IsTransferring()):
 		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time",
@@ -93,10 +83,14 @@ func (t *leaderTransfer) tick() {
 	case t.GetTarget() != 0:
 	case l.shared.Peers.IsDraining(l.shared.NodeID):
 		t.handOver()
-	case t.isStalled(), l.shared.isDiskFull() && l.hasVoterWithDiskSpace():
+	case l.stall.IsStoreStalled(), l.shared.isDiskFull() && l.hasVoterWithDiskSpace():
 		if t.handOver(); t.GetTarget() != 0 {
 			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.GetTarget()),
-				"unapplied_count", l.group.commit-t.lastApplied)
+				"unapplied_count", l.group.commit-r.applied.Entry.Index)
+		}
+	case l.shared.Health.IsSlow(l.shared.NodeID):
+		if successors := t.listSuccessors(); len(successors) > 0 && !successors[0].IsSlow && l.hasVoterWithDiskSpace() {
+			t.handOver()
 		}
 	}
 }
@@ -109,5 +103,5 @@ func (t *leaderTransfer) finish(err error) {
 	t.leader.holds.set(holdTransfer, false)
 }
 
-// Wake restarts a quiescent leader's timers, so that it sees that its node is draining.
+// Wake restarts a quiescent leader's timers, so that it sees that its node is draining or unhealthy.
 func (r *Replica) Wake() { r.post(r.wake) }

@@ -174,7 +174,9 @@ func (w *writePipeline) expire() {
 	l := w.leader
 	w.queue.Requeue(w.RemoveFetched(l.now))
 	l.rejectExcess(admission.ExpiredFailure, w.queue.RemoveExpired(l.now)...)
-	respondUnknown(w.AbandonProposed(l.now-callTimeout), stalled)
+	if abandoned := w.AbandonProposed(l.now - callTimeout); len(abandoned) > 0 {
+		respondUnknown(abandoned, l.describeStall())
+	}
 }
 
 // rerouteUnevaluated hands back every call that no entry holds. A running

@@ -100,11 +100,12 @@ type record struct {
 
 // Log is a node's Raft log. Its methods are safe for concurrent use.
 type Log struct {
-	options  Options
-	id       uint64
-	segments *segmentSet
-	writer   *writer
-	stats    syncStats
+	options   Options
+	id        uint64
+	segments  *segmentSet
+	writer    *writer
+	stats     syncStats
+	syncTimer syncTimer
 
 	syncedPosition atomic.Uint64
 	pendingBytes   atomic.Int64

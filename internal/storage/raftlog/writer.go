@@ -66,6 +66,7 @@ func (w *writer) prepareBatch() bool {
 		return false
 	}
 	w.encodeBatch()
+	w.log.syncTimer.startBatch(w.log.options.Runtime.Elapsed())
 	return true
 }
 
@@ -117,6 +118,7 @@ func (w *writer) syncBatch() {
 	}
 	l.stats.recordSync(len(w.buffer), runtime.Elapsed()-start)
 	runtime.HitFailpoint("raftlog.after-sync")
+	l.syncTimer.finishBatch(runtime.Elapsed())
 
 	w.publishLocations()
 	l.syncedPosition.Store(uint64(w.header.Position))

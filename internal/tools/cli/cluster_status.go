@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -113,7 +114,18 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 		}
 		printRow(output, cells...)
 	}
+	printUnhealthyNodes(output, cluster.Nodes)
 	printUnavailable(output, cluster.UnavailableShards)
+}
+
+func printUnhealthyNodes(output io.Writer, nodes []*pb.NodeStatus) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), func(status *pb.NodeStatus) bool { return !status.Live || status.Load.GetUnhealthyReason() == "" })
+	if len(nodes) > 0 {
+		printRow(output, "\nNODE", "WHY IT TAKES NO LEADERSHIP")
+	}
+	for _, status := range nodes {
+		printRow(output, status.Node.GetId(), status.Load.UnhealthyReason)
+	}
 }
 
 func printUnavailable(output io.Writer, shards []*pb.ShardStatus) {

@@ -1,0 +1,94 @@
+package node
+
+import (
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/leadership"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+const (
+	// Readings are random times apart, so that they cannot keep step with a CPU quota's period.
+	maxHealthInterval = 2 * replica.TickInterval
+	voterSetsLifetime = time.Second
+	lossProbeInterval = 4 * time.Millisecond
+)
+
+// healthSampler feeds the node's leadership.Monitor. One task at a time runs it.
+type healthSampler struct {
+	node            *Node
+	voterSets       [][]ids.NodeID
+	voterSetsExpiry time.Duration
+	unhealthyReason string
+}
+
+func (s *healthSampler) scheduleReading() {
+	shared := s.node.shared
+	delay := env.Jitter(shared.Runtime, maxHealthInterval)
+	if target := shared.Health.GetProbeTarget(); target != 0 {
+		for offset := time.Duration(0); offset < delay; offset += lossProbeInterval {
+			shared.Runtime.After(offset, func() { s.node.options.Network.Send(target, &peerpb.Message{}) })
+		}
+	}
+	due := shared.Runtime.Elapsed() + delay
+	shared.Runtime.After(delay, func() {
+		if !s.node.housekeeper.isStopped.Load() {
+			shared.Health.ObserveTimerDelay(shared.Runtime.Elapsed() - due)
+			s.updateVerdict()
+			s.scheduleReading()
+		}
+	})
+}
+
+func (s *healthSampler) updateVerdict() {
+	n, shared := s.node, s.node.shared
+	now, syncs, resources := shared.Runtime.Elapsed(), shared.Log.GetSyncTimes(), n.options.GetResourceSignals()
+	if now >= s.voterSetsExpiry {
+		s.voterSets, s.voterSetsExpiry = n.listVoterSets(), now+voterSetsLifetime
+	}
+	shared.Health.Update(leadership.Readings{
+		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending,
+		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount, CPUUtilization: resources.CPUUtilization,
+		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,
+	}, now)
+	reason := n.getUnhealthyReason()
+	if reason == s.unhealthyReason {
+		return
+	}
+	if s.unhealthyReason = reason; reason == "" {
+		shared.Logger.Info("node is healthy again")
+	} else {
+		shared.Logger.Warn("node is unhealthy, and hands over its leaderships", "reason", reason)
+	}
+	// A quiescent leader would neither hand over nor renew its status.
+	for _, r := range n.replicas.list() {
+		if r.View().IsLeader {
+			r.Wake()
+		}
+	}
+	n.directory.NotifyChange()
+}
+
+func (n *Node) listVoterSets() (sets [][]ids.NodeID) {
+	for _, r := range n.replicas.list() {
+		if voters := leadership.ListVoters(r.View().Shard); slices.Contains(voters, n.shared.NodeID) {
+			sets = append(sets, voters)
+		}
+	}
+	slices.SortFunc(sets, slices.Compare)
+	return slices.CompactFunc(sets, slices.Equal)
+}
+
+// IsHealthy reports false if node, which is this one or shares a shard with it, is slow.
+func (n *Node) IsHealthy(node ids.NodeID) bool { return !n.shared.Health.IsSlow(node) }
+
+func (n *Node) getUnhealthyReason() string {
+	if n.housekeeper.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes {
+		return "its disk is full"
+	}
+	return n.shared.Health.GetSlowReason()
+}

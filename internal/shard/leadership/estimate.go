@@ -1,0 +1,113 @@
+package leadership
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// unknownLatency leaves room for sums and for a margin's ratio.
+const unknownLatency = time.Duration(math.MaxInt64 / 16)
+
+// margin says by how much one latency must exceed another to be clearly worse.
+type margin struct {
+	ratio      int64
+	difference time.Duration
+}
+
+// A node becomes slow by slowMargin, and stays so by recoveryMargin.
+var (
+	slowMargin     = margin{ratio: 3, difference: 20 * time.Millisecond}
+	recoveryMargin = margin{ratio: 2, difference: 10 * time.Millisecond}
+)
+
+// nodeHealth holds what one node has measured.
+type nodeHealth struct {
+	logSync, schedulingDelay time.Duration
+	coreCount                float64
+	links                    map[ids.NodeID]linkHealth
+	isSlow                   bool
+}
+
+// linkHealth describes the packets that a node sends to one peer.
+type linkHealth struct {
+	roundTrip time.Duration
+	segmentCounts
+}
+
+// healthView is one node's knowledge of itself and of its live peers.
+type healthView struct {
+	self          ids.NodeID
+	usedCoreCount float64
+	nodes         map[ids.NodeID]nodeHealth
+}
+
+func (v *healthView) getLinkLatency(from, to ids.NodeID) time.Duration {
+	if to == v.self {
+		from, to = to, from
+	}
+	forward, hasForward := v.nodes[from].links[to]
+	backward, hasBackward := v.nodes[to].links[from]
+	if !hasForward || !hasBackward {
+		return unknownLatency
+	}
+	if from != v.self {
+		return max(forward.roundTrip, backward.roundTrip) + getLossPenalty(max(forward.getLossRate(0), backward.getLossRate(0)))
+	}
+	if v.nodes[from].isSlow {
+		// A node that leads nothing has busy links only to its leaders, and a quiet link shows no loss.
+		_, lossRate := v.findWorstLink()
+		return forward.roundTrip + getLossPenalty(lossRate)
+	}
+	return forward.roundTrip + getLossPenalty(v.getOwnLossRate(to))
+}
+
+// getOwnLossRate returns the loss rate between the node and peer, in the worse direction.
+func (v *healthView) getOwnLossRate(peer ids.NodeID) float64 {
+	return max(v.nodes[v.self].links[peer].getLossRate(toleratedLossCount), v.nodes[peer].links[v.self].getLossRate(toleratedLossCount))
+}
+
+func (v *healthView) findWorstLink() (roundTrip time.Duration, lossRate float64) {
+	for peer, link := range v.nodes[v.self].links {
+		roundTrip, lossRate = max(roundTrip, link.roundTrip), max(lossRate, v.getOwnLossRate(peer))
+	}
+	return roundTrip, lossRate
+}
+
+// estimateLatency returns how long a write would take under leader: until the
+// fastest majority has synced it, and so has the leader, which applies nothing earlier.
+func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) time.Duration {
+	health, isKnown := v.nodes[leader]
+	if !isKnown {
+		return unknownLatency
+	}
+	acknowledgements := []time.Duration{0}
+	for _, voter := range voters {
+		if follower := v.nodes[voter]; voter != leader && follower.isSlow && voter != v.self {
+			// Its delays may have ended with its load. Relying on it would let an overload make one leader after another slow.
+			acknowledgements = append(acknowledgements, unknownLatency)
+		} else if voter != leader {
+			acknowledgements = append(acknowledgements, v.getLinkLatency(leader, voter)+follower.schedulingDelay+follower.logSync)
+		}
+	}
+	slices.Sort(acknowledgements)
+	return health.schedulingDelay + max(health.logSync, acknowledgements[len(voters)/2])
+}
+
+// isOutperformed reports whether another of voters would be a clearly better leader than this node.
+func (v *healthView) isOutperformed(voters []ids.NodeID, by margin) bool {
+	own := v.estimateLatency(v.self, voters)
+	return own < unknownLatency && slices.ContainsFunc(voters, func(voter ids.NodeID) bool {
+		if voter == v.self || v.nodes[voter].isSlow {
+			return false
+		}
+		latency := v.estimateLatency(voter, voters)
+		// Without spare cores, the voter would wait for one just as long once it has the load.
+		if v.nodes[voter].coreCount < 2*v.usedCoreCount {
+			latency += v.nodes[v.self].schedulingDelay
+		}
+		return int64(own) > by.ratio*int64(latency) && own > latency+by.difference
+	})
+}

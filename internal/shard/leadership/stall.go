@@ -1,0 +1,82 @@
+package leadership
+
+import "github.com/finchline/splitkv/internal/base/ids"
+
+// A leader is stalled once work has waited for stallTicks without progress, and
+// gives up after stepDownTicks. Ticks do not count a pause of the process.
+const stallTicks, stepDownTicks = 16, 80
+
+// StallCause says why no write of a shard can commit. The values are metric labels.
+type StallCause string
+
+// The causes of a stall.
+const (
+	NoStall       StallCause = ""
+	ApplyStall    StallCause = "apply"
+	QuorumStall   StallCause = "quorum"
+	FetchStall    StallCause = "fetch"
+	StorageStall  StallCause = "storage"
+	ClockStall    StallCause = "clock"
+	DiskFullStall StallCause = "disk_full"
+)
+
+// StallDescriptions explains each cause but NoStall.
+var StallDescriptions = map[StallCause]string{
+	ApplyStall:    "the leader's store applies no committed entry",
+	QuorumStall:   "no majority of the replicas acknowledges the leader's entries",
+	FetchStall:    "reads of the leader's store do not finish",
+	StorageStall:  "flushes, compactions or a split are too far behind",
+	ClockStall:    "no majority of the replicas' clocks confirms the time",
+	DiskFullStall: "the leader's disk is full",
+}
+
+// Progress is a leader's state at one tick.
+type Progress struct {
+	Applied, Commit, Last ids.Index
+	// MatchSum is the sum of the followers' match indexes, which rises while one catches up.
+	MatchSum ids.Index
+	// WaitCause is what unproposed writes wait for, if any do.
+	WaitCause StallCause
+}
+
+// StallDetector finds a leader that is alive, but makes no progress.
+type StallDetector struct {
+	last      Progress
+	cause     StallCause
+	tickCount int
+}
+
+// Tick takes the leader's present state.
+func (d *StallDetector) Tick(progress Progress) {
+	switch {
+	case progress.Applied < progress.Commit:
+		d.cause = ApplyStall
+	case progress.Commit < progress.Last:
+		d.cause = QuorumStall
+	default:
+		d.cause = progress.WaitCause
+	}
+	isCatchingUp := d.cause == QuorumStall && progress.MatchSum != d.last.MatchSum
+	if d.tickCount++; d.cause == NoStall || progress.Applied != d.last.Applied || isCatchingUp {
+		d.tickCount = 0
+	}
+	d.last = progress
+}
+
+// GetCause returns NoStall unless the leader is stalled.
+func (d *StallDetector) GetCause() StallCause {
+	if d.tickCount < stallTicks {
+		return NoStall
+	}
+	return d.cause
+}
+
+// IsStoreStalled reports a stall in the leader's own store, which a transfer ends.
+func (d *StallDetector) IsStoreStalled() bool {
+	return d.GetCause() == ApplyStall || d.GetCause() == FetchStall
+}
+
+// MustStepDown reports that no transfer has ended a stall which another leader might not have.
+func (d *StallDetector) MustStepDown() bool {
+	return d.tickCount >= stepDownTicks && (d.IsStoreStalled() || d.cause == QuorumStall)
+}

@@ -1,0 +1,77 @@
+package replica
+
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/leadership"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
+)
+
+// A node whose log takes stalledSyncTime to sync cannot help another leader either.
+const stalledSyncTime = time.Second
+
+// checkProgress runs at each tick. A stalled leader stays while no other could
+// do better, because it may still serve reads, and it names the cause.
+func (l *leader) checkProgress() {
+	r := l.replica
+	progress := leadership.Progress{Applied: r.applied.Entry.Index, Commit: l.group.commit, Last: l.group.lastIndex, WaitCause: l.getWaitCause()}
+	for _, member := range r.applied.Shard.Replicas {
+		if progress.Commit < progress.Last && member.IsVoter() {
+			progress.MatchSum += min(l.followers.getProgress(member.ReplicaID()).Match, progress.Commit)
+		}
+	}
+	l.stall.Tick(progress)
+	if l.stall.MustStepDown() && r.hasWorkingQuorumWithout(r.id) {
+		r.logger.Warn("stepping down, as the shard makes no progress", "cause", leadership.StallDescriptions[l.stall.GetCause()])
+		l.group.raft.StepDown()
+	}
+}
+
+func (l *leader) getWaitCause() leadership.StallCause {
+	switch {
+	case l.writes.HasRunningFetches():
+		return leadership.FetchStall
+	case l.writes.isEmpty() && l.clockGate.isEmpty():
+		return leadership.NoStall
+	case max(l.replica.GetStoragePressure(), l.coordinator.pressure) >= 1:
+		return leadership.StorageStall
+	}
+	if _, _, isKnown := l.shared.Peers.BoundTime(l.replica.applied.Shard); !isKnown || !l.clockGate.isEmpty() {
+		return leadership.ClockStall
+	}
+	return leadership.NoStall
+}
+
+// hasWorkingQuorumWithout reports whether the other voters could commit by themselves.
+func (r *Replica) hasWorkingQuorumWithout(excluded ids.ReplicaID) bool {
+	shared := r.shared
+	return raftgroup.HasQuorum(r.applied.Shard, func(member *pb.Replica) bool {
+		node := member.NodeID()
+		hasDiskSpace := shared.Peers.HasDiskSpace(node) || node == shared.NodeID && !shared.isDiskFull()
+		return member.ReplicaID() != excluded && hasDiskSpace && shared.Health.GetLogSyncTime(node) < stalledSyncTime
+	})
+}
+
+// getStallDescription says why no write can commit, or returns "".
+func (l *leader) getStallDescription() string {
+	cause := l.stall.GetCause()
+	if cause == leadership.NoStall && l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard {
+		cause = leadership.DiskFullStall
+	}
+	return leadership.StallDescriptions[cause]
+}
+
+// describeStall returns the failure stalled, with its cause if that is known.
+func (l *leader) describeStall() *pb.Failure {
+	description := l.getStallDescription()
+	if !l.followers.hasHeardMajority(isolationTimeout) {
+		description = "no majority of the replicas answers the leader"
+	} else if description == "" {
+		return stalled
+	}
+	failure := stalled.CloneVT()
+	failure.Message += ": " + description
+	return failure
+}

@@ -1,0 +1,28 @@
+package compatibility_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/google/renameio/v2"
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/tools/localcluster"
+	"github.com/finchline/splitkv/test/harness"
+)
+
+func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
+	installed := filepath.Join(t.TempDir(), "splitkv")
+	require.NoError(t, os.Symlink(harness.BuildRelease(t, "7744f2b"), installed))
+	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 3, Binary: installed, SplitKeys: [][]byte{[]byte("m")}})
+	harness.RunOn(t, cluster, "put", "seat", "sold").RequireSuccess(t)
+	require.NoError(t, renameio.Symlink(harness.GetBinary(t), installed))
+	for index := range 2 {
+		directory := t.TempDir()
+		const exitConflict = 5
+		harness.RunOn(t, cluster, "backup", directory).RequireFailure(t, exitConflict, "--per-shard")
+		require.Contains(t, harness.RunOn(t, cluster, "backup", directory, "--per-shard").RequireSuccess(t), "backed up 1 records")
+		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
+	}
+}
