@@ -14,6 +14,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} have no leader. Run 'splitkv cluster status'."
+      - alert: SplitkvShardStalled
+        expr: splitkv_stalled_leaders > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "No write can commit in {{ $value }} shards that {{ $labels.instance }} leads. The cause is {{ $labels.cause }}."
+      - alert: SplitkvNodeUnhealthy
+        expr: splitkv_unhealthy > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} takes no leadership. 'splitkv cluster status' gives the reason."
       - alert: SplitkvReplicaUnavailable
         expr: splitkv_unavailable_replicas > 0
         for: 5m
