@@ -20,6 +20,8 @@ const (
 	maxCopyFileBytes   = 16 << 20
 	// maxCopyLag bounds the delay that later steps make up.
 	maxCopyLag = time.Second
+	// A file reports its progress, and may be canceled, after each copyStepBytes.
+	copyStepBytes = 256 << 10
 )
 
 // copyPacer spaces the files of a copy cut.
@@ -61,9 +63,7 @@ func (s *Staging) findCopySpan() (childIndex int, span keys.Span, found bool) {
 
 // copyNextFile writes one file, records it, and schedules the next.
 func (s *Staging) copyNextFile() error {
-	s.updateProgress(func(p *Progress) {
-		p.CutBytes, p.CutTotalBytes = s.manifest.CopiedBytes, max(s.manifest.CopiedBytes, s.source.FileBytes())
-	})
+	s.reportCopiedBytes(0)
 	now, dueTime := s.options.Runtime.Elapsed(), s.copyPacer.getDueTime()
 	if now < dueTime {
 		// The rate may rise meanwhile.
@@ -75,14 +75,7 @@ func (s *Staging) copyNextFile() error {
 		s.setBottleneck(bottleneckDisk)
 		return s.completeCopy()
 	}
-	isLate := now-dueTime > maxCopyLag
-	if isLate {
-		s.setBottleneck(bottleneckDisk)
-	} else {
-		s.setBottleneck(bottleneckCopyRate)
-	}
-	// A copy that keeps its rate leaves room for the compactions that the parent's scans need.
-	s.deferCompactions(isLate)
+	s.reviewCopyPace()
 	s.options.Runtime.HitFailpoint("copy.file.before")
 	path := s.makeCopyPath(childIndex, s.manifest.FileCounts[childIndex])
 	byteCount, nextKey, err := s.writeCopyFile(path, span)
@@ -110,6 +103,17 @@ func (s *Staging) copyNextFile() error {
 	return nil
 }
 
+// reviewCopyPace finds out whether the rate or the disk limits the copy. A copy
+// that keeps its rate leaves room for the compactions that the parent's scans need.
+func (s *Staging) reviewCopyPace() {
+	isLate := s.options.Runtime.Elapsed()-s.copyPacer.getDueTime() > maxCopyLag
+	if s.deferCompactions(isLate); isLate {
+		s.setBottleneck(bottleneckDisk)
+	} else {
+		s.setBottleneck(bottleneckCopyRate)
+	}
+}
+
 // writeCopyFile copies the first rows of span to a durable file at path.
 // nextKey is the first row that it did not copy, or nil if there is none.
 func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, nextKey []byte, err error) {
@@ -119,26 +123,44 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 	}
 	defer snapshot.Close()
 	maxBytes := min(max(s.copyPacer.bytesPerSecond.Load()/copyFilesPerSecond, 1), maxCopyFileBytes)
-	byteCount, nextKey, err = copyRows(s.options.Engine, snapshot, span, path, maxBytes)
+	byteCount, nextKey, err = copyRows(s.options.Engine, snapshot, span, path, maxBytes, func(fileBytes int64) error {
+		s.reportCopiedBytes(fileBytes)
+		if s.reviewCopyPace(); s.isInterrupted() {
+			return errors.New("the copy was canceled")
+		}
+		return nil
+	})
 	return byteCount, nextKey, errors.Join(err, diskio.SyncDirectory(s.options.FS, s.makePath(copyName)))
 }
 
-func copyRows(engine *storage.Engine, snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64) (byteCount int64, nextKey []byte, err error) {
+func copyRows(
+	engine *storage.Engine, snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64, onProgress func(fileBytes int64) error,
+) (byteCount int64, nextKey []byte, err error) {
 	writer, err := engine.NewTableWriter(path)
 	if err != nil {
 		return 0, nil, err
 	}
 	var writeErr error
+	var reportedBytes int64
 	err = snapshot.Scan(span, func(key, value []byte) bool {
 		if byteCount >= maxBytes {
 			nextKey = bytes.Clone(key)
 			return false
 		}
 		byteCount += int64(len(key) + len(value))
-		writeErr = writer.Add(key, value)
+		if writeErr = writer.Add(key, value); writeErr == nil && writer.ByteCount() >= reportedBytes+copyStepBytes {
+			reportedBytes = writer.ByteCount()
+			writeErr = onProgress(reportedBytes)
+		}
 		return writeErr == nil
 	})
 	return byteCount, nextKey, errors.Join(err, writeErr, writer.Close())
+}
+
+// reportCopiedBytes publishes the finished files and fileBytes of the next one.
+func (s *Staging) reportCopiedBytes(fileBytes int64) {
+	copiedBytes := s.manifest.CopiedBytes + fileBytes
+	s.updateProgress(func(p *Progress) { p.CutBytes, p.CutTotalBytes = copiedBytes, max(copiedBytes, s.source.FileBytes()) })
 }
 
 // completeCopy creates the children from the copied files.

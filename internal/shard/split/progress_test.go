@@ -8,8 +8,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/storagetest"
 )
 
 func TestProgressShowsBacklogWhileACopyWaitsForTheFlush(t *testing.T) {
@@ -46,4 +49,25 @@ func TestEstimateFollowsTheSlowerOfCopyRateAndDisk(t *testing.T) {
 	require.Less(t, EstimateSeconds(link, 25<<30, busy), 1.0)
 	require.InDelta(t, 20, EstimateSeconds(paced, 1000<<20, signals.Resources{}), 1)
 	require.InDelta(t, 50, EstimateSeconds(paced, 1000<<20, busy), 1)
+}
+
+func TestCopyReportsAndStopsInsideAFile(t *testing.T) {
+	f := createStagingFixture(t, 1, true)
+	for index := range 8 {
+		key := keys.AppendRecordKey(nil, []byte{'a', byte(index)})
+		require.NoError(t, f.parent.Apply(storage.AppendEffect(nil, key, nil, make([]byte, copyStepBytes)), storagetest.MakeMark(f.applied+1)))
+	}
+	f.parent.Seal(nil)
+	f.options.BeginIndex, f.options.CopyBytesPerSecond = f.applied+1, 0
+	f.OnFailpoint = func(failpoint string) {
+		if failpoint == "copy.file.before" {
+			f.staging.Discard(func() {})
+		}
+	}
+	f.start()
+	f.Scheduler.RunFor(time.Second)
+	cutBytes := f.staging.Progress().CutBytes
+	require.Positive(t, cutBytes)
+	require.Less(t, cutBytes, f.parent.FileBytes()/2)
+	f.close()
 }

@@ -111,14 +111,18 @@ func (s *Staging) postStepAfter(delay time.Duration, step func() error) {
 }
 
 func (s *Staging) runStep(step func() error) {
-	s.mu.Lock()
-	skip := s.stopped || s.ended || s.progress.Stage == StageFailed
-	s.mu.Unlock()
-	if !skip {
+	if !s.stopped && !s.isInterrupted() {
 		if err := step(); err != nil {
 			s.Drop(err)
 		}
 	}
+}
+
+// isInterrupted reports whether the result of further steps would be thrown away.
+func (s *Staging) isInterrupted() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ended || s.progress.Stage == StageFailed || s.activating && s.progress.Stage != StageReady
 }
 
 // Drop deletes everything that was staged, and sets StageFailed with reason.
