@@ -24,7 +24,7 @@ const (
 	// Behind a backlog, it doubles up to maxBacklogDoublings times, so that the
 	// retries of a long stall do not take the CPU that its backlog needs.
 	maxBacklogDoublings = 2
-	// A refused request is not sent again in the last quarter of its timeout, up to maxLastAttemptTime.
+	// A refused request is not sent again in the second half of its timeout, up to maxLastAttemptTime.
 	maxLastAttemptTime = 500 * time.Millisecond
 	// maxTimeoutDoublings caps an attempt's timeout at eight times the first.
 	maxTimeoutDoublings = 3
@@ -124,10 +124,11 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 	if decision.Result != nil || s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return decision
 	}
-	decision.Delay = min(decision.Delay, remaining-min(timeout/4, maxLastAttemptTime))
-	if decision.Delay < s.lastFailure.RetryDelay() {
+	maxDelay := remaining - min(timeout/2, maxLastAttemptTime)
+	if maxDelay < max(decision.Delay/2, s.lastFailure.RetryDelay()) {
 		return Decision{Result: s.newResult(s.lastFailure)}
 	}
+	decision.Delay = min(decision.Delay, maxDelay)
 	return decision
 }
 

@@ -145,6 +145,7 @@ func TestTransientRefusalIsRetriedSlowlyUntilShortlyBeforeTheDeadline(t *testing
 		decision = state.FitDeadline(state.Decide(refusal, &budget, returnHalf), timeout, remaining)
 	}
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, decision.Result.Outcome)
-	require.Equal(t, maxLastAttemptTime, remaining)
+	require.GreaterOrEqual(t, remaining, maxLastAttemptTime)
+	require.Less(t, remaining, timeout/9)
 	require.Less(t, state.attemptCount, 15)
 }
