@@ -33,8 +33,8 @@ type Limits struct {
 	CacheBytes, TableIndexBytes int64
 }
 
-// Budget holds the shares of one node. Together they take two thirds of its memory. The
-// rest is for entries in flight, for splits and snapshots, and for garbage.
+// Budget holds the shares of one node. Together they take seven tenths of its memory,
+// and are seldom all full. The rest is for splits, snapshots and garbage.
 type Budget struct {
 	Limits Limits
 
@@ -52,6 +52,8 @@ type Budget struct {
 	Queues *Pool
 	// Retries covers the replicas' retry tables. A leader holds a second copy of its own.
 	Retries *Pool
+	// UnappliedEntries covers the committed entries that wait for their stores. A follower without room accepts no more.
+	UnappliedEntries *Pool
 }
 
 // New divides limits. A share stops growing where more memory gains little.
@@ -71,6 +73,7 @@ func New(limits Limits) *Budget {
 		Responses:         NewPool(getShare(7, 512<<20)),
 		Queues:            NewPool(getShare(8, 512<<20)),
 		Retries:           NewPool(getShare(5, 1<<30)),
+		UnappliedEntries:  NewPool(getShare(5, 4<<30)),
 	}
 }
 

@@ -52,6 +52,8 @@ type applier struct {
 	pending []raftgroup.Committed
 	next    int
 	changes []*raftpb.ConfChangeV2
+	// pendingAccount is charged for pending. Any task may ask it for room.
+	pendingAccount *budget.Account
 	// releaseCount counts stores and staging directories that are being
 	// released. Nothing is applied meanwhile, so that their paths are not reused.
 	releaseCount int
@@ -63,7 +65,10 @@ type applier struct {
 var errWait = errors.New("waiting for a flush")
 
 func newApplier(r *Replica) *applier {
-	a := &applier{replica: r, shared: r.shared, retryAccount: r.shared.Budget.Retries.NewAccount()}
+	a := &applier{
+		replica: r, shared: r.shared,
+		retryAccount: r.shared.Budget.Retries.NewAccount(), pendingAccount: r.shared.Budget.UnappliedEntries.NewAccount(),
+	}
 	a.queue = env.NewBatchQueue(r.shared.Runtime, a.applyPending)
 	return a
 }
@@ -72,7 +77,15 @@ func (a *applier) enqueue(committed raftgroup.Committed) {
 	a.queue.Post(func() {
 		a.shared.Runtime.HitFailpoint("apply.before")
 		a.pending = append(a.pending, committed)
+		a.pendingAccount.Add(countEntryBytes(committed))
 	})
+}
+
+func countEntryBytes(committed raftgroup.Committed) (byteCount int) {
+	for _, entry := range committed.Entries {
+		byteCount += len(entry.Data)
+	}
+	return byteCount
 }
 
 // install makes store the state machine, and runs released once any earlier
@@ -127,6 +140,7 @@ func (a *applier) applyPending() {
 		committed := a.pending[0]
 		if a.next == len(committed.Entries) {
 			a.pending[0], a.pending, a.next = raftgroup.Committed{}, a.pending[1:], 0
+			a.pendingAccount.Add(-countEntryBytes(committed))
 			a.report(committed)
 			continue
 		}
@@ -305,6 +319,7 @@ func (a *applier) close(discard bool, done func()) {
 	a.queue.Post(func() {
 		a.closed = true
 		a.retryAccount.Close()
+		a.pendingAccount.Close()
 		a.releaseStore(discard)
 		a.runAfterRelease(done)
 	})

@@ -63,7 +63,8 @@ func (g *group) findNode(id ids.ReplicaID) ids.NodeID {
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
-		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && shared.Host.GetResourceSignals().DiskFreeBytes >= shared.Config.DiskReserveBytes/4
+		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.replica.applier.pendingAccount.HasRoom(0) &&
+			shared.Host.GetResourceSignals().DiskFreeBytes >= shared.Config.DiskReserveBytes/4
 }
 
 func (g *group) processReady() {
