@@ -57,6 +57,14 @@ var behaviours = map[string]func(*extremeClient){
 		request := &pb.Request{Get: &pb.BatchGetRequest{Keys: slices.Repeat([][]byte{[]byte("k")}, pb.MaxBatchGetKeys)}}
 		c.runCopies(8, func(c *extremeClient) { c.sendBatches(100, 500, func(*extremeClient) *pb.Request { return request }) })
 	},
+	"largest batches of transactions": func(c *extremeClient) {
+		request := newPut([]byte("t"), nil)
+		condition := &pb.Condition{Kind: pb.Condition_KIND_PRESENT, Key: request.FirstKey()}
+		request.Txn.Conditions = slices.Repeat([]*pb.Condition{condition}, pb.MaxTxnOperations-1)
+		c.runCopies(8, func(c *extremeClient) {
+			c.sendBatches(100, 20_000, func(*extremeClient) *pb.Request { return request })
+		})
+	},
 	"scans of deleted keys": func(c *extremeClient) {
 		c.sendBatches(10, 100, func(c *extremeClient) *pb.Request {
 			txn := &pb.TxnRequest{}

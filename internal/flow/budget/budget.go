@@ -77,6 +77,14 @@ func New(limits Limits) *Budget {
 	}
 }
 
+// ListPools returns the pools by name.
+func (b *Budget) ListPools() map[string]*Pool {
+	return map[string]*Pool{
+		"requests": b.Requests, "responses": b.Responses, "queues": b.Queues,
+		"retries": b.Retries, "unapplied_entries": b.UnappliedEntries,
+	}
+}
+
 // Validate returns why a node cannot run within the budget.
 func (b *Budget) Validate() error {
 	format := func(bytes int64) string { return humanize.IBytes(uint64(bytes)) }

@@ -30,6 +30,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 			float64(c.Credentials.GetExpiry().Unix()))
 	}
 	c.collectConnections(out)
+	c.collectBudget(out)
 	started, err := c.GetNode()
 	if err != nil {
 		return
@@ -45,9 +46,23 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
+func (c collector) collectBudget(out emitter) {
+	out.emitGauge("memory_limit_bytes", "The memory that the node divides among its parts.", float64(c.Budget.Limits.MemoryBytes))
+	for name, pool := range c.Budget.ListPools() {
+		out := out.withLabel("pool", name)
+		usedBytes, limitBytes := pool.GetUsage()
+		out.emitGauge("memory_pool_used_bytes", "Memory that a pool's users hold.", float64(usedBytes))
+		out.emitGauge("memory_pool_limit_bytes", "A pool's share of the node's memory.", float64(limitBytes))
+	}
+}
+
 func (c collector) collectConnections(out emitter) {
 	stats := c.Server.Stats()
 	out.emitGauge("client_streams", "Open KV streams, over frames or gRPC.", float64(stats.StreamCount))
+	out.emitGauge("connections", "Accepted connections, of clients and of other nodes.", float64(stats.ConnectionCount))
+	out.emitGauge("connection_limit", "The most connections that open files and memory allow.", float64(stats.ConnectionLimit))
+	out.emitCounter("evicted_connections_total", "Connections closed to free descriptors or memory.",
+		float64(stats.EvictedConnectionCount))
 	out.emitCounter("refused_connections_total", "Failed TLS and frame handshakes.", float64(stats.RefusedConnectionCount))
 	out.emitCounter("denied_calls_total", "Calls and requests that the caller's role forbids.", float64(stats.DeniedCallCount))
 	out.emitHistogram("request_duration_seconds", "Time from reading a client's request to having every response of its batch.",

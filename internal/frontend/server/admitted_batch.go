@@ -13,6 +13,7 @@ type admittedBatch struct {
 	window                                *window
 	start                                 time.Time
 	requestCount, pendingCount, byteCount int
+	memoryBytes                           int
 	// The last request is the stormDetector's sample if it is refused.
 	lastRequestID uint64
 	lastWrite     writeIdentity
@@ -24,6 +25,7 @@ type admittedBatch struct {
 func (w *window) admit(requests []*pb.Request, encodedBytes int) *admittedBatch {
 	admitted := &admittedBatch{
 		window: w, start: time.Now(), requestCount: len(requests), pendingCount: len(requests), byteCount: encodedBytes,
+		memoryBytes: encodedBytes + estimateDecodedBytes(requests...),
 	}
 	last := requests[len(requests)-1]
 	admitted.lastRequestID, admitted.lastWrite = last.Id, getWriteIdentity(last.WriteID())
@@ -35,12 +37,20 @@ func (w *window) admit(requests []*pb.Request, encodedBytes int) *admittedBatch 
 	}
 	w.executingCount += len(requests)
 	w.executingBytes += admitted.byteCount
-	w.connection.executing.Add(admitted.getMemoryBytes())
+	w.connection.executing.Add(admitted.memoryBytes)
 	return admitted
 }
 
-func (a *admittedBatch) getMemoryBytes() int {
-	return a.byteCount + a.requestCount*admission.RequestOverheadBytes
+// estimateDecodedBytes returns the memory of requests beside their encoding, which they alias.
+func estimateDecodedBytes(requests ...*pb.Request) int {
+	const keyBytes, messageBytes = 32, 144
+	byteCount := len(requests) * admission.RequestOverheadBytes
+	for _, request := range requests {
+		messageCount := len(request.Txn.GetConditions()) + len(request.Txn.GetMutations()) + len(request.Load.GetRecords())
+		// RequestOverheadBytes covers one condition and one mutation.
+		byteCount += keyBytes*len(request.Get.GetKeys()) + messageBytes*max(messageCount-2, 0)
+	}
+	return byteCount
 }
 
 // HasRoom implements gateway.BoundedResponder.
@@ -58,7 +68,7 @@ func (a *admittedBatch) Respond(response *pb.Response) {
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {
 		w.executingBytes -= a.byteCount
-		w.connection.executing.Add(-a.getMemoryBytes())
+		w.connection.executing.Add(-a.memoryBytes)
 		w.durations.Observe(time.Since(a.start), a.requestCount)
 	}
 	if isDelayed {

@@ -28,9 +28,12 @@ const (
 	txnWriteIDField   = 4
 )
 
-// maxDecodedRequests divides a large batch. The window then applies within it, and
-// a frame of tiny requests cannot take many times its size in memory.
-const maxDecodedRequests = 1024
+// maxDecodedRequests and maxDecodedBytes divide a large batch. The window then applies
+// within it, and a frame of tiny messages cannot take many times its size in memory.
+const (
+	maxDecodedRequests = 1024
+	maxDecodedBytes    = 256 << 10
+)
 
 // batchDecoder is an rpc.Message that decodes a RequestBatch in parts, except for the
 // writes that are refused. Those cost no allocation, so a node can refuse
@@ -82,7 +85,7 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 	// A stream pays for the extra pass only while it is being refused.
 	mayShed := d.shedWrite != nil && d.storms.hasRecentRefusal(now)
 	start, end := 0, 0 // of the requests that wait for the full decoder
-	for count := 0; err == nil && end < len(data) && count < maxDecodedRequests; count++ {
+	for count := 0; err == nil && end < min(len(data), maxDecodedBytes) && count < maxDecodedRequests; count++ {
 		_, _, length := protowire.ConsumeField(data[end:])
 		if length < 0 {
 			return 0, protowire.ParseError(length)

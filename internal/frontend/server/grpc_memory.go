@@ -90,7 +90,8 @@ type unaryCall struct {
 
 // executeUnary returns nil if ctx ends first.
 func executeUnary(ctx context.Context, node Node, request *pb.Request) *pb.Response {
-	call := &unaryCall{ctx, getCaller(ctx).connection, request.SizeVT() + unaryCallBytes, make(chan queuedResponse, 1)}
+	byteCount := request.SizeVT() + estimateDecodedBytes(request) + unaryCallBytes
+	call := &unaryCall{ctx, getCaller(ctx).connection, byteCount, make(chan queuedResponse, 1)}
 	if !call.caller.executing.HasRoom(call.byteCount - unaryCallBytes) {
 		return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.FullFailure}
 	}

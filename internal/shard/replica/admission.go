@@ -39,7 +39,7 @@ func EstimateSize(request *pb.Request) int {
 		size += rowBytes + len(mutation.Key) + len(mutation.Value)
 	}
 	for _, condition := range request.Txn.GetConditions() {
-		size += len(condition.Value)
+		size += len(condition.Key) + len(condition.Value)
 	}
 	for _, record := range request.Load.GetRecords() {
 		size += rowBytes + len(record.Key) + len(record.Value)
