@@ -48,6 +48,18 @@ func TestSplitIntoMostChildrenHasOneCutover(t *testing.T) {
 	})
 }
 
+func TestOnlyASenderThatMissedTheSplitGetsEverySibling(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.beginSplitInto(8, pb.Cut_CUT_LINK)
+		s.waitForChildren(split)
+		for generation, expectedCount := range []int{8, 1} {
+			request := NewGet(leftKey)
+			request.Generation = split.ParentGeneration + uint64(generation)
+			s.Len(s.executeOnce(s.ListFollowers(leftKey)[0], request).Routes, expectedCount)
+		}
+	})
+}
+
 func TestSplitKeepsReleasedRecordBelowVersion2(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		_, err := s.ExecuteCommand(s.newPartsCommand(3, pb.Cut_CUT_LINK))

@@ -73,7 +73,7 @@ func (c *call) Reroute() { c.gateway.waiting.add([]replica.Call{c}, true) }
 // fail ends a call that no leader answered, with the best known routes.
 func (c *call) fail(outcome pb.Outcome, failure *pb.Failure) {
 	if route := c.findRoute(); route != nil && c.request.Generation != 0 {
-		c.routes = c.gateway.listRoutes(route)
+		c.routes = c.gateway.listRoutes(&routeLists{}, route, c)
 	}
 	c.Respond(&pb.Response{Outcome: outcome, Failure: failure})
 }

@@ -140,8 +140,7 @@ func (f *forwarder) recordReplyLocked(from ids.NodeID, reply *peerpb.ForwardRepl
 // relayResponses answers each call, unless its response sends it back.
 func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response) {
 	var rejected []replica.Call
-	var route *pb.Route
-	var routes []*pb.Route
+	var lists routeLists
 	hasLearned := false
 	for index, response := range responses {
 		if calls[index] == nil {
@@ -159,10 +158,7 @@ func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response)
 		if c.request.Generation != 0 {
 			// A relayed client need not know the leader.
 			if current := c.findRoute(); !c.request.IsRelayed() || c.request.Generation != current.Shard.Generation {
-				if current != route {
-					route, routes = current, g.listRoutes(current)
-				}
-				c.routes = routes
+				c.routes = g.listRoutes(&lists, current, c)
 				g.RedirectCount.Add(1)
 			}
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -21,31 +22,51 @@ func (g *Gateway) listRoutePage(query *pb.GetRoutesRequest) []*pb.Route {
 
 // attachRoutes gives routes to the calls whose senders used a stale one.
 func (g *Gateway) attachRoutes(route *pb.Route, calls []replica.Call) {
-	var routes []*pb.Route
+	var lists routeLists
+	var informed *origin
 	for _, element := range calls {
 		c := element.(*call)
 		if c.request.Generation == 0 || c.request.Generation == route.Shard.Generation {
 			continue
 		}
-		if routes == nil {
-			routes = g.listRoutes(route)
+		// A forwarding node learns the siblings from any one response.
+		if c.routes = g.listRoutes(&lists, route, c); c.forwarder != 0 && c.origin == informed {
+			c.routes = c.routes[:1]
 		}
-		c.routes = routes
+		informed = c.origin
 		g.RedirectCount.Add(1)
 	}
 }
 
-// listRoutes returns route and, if a split created its shard, the siblings' routes.
-func (g *Gateway) listRoutes(route *pb.Route) []*pb.Route {
-	routes := []*pb.Route{g.WithAddresses(route)}
-	if local := g.GetReplica(route.Shard.ShardID()); local != nil {
-		for _, id := range local.View().Split.ListChildIDs() {
+// routeLists keeps the last results of listRoutes, for the calls of one batch to share.
+type routeLists struct {
+	route                *pb.Route
+	single, withSiblings []*pb.Route
+	// creation is the latest split that the shard's local replica knows, if any.
+	creation *pb.Split
+}
+
+// listRoutes returns route. If the sender of c has not heard of the split that
+// created its shard, the routes of up to 63 siblings follow.
+func (g *Gateway) listRoutes(lists *routeLists, route *pb.Route, c *call) []*pb.Route {
+	if lists.route != route {
+		*lists = routeLists{route: route, single: []*pb.Route{g.WithAddresses(route)}}
+		if local := g.GetReplica(route.Shard.ShardID()); local != nil {
+			lists.creation = local.View().Split
+		}
+	}
+	if c.request.Generation > lists.creation.GetParentGeneration() {
+		return lists.single
+	}
+	if lists.withSiblings == nil {
+		lists.withSiblings = slices.Clone(lists.single)
+		for _, id := range lists.creation.ListChildIDs() {
 			if sibling := g.Routes.Get(id); sibling != nil && id != route.Shard.ShardID() {
-				routes = append(routes, g.WithAddresses(sibling))
+				lists.withSiblings = append(lists.withSiblings, g.WithAddresses(sibling))
 			}
 		}
 	}
-	return routes
+	return lists.withSiblings
 }
 
 // learnRoute copies route, because it may alias a large network buffer.
