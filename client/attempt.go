@@ -115,9 +115,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 	}
 	if needsRecheck {
 		c.waiting.pollQueue(unroutedKey, now)
-		for _, call := range c.inFlight {
-			c.applyAction(call, c.selector.RecheckAttempt(&call.Call, now), now)
-		}
+		c.requestRecheck(now)
 	}
 }
 

@@ -101,6 +101,7 @@ type Client struct {
 	schedule      schedule         // every unfinished call
 	inFlight      map[uint64]*call // by the ID of the current attempt
 	waiting       waitQueues
+	recheck       recheckPacer
 	finished      callList
 	inlineSender  *sender // whose batch unlock sends
 	pendingBytes  int
