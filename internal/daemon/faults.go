@@ -3,6 +3,7 @@ package daemon
 import (
 	"bufio"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -19,7 +20,7 @@ type faultInjector struct {
 }
 
 func (f *faultInjector) wrapNodeOptions(options node.Options, network *transport.Transport) node.Options {
-	options.Network = delayedNetwork{network, &f.sendDelay, env.NewQueue(options.Runtime)}
+	options.Network = &delayedNetwork{Transport: network, delay: &f.sendDelay, runtime: options.Runtime}
 	options.Runtime = slowSyncRuntime{options.Runtime, &f.logSyncDelay}
 	return options
 }
@@ -50,21 +51,36 @@ func (d *daemon) injectFault(line string) error {
 	return err
 }
 
+// delayWindowBytes may be in flight to a peer. TCP's window fits the earlier round
+// trip for seconds, so a sudden delay also cuts the throughput.
+const delayWindowBytes = 3 << 19
+
 // delayedNetwork delays the messages to other nodes, and keeps their order.
 type delayedNetwork struct {
 	*transport.Transport
-	delay *atomic.Int64
-	queue *env.Queue
+	delay   *atomic.Int64
+	runtime env.Runtime
+	links   sync.Map // ids.NodeID to *delayedLink
 }
 
-func (n delayedNetwork) Send(to ids.NodeID, message *peerpb.Message) bool {
+type delayedLink struct {
+	queue       *env.Queue
+	lastArrival time.Time
+}
+
+func (n *delayedNetwork) Send(to ids.NodeID, message *peerpb.Message) bool {
 	delay := time.Duration(n.delay.Load())
 	if delay == 0 {
 		return n.Transport.Send(to, message)
 	}
-	due := time.Now().Add(delay)
-	n.queue.Post(func() {
-		time.Sleep(time.Until(due))
+	found, _ := n.links.LoadOrStore(to, &delayedLink{queue: env.NewQueue(n.runtime)})
+	link, earliest := found.(*delayedLink), time.Now().Add(delay)
+	link.queue.Post(func() {
+		link.lastArrival = link.lastArrival.Add(delay * time.Duration(message.SizeVT()) / delayWindowBytes)
+		if link.lastArrival.Before(earliest) {
+			link.lastArrival = earliest
+		}
+		time.Sleep(time.Until(link.lastArrival))
 		n.Transport.Send(to, message)
 	})
 	return true
