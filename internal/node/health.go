@@ -55,6 +55,9 @@ func (s *healthSampler) updateVerdict() {
 		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount, CPUUtilization: resources.CPUUtilization,
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,
 	}, now)
+	for _, peer := range shared.Health.ListUrgentPeers() {
+		shared.Peers.Watch(peer)
+	}
 	reason := n.getUnhealthyReason()
 	if reason == s.unhealthyReason {
 		return
@@ -83,8 +86,7 @@ func (n *Node) listVoterSets() (sets [][]ids.NodeID) {
 	return slices.CompactFunc(sets, slices.Equal)
 }
 
-// IsHealthy reports false if node, which is this one or shares a shard with it, is slow.
-func (n *Node) IsHealthy(node ids.NodeID) bool { return !n.shared.Health.IsSlow(node) }
+func (n *Node) isSlow() bool { return n.shared.Health.IsSlow(n.shared.NodeID) }
 
 func (n *Node) getUnhealthyReason() string {
 	if n.housekeeper.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes {

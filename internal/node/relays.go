@@ -15,4 +15,6 @@ func (n *Node) newRelayOptions() relay.Options {
 	}
 }
 
-func (n *Node) canRelay() bool { return !n.shared.Peers.IsDraining(n.shared.NodeID) }
+func (n *Node) canRelay() bool {
+	return !n.shared.Peers.IsDraining(n.shared.NodeID) && !n.isSlow()
+}

@@ -68,7 +68,7 @@ func TestEvenlySlowNodesKeepTheirLeader(t *testing.T) {
 			s.After(5*time.Second, m.SlowDown(slowdown))
 		}
 		s.False(s.RunUntil(func() bool {
-			return slices.ContainsFunc(s.Machines, func(m *Machine) bool { return !m.Node().IsHealthy(m.ID) })
+			return slices.ContainsFunc(s.Machines, func(m *Machine) bool { return getUnhealthyReason(m) != "" })
 		}, 10*time.Second))
 		s.Equal(term, s.getTerm())
 	})

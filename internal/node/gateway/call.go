@@ -35,6 +35,8 @@ type call struct {
 	remainingMs uint32
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
+	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.
+	mustReturn bool
 }
 
 func (c *call) GetSize() int { return c.size }
@@ -68,7 +70,11 @@ func (c *call) Respond(response *pb.Response) {
 	c.responder.Respond(response)
 }
 
-func (c *call) Reroute() { c.gateway.waiting.add([]replica.Call{c}, true) }
+func (c *call) Reroute() {
+	// Forwarding a slow leader's backlog would send all of it through the slow node twice more.
+	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
+	c.gateway.waiting.add([]replica.Call{c}, true)
+}
 
 // fail ends a call that no leader answered, with the best known routes.
 func (c *call) fail(outcome pb.Outcome, failure *pb.Failure) {

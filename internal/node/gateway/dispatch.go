@@ -24,6 +24,8 @@ var noLeader = &pb.Failure{
 	Reason: pb.Failure_REASON_UNAVAILABLE, Message: "no leader of the shard is reachable", RetryDelayMs: 50,
 }
 
+var handedOver = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the node is slow, and has handed the shard over"}
+
 // dispatch takes ownership of calls, and sends each towards its shard's leader.
 func (g *Gateway) dispatch(calls []replica.Call) {
 	if len(calls) == 0 {
@@ -76,6 +78,10 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		case expectsLeader && now-c.arrival < electionWait:
 			waiting = append(waiting, c)
+		case c.mustReturn && expectsLeader: // the response must name the successor
+			waiting = append(waiting, c)
+		case c.mustReturn:
+			c.fail(pb.Outcome_OUTCOME_REJECTED, handedOver)
 		case c.forwarder != 0 || now-c.arrival > holdTimeout:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		default:

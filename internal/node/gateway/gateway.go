@@ -58,6 +58,8 @@ type Options struct {
 	Relays relay.Options
 	// CanRelay reports whether other leaders should send their clients here.
 	CanRelay func() bool
+	// IsSlow, if set, reports whether requests should avoid this node.
+	IsSlow func() bool
 }
 
 // Gateway is safe for concurrent use.

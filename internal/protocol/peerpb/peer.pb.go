@@ -1186,7 +1186,9 @@ type HealthSample struct {
 	CoreCount             float32                `protobuf:"fixed32,3,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	Links                 []*LinkSample          `protobuf:"bytes,4,rep,name=links,proto3" json:"links,omitempty"`
 	// The sender has found itself slow, and takes no leadership.
-	IsSlow        bool `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	IsSlow bool `protobuf:"varint,5,opt,name=is_slow,json=isSlow,proto3" json:"is_slow,omitempty"`
+	// Others would lead clearly better at this moment.
+	IsSuspect     bool `protobuf:"varint,6,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1256,6 +1258,13 @@ func (x *HealthSample) GetIsSlow() bool {
 	return false
 }
 
+func (x *HealthSample) GetIsSuspect() bool {
+	if x != nil {
+		return x.IsSuspect
+	}
+	return false
+}
+
 // LinkSample describes what the sender of a HealthSample sends to one peer.
 type LinkSample struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1264,8 +1273,10 @@ type LinkSample struct {
 	// Older segments count less.
 	SentSegmentCount float32 `protobuf:"fixed32,3,opt,name=sent_segment_count,json=sentSegmentCount,proto3" json:"sent_segment_count,omitempty"`
 	LostSegmentCount float32 `protobuf:"fixed32,4,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The time since the latest round trip began.
+	AgeMicros     uint32 `protobuf:"varint,5,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LinkSample) Reset() {
@@ -1322,6 +1333,13 @@ func (x *LinkSample) GetSentSegmentCount() float32 {
 func (x *LinkSample) GetLostSegmentCount() float32 {
 	if x != nil {
 		return x.LostSegmentCount
+	}
+	return 0
+}
+
+func (x *LinkSample) GetAgeMicros() uint32 {
+	if x != nil {
+		return x.AgeMicros
 	}
 	return 0
 }
@@ -2633,20 +2651,24 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x03R\theldNanos\x12#\n" +
 	"\rrequest_nanos\x18\v \x01(\x03R\frequestNanos\x12\x1f\n" +
 	"\vneeds_reply\x18\f \x01(\bR\n" +
-	"needsReply\"\xd9\x01\n" +
+	"needsReply\"\xf8\x01\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x03 \x01(\x02R\tcoreCount\x121\n" +
 	"\x05links\x18\x04 \x03(\v2\x1b.splitkv.peer.v1.LinkSampleR\x05links\x12\x17\n" +
-	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\"\xad\x01\n" +
+	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\x06 \x01(\bR\tisSuspect\"\xcc\x01\n" +
 	"\n" +
 	"LinkSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12*\n" +
 	"\x11round_trip_micros\x18\x02 \x01(\rR\x0froundTripMicros\x12,\n" +
 	"\x12sent_segment_count\x18\x03 \x01(\x02R\x10sentSegmentCount\x12,\n" +
-	"\x12lost_segment_count\x18\x04 \x01(\x02R\x10lostSegmentCount\"\xee\x01\n" +
+	"\x12lost_segment_count\x18\x04 \x01(\x02R\x10lostSegmentCount\x12\x1d\n" +
+	"\n" +
+	"age_micros\x18\x05 \x01(\rR\tageMicros\"\xee\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +

@@ -338,6 +338,7 @@ func (m *HealthSample) CloneVT() *HealthSample {
 	r.SchedulingDelayMicros = m.SchedulingDelayMicros
 	r.CoreCount = m.CoreCount
 	r.IsSlow = m.IsSlow
+	r.IsSuspect = m.IsSuspect
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*LinkSample, len(rhs))
 		for k, v := range rhs {
@@ -365,6 +366,7 @@ func (m *LinkSample) CloneVT() *LinkSample {
 	r.RoundTripMicros = m.RoundTripMicros
 	r.SentSegmentCount = m.SentSegmentCount
 	r.LostSegmentCount = m.LostSegmentCount
+	r.AgeMicros = m.AgeMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1312,6 +1314,9 @@ func (this *HealthSample) EqualVT(that *HealthSample) bool {
 	if this.IsSlow != that.IsSlow {
 		return false
 	}
+	if this.IsSuspect != that.IsSuspect {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1338,6 +1343,9 @@ func (this *LinkSample) EqualVT(that *LinkSample) bool {
 		return false
 	}
 	if this.LostSegmentCount != that.LostSegmentCount {
+		return false
+	}
+	if this.AgeMicros != that.AgeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3062,6 +3070,16 @@ func (m *HealthSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsSuspect {
+		i--
+		if m.IsSuspect {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.IsSlow {
 		i--
 		if m.IsSlow {
@@ -3132,6 +3150,11 @@ func (m *LinkSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AgeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMicros))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.LostSegmentCount != 0 {
 		i -= 4
@@ -4753,6 +4776,9 @@ func (m *HealthSample) SizeVT() (n int) {
 	if m.IsSlow {
 		n += 2
 	}
+	if m.IsSuspect {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4774,6 +4800,9 @@ func (m *LinkSample) SizeVT() (n int) {
 	}
 	if m.LostSegmentCount != 0 {
 		n += 5
+	}
+	if m.AgeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7824,6 +7853,26 @@ func (m *HealthSample) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSlow = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7935,6 +7984,25 @@ func (m *LinkSample) UnmarshalVT(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.LostSegmentCount = float32(math.Float32frombits(v))
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMicros", wireType)
+			}
+			m.AgeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13107,6 +13175,26 @@ func (m *HealthSample) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsSlow = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsSuspect", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsSuspect = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13218,6 +13306,25 @@ func (m *LinkSample) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
 			m.LostSegmentCount = float32(math.Float32frombits(v))
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AgeMicros", wireType)
+			}
+			m.AgeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AgeMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

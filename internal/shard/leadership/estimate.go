@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -25,22 +26,27 @@ var (
 
 // nodeHealth holds what one node has measured.
 type nodeHealth struct {
-	logSync, schedulingDelay time.Duration
-	coreCount                float64
-	links                    map[ids.NodeID]linkHealth
-	isSlow                   bool
+	logSync, schedulingDelay  time.Duration
+	coreCount                 float64
+	links                     map[ids.NodeID]linkHealth
+	isSlow, needsConfirmation bool
 }
 
 // linkHealth describes the packets that a node sends to one peer.
 type linkHealth struct {
 	roundTrip time.Duration
 	segmentCounts
+	// measuredAt estimates when a peer began its latest round trip, by this node's clock.
+	measuredAt time.Duration
 }
 
 // healthView is one node's knowledge of itself and of its live peers.
 type healthView struct {
 	self          ids.NodeID
 	usedCoreCount float64
+	runQueueDelay time.Duration
+	// Links between peers that were measured before minMeasuredAt count as unknown.
+	minMeasuredAt time.Duration
 	nodes         map[ids.NodeID]nodeHealth
 }
 
@@ -50,7 +56,7 @@ func (v *healthView) getLinkLatency(from, to ids.NodeID) time.Duration {
 	}
 	forward, hasForward := v.nodes[from].links[to]
 	backward, hasBackward := v.nodes[to].links[from]
-	if !hasForward || !hasBackward {
+	if !hasForward || !hasBackward || from != v.self && max(forward.measuredAt, backward.measuredAt) < v.minMeasuredAt {
 		return unknownLatency
 	}
 	if from != v.self {
@@ -106,8 +112,35 @@ func (v *healthView) isOutperformed(voters []ids.NodeID, by margin) bool {
 		latency := v.estimateLatency(voter, voters)
 		// Without spare cores, the voter would wait for one just as long once it has the load.
 		if v.nodes[voter].coreCount < 2*v.usedCoreCount {
-			latency += v.nodes[v.self].schedulingDelay
+			latency += max(v.nodes[v.self].schedulingDelay, v.runQueueDelay)
 		}
 		return int64(own) > by.ratio*int64(latency) && own > latency+by.difference
 	})
+}
+
+// isMostlyOutperformed reports whether isOutperformed holds for at least half of voterSets.
+func (v *healthView) isMostlyOutperformed(voterSets [][]ids.NodeID, by margin) bool {
+	count := 0
+	for _, voters := range voterSets {
+		if v.isOutperformed(voters, by) {
+			count++
+		}
+	}
+	return count > 0 && 2*count >= len(voterSets)
+}
+
+func (v *healthView) describeSlowness() string {
+	own := v.nodes[v.self]
+	roundTrip, lossRate := v.findWorstLink()
+	// A wait for a core lengthens each round trip twice.
+	switch max(2*own.schedulingDelay, own.logSync, roundTrip, getLossPenalty(lossRate)) {
+	case 2 * own.schedulingDelay:
+		return fmt.Sprintf("it waits %v for a core", own.schedulingDelay.Round(time.Millisecond))
+	case own.logSync:
+		return fmt.Sprintf("a sync of its log takes %v", own.logSync.Round(time.Millisecond))
+	case roundTrip:
+		return fmt.Sprintf("its round trips take up to %v", roundTrip.Round(time.Millisecond))
+	default:
+		return fmt.Sprintf("its connections lose %.1f%% of their packets", 100*lossRate)
+	}
 }

@@ -1,8 +1,6 @@
 package leadership
 
 import (
-	"fmt"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -18,8 +16,8 @@ const (
 	// A round trip or a sync time is the median of medianSampleCount samples.
 	medianSampleCount = 5
 	// A throttled process runs on time for part of each period, so a high quantile of its delays counts.
-	schedulingSampleCount = 20
-	schedulingQuantile    = 0.9
+	schedulingSampleCount = 12
+	schedulingQuantile    = 0.85
 	sampleLifetime        = 3 * time.Second
 )
 
@@ -57,6 +55,7 @@ type assessment struct {
 	// slowReason is empty unless the node is slow.
 	slowReason  string
 	probeTarget ids.NodeID
+	urgentPeers []ids.NodeID
 }
 
 type peerSamples struct {
@@ -82,7 +81,7 @@ func (m *Monitor) ObserveRoundTrip(node ids.NodeID, roundTrip time.Duration, sam
 	}
 	m.peers[node].roundTrips.add(roundTrip, now, medianSampleCount)
 	if sample != nil {
-		m.peers[node].health = decodeHealth(sample)
+		m.peers[node].health = decodeHealth(sample, now-roundTrip/2)
 	}
 }
 
@@ -102,24 +101,29 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	m.addReadings(readings, elapsed, now)
 	next := &assessment{view: m.buildView(readings, now), slowReason: m.published.Load().slowReason}
 
-	by, outperformedCount := slowMargin, 0
+	by := slowMargin
 	if m.verdict.isSlow {
 		by = recoveryMargin
 	}
-	for _, voters := range readings.VoterSets {
-		if next.view.isOutperformed(voters, by) {
-			outperformedCount++
-		}
-	}
-	roundTrip, lossRate := next.view.findWorstLink()
-	m.verdict.update(outperformedCount > 0 && 2*outperformedCount >= len(readings.VoterSets), elapsed, roundTrip)
+	isSuspect := next.view.isMostlyOutperformed(readings.VoterSets, by)
+	// Idle peers seldom measure each other, so a slowdown of the whole network first looks like this node's.
+	recentView := next.view
+	recentView.minMeasuredAt = m.verdict.suspicionStart
+	m.verdict.update(isSuspect, isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	if !m.verdict.isSlow {
 		next.slowReason = ""
 	} else if next.slowReason == "" {
-		next.slowReason = describeSlowness(next.view.nodes[m.self], roundTrip, lossRate)
+		next.slowReason = next.view.describeSlowness()
 	}
-	next.sample = m.encodeHealth(next.view.nodes[m.self], readings)
+	next.sample = m.encodeHealth(next.view.nodes[m.self], now)
+	next.sample.IsSuspect = isSuspect
 	next.probeTarget = next.view.findProbeTarget(readings.VoterSets)
+	for _, voters := range readings.VoterSets {
+		if slices.ContainsFunc(voters, func(voter ids.NodeID) bool { return next.view.nodes[voter].needsConfirmation }) {
+			next.urgentPeers = append(next.urgentPeers, voters...)
+		}
+	}
+	next.urgentPeers = slices.DeleteFunc(next.urgentPeers, func(node ids.NodeID) bool { return node == m.self || next.view.nodes[node].needsConfirmation })
 	m.published.Store(next)
 }
 
@@ -142,16 +146,19 @@ func (m *Monitor) addReadings(readings Readings, elapsed, now time.Duration) {
 }
 
 func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
-	view := healthView{self: m.self, usedCoreCount: readings.CoreCount * readings.CPUUtilization, nodes: map[ids.NodeID]nodeHealth{}}
+	view := healthView{
+		self: m.self, usedCoreCount: readings.CoreCount * readings.CPUUtilization, runQueueDelay: readings.RunQueueDelay,
+		nodes: map[ids.NodeID]nodeHealth{},
+	}
 	own := nodeHealth{
-		schedulingDelay: max(m.schedulingDelays.getQuantile(schedulingQuantile), readings.RunQueueDelay),
-		links:           make(map[ids.NodeID]linkHealth, len(m.peers)), isSlow: m.verdict.isSlow,
+		schedulingDelay: m.schedulingDelays.getQuantile(schedulingQuantile), coreCount: readings.CoreCount,
+		links: make(map[ids.NodeID]linkHealth, len(m.peers)), isSlow: m.verdict.isSlow,
 	}
 	if m.syncs.isFresh(now) { // An idle node could not disprove an old sample.
 		own.logSync = m.syncs.getQuantile(0.5)
 	}
 	for node, peer := range m.peers {
-		own.links[node] = linkHealth{peer.roundTrips.getQuantile(0.5), peer.loss.segmentCounts}
+		own.links[node] = linkHealth{roundTrip: peer.roundTrips.getQuantile(0.5), segmentCounts: peer.loss.segmentCounts}
 		if peer.health != nil {
 			view.nodes[node] = *peer.health
 		}
@@ -160,61 +167,17 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 	return view
 }
 
-func describeSlowness(own nodeHealth, roundTrip time.Duration, lossRate float64) string {
-	// A wait for a core lengthens each round trip twice.
-	switch max(2*own.schedulingDelay, own.logSync, roundTrip, getLossPenalty(lossRate)) {
-	case 2 * own.schedulingDelay:
-		return fmt.Sprintf("it waits %v for a core", own.schedulingDelay.Round(time.Millisecond))
-	case own.logSync:
-		return fmt.Sprintf("a sync of its log takes %v", own.logSync.Round(time.Millisecond))
-	case roundTrip:
-		return fmt.Sprintf("its round trips take up to %v", roundTrip.Round(time.Millisecond))
-	default:
-		return fmt.Sprintf("its connections lose %.1f%% of their packets", 100*lossRate)
-	}
-}
-
-// encodeHealth reports a rise of a round trip at once, so that a peer does not
-// take a slowdown of the whole network for its own.
-func (m *Monitor) encodeHealth(own nodeHealth, readings Readings) *peerpb.HealthSample {
-	sample := &peerpb.HealthSample{
-		LogSyncMicros: encodeDelay(m.syncs.getQuantile(0.5)), SchedulingDelayMicros: encodeDelay(own.schedulingDelay),
-		CoreCount: float32(readings.CoreCount), IsSlow: m.verdict.isSlow,
-	}
-	for _, node := range slices.Sorted(maps.Keys(m.peers)) {
-		peer := m.peers[node]
-		roundTrip := max(own.links[node].roundTrip, peer.roundTrips.samples[len(peer.roundTrips.samples)-1])
-		sample.Links = append(sample.Links, &peerpb.LinkSample{
-			NodeId: uint64(node), RoundTripMicros: encodeDelay(roundTrip),
-			SentSegmentCount: float32(peer.loss.sent), LostSegmentCount: float32(peer.loss.lost),
-		})
-	}
-	return sample
-}
-
-func encodeDelay(delay time.Duration) uint32 {
-	return uint32(min(max(delay.Microseconds(), 0), math.MaxUint32))
-}
-
-func decodeDelay(micros uint32) time.Duration { return time.Duration(micros) * time.Microsecond }
-
-func decodeHealth(sample *peerpb.HealthSample) *nodeHealth {
-	health := &nodeHealth{
-		logSync: decodeDelay(sample.LogSyncMicros), schedulingDelay: decodeDelay(sample.SchedulingDelayMicros),
-		coreCount: float64(sample.CoreCount), links: make(map[ids.NodeID]linkHealth, len(sample.Links)), isSlow: sample.IsSlow,
-	}
-	for _, link := range sample.Links {
-		counts := segmentCounts{float64(link.SentSegmentCount), float64(link.LostSegmentCount)}
-		health.links[ids.NodeID(link.NodeId)] = linkHealth{decodeDelay(link.RoundTripMicros), counts}
-	}
-	return health
-}
-
 // GetSample returns what the node tells its peers. The caller must not change it.
 func (m *Monitor) GetSample() *peerpb.HealthSample { return m.published.Load().sample }
 
 // GetProbeTarget returns the peer to which the node should send a stream of empty messages, or zero.
 func (m *Monitor) GetProbeTarget() ids.NodeID { return m.published.Load().probeTarget }
+
+// ListUrgentPeers returns the peers to which a suspect peer needs new round trips. It may repeat one.
+func (m *Monitor) ListUrgentPeers() []ids.NodeID { return m.published.Load().urgentPeers }
+
+// IsSuspect reports whether other nodes would lead clearly better at this moment.
+func (m *Monitor) IsSuspect() bool { return m.GetSample().GetIsSuspect() }
 
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }

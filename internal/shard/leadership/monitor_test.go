@@ -117,7 +117,7 @@ func TestShortBurstsCauseNoTransfer(t *testing.T) {
 	m, random := newModel(), rand.New(rand.NewPCG(1, 0))
 	for range 100 {
 		m.impairments[0] = impairment{sendDelay: 100 * time.Millisecond, syncDelay: time.Duration(random.IntN(1000)) * time.Millisecond}
-		m.runFor(time.Duration(random.IntN(800)) * time.Millisecond)
+		m.runFor(time.Duration(random.IntN(600)) * time.Millisecond)
 		m.impairments[0] = impairment{}
 		m.runFor(time.Second)
 	}

@@ -3,8 +3,8 @@ package leadership
 import "time"
 
 const (
-	// confirmationPeriod outlasts a burst, and the time that idle peers take to measure each other again.
-	confirmationPeriod = 1200 * time.Millisecond
+	// confirmationPeriod outlasts a burst. The measurements take another 0.2 s to show a change.
+	confirmationPeriod = 800 * time.Millisecond
 	// maxEvidenceStep keeps one pause of the process from counting as lasting slowness.
 	maxEvidenceStep = 200 * time.Millisecond
 	// A slow node must be healthy for its recovery period. That doubles with each
@@ -18,29 +18,33 @@ type verdict struct {
 	isSlow bool
 	// evidence rises while the node is outperformed, and falls otherwise.
 	evidence time.Duration
+	// suspicionStart is when evidence last began to rise from zero.
+	suspicionStart time.Duration
 	// healthyDuration counts from the last strong evidence while the node is slow, and then from its recovery.
 	healthyDuration time.Duration
 	recoveryPeriod  time.Duration
 }
 
-// update takes a comparison that held for elapsed. The peers' measurements are
-// older than the node's own by up to two of the longest roundTrip.
-func (v *verdict) update(isOutperformed bool, elapsed, roundTrip time.Duration) {
+// update takes a comparison that held for elapsed. isConfirmed means that it also
+// holds by the measurements that peers made after suspicionStart.
+func (v *verdict) update(isOutperformed, isConfirmed bool, elapsed, now time.Duration) {
 	elapsed = min(elapsed, maxEvidenceStep)
-	threshold := confirmationPeriod + 2*roundTrip
+	if v.evidence == 0 {
+		v.suspicionStart = now
+	}
 	if v.healthyDuration += elapsed; isOutperformed {
-		v.evidence = min(v.evidence+elapsed, threshold)
+		v.evidence = min(v.evidence+elapsed, confirmationPeriod)
 	} else {
 		v.evidence = max(v.evidence-elapsed, 0)
 	}
 	switch {
-	case !v.isSlow && isOutperformed && v.evidence >= threshold:
+	case !v.isSlow && isConfirmed && v.evidence >= confirmationPeriod:
 		if v.healthyDuration > relapsePeriod {
 			v.recoveryPeriod = 0
 		}
 		v.isSlow, v.healthyDuration = true, 0
 		v.recoveryPeriod = min(max(2*v.recoveryPeriod, minRecoveryPeriod), maxRecoveryPeriod)
-	case v.isSlow && v.evidence >= threshold/2:
+	case v.isSlow && v.evidence >= confirmationPeriod/2:
 		v.healthyDuration = 0
 	case v.isSlow && v.healthyDuration >= v.recoveryPeriod:
 		v.isSlow, v.healthyDuration = false, 0

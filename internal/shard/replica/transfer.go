@@ -62,6 +62,14 @@ func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 		l.followers.isCurrent(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
+// limitsProposals keeps a leader that is about to hand over from filling a slow
+// link, because a transfer must wait until all proposed entries have crossed it.
+func (t *leaderTransfer) limitsProposals() bool {
+	const maxUncommittedBytes = 2 << 20
+	l := t.leader
+	return l.shared.Health.IsSuspect() && l.group.log.BytesAfter(l.group.commit) >= maxUncommittedBytes
+}
+
 func (t *leaderTransfer) advance() {
 	l := t.leader
 	if applied := &l.replica.applied; applied.Shard != t.shard {

@@ -101,7 +101,7 @@ func (w *writePipeline) isProposalDue() bool {
 	if delay > 0 {
 		w.wakeAfter(delay)
 	}
-	return isDue
+	return isDue && !w.leader.transfer.limitsProposals()
 }
 
 func (w *writePipeline) wakeAfter(delay time.Duration) {
