@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -112,13 +113,18 @@ func TestRequestsDoNotWaitForCongestedVoterToOutvoteWrongClock(t *testing.T) {
 }
 
 func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
-	delays := map[string]time.Duration{"150 ms": 150 * time.Millisecond, "300 ms": 300 * time.Millisecond}
-	runScenarios(t, delays, func(s *scenario, delay time.Duration) {
+	// The leader hands over first, unless its followers are as far from each other.
+	type delays struct{ fromLeader, betweenFollowers time.Duration }
+	runScenarios(t, map[string]delays{
+		"150 ms": {fromLeader: 150 * time.Millisecond}, "300 ms": {fromLeader: 300 * time.Millisecond},
+		"300 ms between all": {300 * time.Millisecond, 300 * time.Millisecond},
+	}, func(s *scenario, delay delays) {
 		s.StartWorkload()
 		split, release := s.prepareSplit()
 		for _, m := range []*Machine{s.follower, s.other} {
-			s.Network.Congest(s.leader, m, Congestion{Delay: delay})
+			s.Network.Congest(s.leader, m, Congestion{Delay: delay.fromLeader})
 		}
+		s.Network.Congest(s.follower, s.other, Congestion{Delay: delay.betweenFollowers})
 		// Several MiB of the log are in flight at all times.
 		value, isStopped := strings.Repeat("x", 512<<10), false
 		s.repeat(40*time.Millisecond, &isStopped, func() {
@@ -129,7 +135,7 @@ func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
 		release()
 		s.RunFor(1500 * time.Millisecond)
 		isStopped = true
-		s.NotZero(s.failpointCounts[s.leader]["cutover.record.after"])
+		s.True(slices.ContainsFunc(s.Machines, func(m *Machine) bool { return s.failpointCounts[m]["cutover.record.after"] > 0 }))
 		s.waitForChildren(split)
 		s.RunFor(maxWritePause)
 		s.requireWritePause(maxWritePause)

@@ -192,7 +192,7 @@ func (c *splitCoordinator) tick() {
 		}
 		// The node's silence counts too, or each new leader would wait the whole timeout again.
 		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
-		member.IsLost = silence > lostMemberTimeout
+		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
 		if members = append(members, member); member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"slices"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/leadership"
@@ -11,6 +13,15 @@ import (
 // writes its log before it flushes.
 func (f *followers) hasStorageBacklog(id ids.ReplicaID) bool {
 	return f.get(id).usage.StoragePressure > f.leader.replica.GetStoragePressure()
+}
+
+// isFurthest reports whether the member holds every committed entry, and no other follower has applied more.
+func (f *followers) isFurthest(id ids.ReplicaID) bool {
+	r := f.leader.replica
+	return f.isResponsive(id) && f.getProgress(id).Match >= r.group.commit &&
+		!slices.ContainsFunc(r.applied.Shard.Replicas, func(other *pb.Replica) bool {
+			return other.ReplicaID() != r.id && f.getApplied(other.ReplicaID()) > f.getApplied(id)
+		})
 }
 
 // listSuccessors returns the eligible voters that could best take over the leader's load.

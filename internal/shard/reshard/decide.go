@@ -19,6 +19,8 @@ type Member struct {
 	Current bool
 	// IsLost is whether the replica has been silent for too long to wait for.
 	IsLost bool
+	// IsSlow is whether its node will lead no child, so that waiting for it gains little.
+	IsSlow bool
 }
 
 // IsReady reports whether the member could serve a child at once.
@@ -56,7 +58,7 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 			continue
 		case member.IsReady():
 			readyCount++
-		default:
+		case !member.IsSlow:
 			stragglerCount++
 		}
 		pressures = append(pressures, member.Progress.Pressure)
