@@ -143,7 +143,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		Storage: storage.Options{
 			BlockCacheBytes: config.Budget.BlockCacheBytes, RowCacheBytes: config.Budget.RowCacheBytes,
 			TableIndexBytes: config.Budget.TableIndexBytes, MemoryBytes: config.Budget.MemoryTableBytes,
-			MaxOpenFileCount: config.Budget.GetTableFileLimit(),
+			MaxOpenFileCount: config.Budget.GetTableFileLimit(), IsPageCacheCold: fs.IsPageCacheCold,
 		},
 		Log: raftlog.Options{CacheBytes: config.Budget.LogCacheBytes},
 		Config: replica.Config{

@@ -39,6 +39,8 @@ type Options struct {
 	TableBytes int64
 	// MaxOpenFileCount bounds the table files that are open.
 	MaxOpenFileCount int
+	// IsPageCacheCold, if set, reports whether many reads wait for the disk.
+	IsPageCacheCold func() bool
 	// Deterministic turns off Pebble's background work, for a simulation.
 	Deterministic bool
 	// OnFailure is called once, after an error that leaves the state of the

@@ -40,10 +40,20 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 // Mark returns the log position that the snapshot reflects.
 func (s *Snapshot) Mark() Mark { return s.mark }
 
-// Prefetch overlaps the cache misses of a Get of each of storeKeys.
+// Prefetch overlaps the cache misses of a Get of each of storeKeys: those of the
+// processor and, while the files do not fit in memory, those of the page cache.
 func (s *Snapshot) Prefetch(storeKeys [][]byte) {
+	engine := s.files.store.engine
 	memtable.Prefetch(s.views, storeKeys)
-	s.files.store.engine.rowCache.Prefetch(s.namespace, storeKeys)
+	engine.rowCache.Prefetch(s.namespace, storeKeys)
+	if isCold := engine.options.IsPageCacheCold; len(storeKeys) < 2 || isCold == nil || !isCold() || s.files.getIndex() == nil {
+		return
+	}
+	for _, key := range storeKeys {
+		if _, found := memtable.Get(s.views, key); !found && !engine.rowCache.MayContain(s.namespace, key) {
+			s.files.index.StartRead(key)
+		}
+	}
 }
 
 // Get returns the value of storeKey, or nil if there is none. The value is

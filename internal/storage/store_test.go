@@ -511,3 +511,69 @@ func TestVerificationSkipsTableThatACompactionIsWriting(t *testing.T) {
 	require.True(t, storage.IsCorruption(f.store.VerifyLink("/node/replaced/"+liveName, spans)))
 	f.close()
 }
+
+// hintFS counts the reads that no hint has announced.
+type hintFS struct {
+	vfs.FS
+	unannouncedCount *int
+}
+
+type hintFile struct {
+	vfs.File
+	unannouncedCount *int
+	hints            map[[2]int64]bool
+}
+
+func (h hintFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := h.FS.Open(name, options...)
+	if err != nil {
+		return nil, err
+	}
+	return hintFile{file, h.unannouncedCount, map[[2]int64]bool{}}, nil
+}
+
+func (f hintFile) Prefetch(offset, length int64) error {
+	f.hints[[2]int64{offset, length}] = true
+	return nil
+}
+
+func (f hintFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	if !f.hints[[2]int64{offset, int64(len(buffer))}] {
+		*f.unannouncedCount++
+	}
+	return f.File.ReadAt(buffer, offset)
+}
+
+func TestPrefetchStartsTheReadsOfAColdStore(t *testing.T) {
+	files := hintFS{sim.NewDisk(), new(int)}
+	scheduler := sim.NewScheduler(1)
+	engine := storage.NewEngine(storage.Options{
+		FS: files, Runtime: scheduler.NewProcess("node"), Deterministic: true, IsPageCacheCold: func() bool { return true },
+	})
+	defer engine.Close()
+	writer, err := engine.NewTableWriter("/seed")
+	require.NoError(t, err)
+	var storeKeys [][]byte
+	for index := range 100 {
+		storeKeys = append(storeKeys, fmt.Appendf(nil, "d%03d", index))
+		require.NoError(t, writer.Add(storeKeys[index], make([]byte, 1<<10)))
+	}
+	require.NoError(t, writer.Close())
+	store, err := engine.Create(storeDirectory, storage.Mark{}, nil, []string{"/seed"})
+	require.NoError(t, err)
+	defer store.CloseUnused()
+	require.NoError(t, store.LoadTableIndex(func() {}))
+	scheduler.RunFor(time.Second)
+	snapshot, err := store.Snapshot()
+	require.NoError(t, err)
+	defer snapshot.Close()
+
+	*files.unannouncedCount = 0
+	snapshot.Prefetch(storeKeys)
+	for _, key := range storeKeys {
+		value, err := snapshot.Get(key)
+		require.NoError(t, err)
+		require.Len(t, value, 1<<10)
+	}
+	require.Zero(t, *files.unannouncedCount)
+}

@@ -67,6 +67,14 @@ func (s *Scheduler) GetBandwidth() float64 {
 // GetWait returns how long requests have recently waited for one log batch or one read.
 func (s *Scheduler) GetWait() time.Duration { return max(s.writes.getWait(), s.reads.getWait()) }
 
+// IsPageCacheCold reports whether many random reads have recently waited for the disk.
+func (s *Scheduler) IsPageCacheCold() bool {
+	const minColdBytesPerSecond = 2 << 20
+	s.reads.lockAndAdvance()
+	defer s.reads.mu.Unlock()
+	return s.reads.bandwidth.foregroundRate >= minColdBytesPerSecond
+}
+
 // Unwrap implements vfs.FS.
 func (s *Scheduler) Unwrap() vfs.FS { return s.FS }
 

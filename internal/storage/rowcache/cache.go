@@ -149,6 +149,14 @@ func (c *Cache) Get(namespace *Namespace, generation Generation, key []byte) (va
 	return e.value(), true
 }
 
+// MayContain reports whether a Get of key would probably hit.
+func (c *Cache) MayContain(namespace *Namespace, key []byte) bool {
+	s, hash := c.lockShard(namespace, key)
+	defer s.mu.Unlock()
+	slot := s.findSlot(hash)
+	return slot != nil && slot.hash&hasEntryBit != 0
+}
+
 // Fill offers the value that key has at generation, if gate admits generation.
 // It returns the cache's immutable copy of value, or nil if it made none.
 func (c *Cache) Fill(gate *Gate, namespace *Namespace, generation Generation, key, value []byte) []byte {

@@ -33,6 +33,20 @@ func (x *Index) Get(key []byte, visit func(value []byte)) (ok bool) {
 	return true
 }
 
+// StartRead asks the kernel for the block that a Get of key probably needs, without waiting for it.
+func (x *Index) StartRead(key []byte) {
+	p := newProbe(xxhash.Sum64(key))
+	for _, t := range x.intervals[x.findInterval(key)].tables {
+		if loaded := t.loaded.Load(); loaded != nil && p.findMissingBits(p.selectLine(loaded.filter)) == 0 {
+			if position := loaded.blocks.seek(key); !position.isAtEnd() {
+				_, _, handle := position.advance()
+				loaded.startRead(handle)
+			}
+			return
+		}
+	}
+}
+
 func (t *loadedTable) get(key []byte, visit func(value []byte)) (found bool, err error) {
 	cursor := cursorPool.Get().(*tableCursor)
 	defer cursor.release()

@@ -56,6 +56,14 @@ func (t *loadedTable) readAt(buffer []byte, offset uint64) error {
 	return nil
 }
 
+func (t *loadedTable) startRead(handle block.Handle) {
+	t.fileMu.RLock()
+	defer t.fileMu.RUnlock()
+	if t.file != nil {
+		_ = t.file.Prefetch(int64(handle.Offset), int64(handle.Length+block.TrailerLen)) // a hint
+	}
+}
+
 func (t *loadedTable) close() {
 	t.fileMu.Lock()
 	defer t.fileMu.Unlock()
