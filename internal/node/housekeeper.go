@@ -16,6 +16,9 @@ const (
 	diskCheckInterval = 250 * time.Millisecond
 	// A leader keeps log for its followers up to maxRetentionFactor times the usual amount.
 	maxRetentionFactor = 8
+	// A log of over minIdleLogBytes is idle if it takes idleLogTimeout to write a quarter of that.
+	minIdleLogBytes    = 64 << 20
+	idleLogTimeout     = 2 * time.Minute
 	staleCheckInterval = time.Second
 	// removalDelay keeps a removed replica voting while the others learn that
 	// its removal has committed.
@@ -30,6 +33,9 @@ type housekeeper struct {
 	isStopped atomic.Bool
 
 	diskFreeBytes, diskTotalBytes atomic.Int64
+	// The log had written logGrowthBytes at logGrowthTime.
+	logGrowthBytes uint64
+	logGrowthTime  time.Duration
 	// staleSince is when each replica was first seen to have left its shard.
 	staleSince map[ids.ShardID]time.Duration
 }
@@ -98,6 +104,22 @@ func (h *housekeeper) scheduleBackgroundIO() {
 	}
 }
 
+// isLogIdle reports whether the log has stopped growing, and takes more space than the stores.
+func (h *housekeeper) isLogIdle() bool {
+	now, writtenBytes := h.shared.Runtime.Elapsed(), h.shared.Log.Stats().WrittenBytes
+	if writtenBytes-h.logGrowthBytes > minIdleLogBytes/4 {
+		h.logGrowthBytes, h.logGrowthTime = writtenBytes, now
+	}
+	excessBytes := h.shared.Log.DiskBytes() - minIdleLogBytes
+	if excessBytes < 0 || now-h.logGrowthTime < idleLogTimeout {
+		return false
+	}
+	for _, r := range h.node.replicas.list() {
+		excessBytes -= r.GetStoreBytes()
+	}
+	return excessBytes > 0
+}
+
 // releaseLog asks the groups that pin the log's old segments to let them go.
 func (h *housekeeper) releaseLog() {
 	config, log := h.shared.Config, h.shared.Log
@@ -107,6 +129,9 @@ func (h *housekeeper) releaseLog() {
 		flushBytes = min(flushBytes, keepBytes)
 	} else if log.DiskBytes() > maxRetentionFactor*config.LogRetainBytes {
 		retention = replica.RetainForSnapshots
+	}
+	if h.isLogIdle() {
+		keepBytes, flushBytes = 0, 0
 	}
 	for _, blocker := range log.ListBlockers(flushBytes) {
 		if r := h.node.replicas.get(blocker.Shard); r != nil {

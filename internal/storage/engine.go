@@ -41,6 +41,8 @@ type Options struct {
 	MaxOpenFileCount int
 	// IsPageCacheCold, if set, reports whether many reads wait for the disk.
 	IsPageCacheCold func() bool
+	// IsDiskContended, if set, reports whether new tables should be compressed.
+	IsDiskContended func() bool
 	// Deterministic turns off Pebble's background work, for a simulation.
 	Deterministic bool
 	// OnFailure is called once, after an error that leaves the state of the

@@ -115,7 +115,7 @@ func (f *FileStream) getTargetFileBytes() int64 {
 func (f *FileStream) getTable() *sstable.Writer {
 	if f.table == nil {
 		f.content = &tableBuffer{data: make([]byte, 0, min(f.estimatedBytes, f.getTargetFileBytes()+2*streamStepBytes))}
-		f.table = sstable.NewWriter(f.content, f.store.engine.writerOptions)
+		f.table = sstable.NewWriter(f.content, f.store.engine.getWriterOptions())
 	}
 	return f.table
 }

@@ -56,12 +56,29 @@ func newWriterOptions() sstable.WriterOptions {
 	return options.MakeWriterOptions(0, tableindex.TableFormat)
 }
 
+// chooseCompression spends CPU only where the disk is the limit. A block that does not shrink is stored as it is.
+func (e *Engine) chooseCompression() *sstable.CompressionProfile {
+	if isContended := e.options.IsDiskContended; isContended != nil && isContended() {
+		return sstable.SnappyCompression
+	}
+	return sstable.NoCompression
+}
+
+func (e *Engine) getWriterOptions() sstable.WriterOptions {
+	options := e.writerOptions
+	options.Compression = e.chooseCompression()
+	return options
+}
+
 func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 	e := s.engine
 	options := newTuningOptions()
 	options.FS, options.Cache, options.FileCache = bufferedFS{e.fs}, e.blockCache, e.fileCache
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{s}
+	for level := range options.Levels {
+		options.Levels[level].Compression = e.chooseCompression
+	}
 	s.compactions.Configure(options)
 	options.EventListener = &pebble.EventListener{
 		DataCorruption: func(info pebble.DataCorruptionInfo) {

@@ -27,7 +27,7 @@ func (e *Engine) newTableWriter(fs vfs.FS, path string) (*TableWriter, error) {
 		return nil, err
 	}
 	file := &tableFile{file: vfs.NewSyncingFile(newBufferedFile(created), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
-	return &TableWriter{table: sstable.NewWriter(file, e.writerOptions), file: file}, nil
+	return &TableWriter{table: sstable.NewWriter(file, e.getWriterOptions()), file: file}, nil
 }
 
 // Add appends a row, or a deletion if value is empty. Keys must increase.

@@ -25,6 +25,8 @@ type Resources struct {
 	DiskWait time.Duration
 	// DiskUtilization is the fraction of the disk's bandwidth that writes need.
 	DiskUtilization float64
+	// DiskLogShare is the part of that bandwidth that the log takes.
+	DiskLogShare float64
 	// DiskBytesPerSecond is that bandwidth, or zero while it is unknown.
 	DiskBytesPerSecond float64
 	// StoragePressure is the highest backlog of flushes and compactions in any store. At 1, writes stop.

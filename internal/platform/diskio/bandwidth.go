@@ -156,7 +156,8 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 			return
 		}
 		e.rate, e.limitedTime = decreaseFactor*e.peakRate, now
-	case now-e.limitedTime > idleTimeout:
+	// A foreground that sets a new peak without a stall disproves the estimate.
+	case now-e.limitedTime > idleTimeout, total.stalledDuration == 0 && e.foregroundRate > max(e.rate, 0.97*e.peakRate):
 		e.rate = 0
 		return
 	case e.probeIntervals > 0:
@@ -174,7 +175,7 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 		// Unpaced background I/O may reach a peak that leaves the foreground no operations.
 		floor *= 1 - 0.5*float64(e.stalledCount)/probeStallCount
 		e.rate = min(e.rate, max(decreaseFactor*min(e.rate, max(last.getThroughput(), total.getThroughput())), floor))
-	case last.isLimited:
+	case last.isLimited || e.foregroundRate > urgentPeakShare*e.rate: // leaders keep the log below the estimate
 		e.unstalledCount++
 		e.rate *= 1 + increaseStep*float64(e.unstalledCount)
 	}
@@ -184,12 +185,12 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 	e.rate, e.lastUrgency = max(e.rate, minRate), urgency
 }
 
-func (e *bandwidthEstimator) getUtilization() float64 {
+func (e *bandwidthEstimator) getForegroundShare() float64 {
 	bandwidth := e.getBandwidth()
 	if bandwidth == 0 {
 		return 0
 	}
-	return writeAmplification * e.foregroundRate / bandwidth
+	return e.foregroundRate / bandwidth
 }
 
 // getBandwidth returns zero while the bandwidth is unknown.

@@ -49,12 +49,14 @@ func (s *Scheduler) SetUrgency(urgency float64) {
 	s.writes.bandwidth.urgency = urgency
 }
 
-// GetUtilization returns the share of the bandwidth that the log's present rate
-// needs, with its flushes. It may exceed 1, and is zero while the bandwidth is unknown.
-func (s *Scheduler) GetUtilization() float64 {
+// GetUtilization is GetLogShare with the flushes that the log causes. It may exceed 1.
+func (s *Scheduler) GetUtilization() float64 { return writeAmplification * s.GetLogShare() }
+
+// GetLogShare returns the log's present rate over the bandwidth, or zero while that is unknown.
+func (s *Scheduler) GetLogShare() float64 {
 	s.writes.lockAndAdvance()
 	defer s.writes.mu.Unlock()
-	return s.writes.bandwidth.getUtilization()
+	return s.writes.bandwidth.getForegroundShare()
 }
 
 // GetBandwidth returns the write bandwidth in bytes per second, or zero while it is unknown.

@@ -212,7 +212,7 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 		a.changes = append(a.changes, change)
 	case control.GetChecksumId() != 0:
 		a.startChecksum(control.GetChecksumId())
-	case a.needsSeal():
+	case a.store.NeedsSeal():
 		a.seal()
 	}
 	return nil
@@ -241,15 +241,6 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 		}
 	}
 	return entry, control, change, err
-}
-
-// firstFlushBytes makes a replica's first flush early. A node learns its disk's
-// bandwidth only from a flush, and a surge fills a whole table only after several seconds.
-const firstFlushBytes = 24 << 20
-
-func (a *applier) needsSeal() bool {
-	isFirstDue := a.sealedIndex == 0 && a.replica.cutoverEntry.Index == 0 && a.store.MemoryBytes() >= firstFlushBytes
-	return isFirstDue || a.store.NeedsSeal()
 }
 
 // seal starts to make the applied state durable. A frozen parent stays durable

@@ -118,6 +118,8 @@ func (m *loadMonitor) endWindow(seconds float64) {
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
 	l.replica.publishStatus()
 	l.writes.SetDiskContended(l.shared.isDiskContended())
+	resources := l.shared.Host.GetResourceSignals()
+	l.writes.SetLogShare(resources.DiskLogShare, resources.DiskWait, l.now)
 }
 
 // reset clears the load of a group that is about to quiesce.

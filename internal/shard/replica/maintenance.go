@@ -61,6 +61,9 @@ func (r *Replica) FlushThrough(index ids.Index) {
 	})
 }
 
+// GetStoreBytes returns the size of the replica's store.
+func (r *Replica) GetStoreBytes() int64 { return r.store.Load().DiskBytes() }
+
 // GetStorageUrgency returns the urgency of the store's flushes and compactions.
 func (r *Replica) GetStorageUrgency() float64 { return r.store.Load().GetUrgency() }
 

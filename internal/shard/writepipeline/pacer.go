@@ -1,6 +1,9 @@
 package writepipeline
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// An entry costs three syncs and a dozen socket calls whatever it holds. So
@@ -30,11 +33,12 @@ type entryPacer struct {
 	pacedRate             float64       // the bytes per second from which pacedTime follows
 	pressure              float64
 	isDiskContended       bool
+	disk                  diskShare
 }
 
 func (p *entryPacer) getBytesPerSecond() float64 {
 	slack := 1 - p.pressure
-	return unpacedBytesPerSecond * slack * slack * slack
+	return min(unpacedBytesPerSecond*slack*slack*slack, cmp.Or(p.disk.limit, unpacedBytesPerSecond))
 }
 
 // setPressure rescales the running delay, which must end with a brief peak that set it.
@@ -72,7 +76,7 @@ func (p *entryPacer) getEntryLimit() int {
 
 func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
 	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, maxSpacing)
-	if p.pressure > 0 {
+	if p.disk.byteCount += entryBytes; p.pressure > 0 || p.disk.limit > 0 {
 		p.pacedRate = p.getBytesPerSecond()
 		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)
 		p.pacedTime = max(p.pacedTime, now-PacingInterval) + delay

@@ -17,6 +17,7 @@ type blockReader struct {
 	table        *loadedTable
 	buffer       []byte
 	bufferOffset uint64 // in the file
+	decompressed []byte
 	iterator     rowblk.Iter
 }
 
@@ -31,10 +32,20 @@ func (r *blockReader) readBlock(handle block.Handle, readAheadBytes uint64) ([]b
 		}
 	}
 	data := r.buffer[handle.Offset-r.bufferOffset:]
-	if block.CompressionIndicator(data[handle.Length]) != block.NoCompressionIndicator {
+	err := block.ValidateChecksum(block.ChecksumTypeCRC32c, data[:size], handle)
+	data, compression := data[:handle.Length], block.CompressionIndicator(data[handle.Length])
+	switch {
+	case err != nil || compression == block.NoCompressionIndicator:
+		return data, err
+	case compression != block.SnappyCompressionIndicator:
 		return nil, errUnsupported
 	}
-	return data[:handle.Length], block.ValidateChecksum(block.ChecksumTypeCRC32c, data[:size], handle)
+	length, err := block.DecompressedLen(compression, data)
+	if err != nil {
+		return nil, err
+	}
+	r.decompressed = slices.Grow(r.decompressed[:0], length)[:length]
+	return r.decompressed, block.DecompressInto(compression, data, r.decompressed)
 }
 
 func (r *blockReader) openBlock(handle block.Handle, readAheadBytes uint64) error {

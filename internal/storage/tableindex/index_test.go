@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,9 +30,12 @@ func openDB(t require.TestingT, fs vfs.FS, fileBytes int64) *pebble.DB {
 	}
 	// Tiny blocks and files give two-level indexes and many tables in a level.
 	options.TargetFileSizes[0] = fileBytes
+	var callCount atomic.Int64
 	options.Levels[0] = pebble.LevelOptions{
 		BlockSize: 100, IndexBlockSize: 100, FilterPolicy: FilterPolicy{},
-		Compression: func() *sstable.CompressionProfile { return sstable.NoCompression },
+		Compression: func() *sstable.CompressionProfile {
+			return []*sstable.CompressionProfile{sstable.NoCompression, sstable.SnappyCompression}[callCount.Add(1)%3%2]
+		},
 	}
 	db, err := pebble.Open("/db", options)
 	require.NoError(t, err)

@@ -16,7 +16,7 @@ import (
 )
 
 // TableFormat is the only format that an Index reads. Blocks must be
-// uncompressed, and the filter must be FilterPolicy.
+// uncompressed or Snappy, and the filter must be FilterPolicy.
 const TableFormat = sstable.TableFormatPebblev4
 
 var errUnsupported = errors.New("table has an unsupported format")
