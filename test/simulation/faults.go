@@ -221,10 +221,11 @@ func (c *Cluster) restoreAfterPartition(m *Machine, backup *sim.Disk) {
 	c.After(c.DrawDuration(0, maxFaultDuration), c.Network.Heal)
 }
 
-// startCorruption damages the table files of one machine. Damage can stay
+// startCorruption damages the store files of one machine. Damage can stay
 // undetected for long, so no other machine may lose data in the same run.
 func (c *Cluster) startCorruption(m *Machine) {
 	c.hasLostStore = true
+	c.startManifestFaults(m)
 	c.repeat(5*time.Second, &c.isHealed, func() {
 		stores := catalog.Layout(dataDirectory).Stores()
 		names, _ := m.Disk.List(stores)

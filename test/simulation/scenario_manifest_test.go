@@ -2,46 +2,20 @@ package simulation
 
 import (
 	"path"
-	"strings"
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 var eachCut = map[string]pb.Cut{"link": pb.Cut_CUT_LINK, "copy": pb.Cut_CUT_COPY}
 
-// findManifest returns the path of the newest Pebble MANIFEST of the parent's store on m.
-func (s *scenario) findManifest(m *Machine) (manifestPath string) {
-	directory := s.listStores(m, s.parentID)[0]
-	names, err := m.Disk.List(directory)
-	s.NoError(err)
-	for _, name := range names {
-		if strings.HasPrefix(name, "MANIFEST-") {
-			manifestPath = max(manifestPath, path.Join(directory, name))
-		}
-	}
-	return manifestPath
-}
-
-// replaceManifest swaps in a copy, as a file restore does. Pebble goes on writing to the unlinked file.
-func (s *scenario) replaceManifest(m *Machine) {
-	manifestPath := s.findManifest(m)
-	content, err := diskio.ReadFile(m.Disk, manifestPath)
-	s.NoError(err)
-	s.NoError(diskio.WriteFile(m.Disk, manifestPath+".copy", content, vfs.WriteCategoryUnspecified))
-	s.NoError(m.Disk.Rename(manifestPath+".copy", manifestPath))
-}
-
 func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
 	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
-		s.replaceManifest(s.leader)
+		s.replaceManifest(s.leader, s.listStores(s.leader, s.parentID)[0])
 		s.putRows(200)
 		command := s.NewSplitCommand(splitKey, cut)
 		command.GetSplit().Verify = false
@@ -55,7 +29,7 @@ func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
 
 func TestReplicaWithReplacedManifestSendsEveryRow(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		s.replaceManifest(s.leader)
+		s.replaceManifest(s.leader, s.listStores(s.leader, s.parentID)[0])
 		s.executeThrough(s.leader, NewPut(leftKey, "1"))
 		s.putRows(200)
 		s.RunFor(time.Second)
@@ -71,7 +45,7 @@ func TestReplicaWithReplacedManifestSendsEveryRow(t *testing.T) {
 func TestSplitRebuildsReplicaWithDamagedManifest(t *testing.T) {
 	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
 		s.putRows(200)
-		s.NoError(s.follower.Disk.CorruptByte(s.findManifest(s.follower), 20))
+		s.NoError(s.follower.Disk.CorruptByte(findManifest(s.follower, s.listStores(s.follower, s.parentID)[0]), 20))
 		s.waitForChildren(s.Split(splitKey, cut))
 		s.waitForParentDeletion(s.Machines...)
 		s.waitForFailpoint(s.follower, "snapshot.install.after")
