@@ -14,7 +14,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/cluster/directory"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 )
@@ -58,6 +57,7 @@ type Cluster struct {
 	*sim.Scheduler
 	Machines []*Machine
 	Network  *Network
+	capacity Capacity
 	History  *History
 	// RelayedAttemptCount counts the attempts of clients that followed relay advice.
 	RelayedAttemptCount int
@@ -129,7 +129,7 @@ func (c *Cluster) newNodeOptions(m *Machine) node.Options {
 	options := node.Options{
 		Directory: dataDirectory, Address: m.Name, Machine: m.Name, MaxClusterVersion: m.MaxClusterVersion,
 		Logger:             c.newLogger().With("machine", m.Name),
-		GetResourceSignals: func() signals.Resources { return signals.Resources{CPUUtilization: m.CPUUtilization} },
+		GetResourceSignals: m.sampleResources,
 	}
 	options.Storage.Deterministic = true
 	options.Storage.TableBytes = 8 << 10

@@ -42,6 +42,7 @@ type Machine struct {
 	JoinAddresses []string
 
 	cluster     *Cluster
+	queues      machineQueues
 	running     *incarnation // nil while the machine is down
 	detector    *diskio.MemoryRollbackDetector
 	clockOffset time.Duration

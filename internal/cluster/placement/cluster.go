@@ -65,7 +65,9 @@ type Node struct {
 
 	// saturatedResource also covers the shards that the node leads.
 	saturatedResource pb.Resource
-	overload          *overload
+	// needsRelief means that the node is saturated, and not merely slow.
+	needsRelief bool
+	overload    *overload
 	// isAvoided means that a recent move to the node failed.
 	isAvoided bool
 }
@@ -88,6 +90,8 @@ type Shard struct {
 	inFlight *Action
 	// backingOff means that the last action failed recently.
 	backingOff bool
+	// mayHaveSlowLeader means that it is too early to blame the shard's load for its backlog.
+	mayHaveSlowLeader bool
 	// maySplit means that the shard is busy enough, and that its last split has had its effect.
 	maySplit bool
 	// pinned exempts the shard from everything but a scatter and mandatory repair.

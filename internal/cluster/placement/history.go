@@ -21,6 +21,12 @@ type shardHistory struct {
 	// load is the reading at startTime. It stands in until loadUntil, while a new leader measures its own.
 	load      *pb.ShardLoad
 	loadUntil time.Duration
+	// settledTime is settleDuration after the last action succeeded.
+	settledTime time.Duration
+
+	// The shard's requests have queued from backlogStart, under backlogLeader, to backlogEnd.
+	backlogStart, backlogEnd time.Duration
+	backlogLeader            ids.NodeID
 
 	backOff, retryTime time.Duration
 	pinnedUntil        time.Duration
@@ -70,7 +76,8 @@ func (c *Controller) observeShard(now time.Duration, s *Shard, history *shardHis
 	}
 	s.inFlight, s.vacated = history.action, history.vacated
 	s.backingOff, s.pinned = now < history.retryTime, now < history.pinnedUntil
-	return history.action != nil || now < max(history.retryTime+history.backOff+startTimeout, history.pinnedUntil, history.vacatedUntil)
+	return history.action != nil ||
+		now < max(history.retryTime+history.backOff+startTimeout, history.pinnedUntil, history.vacatedUntil, history.backlogEnd+maxSaturationGap)
 }
 
 // recordActivity notes the readings that the action in flight disturbs.
@@ -112,7 +119,7 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 	}
 	switch {
 	case hasSucceeded:
-		history.action, history.backOff = nil, 0
+		history.action, history.backOff, history.settledTime = nil, 0, now+settleDuration
 		history.vacated, history.vacatedUntil = append(history.vacated, action.From), now+returnDelay
 	case hasFailed:
 		history.fail(now)

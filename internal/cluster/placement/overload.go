@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -14,6 +15,10 @@ const (
 	minSkew = 1.25
 	// It ends after maxSaturationGap without saturation or an action.
 	maxSaturationGap = 6 * time.Second
+	// The estimated capacity of a node that stays saturated with less work halves each capacityHalfLife.
+	capacityHalfLife = 3 * time.Second
+	// A leader that is slow loses its leadership within slowLeaderDuration.
+	slowLeaderDuration = 3 * time.Second
 )
 
 // overload lasts from a node's saturation until its relief has ended. Saturation
@@ -41,12 +46,12 @@ func IsOverloaded(load *pb.ShardLoad) bool {
 
 // updateOverloads sets saturatedResource and overload of each node.
 func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
+	c.updateBacklogs(now, cluster)
 	served, mean := measureNodes(cluster)
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
-		// A slow node is not relieved by splits. Nor is one that a snapshot keeps busy for a while.
-		if n.saturatedResource != pb.Resource_RESOURCE_UNSPECIFIED && now >= c.getNodeHistory(n).receivingUntil &&
-			(n.isHealthy() || n.Load.SaturatedResource == pb.Resource_RESOURCE_CPU) {
+		// A snapshot keeps its receiver busy only for a while.
+		if n.needsRelief && n.isAvailable() && now >= c.getNodeHistory(n).receivingUntil {
 			c.recordSaturation(now, n, served[index], mean)
 		}
 	}
@@ -64,6 +69,25 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	}
 }
 
+// updateBacklogs tells load that saturates a link or a disk from a leader whose link or
+// disk is slow. The first outlasts a change of leader, or the time that one would take.
+func (c *Controller) updateBacklogs(now time.Duration, cluster *Cluster) {
+	for index := range cluster.Shards {
+		s := &cluster.Shards[index]
+		leader := cluster.findNode(s.Leader)
+		if resource := s.Load.GetSaturatedResource(); leader == nil ||
+			resource != pb.Resource_RESOURCE_NETWORK && resource != pb.Resource_RESOURCE_DISK {
+			continue
+		}
+		history := c.getHistory(s.ShardID())
+		if history.backlogLeader == 0 || now-history.backlogEnd > slowLeaderDuration {
+			history.backlogStart, history.backlogLeader = now, s.Leader
+		}
+		history.backlogEnd = now
+		s.mayHaveSlowLeader = s.Leader == history.backlogLeader && (now-history.backlogStart < slowLeaderDuration || !leader.isHealthy())
+	}
+}
+
 // measureNodes returns the work that each node serves, and the mean over the available nodes.
 func measureNodes(cluster *Cluster) (served []work, mean work) {
 	served = make([]work, len(cluster.Nodes))
@@ -74,7 +98,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 			continue
 		}
 		if resource := s.Load.SaturatedResource; IsOverloaded(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
-			leader.saturatedResource = resource
+			leader.saturatedResource, leader.needsRelief = resource, leader.needsRelief || !s.mayHaveSlowLeader
 		}
 		for _, replica := range s.Replicas {
 			if replica.NodeID() == s.Leader {
@@ -89,13 +113,13 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
 		if IsUnderPressure(n.Load) {
+			// A slow disk is no reason to split.
 			n.saturatedResource = n.Load.SaturatedResource
+			n.needsRelief = n.needsRelief || n.isHealthy() || n.saturatedResource == pb.Resource_RESOURCE_CPU
 		}
 		if n.isAvailable() {
 			availableCount++
 			total.addMultiple(served[index], 1)
-		} else {
-			n.saturatedResource = pb.Resource_RESOURCE_UNSPECIFIED
 		}
 	}
 	mean.addMultiple(total, 1/float64(max(availableCount, 1)))
@@ -107,21 +131,21 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, mean w
 	if n.Load.GetSaturatedResource() == pb.Resource_RESOURCE_DISK {
 		// The log goes first, so for a while a disk serves more than it can sustain.
 		next.dimension, next.capacity = writtenBytes, served[writtenBytes]/max(n.Load.DiskUtilization, 1)
+	} else if next.resource == pb.Resource_RESOURCE_NETWORK {
+		next.dimension, next.capacity = leaderCost, served[leaderCost]
 	}
-	switch current := c.overloads[ids.NodeID(n.Id)]; {
-	case next.capacity == 0, current == nil && served[next.dimension] < minSkew*mean[next.dimension]:
+	current := c.overloads[ids.NodeID(n.Id)]
+	if next.capacity == 0 || current == nil && served[next.dimension] < minSkew*mean[next.dimension] {
 		return
-	case current == nil:
-	case current.resource == next.resource && (current.dimension != next.dimension || next.dimension == requestCost) &&
-		now < current.actionTime+settleDuration:
-		// The signal lags behind the work that an action has taken away.
-		if current.dimension == next.dimension {
-			current.capacity = max(current.capacity, next.capacity)
-		}
-		current.saturatedTime, current.isInferred = now, false
-		return
-	default:
+	}
+	if current != nil {
 		next.actionTime = current.actionTime
+	}
+	// The signal lags behind the work that an action has taken away, and a new leader
+	// reports none at first. So only a measured utilization lowers the capacity quickly.
+	if current != nil && current.dimension == next.dimension && (next.dimension != writtenBytes || n.Load.DiskUtilization <= 1) {
+		age := max(now-max(current.saturatedTime, current.actionTime+settleDuration), 0)
+		next.capacity = max(next.capacity, current.capacity*math.Exp2(-float64(age)/float64(capacityHalfLife)))
 	}
 	c.overloads[ids.NodeID(n.Id)] = &next
 }

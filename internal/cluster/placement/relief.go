@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// Relief brings a node down to targetUtilization of its capacity, or to the
-	// cluster's mean. That restores its latency, and works off its backlog.
+	// Relief brings a node down to targetUtilization of its capacity, or to toleratedSkew times
+	// the cluster's mean. That restores its latency, and works off its backlog.
 	targetUtilization = 0.55
+	toleratedSkew     = 1.15
 	// After a relief action, the target's work stays below this share of the source's work before it.
 	maxTargetShare = 0.9
 	// A relief action sheds at least this share of the source's work.
@@ -97,7 +98,7 @@ func (r *reliefRound) getExcess(n *node) float64 {
 	if o.isInferred && o.resource == pb.Resource_RESOURCE_CPU && n.Load.GetCoreUtilization() < targetUtilization {
 		return 0 // It is larger than its peer, or has not got its share yet.
 	}
-	return n.work[o.dimension] / max(targetUtilization*o.capacity, r.mean[o.dimension])
+	return n.work[o.dimension] / max(targetUtilization*o.capacity, toleratedSkew*r.mean[o.dimension])
 }
 
 // canTakeWork also excludes a node whose cores other processes, such as other nodes, keep busy.
@@ -113,17 +114,15 @@ func (d dimension) compareTargets(a, b *node) int {
 }
 
 func (r *reliefRound) shedLeaders(from *node) {
-	if from.overload.dimension != requestCost {
-		return // Every replica writes the same bytes.
-	}
+	d := from.overload.dimension
 	slices.SortStableFunc(from.shards, func(a, b *shard) int { return cmp.Compare(b.getLeadershipCost(), a.getLeadershipCost()) })
 	for _, s := range from.shards {
 		// A new system leader would restart every timeout, and so halt a running repair.
 		if s.leader != from || s.pinned || s.busy || s.ShardID() == ids.SystemShard || r.getExcess(from) <= 1 {
 			continue
 		}
-		to := s.findLeaderTarget(requestCost.compareTargets)
-		if to != nil && to.canTakeWork() && !s.hasVacated(to) && isRelief(from, to, s.getLeadershipCost()) {
+		to := s.findLeaderTarget(d.compareTargets)
+		if to != nil && to.canTakeWork() && !s.hasVacated(to) && isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}
 	}

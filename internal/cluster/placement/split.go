@@ -70,7 +70,9 @@ func (c *Controller) updateSplits(now time.Duration, cluster *Cluster) {
 	for index := range cluster.Shards {
 		if s := &cluster.Shards[index]; signals.GetLeaderCost(s.Load) >= signals.MinSaturatingCost && s.ShardID() != ids.SystemShard {
 			ancestor := c.splits.findAncestor(s)
-			s.maySplit = ancestor == nil || now >= ancestor.endTime+ancestor.delay
+			// After an action, the first readings include the requests that waited for it.
+			history := c.shards[s.ShardID()]
+			s.maySplit = (ancestor == nil || now >= ancestor.endTime+ancestor.delay) && (history == nil || now >= history.settledTime)
 		}
 	}
 }

@@ -13,6 +13,8 @@ const (
 	requestCost dimension = iota
 	// writtenBytes is the growth of the log, per second.
 	writtenBytes
+	// leaderCost is the requestCost of leaders alone, which send nearly all of a node's traffic.
+	leaderCost
 	dimensionCount
 )
 
@@ -31,7 +33,7 @@ func (w *work) addMultiple(other work, factor float64) {
 // getServedWork returns the work of the requests that a shard serves, on its leader and on each follower.
 func getServedWork(load *pb.ShardLoad) (leader, follower work) {
 	if cost := signals.GetLeaderCost(load); cost >= minCost {
-		return work{cost, load.WriteBytesPerSecond}, work{signals.GetFollowerCost(load), load.WriteBytesPerSecond}
+		return work{cost, load.WriteBytesPerSecond, cost}, work{signals.GetFollowerCost(load), load.WriteBytesPerSecond}
 	}
 	return work{}, work{}
 }

@@ -76,8 +76,7 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	isStepBound := d.step.addSample(isBacklogged && stepWait >= MaxWait && sample.Node.RunQueueDelay < MaxWait &&
 		sample.Node.CoreUtilization < fullUtilization, samplesPerSecond)
 	isReadBound := d.reads.addSample(isBacklogged && sample.ReadWait >= MaxWait, samplesPerSecond)
-	// Writes also queue at a leader that is slow. That one loses its leadership sooner.
-	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, 4*samplesPerSecond)
+	isWriteBound := d.writes.addSample(isBacklogged && sample.WriteWait >= MaxWait, samplesPerSecond)
 	switch {
 	case isBusy && sample.Node.Saturated != pb.Resource_RESOURCE_UNSPECIFIED:
 		return sample.Node.Saturated

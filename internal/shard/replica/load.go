@@ -47,6 +47,8 @@ type loadMonitor struct {
 	load          *pb.ShardLoad // of the last window
 	meanScanBytes int
 
+	// writeWait is that of the last committed entry.
+	writeWait time.Duration
 	// lastDelayTime is about when a write was last delayed, or zero.
 	lastDelayTime  time.Duration
 	declinedReason string
@@ -71,12 +73,33 @@ func (m *loadMonitor) countReads(class readClass, count, byteCount int) {
 	}
 }
 
-// recordProposalDelay takes the time from a write's arrival to its proposal.
-func (m *loadMonitor) recordProposalDelay(delay time.Duration) {
-	const maxDelay = 20 * time.Millisecond
-	if delay > maxDelay {
+// recordCommit takes the times from a write's arrival to its proposal, and from then to its commit.
+func (m *loadMonitor) recordCommit(proposalDelay, commitDuration time.Duration) {
+	// Without any backlog, a write can wait one round trip for the time, and one for the previous entry.
+	const maxWait = 20 * time.Millisecond
+	if m.writeWait = max(proposalDelay-2*commitDuration, 0); m.writeWait > maxWait {
 		m.lastDelayTime = m.leader.now
 	}
+	m.window.minWriteWait = min(m.window.minWriteWait, m.writeWait)
+}
+
+// smoothRates averages the rates of load with the previous ones, unless they differ by
+// more than chance explains. Placement would otherwise act on that noise.
+func smoothRates(load, previous *pb.ShardLoad, seconds float64) {
+	const weight, minJumpShare, minJumpDeviations = 0.25, 0.15, 3
+	hasJumped := func(rate, previousRate float64) bool {
+		return math.Abs(rate-previousRate) > minJumpShare*previousRate+minJumpDeviations*math.Sqrt(previousRate/seconds)
+	}
+	if previous == nil || load.ArrivalsPerSecond == 0 || hasJumped(load.ArrivalsPerSecond, previous.ArrivalsPerSecond) ||
+		hasJumped(load.WritesPerSecond, previous.WritesPerSecond) || hasJumped(load.ReadsPerSecond, previous.ReadsPerSecond) {
+		return
+	}
+	smoothRate := func(rate *float64, previousRate float64) { *rate = previousRate + weight*(*rate-previousRate) }
+	smoothRate(&load.ArrivalsPerSecond, previous.ArrivalsPerSecond)
+	smoothRate(&load.WritesPerSecond, previous.WritesPerSecond)
+	smoothRate(&load.WriteBytesPerSecond, previous.WriteBytesPerSecond)
+	smoothRate(&load.ReadsPerSecond, previous.ReadsPerSecond)
+	smoothRate(&load.ReadBytesPerSecond, previous.ReadBytesPerSecond)
 }
 
 // recordStepWait takes the wait of a tick for the Raft queue.
@@ -87,7 +110,7 @@ func (m *loadMonitor) recordStepWait(wait time.Duration) {
 
 func (m *loadMonitor) tick() {
 	l, w := m.leader, &m.window
-	w.minWriteWait = min(w.minWriteWait, l.writes.queue.GetDelay(l.now))
+	w.minWriteWait = min(w.minWriteWait, m.writeWait)
 	w.minReadWait = min(w.minReadWait,
 		max(l.reads.classes[cheapReads].queue.GetDelay(l.now), l.reads.classes[costlyReads].queue.GetDelay(l.now)))
 	if age := l.now - w.start; age >= maxLoadWindow || age >= signals.SampleInterval-TickInterval/2 && w.arrivalCount >= minWindowRequests {
@@ -96,7 +119,7 @@ func (m *loadMonitor) tick() {
 }
 
 func (m *loadMonitor) endWindow(seconds float64) {
-	l, w := m.leader, m.window
+	l, w, previous := m.leader, m.window, m.load
 	m.window = newLoadWindow(l.now)
 	if w.scanCount > 0 {
 		m.meanScanBytes = w.scanBytes / w.scanCount
@@ -111,6 +134,7 @@ func (m *loadMonitor) endWindow(seconds float64) {
 		ArrivalsPerSecond:      float64(w.arrivalCount) / seconds,
 		OrderedStepWaitSeconds: w.totalStepWait.Seconds() / float64(max(w.tickCount, 1)),
 	}
+	smoothRates(m.load, previous, seconds)
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
 		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: l.shared.Host.GetResourceSignals(),

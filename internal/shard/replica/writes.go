@@ -137,8 +137,8 @@ func (w *writePipeline) proposeEntry() bool {
 
 func (w *writePipeline) respondCommitted() {
 	l := w.leader
-	for committed := w.PopCommitted(l.group.commit); committed != nil; committed = w.PopCommitted(l.group.commit) {
-		l.load.recordProposalDelay(committed.Time - committed.Arrival)
+	for committed := w.PopCommitted(l.group.commit, l.now); committed != nil; committed = w.PopCommitted(l.group.commit, l.now) {
+		l.load.recordCommit(committed.Time-committed.Arrival, l.now-committed.Time)
 		w.queue.Execution.CountFinished(len(committed.Calls))
 		if len(committed.Calls) < minHandoffCalls {
 			respondEvaluated(committed, &l.shared.Counters)

@@ -45,6 +45,7 @@ type Pipeline[C any] struct {
 
 	unapplied      []entrySize // in log order
 	unappliedBytes int
+	window         replicationWindow
 }
 
 type entrySize struct {
@@ -62,6 +63,8 @@ type Proposal[C any] struct {
 	// Arrival is when the oldest call was admitted, and Time when it was evaluated.
 	Arrival, Time time.Duration
 	index         ids.Index
+	// windowBytes is what awaited commit when it was proposed, itself included.
+	windowBytes int
 }
 
 // Start begins evaluation. base must include every entry of earlier terms.
@@ -93,7 +96,7 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 			hasWork, size = true, size+f.size
 		}
 	}
-	if !hasWork || p.unappliedBytes >= maxUnappliedBytes ||
+	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 ||
 		len(p.proposals) >= maxPipelineDepth || len(p.proposals) >= minPipelineDepth && size < eagerEntryBytes {
 		return false, 0
 	}
@@ -116,12 +119,13 @@ func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, no
 // EvaluateFetched adds fetched writes to the entry. An error means that a stored
 // result is corrupt; the entry must then not be proposed.
 func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
-	fetched, callCount := p.listFetched(p.pacer.getEntryLimit())
+	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes)
+	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Responses: make([]pb.Response, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
-		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < maxEntryBytes; count++ {
+		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < limitBytes; count++ {
 			p.evaluator.PrefetchAhead(f.Writes, count)
 			err = p.evaluator.Evaluate(&f.Writes[count], &next.Responses[len(next.Calls)+count])
 		}
@@ -144,18 +148,21 @@ func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
 	next.index, next.EntryBytes = index, p.evaluator.EntryBytes()
 	p.proposals, p.needsEntry = append(p.proposals, next), false
 	p.unapplied, p.unappliedBytes = append(p.unapplied, entrySize{index, next.EntryBytes}), p.unappliedBytes+next.EntryBytes
+	p.window.usedBytes += next.EntryBytes
+	next.windowBytes = p.window.usedBytes
 	p.pacer.countEntry(len(next.Calls), next.EntryBytes, next.Time)
 }
 
 // PopCommitted removes the oldest proposal if commit covers it, and else returns nil.
 // Its responses need not wait for the apply: an entry of the leader's own term that
 // precedes any cutover cannot fail to apply.
-func (p *Pipeline[C]) PopCommitted(commit ids.Index) *Proposal[C] {
+func (p *Pipeline[C]) PopCommitted(commit ids.Index, now time.Duration) *Proposal[C] {
 	if len(p.proposals) == 0 || p.proposals[0].index > commit {
 		return nil
 	}
 	first := p.proposals[0]
 	p.proposals = slices.Delete(p.proposals, 0, 1)
+	p.window.recordCommit(first.EntryBytes, first.windowBytes, now-first.Time)
 	return first
 }
 

@@ -76,7 +76,7 @@ func (l *testLeader) applyNext() *Proposal[*pb.Request] {
 	}))
 	l.applied++
 	l.ReleaseApplied(l.applied)
-	return l.PopCommitted(l.applied)
+	return l.PopCommitted(l.applied, 0)
 }
 
 func newWrite(mutation *pb.Mutation) *pb.Request {
@@ -155,7 +155,7 @@ func TestCompressedEntriesCountAtTheirFullSizeUntilApplied(t *testing.T) {
 		l.FinishFetch(l.runFetch(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_PUT, Value: make([]byte, pb.MaxValueBytes)})))
 		l.now += contendedSpacing
 		l.proposeIfDue()
-		l.PopCommitted(math.MaxInt64)
+		l.PopCommitted(math.MaxInt64, 0)
 	}
 	require.Len(t, l.log, maxUnappliedBytes/pb.MaxValueBytes)
 	require.Less(t, len(l.log[0]), pb.MaxValueBytes/100)
