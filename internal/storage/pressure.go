@@ -24,10 +24,6 @@ func (s *Store) IsBacklogged() bool {
 	return s.buffer.IsBacklogged()
 }
 
-// ExtendBacklog raises the limits of Pressure and IsBacklogged. It suits an
-// overload that is about to end.
-func (s *Store) ExtendBacklog() { s.buffer.ExtendBacklog() }
-
 // Pressure is 0 while flushes and compactions keep up, and rises with their
 // backlog. At 1 or more, the leader should admit no writes.
 func (s *Store) Pressure() float64 {

@@ -203,51 +203,6 @@ func TestPressureFallsBeforeAFlushEnds(t *testing.T) {
 	require.Zero(t, f.store.Pressure())
 }
 
-func TestExtendedBacklogEndsUnderContinuedOverload(t *testing.T) {
-	f := createFixture(t, 2)
-	defer f.close()
-	var backlogBytes []int64
-	fillBacklog := func(storage.Mark) {
-		for len(backlogBytes) <= 12 && f.store.Pressure() < 1 {
-			if f.apply(1); f.store.NeedsSeal() {
-				f.seal()
-			}
-		}
-		backlogBytes = append(backlogBytes, f.store.MemoryBytes())
-	}
-	fillBacklog(storage.Mark{})
-	f.store.ExtendBacklog()
-	f.store.SetHooks(storage.Hooks{OnDurable: fillBacklog})
-	f.flush()
-	f.Scheduler.RunFor(10 * time.Second)
-	require.Greater(t, backlogBytes[1], backlogBytes[0]*3/2)
-	require.InEpsilon(t, backlogBytes[0], backlogBytes[12], 0.15)
-}
-
-func TestExtendedBacklogLastsUntilItIsFlushed(t *testing.T) {
-	f := createFixture(t, 2)
-	defer f.close()
-	fillBacklog := func() (byteCount int64) {
-		f.Disk.SetFreeBytes(100)
-		for f.store.Pressure() < 1 {
-			require.False(t, f.store.IsBacklogged(), "admission stops before applying does")
-			if f.apply(1); f.store.NeedsSeal() {
-				f.seal()
-			}
-		}
-		return f.store.MemoryBytes()
-	}
-	normalBytes := fillBacklog()
-	f.store.ExtendBacklog()
-	require.Zero(t, f.store.Pressure())
-	require.InEpsilon(t, 4.5/2.5, float64(fillBacklog())/float64(normalBytes), 0.1)
-
-	f.Disk.SetFreeBytes(sim.DiskBytes)
-	f.Scheduler.RunFor(10 * time.Second)
-	require.InEpsilon(t, normalBytes, fillBacklog(), 0.1)
-	f.requireRows()
-}
-
 func TestFailedSyncStopsTheNodeAndKeepsTheStoreReadable(t *testing.T) {
 	for _, name := range []string{"ingest-", "MANIFEST", "store"} {
 		t.Run(name, func(t *testing.T) {

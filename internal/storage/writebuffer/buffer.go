@@ -50,8 +50,7 @@ type Buffer[Attachment any] struct {
 	deletions   deletionLog
 	isFrozen    bool
 
-	byteCount      atomic.Int64
-	extensionBytes atomic.Int64 // see ExtendBacklog
+	byteCount atomic.Int64
 	// progressBytes is the part of byteCount that the running flush has written.
 	progressBytes atomic.Int64
 }
@@ -103,14 +102,13 @@ func (b *Buffer[A]) Seal(attachment A) {
 	b.setSealed(append(b.sealed, &Sealed[A]{[]memtable.View{b.activeView}, b.activeBytes, attachment}))
 	b.active, b.activeView, b.deletions = memtable.New(b.active.KeyCount()), memtable.View{}, deletionLog{}
 	b.setActiveBytes(0)
-	b.surge.hasSealed = true
 }
 
 // Inherit queues the tables of another buffer in an empty one.
 func (b *Buffer[A]) Inherit(tables *Sealed[A]) {
 	b.setSealed([]*Sealed[A]{tables})
 	b.addBytes(tables.ByteCount)
-	b.surge.hasSealed = true
+	b.surge.isInSurge = true // the inherited tables are flushed early anyway
 }
 
 // ListSealed returns the tables that await a flush, oldest first.
@@ -121,7 +119,6 @@ func (b *Buffer[_]) RemoveOldest() {
 	b.addBytes(-b.sealed[0].ByteCount)
 	b.setSealed(slices.Delete(b.sealed, 0, 1))
 	b.SetFlushProgress(0)
-	b.shrinkExtension()
 }
 
 func (b *Buffer[A]) setSealed(sealed []*Sealed[A]) {

@@ -9,9 +9,6 @@ const (
 	pressureStartTables = 1.5
 	pressureFullTables  = 2.5
 	backloggedTables    = pressureFullTables + 1
-	// extensionTables is what ExtendBacklog adds to each of those.
-	extensionTables        = 2
-	extensionStepsPerTable = 4
 )
 
 // Limits on all of a node's buffers, as shares of Budget.MemoryBytes. They act only on the buffers of
@@ -71,23 +68,7 @@ func (b *Buffer[_]) GetPressure() float64 {
 // flush has written. It is safe for concurrent use.
 func (b *Buffer[_]) SetFlushProgress(byteCount int64) { b.progressBytes.Store(byteCount) }
 
-// ExtendBacklog raises the limits of GetPressure and IsBacklogged. It suits an
-// overload that is about to end, and is safe for concurrent use.
-func (b *Buffer[_]) ExtendBacklog() { b.extensionBytes.Store(extensionTables * b.budget.TableBytes) }
-
-// shrinkExtension follows each flush. Ending the extension at once would stop
-// writes if the overload has continued.
-func (b *Buffer[_]) shrinkExtension() {
-	tableBytes := b.budget.TableBytes
-	if b.GetByteCount() < tableBytes {
-		b.extensionBytes.Store(0)
-	} else {
-		b.extensionBytes.Store(max(b.extensionBytes.Load()-tableBytes/extensionStepsPerTable, 0))
-	}
-}
-
-// getBacklogTables returns the flush backlog beyond excludedBytes and any
-// extension, in multiples of Budget.TableBytes.
+// getBacklogTables returns the flush backlog beyond excludedBytes, in multiples of Budget.TableBytes.
 func (b *Buffer[_]) getBacklogTables(excludedBytes int64) float64 {
-	return float64(b.byteCount.Load()-excludedBytes-b.extensionBytes.Load()) / float64(b.budget.TableBytes)
+	return float64(b.byteCount.Load()-excludedBytes) / float64(b.budget.TableBytes)
 }

@@ -2,28 +2,29 @@ package writebuffer
 
 import "time"
 
-// A surge adds surgeBytes within surgeWindow, after quietDuration without a Seal.
+// A surge adds surgeBytes within surgeWindow, after a window with less than a quarter of that rate.
 const (
-	surgeBytes    = 24 << 20
-	surgeWindow   = 2 * time.Second
-	quietDuration = time.Minute
+	surgeBytes  = 24 << 20
+	surgeWindow = 2 * time.Second
 )
 
 // surgeDetector makes the first flush of a surge early. A node learns its disk's
 // bandwidth only from a flush, and a whole table fills only after many seconds.
 type surgeDetector struct {
-	hasSealed   bool // since the last call of hasBegun
-	quietTime   time.Duration
+	isInSurge   bool
 	windowStart time.Duration
 	startBytes  int64
 }
 
 func (d *surgeDetector) hasBegun(totalBytes int64, now time.Duration) bool {
-	if d.hasSealed {
-		d.hasSealed, d.quietTime = false, now+quietDuration
+	// Half a window is short enough to fit into any quiet period of a whole one.
+	if age := now - d.windowStart; age > surgeWindow || d.isInSurge && age > surgeWindow/2 {
+		isQuiet := d.windowStart > 0 && 4*float64(totalBytes-d.startBytes)/age.Seconds() < surgeBytes/surgeWindow.Seconds()
+		d.isInSurge, d.windowStart, d.startBytes = d.isInSurge && !isQuiet, now, totalBytes
 	}
-	if now-d.windowStart > surgeWindow {
-		d.windowStart, d.startBytes = now, totalBytes
+	if d.isInSurge || totalBytes-d.startBytes < surgeBytes {
+		return false
 	}
-	return now >= d.quietTime && totalBytes-d.startBytes >= surgeBytes
+	d.isInSurge = true
+	return true
 }
