@@ -29,7 +29,8 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	root := newRootCommand()
 	root.SetArgs(arguments)
 	root.SetIn(stdin)
-	root.SetOut(stdout)
+	output := &trackedWriter{writer: stdout}
+	root.SetOut(output)
 	root.SetErr(stderr)
 	started := false
 	walkCommands(root, func(command *cobra.Command) {
@@ -55,9 +56,8 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	} else if ctx.Err() != nil {
 		exitCode = getExitCode(err, exitInterrupted)
 	}
-	if root.Flag("output").Value.String() == outputJSON {
-		_ = json.NewEncoder(stderr).Encode(jsonError{describeError(err), exitCode}) // no other output is left
-		return exitCode
+	if root.Flag("output").Value.String() == outputJSON && !output.hasWritten {
+		_ = json.NewEncoder(stdout).Encode(jsonError{describeError(err), exitCode}) // standard error gets err too
 	}
 	fmt.Fprintln(stderr, "Error:", describeError(err))
 	if !started {
@@ -66,7 +66,17 @@ func Run(arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	return exitCode
 }
 
-// jsonError is the last line on standard error of a command that fails under --output json.
+type trackedWriter struct {
+	writer     io.Writer
+	hasWritten bool
+}
+
+func (w *trackedWriter) Write(data []byte) (int, error) {
+	w.hasWritten = true
+	return w.writer.Write(data)
+}
+
+// jsonError is the result, under --output json, of a command that fails before it has another.
 type jsonError struct {
 	Error    string `json:"error"`
 	ExitCode int    `json:"exit_code"`
