@@ -80,11 +80,6 @@ func (a *admittedBatch) Respond(response *pb.Response) {
 	} else {
 		w.enqueueResponse(queued)
 	}
-	if a.pendingCount == 0 {
-		w.flushResponses()
-	} else {
-		w.flushResponsesSoon()
-	}
 }
 
 // countRefusal reports whether response is the refusal of a storm. It may replace its failure.

@@ -43,7 +43,6 @@ func (w *window) refuseWrites(refusals []refusal, last writeIdentity) {
 			w.enqueueResponse(newQueuedResponse(response))
 		}
 	}
-	w.flushResponses()
 }
 
 func (w *window) delayRefusals(requestIDs ...uint64) {
@@ -75,5 +74,4 @@ func (w *window) enqueueRefusals(requestIDs []uint64, failure *pb.Failure) {
 		response.Id, response.Outcome, response.Failure = id, pb.Outcome_OUTCOME_REJECTED, failure
 		w.enqueueResponse(newQueuedResponse(response))
 	}
-	w.flushResponses()
 }

@@ -28,9 +28,6 @@ const (
 	// maxBatchBytes bounds a batch of several responses, well below the 4 MiB
 	// that gRPC clients accept by default.
 	maxBatchBytes = 1 << 20
-	// A response waits for the others of its batch for up to maxResponseDelay or eagerBatchBytes.
-	maxResponseDelay = 2 * time.Millisecond
-	eagerBatchBytes  = 32 << 10
 )
 
 // window holds a stream's requests from admission until their responses are
@@ -50,9 +47,6 @@ type window struct {
 	// The memory of queue, of the batch being sent, and what the connection was last charged for both.
 	queuedBytes, sendingBytes, chargedBytes int
 	delayed                                 delayedRefusals
-	// isFlushing says that the queue is due.
-	isFlushing bool
-	flushTimer *time.Timer
 	// clockRequested calls for a batch even if it is empty.
 	clockRequested bool
 	// cause, once set, ends the stream as soon as the window is empty.
@@ -114,31 +108,8 @@ func (w *window) enqueueResponse(queued queuedResponse) {
 	if w.queuedBytes += queued.memoryBytes; w.queuedBytes+w.sendingBytes >= w.chargedBytes+chargeStepBytes {
 		w.updateCharge()
 	}
-}
-
-// flushResponses makes the writer send the queue.
-func (w *window) flushResponses() {
-	if !w.isFlushing && len(w.queue) > 0 {
-		w.isFlushing = true
+	if len(w.queue) == 1 {
 		w.wakeWriter()
-	}
-}
-
-// flushResponsesSoon lets the rest of a client's batch join the queue first. A
-// write costs both ends as much as several requests, so one batch gets about one.
-func (w *window) flushResponsesSoon() {
-	switch {
-	case w.queuedBytes >= eagerBatchBytes:
-		w.flushResponses()
-	case len(w.queue) != 1:
-	case w.flushTimer != nil:
-		w.flushTimer.Reset(maxResponseDelay)
-	default:
-		w.flushTimer = time.AfterFunc(maxResponseDelay, func() {
-			w.mutex.Lock()
-			defer w.mutex.Unlock()
-			w.flushResponses()
-		})
 	}
 }
 
@@ -183,13 +154,9 @@ func (w *window) requestClock() {
 func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDue bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	isDue = w.isFlushing || w.clockRequested
-	if w.closed = w.closed || !isDue && w.cause != nil && w.executingCount+len(w.queue)+w.delayed.count == 0; w.closed {
+	isDue = len(w.queue) > 0 || w.clockRequested
+	if w.closed = w.closed || !isDue && w.cause != nil && w.executingCount+w.delayed.count == 0; w.closed {
 		return responses, false, w.cause
-	}
-	w.hasRoom.Signal()
-	if !isDue {
-		return responses, false, nil
 	}
 	count, size := 0, 0
 	for _, queued := range w.queue {
@@ -202,11 +169,9 @@ func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDu
 		w.sendingBytes += queued.memoryBytes
 	}
 	w.queue = slices.Delete(w.queue, 0, count)
-	w.clockRequested, w.isFlushing = false, len(w.queue) > 0
-	if w.flushTimer != nil {
-		w.flushTimer.Stop()
-	}
-	if w.isFlushing || w.cause != nil {
+	w.clockRequested = false
+	w.hasRoom.Signal()
+	if isDue && (len(w.queue) > 0 || w.cause != nil) {
 		w.wakeWriter()
 	}
 	return responses, isDue, nil
