@@ -126,7 +126,6 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
 		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < limitBytes; count++ {
-			p.evaluator.PrefetchAhead(f.Writes, count)
 			err = p.evaluator.Evaluate(&f.Writes[count], &next.Responses[len(next.Calls)+count])
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
