@@ -10,7 +10,7 @@ const (
 	// each write delays the next entry by spacingPerWrite, up to maxSpacing,
 	// which has no effect below 1/spacingPerWrite writes a second.
 	spacingPerWrite = 8 * time.Microsecond
-	maxSpacing      = time.Millisecond
+	maxSpacing      = 2 * time.Millisecond
 	// flowTimeout is the longest gap between the entries of a busy leader.
 	flowTimeout = 5 * time.Millisecond
 	// The log pads each batch to a block, which can take a quarter of a slow disk's
