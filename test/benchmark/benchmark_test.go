@@ -74,6 +74,11 @@ func TestLocalClusterOptions(t *testing.T) {
 	}
 }
 
+func TestLeanClientsWithValuesThatCompress(t *testing.T) {
+	result := runOnSale(t, "--local-nodes 3 --tls --interface frames --mix json-values")
+	require.EqualValues(t, 1, result.AttemptsPerWrite)
+}
+
 // The leader alone could answer only five requests in six.
 func TestRelaysCarryMoreThanTheLeadersPacketRate(t *testing.T) {
 	result := runOnSale(t, "--local-nodes 3 --packet-rate 7000 --rate 8400 --connections 300 --mix single-key --surge-at 1s")

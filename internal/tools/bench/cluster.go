@@ -93,7 +93,12 @@ func (c *cluster) getTarget() Target {
 		ConnectLoad: connectStream(c.options.NaiveClients), ConnectBulk: connectStream(false),
 		SampleNodes: c.sampleNodes,
 	}
-	if c.options.Unary {
+	switch c.options.Interface {
+	case interfaceFrames:
+		target.ConnectLoad = func(ctx context.Context, index int) (Connection, error) {
+			return dialFrames(ctx, c.endpoints[index%len(c.endpoints)], c.tls, c.id)
+		}
+	case interfaceUnary:
 		target.ConnectLoad = func(_ context.Context, index int) (Connection, error) {
 			channel, err := rpc.Dial(c.endpoints[index%len(c.endpoints)], c.tls)
 			return newStubConnection(channel, rpc.Identity{ClusterID: c.id}), err

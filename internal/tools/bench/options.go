@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -54,7 +55,7 @@ type Options struct {
 	StartTime time.Time
 
 	ConnectionCount int
-	Unary           bool
+	Interface       string
 	NaiveClients    bool
 	RequestTimeout  time.Duration
 	MaxInFlight     int
@@ -104,10 +105,16 @@ type Observer interface {
 	ObserveSecond(second Second, split *pb.GetSplitResponse)
 }
 
+const interfaceStream, interfaceUnary, interfaceFrames = "stream", "unary", "frames"
+
+// ListInterfaceNames returns the values of Options.Interface.
+func ListInterfaceNames() []string { return []string{interfaceStream, interfaceUnary, interfaceFrames} }
+
 // NewOptions returns the defaults, which lack a cluster and an Observer.
 func NewOptions() Options {
 	return Options{
 		Mix:             "default",
+		Interface:       interfaceStream,
 		SaleCount:       1,
 		ShardBytes:      256 << 20,
 		BaseRate:        2000,
@@ -167,8 +174,10 @@ func (o Options) Validate() error {
 		return fmt.Errorf("--request-timeout is %v; expected 1ms to 1m", o.RequestTimeout)
 	case o.LatencyLimit <= 0 || o.SplitTimeout <= 0 || o.FaultDuration <= 0 || o.FaultDelay < 0:
 		return errors.New("--p99-limit, --split-timeout and --fault-duration must be positive, and --fault-delay not negative")
-	case o.Unary && o.NaiveClients:
-		return errors.New("--naive-clients needs --interface stream, because unary clients do not retry")
+	case !slices.Contains(ListInterfaceNames(), o.Interface):
+		return fmt.Errorf("--interface is %q; expected one of %s", o.Interface, strings.Join(ListInterfaceNames(), ", "))
+	case o.Interface != interfaceStream && o.NaiveClients:
+		return errors.New("--naive-clients needs --interface stream, because the other clients do not retry")
 	case o.PartCount == 1 || o.PartCount > pb.MaxSplitChildren:
 		return fmt.Errorf("--parts is %d; expected 2 to %d", o.PartCount, pb.MaxSplitChildren)
 	}

@@ -16,11 +16,6 @@ import (
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
 
-const (
-	interfaceStream = "stream"
-	interfaceUnary  = "unary"
-)
-
 func newBenchCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "bench", Short: "Measure a cluster under a checked workload"}
 	command.AddCommand(newBenchOnSaleCommand(options), newBenchSpreadCommand(options))
@@ -31,9 +26,9 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 // are compared by command line, so a flag never changes its name or meaning.
 type onSaleFlags struct {
 	bench.Options
-	cut, clientInterface string
-	findCapacity         bool
-	plotPath             string
+	cut          string
+	findCapacity bool
+	plotPath     string
 }
 
 func newBenchOnSaleCommand(options *globalOptions) *cobra.Command {
@@ -58,7 +53,7 @@ past --duration until the split has ended. Exits with 9 on a violation.`,
 	completeFlag(command, "mix", workload.ListMixNames()...)
 	completeFlag(command, "faults", bench.ListFaultNames()...)
 	completeFlag(command, "cut", "link", "copy")
-	completeFlag(command, "interface", interfaceStream, interfaceUnary)
+	completeFlag(command, "interface", bench.ListInterfaceNames()...)
 	return command
 }
 
@@ -80,8 +75,8 @@ func (f *onSaleFlags) addLoadFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&f.KeyPrefix, "key-prefix", "", "start of every key; must be unused (default made from the seed)")
 	flags.IntVar(&f.SaleCount, "onsales", f.SaleCount, "simultaneous on-sales, each on a shard of its own")
 	flags.Float64Var(&f.NeighborRate, "neighbor-rate", 0, "writes per second on a quiet shard that is measured apart")
-	flags.StringVar(&f.clientInterface, "interface", interfaceStream,
-		"stream (the Go client) or unary (plain gRPC, without routes or retries)")
+	flags.StringVar(&f.Interface, "interface", f.Interface,
+		"stream (the Go client); or, without routes or retries, unary (plain gRPC) or frames (a lean client)")
 	flags.BoolVar(&f.NaiveClients, "naive-clients", false, "retry at once, to provoke a retry storm")
 	flags.DurationVar(&f.ReconnectAt, "reconnect-at", 0, "when every client is replaced by a new one at once")
 	flags.DurationVar(&f.RequestTimeout, "request-timeout", f.RequestTimeout,
@@ -133,9 +128,6 @@ func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) 
 	diskio.GrowFileTable()
 	if f.Cut, err = parseCut(f.cut, byteSize(f.CopyBytesPerSecond)); err != nil {
 		return err
-	}
-	if f.Unary = f.clientInterface == interfaceUnary; !f.Unary && f.clientInterface != interfaceStream {
-		return newUsageError("--interface is %q; expected %s or %s", f.clientInterface, interfaceStream, interfaceUnary)
 	}
 	if err := f.Validate(); err != nil {
 		return withExitCode(exitUsage, err)
