@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -54,27 +53,22 @@ func getRequestTime(call Call) ids.Timestamp {
 }
 
 // holdWrite reports whether the gate has taken call, which is a write.
-func (g *clockGate) holdWrite(call Call) bool {
-	l, request := g.leader, call.Request()
-	if !g.dependsOnTime(request.Txn) || g.agreesWith(ids.Timestamp(request.WriteID().GetSentMicros())) {
+func (g *clockGate) holdWrite(call Call, write callSummary) bool {
+	if !g.dependsOnTime(write) || g.agreesWith(write.sentTime) {
 		return false
 	}
 	if failure := g.waiting.Push(call); failure != nil {
-		l.rejectExcess(failure, call)
+		g.leader.rejectExcess(failure, call)
 	}
 	return true
 }
 
-// dependsOnTime reports whether txn sets a TTL, or may read a record that has one.
-func (g *clockGate) dependsOnTime(txn *pb.TxnRequest) bool {
-	setsTTL, readsRecord := len(txn.GetIdempotencyKey()) > 0, len(txn.GetConditions()) > 0
-	for _, mutation := range txn.GetMutations() {
-		setsTTL = setsTTL || mutation.TtlMs != 0
-		readsRecord = readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
-	}
-	g.hasSeenTTL = g.hasSeenTTL || setsTTL
+// dependsOnTime reports whether write sets a TTL, or may read a record that has one.
+func (g *clockGate) dependsOnTime(write callSummary) bool {
+	g.hasSeenTTL = g.hasSeenTTL || write.setsTTL
 	l := g.leader
-	return setsTTL || readsRecord && (g.hasSeenTTL || !l.writes.IsStarted() || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
+	return write.setsTTL ||
+		write.readsRecord && (g.hasSeenTTL || !l.writes.IsStarted() || l.replica.applied.LatestExpiry > l.replica.applied.LogTime)
 }
 
 // observeClock takes the wall clock in a member's message, or zero if it has none.

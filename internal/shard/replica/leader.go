@@ -95,19 +95,19 @@ func newLeader(r *Replica) *leader {
 	return l
 }
 
-func (l *leader) admit(calls []Call) {
+func (l *leader) admit(calls []Call, summaries []callSummary) {
 	l.now = l.shared.Runtime.Elapsed()
 	isDiskFull := l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard
 	l.updateAdmission()
-	for _, call := range calls {
-		request := call.Request()
-		l.load.countArrival(request)
+	for index, call := range calls {
+		summary := summaries[index]
+		l.load.countArrival(call, int(summary.cost))
 		switch {
-		case !request.IsWrite():
+		case !summary.isWrite:
 			l.reads.admit(call)
 		case isDiskFull:
 			l.reject(l.describeFullDisk(), call)
-		case !l.clockGate.holdWrite(call):
+		case !l.clockGate.holdWrite(call, summary):
 			l.writes.admit(call)
 		}
 	}

@@ -58,11 +58,15 @@ func newLoadMonitor(l *leader) loadMonitor {
 	return loadMonitor{leader: l, sampler: splitkeys.NewSampler(l.shared.Runtime), window: newLoadWindow(l.start)}
 }
 
-func (m *loadMonitor) countArrival(request *pb.Request) {
-	cost := signals.GetRequestCost(request, m.meanScanBytes)
+func (m *loadMonitor) countArrival(call Call, cost int) {
+	if cost == 0 {
+		cost = signals.GetRequestCost(call.Request(), m.meanScanBytes)
+	}
 	m.window.arrivalCount++
 	m.window.observedCost += cost
-	m.sampler.Observe(request.FirstKey(), cost, m.leader.now)
+	if !m.sampler.SkipRequest(cost) {
+		m.sampler.Observe(call.Request().FirstKey(), cost, m.leader.now)
+	}
 }
 
 func (m *loadMonitor) countReads(class readClass, count, byteCount int) {

@@ -154,7 +154,8 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 // Submit takes ownership of calls.
 func (r *Replica) Submit(calls []Call) {
 	if kept := r.shedWrites(calls); len(kept) > 0 {
-		r.postToLeader(func(l *leader) { l.admit(kept) }, func() { reroute(kept) })
+		summaries := summarizeCalls(kept)
+		r.postToLeader(func(l *leader) { l.admit(kept, summaries) }, func() { reroute(kept) })
 	}
 }
 

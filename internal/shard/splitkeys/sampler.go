@@ -47,9 +47,19 @@ type sample struct {
 // NewSampler returns an empty Sampler.
 func NewSampler(random rand.Source) *Sampler { return &Sampler{random: rand.New(random), stride: 1} }
 
+// SkipRequest is Observe for a request that is not sampled, and so needs no key.
+// It returns false, and does nothing, if the request is to be sampled.
+func (s *Sampler) SkipRequest(cost int) bool {
+	isSkipped := s.remainingCost > float64(cost)
+	if isSkipped {
+		s.remainingCost -= float64(cost)
+	}
+	return isSkipped
+}
+
 // Observe counts a request for key at the monotonic time elapsed. cost must be positive.
 func (s *Sampler) Observe(key []byte, cost int, elapsed time.Duration) {
-	if s.remainingCost -= float64(cost); s.remainingCost > 0 {
+	if s.SkipRequest(cost) {
 		return
 	}
 	// A gap without memory cannot fall into step with a periodic workload.

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
+)
+
+// callSummary is what admission needs of a request. The submitter computes it while the
+// request is in its core's cache, where the Raft queue would miss four times.
+type callSummary struct {
+	sentTime ids.Timestamp
+	// cost is zero for a scan, whose cost only the leader can estimate.
+	cost                          int32
+	isWrite, setsTTL, readsRecord bool
+}
+
+func summarizeCalls(calls []Call) []callSummary {
+	summaries := make([]callSummary, len(calls))
+	for index, call := range calls {
+		request, s := call.Request(), &summaries[index]
+		s.isWrite, s.sentTime = request.IsWrite(), ids.Timestamp(request.WriteID().GetSentMicros())
+		if request.Scan == nil {
+			s.cost = int32(signals.GetRequestCost(request, 0))
+		}
+		s.setsTTL, s.readsRecord = len(request.Txn.GetIdempotencyKey()) > 0, len(request.Txn.GetConditions()) > 0
+		for _, mutation := range request.Txn.GetMutations() {
+			s.setsTTL = s.setsTTL || mutation.TtlMs != 0
+			s.readsRecord = s.readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
+		}
+	}
+	return summaries
+}
