@@ -55,7 +55,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	request.RemainingMs = admission.ToRemainingMs(call.deadline - now)
 	call.connection.enqueueRequest(request, now)
 	setWriteID(request, nil)
-	c.inFlight[call.attemptID] = call
+	c.inFlight.addAttempt(call.attemptID, call)
 	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
 }
 
@@ -105,7 +105,10 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 	connection.countResponses(batch, now)
 	needsRecheck := false
 	for _, response := range batch.Responses {
-		if call := c.inFlight[response.Id]; call == nil {
+		c.inFlight.prefetchCall(response.Id)
+	}
+	for _, response := range batch.Responses {
+		if call := c.inFlight.findCall(response.Id); call == nil {
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
@@ -132,7 +135,7 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
 	c.selector.RecordRetry(&call.Call, decision.AvoidNode, now)
-	delete(c.inFlight, call.attemptID)
+	c.inFlight.removeAttempt(call.attemptID)
 	call.connection = nil
 	c.schedule.wakeCallAt(call, now+decision.Delay)
 }

@@ -162,7 +162,7 @@ func (c *Client) abortCall(call *call, cause string) {
 }
 
 func (c *Client) finishCall(call *call, result *pb.Response) {
-	delete(c.inFlight, call.attemptID)
+	c.inFlight.removeAttempt(call.attemptID)
 	c.waiting.removeCall(call)
 	c.schedule.removeCall(call)
 	if call.sequence != 0 {

@@ -97,9 +97,9 @@ type Client struct {
 	selector      *nodeselect.Selector
 	connections   []*connection // by Node.Index
 	dialTimer     *time.Timer
-	dialTime      time.Duration    // when dialTimer fires
-	schedule      schedule         // every unfinished call
-	inFlight      map[uint64]*call // by the ID of the current attempt
+	dialTime      time.Duration // when dialTimer fires
+	schedule      schedule      // every unfinished call
+	inFlight      attemptTable
 	waiting       waitQueues
 	recheck       recheckPacer
 	finished      callList
@@ -134,7 +134,6 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		wallEpoch: readWallEpoch(),
 		dialTime:  nodeselect.Never,
 		pin:       rpc.NewClusterPin(config.ClusterID),
-		inFlight:  map[uint64]*call{},
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.selector = nodeselect.New(nodeselect.Options{

@@ -71,7 +71,7 @@ func (c *Client) dropConnection(connection *connection, cause error, now time.Du
 	}
 	connection.close()
 	lost := retry.NewLostResponse(fmt.Sprintf("connection to %s lost: %v", connection.node.Address, cause))
-	for _, call := range c.inFlight {
+	for call := range c.inFlight.listCalls() {
 		if call.connection == connection {
 			c.endAttempt(call, lost, now)
 		}

@@ -31,8 +31,8 @@ func (c *Client) requestRecheck(now time.Duration) {
 }
 
 func (c *Client) recheckAttempts(now time.Duration) {
-	c.recheck.nextTime = now + time.Duration(len(c.inFlight))*recheckIntervalPerAttempt
-	for _, call := range c.inFlight {
+	c.recheck.nextTime = now + time.Duration(c.inFlight.getCount())*recheckIntervalPerAttempt
+	for call := range c.inFlight.listCalls() {
 		c.applyAction(call, c.selector.RecheckAttempt(&call.Call, now), now)
 	}
 }

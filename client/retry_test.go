@@ -288,7 +288,7 @@ func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
 	second := receive()
 	c.mutex.Lock()
 	defer c.unlock()
-	call := &c.inFlight[second.Id].Call
+	call := &c.inFlight.findCall(second.Id).Call
 	deadline := call.SentAt + c.config.AttemptTimeout/2
 	require.NotEqual(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline-1))
 	require.Equal(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline))

@@ -54,7 +54,7 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 // checkAttemptAfter runs the periodic checks of an attempt as if duration had
 // passed while no other goroutine of the client ran.
 func checkAttemptAfter(c *Client, attemptID uint64, duration time.Duration) {
-	call := c.inFlight[attemptID]
+	call := c.inFlight.findCall(attemptID)
 	for now := call.SentAt; now < call.SentAt+duration && call.connection != nil; now += c.selector.GetCheckInterval() {
 		c.checkAttempt(call, now)
 	}

@@ -12,6 +12,14 @@ const lineBytes = 64
 // Value prefetches the cache line in which *pointer starts.
 func Value[T any](pointer *T) { prefetchLine(unsafe.Pointer(pointer)) }
 
+// Object prefetches every cache line of *pointer, which may be nil. Taking the
+// address of a field instead would check the pointer with a load, which waits for the miss.
+func Object[T any](pointer *T) {
+	if pointer != nil {
+		Bytes(unsafe.Slice((*byte)(unsafe.Pointer(pointer)), unsafe.Sizeof(*pointer)))
+	}
+}
+
 // Bytes prefetches every cache line of data.
 func Bytes(data []byte) {
 	for offset := 0; offset < len(data); offset += lineBytes {

@@ -129,8 +129,7 @@ func (n *Namespace) PrepareKey(storeKey []byte) Key {
 	// The bucket's hash has no random seed, so that evictions repeat in a simulation.
 	index, _ := bits.Mul64(xxhash.Sum64(storeKey)+n.id*0x9e3779b97f4a7c15, uint64(len(t.buckets)))
 	key := Key{table: t, bucket: &t.buckets[index]}
-	// Taking the address of a field would check the pointer with a load, which waits for the miss.
-	prefetch.Bytes(unsafe.Slice((*byte)(unsafe.Pointer(key.bucket)), unsafe.Sizeof(bucket{})))
+	prefetch.Object(key.bucket)
 	binary.LittleEndian.PutUint64(key.tag[tagBytes-8:], maphash.Bytes(n.cache.seeds[0], storeKey))
 	binary.LittleEndian.PutUint64(key.tag[:], maphash.Bytes(n.cache.seeds[1], storeKey)+n.id)
 	return key
