@@ -8,7 +8,9 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/capture"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 // Backup is one capture of the cluster, which is then read as the backup command reads it.
@@ -50,8 +52,35 @@ func (c *Cluster) startBackups(maxInterval time.Duration) {
 		if m := c.drawRunningMachine(); m != nil {
 			_, cancel := m.StartBackup(time.Second)
 			c.After(maxInterval, cancel)
+			if c.drawChance(0.3) {
+				c.raceWithCapture()
+			}
 		}
 	})
+}
+
+// raceWithCapture delays one machine's capture, and meanwhile makes writes of which
+// each follows the last one's response. A capture alone is too short to meet such a pair.
+func (c *Cluster) raceWithCapture() {
+	delay := c.DrawDuration(0, 2*capture.DefaultPauseLimit)
+	c.After(delay, c.Network.Hold(matchPause(drawElement(c, c.Machines))).Release)
+	end := c.Elapsed() + delay
+	var sendWrite func()
+	sendWrite = func() {
+		operation := c.History.Begin(NewIncrement(formatPartition(c.Rand().IntN(partitionCount)) + "counter"))
+		drawElement(c, c.Machines).Send(operation.Request, func(response *pb.Response) {
+			if operation.Finish(response); c.Elapsed() < end {
+				sendWrite()
+			}
+		})
+	}
+	sendWrite()
+}
+
+func matchPause(to *Machine) func(*Packet) bool {
+	return func(p *Packet) bool {
+		return p.To == to && p.Message.Capture.GetStep() == peerpb.CaptureMessage_STEP_PAUSE
+	}
 }
 
 // readBackup reads shards in order. It waits for a node that is down, and gives up at an error.

@@ -21,12 +21,6 @@ func (s *scenario) separateLeaders() (left, right, coordinator *Machine) {
 	return left, right, coordinator
 }
 
-func matchPause(to *Machine) func(*Packet) bool {
-	return func(p *Packet) bool {
-		return p.To == to && p.Message.Capture.GetStep() == peerpb.CaptureMessage_STEP_PAUSE
-	}
-}
-
 // startHalfCapturedBackup returns once only the left shard has been captured.
 func (s *scenario) startHalfCapturedBackup(right, coordinator *Machine) (backup *Backup, captureRight func()) {
 	held := s.Network.Hold(matchPause(right))
