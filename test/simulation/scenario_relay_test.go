@@ -116,3 +116,18 @@ func TestClientsReturnToLeaderAfterSurge(t *testing.T) {
 	require.Equal(t, saleCounts{}, s.measure(2*time.Second))
 	s.Check()
 }
+
+// Only the owner of a write's ID may repeat it, and this write has none.
+func TestRelayDoesNotRepeatWriteWhoseReplyIsLost(t *testing.T) {
+	t.Parallel()
+	s := &relayedSale{Cluster: NewCluster(t, Options{Seed: *firstSeed, NodeCount: 4, Log: getLogWriter()})}
+	forwarder, leader := s.findRelay(), s.FindLeader(splitKey)
+	replies := s.Network.Drop(func(p *Packet) bool { return p.To == forwarder && len(p.Message.ForwardReply.GetResponses()) > 0 })
+	var response *pb.Response
+	forwarder.Send(NewIncrement(leftKey), func(received *pb.Response) { response = received })
+	s.WaitUntil("the leader answers", func() bool { return len(replies.Packets) > 0 })
+	replies.Release()
+	leader.Kill()
+	s.WaitUntil("the relay answers", func() bool { return response != nil })
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, response.Outcome)
+}
