@@ -57,6 +57,9 @@ func FollowAllocation(ctx context.Context) {
 				// After a collection, the sampled goal is the new live heap times the old GOGC.
 				goalBytes = pacer.getGoalBytes()
 			}
+			if current.mappedBytes+current.releasedBytes > current.limitBytes {
+				pages.withdraw()
+			}
 			if bytesPerSecond >= minBusyBytesPerSecond {
 				marginBytes := min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes)
 				pages.populate(current.mappedBytes, min(current.mappedBytes+marginBytes, getRetainedBytes(goalBytes)))
@@ -80,19 +83,21 @@ func Reserve(headroomBytes uint64) (restore func()) {
 // It counts the pages beyond that as released, so it would never return them.
 func getRetainedBytes(goalBytes uint64) uint64 { return goalBytes + goalBytes/8 }
 
-type usage struct{ allocatedBytes, liveBytes, goalBytes, mappedBytes uint64 }
+type usage struct{ allocatedBytes, liveBytes, goalBytes, limitBytes, releasedBytes, mappedBytes uint64 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	result := usage{
 		allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64(), goalBytes: samples[2].Value.Uint64(),
+		limitBytes: samples[3].Value.Uint64(), releasedBytes: samples[4].Value.Uint64(),
 	}
-	for _, sample := range samples[3:] {
+	for _, sample := range samples[5:] {
 		result.mappedBytes += sample.Value.Uint64()
 	}
 	return result

@@ -43,6 +43,15 @@ func adviseHugePages() (pages hugePages) {
 	return pages
 }
 
+// withdraw ends the use of the range. Once the heap spans more than its limit, it stays
+// within that only by releasing pages, which neither populate nor the kernel may map again.
+func (p *hugePages) withdraw() {
+	for _, address := range p.blocks {
+		_, _, _ = unix.Syscall(unix.SYS_MADVISE, address, blockBytes, unix.MADV_NOHUGEPAGE) // A kernel without huge pages refuses.
+	}
+	p.blocks = nil
+}
+
 // populate maps the bytes from startOffset to endOffset. It never changes the
 // content of a page, and passes quickly over those that are present.
 //

@@ -7,3 +7,5 @@ type hugePages struct{}
 
 func adviseHugePages() hugePages       { return hugePages{} }
 func (hugePages) populate(_, _ uint64) {}
+
+func (*hugePages) withdraw() {}
