@@ -34,10 +34,6 @@ var getHugePages = sync.OnceValue(adviseHugePages)
 // UseHugePages backs the heap with huge pages. Call it at start-up.
 func UseHugePages() { getHugePages() }
 
-// SetLimit makes the collector keep the runtime's memory below limitBytes, or below
-// GOMEMLIMIT if that is lower. Call it before UseHugePages.
-func SetLimit(limitBytes int64) { debug.SetMemoryLimit(min(limitBytes, debug.SetMemoryLimit(-1))) }
-
 // FollowAllocation calls UseHugePages. Until ctx ends, it then paces the
 // collector by the allocation rate, and populates pages ahead of the heap's growth.
 func FollowAllocation(ctx context.Context) {
@@ -45,6 +41,7 @@ func FollowAllocation(ctx context.Context) {
 	go func() {
 		pacer, isPaced := gcPacer{percent: defaultGCPercent}, os.Getenv("GOGC") == ""
 		current := readUsage()
+		limitBytes := current.limitBytes
 		for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
 			previous := current
 			current = readUsage()
@@ -57,8 +54,9 @@ func FollowAllocation(ctx context.Context) {
 				// After a collection, the sampled goal is the new live heap times the old GOGC.
 				goalBytes = pacer.getGoalBytes()
 			}
-			if current.mappedBytes+current.releasedBytes > current.limitBytes {
+			if current.mappedBytes+current.releasedBytes > limitBytes/8*7 {
 				pages.withdraw()
+				current.deductForeignMemory(limitBytes)
 			}
 			if bytesPerSecond >= minBusyBytesPerSecond {
 				marginBytes := min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes)
@@ -83,21 +81,21 @@ func Reserve(headroomBytes uint64) (restore func()) {
 // It counts the pages beyond that as released, so it would never return them.
 func getRetainedBytes(goalBytes uint64) uint64 { return goalBytes + goalBytes/8 }
 
-type usage struct{ allocatedBytes, liveBytes, goalBytes, limitBytes, releasedBytes, mappedBytes uint64 }
+type usage struct{ allocatedBytes, liveBytes, goalBytes, limitBytes, releasedBytes, totalBytes, mappedBytes uint64 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
-		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/released:bytes"},
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/total:bytes"},
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
 		{Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	result := usage{
 		allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64(), goalBytes: samples[2].Value.Uint64(),
-		limitBytes: samples[3].Value.Uint64(), releasedBytes: samples[4].Value.Uint64(),
+		limitBytes: samples[3].Value.Uint64(), releasedBytes: samples[4].Value.Uint64(), totalBytes: samples[5].Value.Uint64(),
 	}
-	for _, sample := range samples[5:] {
+	for _, sample := range samples[6:] {
 		result.mappedBytes += sample.Value.Uint64()
 	}
 	return result
