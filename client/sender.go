@@ -19,6 +19,8 @@ const (
 	maxEncodedRequestBytes = rpc.MaxMessageBytes - 1<<10
 	// maxQueuedBatchCount bounds what waits behind a socket that does not drain.
 	maxQueuedBatchCount = 16
+	// maxBatchAge bounds that in time too. A write that times out before it is queued ends as rejected, not unknown.
+	maxBatchAge = 25 * time.Millisecond
 	// While earlier requests are unanswered, new ones gather for up to
 	// maxBatchDelay or eagerBatchBytes. A system call costs both ends more than
 	// several requests do; a request on an idle connection never waits.
@@ -42,9 +44,10 @@ type sender struct {
 
 	queue [][]byte // encoded RequestBatch messages
 	spare []byte   // the buffer of a sent batch
-	// The remaining times in the newest batch count from stampedAt, unless that is zero.
-	nodeClock admission.RemoteClock
-	stampedAt time.Duration
+	// The remaining times in the newest batch count from batchStart, if it hasNodeTime.
+	nodeClock   admission.RemoteClock
+	batchStart  time.Duration
+	hasNodeTime bool
 	// queuedCount requests are in queue, and unansweredCount have left it.
 	queuedCount, unansweredCount int
 	sentAt, pingWrittenAt        time.Duration
@@ -60,11 +63,11 @@ func (s *sender) isFull() bool { return len(s.queue) >= maxQueuedBatchCount }
 
 // enqueueRequest needs a request that has its RemainingMs.
 func (s *sender) enqueueRequest(request *pb.Request, now time.Duration) {
-	size := request.SizeVT()
+	size, age := request.SizeVT(), now-s.batchStart
 	// A queued batch that is empty is a ping, and must stay empty.
-	if last := len(s.queue) - 1; last < 0 || len(s.queue[last]) == 0 || len(s.queue[last])+size > maxBatchBytes {
+	if last := len(s.queue) - 1; last < 0 || len(s.queue[last]) == 0 || len(s.queue[last])+size > maxBatchBytes || age > maxBatchAge {
 		s.beginBatch(now)
-	} else if age := now - s.stampedAt; s.stampedAt != 0 && age >= time.Millisecond {
+	} else if s.hasNodeTime && age >= time.Millisecond {
 		size -= protowire.SizeVarint(uint64(request.RemainingMs))
 		request.RemainingMs += admission.ToRemainingMs(age)
 		size += protowire.SizeVarint(uint64(request.RemainingMs))
@@ -81,10 +84,9 @@ func (s *sender) enqueueRequest(request *pb.Request, now time.Duration) {
 // it has waited here and in the sockets.
 func (s *sender) beginBatch(now time.Duration) {
 	batch := s.spare
-	s.stampedAt = 0
-	if nodeTime := s.nodeClock.Estimate(now); nodeTime != 0 {
+	nodeTime := s.nodeClock.Estimate(now)
+	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
 		batch = protowire.AppendVarint(protowire.AppendTag(batch, clusterTimeField, protowire.VarintType), uint64(nodeTime))
-		s.stampedAt = now
 	}
 	s.queue, s.spare = append(s.queue, batch), nil
 }

@@ -72,7 +72,7 @@ func (a *admittedBatch) Respond(response *pb.Response) {
 		w.durations.Observe(time.Since(a.start), a.requestCount)
 	}
 	if isDelayed {
-		w.delayRefusals(response.Id)
+		w.delayRefusals(refusal{response.Id, response.Failure})
 		// The window has more room, which the reader learns through the writer.
 		if wasFull {
 			w.wakeWriter()
@@ -82,7 +82,7 @@ func (a *admittedBatch) Respond(response *pb.Response) {
 	}
 }
 
-// countRefusal reports whether response is the refusal of a storm. It may replace its failure.
+// countRefusal reports whether response is the refusal of a storm.
 func (a *admittedBatch) countRefusal(response *pb.Response) (isStorm bool) {
 	if response.Outcome != pb.Outcome_OUTCOME_REJECTED || response.Failure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return false
@@ -91,6 +91,5 @@ func (a *admittedBatch) countRefusal(response *pb.Response) (isStorm bool) {
 	if response.Id == a.lastRequestID {
 		write = a.lastWrite
 	}
-	response.Failure, isStorm = a.window.storms.countRefusals(1, write, response.Failure)
-	return isStorm
+	return a.window.storms.recordRefusal(write, response.Failure.RetryDelay())
 }

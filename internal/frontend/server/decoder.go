@@ -32,7 +32,7 @@ const (
 // within it, and a frame of tiny messages cannot take many times its size in memory.
 const (
 	maxDecodedRequests = 1024
-	maxDecodedBytes    = 256 << 10
+	maxDecodedBytes    = 64 << 10
 )
 
 // batchDecoder is an rpc.Message that decodes a RequestBatch in parts, except for the
@@ -101,19 +101,37 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 	if err = cmp.Or(err, rpc.DecodeRequests(&d.RequestBatch, data[start:end])); err != nil {
 		return 0, err
 	}
-	for _, request := range d.Requests {
-		d.storms.countAttempt(request.WriteID(), now)
+	for index := 0; mayShed && index < len(d.Requests); index++ {
+		d.storms.checkAttempt(d.Requests[index].WriteID(), now)
 	}
 	if transit >= time.Millisecond {
 		d.deductTransit(transit)
 	}
+	if d.isLate {
+		d.raiseRetryDelays(admission.ToRemainingMs(2 * transit))
+	}
 	return end, nil
+}
+
+// raiseRetryDelays keeps retries out of the socket's backlog. It also lets the
+// stormDetector see an immediate retry, which that backlog would hide from a shorter delay.
+func (d *batchDecoder) raiseRetryDelays(minDelayMs uint32) {
+	var original, raised *pb.Failure
+	for index := range d.refusals {
+		failure := &d.refusals[index].failure
+		if *failure != original {
+			original, raised = *failure, (*failure).CloneVT()
+			raised.RetryDelayMs = max(raised.RetryDelayMs, minDelayMs)
+		}
+		*failure = raised
+	}
 }
 
 func (d *batchDecoder) deductTransit(transit time.Duration) {
 	d.Requests = slices.DeleteFunc(d.Requests, func(request *pb.Request) (isExpired bool) {
 		if request.RemainingMs, isExpired = admission.DeductTransit(request.RemainingMs, transit); isExpired {
 			d.refusals = append(d.refusals, refusal{request.Id, admission.ExpiredFailure})
+			d.lastRefused = getWriteIdentity(request.WriteID())
 		}
 		return isExpired
 	})
@@ -165,7 +183,7 @@ func (d *batchDecoder) shedRequest(element []byte, transit, now time.Duration) b
 		failure = d.shedWrite(write)
 	}
 	if failure != nil {
-		d.storms.countAttempt(&attempt, now)
+		d.storms.checkAttempt(&attempt, now)
 		d.refusals, d.lastRefused = append(d.refusals, refusal{id, failure}), getWriteIdentity(&attempt)
 	}
 	return failure != nil

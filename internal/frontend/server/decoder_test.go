@@ -163,9 +163,10 @@ func BenchmarkRefusal(b *testing.B) {
 			for b.Loop() {
 				decoder.reset()
 				_ = decoder.decodeFirstPart(bytes.Clone(data))
-				w.refuseWrites(decoder.refusals, writeIdentity{})
 				var admitted *admittedBatch
-				if !isShed {
+				if isShed {
+					w.refuseRequests(decoder.refusals, writeIdentity{})
+				} else {
 					admitted = w.admit(decoder.Requests, len(data))
 				}
 				for _, request := range decoder.Requests {

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 // The refusals of a storm wait between delayStepCount-1 and delayStepCount times
@@ -14,44 +13,36 @@ const (
 	delayStepCount = 4
 )
 
-// delayedRefusals holds only request IDs, and takes no room in the window: a full
+// delayedRefusals holds no requests, and takes no room in the window: a full
 // window would also stop the requests that can be served. The rate at which a
 // node reads bounds their memory. The window's mutex guards them.
 type delayedRefusals struct {
 	// steps[0] is released next.
-	steps [delayStepCount][]uint64
+	steps [delayStepCount][]refusal
 	// count is positive exactly while a timer is set.
 	count int
 }
 
-// refuseWrites answers writes that were shed before admission. last is one of them.
-func (w *window) refuseWrites(refusals []refusal, last writeIdentity) {
+// refuseRequests answers requests that were shed before admission. last is the identity of the last one.
+func (w *window) refuseRequests(refusals []refusal, last writeIdentity) {
 	w.durations.Observe(0, len(refusals))
-	failure, isStorm := w.storms.countRefusals(len(refusals), last, admission.OverloadedFailure)
+	isStorm := w.storms.recordRefusal(last, refusals[len(refusals)-1].failure.RetryDelay())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	responses := make([]pb.Response, len(refusals))
-	for index, refused := range refusals {
-		response := &responses[index]
-		response.Id, response.Outcome, response.Failure = refused.requestID, pb.Outcome_OUTCOME_REJECTED, refused.failure
-		if !refused.failure.Transient {
-			response.Failure = failure
-		}
-		if isStorm {
-			w.delayRefusals(refused.requestID)
-		} else {
-			w.enqueueResponse(newQueuedResponse(response))
-		}
+	if isStorm {
+		w.delayRefusals(refusals...)
+	} else {
+		w.enqueueRefusals(refusals)
 	}
 }
 
-func (w *window) delayRefusals(requestIDs ...uint64) {
+func (w *window) delayRefusals(refusals ...refusal) {
 	if w.delayed.count == 0 {
 		time.AfterFunc(delayStep, w.releaseRefusals)
 	}
 	newest := &w.delayed.steps[delayStepCount-1]
-	*newest = append(*newest, requestIDs...)
-	w.delayed.count += len(requestIDs)
+	*newest = append(*newest, refusals...)
+	w.delayed.count += len(refusals)
 }
 
 func (w *window) releaseRefusals() {
@@ -61,17 +52,17 @@ func (w *window) releaseRefusals() {
 	due := steps[0]
 	copy(steps[:], steps[1:])
 	steps[delayStepCount-1] = nil
-	w.enqueueRefusals(due, excessiveRetries)
+	w.enqueueRefusals(due)
 	if w.delayed.count -= len(due); w.delayed.count > 0 {
 		time.AfterFunc(delayStep, w.releaseRefusals)
 	}
 }
 
-func (w *window) enqueueRefusals(requestIDs []uint64, failure *pb.Failure) {
-	responses := make([]pb.Response, len(requestIDs))
-	for index, id := range requestIDs {
+func (w *window) enqueueRefusals(refusals []refusal) {
+	responses := make([]pb.Response, len(refusals))
+	for index, refused := range refusals {
 		response := &responses[index]
-		response.Id, response.Outcome, response.Failure = id, pb.Outcome_OUTCOME_REJECTED, failure
+		response.Id, response.Outcome, response.Failure = refused.requestID, pb.Outcome_OUTCOME_REJECTED, refused.failure
 		w.enqueueResponse(newQueuedResponse(response))
 	}
 }

@@ -135,6 +135,9 @@ func (f *frameStream) exchangeBatches() error {
 		} else if !f.hasRequests() {
 			f.window.connection.receiving.Add(-f.frameBytes)
 			f.window.connection.receiving.recordProgress()
+		} else if len(f.requests.undecoded) < f.frameBytes {
+			f.frames.Socket.Wake() // other sockets get a turn between the parts of a large frame
+			break
 		}
 	}
 	f.measureBacklog()

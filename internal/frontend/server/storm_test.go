@@ -32,9 +32,9 @@ func runOnEachRefusalPath(t *testing.T, test func(*testing.T, refusingStream)) {
 func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Duration {
 	request := newPut(sequence, nil)
 	request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: sequence, InDoubt: inDoubt}
-	s.storms.countAttempt(request.WriteID(), s.storms.readClock())
+	s.storms.checkAttempt(request.WriteID(), s.storms.readClock())
 	if s.isShed {
-		s.refuseWrites([]refusal{{sequence, admission.OverloadedFailure}}, getWriteIdentity(request.WriteID()))
+		s.refuseRequests([]refusal{{sequence, admission.OverloadedFailure}}, getWriteIdentity(request.WriteID()))
 	} else {
 		s.admit([]*pb.Request{request}, 0).Respond(
 			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
@@ -61,17 +61,13 @@ func TestClientWithinItsBudgetIsRefusedPromptly(t *testing.T) {
 	})
 }
 
-func TestClientThatObeysDelaysWithoutBudgetIsAdvisedLongerOnes(t *testing.T) {
+func TestClientThatObeysDelaysIsNoStorm(t *testing.T) {
 	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
-		var delay time.Duration
 		for range 100 {
-			delay = s.refuseAttempt(1, false)
+			delay := s.refuseAttempt(1, false)
 			require.NotZero(t, delay)
 			time.Sleep(delay)
 		}
-		require.Equal(t, excessiveRetries.RetryDelay(), delay)
-		time.Sleep(stormTimeout)
-		require.Equal(t, admission.OverloadedFailure.RetryDelay(), s.refuseAttempt(2, false))
 	})
 }
 
@@ -82,13 +78,21 @@ func TestEarlyRetryInDoubtIsNoStorm(t *testing.T) {
 	})
 }
 
-// A long round trip hides an immediate retry from the shard's short delay.
-func TestStormBehindLongRoundTripIsDetected(t *testing.T) {
-	runOnEachRefusalPath(t, func(t *testing.T, s refusingStream) {
-		for attemptCount := 0; s.refuseAttempt(1, false) != 0; attemptCount++ {
-			require.Less(t, attemptCount, 100)
-			time.Sleep(200 * time.Millisecond)
+func TestStormBehindBacklogOfItsSocketIsDetected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const transit = 200 * time.Millisecond
+		decoder, w := newSheddingDecoder(), newTestWindow()
+		decoder.storms, decoder.isLate = &w.storms, true
+		w.storms.recordRefusal(writeIdentity{}, 0)
+		for range 2 {
+			require.False(t, w.storms.isStorm.Load())
+			require.NoError(t, decoder.UnmarshalVTUnsafe(encodeBatch(t, newHotPut(1))))
+			_, err := decoder.decodePart(transit)
+			require.NoError(t, err)
+			w.refuseRequests(decoder.refusals, decoder.lastRefused)
+			time.Sleep(transit)
 		}
+		require.Equal(t, 1, w.delayed.count)
 	})
 }
 

@@ -91,7 +91,7 @@ func (s *stream) admitRequests(execute executeFunc) error {
 		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
 	}
 	if len(s.requests.refusals) > 0 {
-		s.window.refuseWrites(s.requests.refusals, s.requests.lastRefused)
+		s.window.refuseRequests(s.requests.refusals, s.requests.lastRefused)
 	}
 	requests := s.requests.Requests
 	if len(requests) == 0 {
