@@ -25,6 +25,8 @@ const (
 	minPipelineDepth = 2
 	maxPipelineDepth = 24
 	eagerEntryBytes  = 128 << 10
+	// Compression outlasts the contention of the disk, which it may itself have ended.
+	compressionDuration = 30 * time.Second
 	// maxUnappliedBytes bounds the evaluator's overlay, and the wait of a read.
 	maxUnappliedBytes = 16 << 20
 )
@@ -42,6 +44,7 @@ type Pipeline[C any] struct {
 	proposals        []*Proposal[C] // in log order
 	needsEntry       bool
 	pacer            entryPacer
+	compressionEnd   ids.Timestamp
 
 	unapplied      []entrySize // in log order
 	unappliedBytes int
@@ -112,7 +115,10 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 // BeginEntry starts the entry that will have the given index.
 func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, now kv.TimeBounds) {
 	p.evaluator.SetClusterVersion(version)
-	p.evaluator.SetCompression(p.pacer.isDiskContended)
+	if p.pacer.isDiskContended {
+		p.compressionEnd = now.Earliest.Add(compressionDuration)
+	}
+	p.evaluator.SetCompression(now.Earliest < p.compressionEnd)
 	p.evaluator.BeginEntry(index, now)
 }
 

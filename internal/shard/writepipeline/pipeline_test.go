@@ -162,3 +162,15 @@ func TestCompressedEntriesCountAtTheirFullSizeUntilApplied(t *testing.T) {
 	l.applyNext()
 	require.NotNil(t, l.proposeIfDue())
 }
+
+func TestCompressionOutlastsContention(t *testing.T) {
+	l := newTestLeader(t)
+	for _, elapsed := range []time.Duration{0, compressionDuration - time.Second, compressionDuration} {
+		l.SetDiskContended(elapsed == 0)
+		l.FinishFetch(l.runFetch(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_PUT, Value: make([]byte, 10_000)})))
+		l.BeginEntry(1, ids.MaxClusterVersion, kv.TimeBounds{Earliest: ids.Timestamp(0).Add(elapsed)})
+		_, err := l.EvaluateFetched(l.now)
+		require.NoError(t, err)
+		require.Equal(t, elapsed < compressionDuration, len(l.FinishEntry(nil)) < 10_000)
+	}
+}
