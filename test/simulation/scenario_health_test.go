@@ -74,6 +74,23 @@ func TestEvenlySlowNodesKeepTheirLeader(t *testing.T) {
 	})
 }
 
+func TestBurstBeforeIdlePeriodMakesNoNodeSlow(t *testing.T) {
+	runScenarios(t, map[string]Slowdown{
+		"delay": {SendDelay: 40 * time.Millisecond}, "disk": {LogSyncDelay: 620 * time.Millisecond},
+	}, func(s *scenario, slowdown Slowdown) {
+		s.RunFor(3 * time.Second)
+		for range 5 {
+			undo, isStopped := s.leader.SlowDown(slowdown), false
+			s.repeat(20*time.Millisecond, &isStopped, func() { s.sendOnce(s.leader, NewGet(leftKey)) })
+			s.sendOnce(s.leader, NewPut(leftKey, "1"))
+			s.RunFor(400 * time.Millisecond)
+			isStopped = true
+			s.After(200*time.Millisecond, undo)
+			s.False(s.RunUntil(func() bool { return getUnhealthyReason(s.leader) != "" }, 4*time.Second))
+		}
+	})
+}
+
 func TestSlowFollowerGetsNoAppointment(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.other.SlowDown(Slowdown{SendDelay: 40 * time.Millisecond})

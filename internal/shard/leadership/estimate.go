@@ -36,7 +36,7 @@ type nodeHealth struct {
 type linkHealth struct {
 	roundTrip time.Duration
 	segmentCounts
-	// measuredAt estimates when a peer began its latest round trip, by this node's clock.
+	// measuredAt estimates when the latest round trip began, by this node's clock.
 	measuredAt time.Duration
 }
 
@@ -45,9 +45,9 @@ type healthView struct {
 	self          ids.NodeID
 	usedCoreCount float64
 	runQueueDelay time.Duration
-	// Links between peers that were measured before minMeasuredAt count as unknown.
-	minMeasuredAt time.Duration
-	nodes         map[ids.NodeID]nodeHealth
+	// Links between peers, and the node's own, count as unknown if they were measured before these times.
+	minMeasuredAt, minOwnMeasuredAt time.Duration
+	nodes                           map[ids.NodeID]nodeHealth
 }
 
 func (v *healthView) getLinkLatency(from, to ids.NodeID) time.Duration {
@@ -56,7 +56,11 @@ func (v *healthView) getLinkLatency(from, to ids.NodeID) time.Duration {
 	}
 	forward, hasForward := v.nodes[from].links[to]
 	backward, hasBackward := v.nodes[to].links[from]
-	if !hasForward || !hasBackward || from != v.self && max(forward.measuredAt, backward.measuredAt) < v.minMeasuredAt {
+	isRecent := max(forward.measuredAt, backward.measuredAt) >= v.minMeasuredAt
+	if from == v.self {
+		isRecent = forward.measuredAt >= v.minOwnMeasuredAt
+	}
+	if !hasForward || !hasBackward || !isRecent {
 		return unknownLatency
 	}
 	if from != v.self {
@@ -143,4 +147,14 @@ func (v *healthView) describeSlowness() string {
 	default:
 		return fmt.Sprintf("its connections lose %.1f%% of their packets", 100*lossRate)
 	}
+}
+
+func (v *healthView) listUrgentPeers(voterSets [][]ids.NodeID) (peers []ids.NodeID) {
+	needsConfirmation := func(node ids.NodeID) bool { return v.nodes[node].needsConfirmation }
+	for _, voters := range voterSets {
+		if slices.ContainsFunc(voters, needsConfirmation) {
+			peers = append(peers, voters...)
+		}
+	}
+	return slices.DeleteFunc(peers, func(node ids.NodeID) bool { return node == v.self || needsConfirmation(node) })
 }

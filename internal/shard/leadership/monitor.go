@@ -19,6 +19,7 @@ const (
 	schedulingSampleCount = 12
 	schedulingQuantile    = 0.85
 	sampleLifetime        = 3 * time.Second
+	syncSampleLifetime    = 100 * time.Millisecond
 )
 
 // Readings are a node's own measurements at one moment.
@@ -60,7 +61,9 @@ type assessment struct {
 
 type peerSamples struct {
 	roundTrips sampleWindow
-	loss       lossMeter
+	// previousReplyTime stands for the start of the latest round trip, whose reply the peer may have held for long.
+	previousReplyTime time.Duration
+	loss              lossMeter
 	// health is nil for a node of cluster version 1.
 	health *nodeHealth
 }
@@ -76,12 +79,15 @@ func NewMonitor(self ids.NodeID) *Monitor {
 func (m *Monitor) ObserveRoundTrip(node ids.NodeID, roundTrip time.Duration, sample *peerpb.HealthSample, now time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.peers[node] == nil {
-		m.peers[node] = &peerSamples{}
+	peer := m.peers[node]
+	if peer == nil {
+		peer = &peerSamples{}
+		m.peers[node] = peer
 	}
-	m.peers[node].roundTrips.add(roundTrip, now, medianSampleCount)
+	peer.previousReplyTime = peer.roundTrips.lastTime
+	peer.roundTrips.add(roundTrip, now, medianSampleCount)
 	if sample != nil {
-		m.peers[node].health = decodeHealth(sample, now-roundTrip/2)
+		peer.health = decodeHealth(sample, now-roundTrip/2)
 	}
 }
 
@@ -106,9 +112,10 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 		by = recoveryMargin
 	}
 	isSuspect := next.view.isMostlyOutperformed(readings.VoterSets, by)
-	// Idle peers seldom measure each other, so a slowdown of the whole network first looks like this node's.
+	// Idle links are seldom measured. So a burst seems to last, and a slowdown of the whole network first looks like this node's.
 	recentView := next.view
 	recentView.minMeasuredAt = m.verdict.suspicionStart
+	recentView.minOwnMeasuredAt = m.verdict.suspicionStart + confirmationPeriod - maxEvidenceStep
 	m.verdict.update(isSuspect, isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	if !m.verdict.isSlow {
 		next.slowReason = ""
@@ -117,13 +124,7 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	}
 	next.sample = m.encodeHealth(next.view.nodes[m.self], now)
 	next.sample.IsSuspect = isSuspect
-	next.probeTarget = next.view.findProbeTarget(readings.VoterSets)
-	for _, voters := range readings.VoterSets {
-		if slices.ContainsFunc(voters, func(voter ids.NodeID) bool { return next.view.nodes[voter].needsConfirmation }) {
-			next.urgentPeers = append(next.urgentPeers, voters...)
-		}
-	}
-	next.urgentPeers = slices.DeleteFunc(next.urgentPeers, func(node ids.NodeID) bool { return node == m.self || next.view.nodes[node].needsConfirmation })
+	next.probeTarget, next.urgentPeers = next.view.findProbeTarget(readings.VoterSets), next.view.listUrgentPeers(readings.VoterSets)
 	m.published.Store(next)
 }
 
@@ -135,7 +136,7 @@ func (m *Monitor) addReadings(readings Readings, elapsed, now time.Duration) {
 	}
 	decay := math.Exp2(-float64(elapsed) / float64(lossHalfLife))
 	for node, peer := range m.peers {
-		if peer.roundTrips.isFresh(now) {
+		if now-peer.roundTrips.lastTime < sampleLifetime {
 			sentCount, lostCount := readings.GetSegmentCounts(node)
 			peer.loss.update(sentCount, lostCount, decay)
 		} else {
@@ -154,11 +155,12 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 		schedulingDelay: m.schedulingDelays.getQuantile(schedulingQuantile), coreCount: readings.CoreCount,
 		links: make(map[ids.NodeID]linkHealth, len(m.peers)), isSlow: m.verdict.isSlow,
 	}
-	if m.syncs.isFresh(now) { // An idle node could not disprove an old sample.
+	if now-m.syncs.lastTime < syncSampleLifetime { // An idle node could not disprove an old sample.
 		own.logSync = m.syncs.getQuantile(0.5)
 	}
 	for node, peer := range m.peers {
-		own.links[node] = linkHealth{roundTrip: peer.roundTrips.getQuantile(0.5), segmentCounts: peer.loss.segmentCounts}
+		latest := peer.roundTrips.getLatest()
+		own.links[node] = linkHealth{min(peer.roundTrips.getQuantile(0.5), latest), peer.loss.segmentCounts, peer.previousReplyTime}
 		if peer.health != nil {
 			view.nodes[node] = *peer.health
 		}

@@ -19,10 +19,9 @@ func (m *Monitor) encodeHealth(own nodeHealth, now time.Duration) *peerpb.Health
 	}
 	for _, node := range slices.Sorted(maps.Keys(m.peers)) {
 		peer := m.peers[node]
-		latest := peer.roundTrips.samples[len(peer.roundTrips.samples)-1]
 		sample.Links = append(sample.Links, &peerpb.LinkSample{
-			NodeId: uint64(node), RoundTripMicros: encodeDelay(max(own.links[node].roundTrip, latest)),
-			AgeMicros:        encodeDelay(now - peer.roundTrips.lastTime + latest),
+			NodeId: uint64(node), RoundTripMicros: encodeDelay(max(peer.roundTrips.getQuantile(0.5), peer.roundTrips.getLatest())),
+			AgeMicros:        encodeDelay(now - peer.roundTrips.lastTime + peer.roundTrips.getLatest()),
 			SentSegmentCount: float32(peer.loss.sent), LostSegmentCount: float32(peer.loss.lost),
 		})
 	}

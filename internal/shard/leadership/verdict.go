@@ -26,7 +26,7 @@ type verdict struct {
 }
 
 // update takes a comparison that held for elapsed. isConfirmed means that it also
-// holds by the measurements that peers made after suspicionStart.
+// holds by recent round trips alone.
 func (v *verdict) update(isOutperformed, isConfirmed bool, elapsed, now time.Duration) {
 	elapsed = min(elapsed, maxEvidenceStep)
 	if v.evidence == 0 {

@@ -26,6 +26,4 @@ func (w *sampleWindow) getQuantile(quantile float64) time.Duration {
 	return slices.Sorted(slices.Values(w.samples))[int(quantile*float64(len(w.samples)-1))]
 }
 
-func (w *sampleWindow) isFresh(now time.Duration) bool {
-	return len(w.samples) > 0 && now-w.lastTime < sampleLifetime
-}
+func (w *sampleWindow) getLatest() time.Duration { return w.samples[len(w.samples)-1] }
