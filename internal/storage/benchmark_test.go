@@ -5,6 +5,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"math"
 	"sync"
 	"syscall"
 	"testing"
@@ -23,8 +24,9 @@ import (
 )
 
 var (
-	seedMebibytes = flag.Int64("seed-mib", 256, "size of the store that benchmarks start with")
-	rowsPerSecond = flag.Int("rows-per-second", 0, "rate of BenchmarkWrite; 0 is unlimited")
+	seedMebibytes   = flag.Int64("seed-mib", 256, "size of the store that benchmarks start with")
+	memoryMebibytes = flag.Int64("memory-mib", 4096, "the node's share for memory tables")
+	rowsPerSecond   = flag.Int("rows-per-second", 0, "rate of BenchmarkWrite; 0 is unlimited")
 )
 
 const entryRowCount = 250
@@ -40,8 +42,15 @@ func createSeededStore(b *testing.B, workload *storagetest.Workload) (*storage.E
 	adviseHugePages()
 	runtime, directory := env.NewSystem(), b.TempDir()
 	b.Cleanup(runtime.Close)
-	engine := storage.NewEngine(storage.Options{FS: vfs.Default, Runtime: runtime, OnFailure: func(err error) { b.Error(err) }})
+	engine := storage.NewEngine(storage.Options{
+		FS: vfs.Default, Runtime: runtime, MemoryBytes: *memoryMebibytes << 20, OnFailure: func(err error) { b.Error(err) },
+	})
 	b.Cleanup(engine.Close)
+	go func(ctx context.Context) {
+		for ticks := time.Tick(100 * time.Millisecond); ctx.Err() == nil; <-ticks {
+			engine.ScheduleCompactions(math.MaxInt64)
+		}
+	}(b.Context())
 	store, err := engine.Create(directory+"/store", storage.Mark{}, nil, workload.WriteSeedTables(b, engine, directory))
 	require.NoError(b, err)
 	b.Cleanup(func() { storagetest.WaitForCallback(store.Close) })
@@ -126,6 +135,8 @@ func BenchmarkWrite(b *testing.B) {
 			measure(b, func() (_, _ time.Duration) { return writeRows(b, store, workload, b.N) },
 				func() uint64 { return engine.Stats().FlushedBytes + engine.Stats().CompactedBytes })
 			b.ReportMetric(float64(store.ReadAmplification()), "sublevels")
+			b.ReportMetric(float64(store.FileBytes()>>20), "file-MiB")
+			b.ReportMetric(float64(engine.Stats().CompactedBytes)/float64(b.N), "compacted-B/row")
 		})
 		b.Run(fmt.Sprintf("new=%d/leader", newKeyPercent), func(b *testing.B) {
 			workload := newWorkload()
