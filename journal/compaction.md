@@ -135,3 +135,56 @@ the worst 124. That rise has not been traced; the load average was 30 to 50.
 - **Avoiding the page cache.** In some short runs `write` took three times its usual CPU.
   This machine returns free pages to its host, so a growing page cache probably faults
   there. In the 125 s run `write` on tables was 1.3% of the CPU, so nothing was changed.
+
+## Later: deferring it for a whole surge
+
+At 418,000 writes/s for 100 s, on a quiet machine, compaction took 3.1 us of each write and 126
+bytes on each node, and flushes 4.3 us and 185 bytes. Three nodes wrote 800 to 940 MB/s to their
+one disk. When the host gave that disk only 450 to 750 MB/s for eight seconds, the run failed. So
+fewer bytes matter twice, as CPU and as slack.
+
+The model above has one lever, D x F. Two things had kept F at 128 MiB: a split and a move waited
+for a flush, which they no longer do, and the node had no memory budget. F is now a fifth of the
+budget's share, up to 512 MiB.
+
+    go test ./internal/storage -run - -bench Write/new=20/store -benchtime 60000000x \
+        -seed-mib 1024 -rows-per-second 400000 [-memory-mib 640]
+
+| One run each, side by side, tmpfs, **shared** machine | CPU, ns/row | Bytes/row | Of those compacted | Files at the end, MiB | Depth |
+|---|---|---|---|---|---|
+| 7744f2b | 1,631 | 303 | | | 27 |
+| The new policy alone, 128 MiB | 1,582 | 266 | 156 | 5,266 | 50 |
+| ... with 512 MiB | 837 | 119 | 24 | 6,106 | 32 |
+
+**The policy alone gains little**: with small tables the depth limit comes first, and deferring
+only moves the work. It matters with large ones, where the old rule of twice the lower levels
+would start to compact after 40 s.
+
+The five conditions became one number, the backlog, because the disk's free space had to join them,
+and each needs the same ramp from paced to urgent to slowing writes.
+
+| What is a surge | Verdict |
+|---|---|
+| A fixed allowance for each store | 128 busy shards would each keep it for ever |
+| A rate threshold | One more constant that a workload can sit beside |
+| **What the last five minutes flushed** | Built. It fades by itself, and a node's total is capped |
+
+Choosing compactions ourselves, by `DB.Compact` on ranges, was rejected by reading: it takes every
+level-0 file that overlaps, with no limit on size. It is used only to reclaim deletions. The tiered
+store and values in the log were not built, because Pebble's own settings reached the target for bytes.
+
+Two accidents surfaced. A new store counted as idle until its first flush, so both children of a
+split compacted all they could: 107 MB/s on each node in the ten seconds after the cutover, against
+45 before. And a child forgot where its parent cut files, so its first flush was one file that
+chained all later ones into a single compaction.
+
+### Space that never came back
+
+| Case | Cause | Now |
+|---|---|---|
+| 1.25 MiB/s of rows with a 5 s TTL: 1,534 MiB stored after 20 minutes | The next sweep was due 1 s later for each MiB stored | 34 MiB throughout. One sample for each 256 KiB applied forecasts the bytes that expire |
+| 62 MiB, all deleted: still stored after 14 minutes | Deletions are small, so nothing was flushed, and Pebble compacts only from a depth of 4 | 1 KiB after 21 s. Sixteen deleted keys are looked up to value the rest |
+
+Steering sweeps by the share of expired rows that the last steps found needs no samples, but fails on
+paper: a sweep would crawl through 25 GB of cold rows while one prefix fills with expired ones.
+Flushing every store by age would have cost a rewrite of the base level for every four tiny flushes.

@@ -63,9 +63,56 @@ A rolling restart at 15,000 writes/s on 40 MiB/s disks failed 21,203 requests in
 
 Latency is still high, probably because a read of 1 MiB with its read-ahead spends a whole budget of the cap at once.
 
+## Later: reads, other programs and quiet shards
+
+**One piece at the disk.** The table above dismissed this because it fails under a cap. It is still
+the best answer to a disk that is only slow, and the two combine. Three logs of 125 MB/s beside three
+writers of 4 MiB files, 2.5 s each, once, on a shared machine:
+
+| Background writer | MB/s | Log sync p99 / max, ms | Cores |
+|---|---|---|---|
+| None | 0 | 5.0 / 13 | 0.46 |
+| Write-back 1 MiB behind, as Pebble does | 802 | 10.1 / 105 | 1.50 |
+| **Each 512 KiB sent once the last has arrived** | 1,269 | 3.9 / 8 | 1.69 |
+| Direct, 1 MiB | 1,287 | 6.2 / 21 | 0.69 |
+
+Direct writes save most of the CPU: filling the page cache took 2.8 us of a write's 39. They were not
+adopted, because a follower's page cache is what lets it lead at once after a split or a failure.
+Doing the write-back ourselves also ended Pebble's full sync for each 512 KiB on anything but ext4.
+
+**The estimate ate itself.** The peak was measured again every 30 s, under pacing. While another program
+stalled the log, each new peak was 70% of the last, down to a floor that the log's own rate set, and
+pressure lowered that too. A peak now falls only in a window that the disk alone limited. If five
+seconds of pacing leave the stalls as they were, one window goes unpaced, and if that is no worse and
+flushes are behind, pacing stays off.
+
+Three versions failed on the simulated disk first. A fixed floor of 80% or 70% of the peak stalled for
+ever under a cap of operations, where the peak leaves the log none. "No piece had to wait" never
+identified a disk that had become slower, because pieces bunch up in the start of each period. And a
+stale estimate made a surge look like a saturated disk, so a log that sets a new peak without a stall now
+discards it.
+
+**Reads** get a second limiter with the same estimator. `RWF_NOWAIT` tells a miss of the page cache from
+a hit at no extra system call. The kernel's read-ahead, 8 MiB here, would evade the pacing, so it is off.
+This was tested only on the simulated disk.
+
+**A quiet shard waited behind the busy one's log.** Larger memory tables made that worse, as pressure
+comes later. 90,000 writes/s offered at `--disk-throttle 20MiB`, timeouts of 200 ms, 2,000/s on a second
+shard; single runs on a shared machine:
+
+| | Surge, s | Quiet shard's failures | Busy shard's goodput |
+|---|---|---|---|
+| No limit | 14 | 12,786 | 64,000 |
+| The log is kept at 90% | 28 | 880 | 54,000 |
+
+The count did not grow with the run's length, so those probably fall into the first second, before the
+feedback acts. A limit that is always on would close that, but would make a wrong estimate an outage.
+Letting a quiet shard's records overtake others in the log was rejected on paper: checkpoints and catalog
+records are barriers, and under a cap the stall is in the disk, after any reordering.
+
 ## Limits
 
 - The first flush after a start stalls the log, for up to half a second.
-- The signal includes the time until the log's goroutine runs again. On two saturated cores that started pacing on an uncapped disk, and relief then gave `storage pressure` as its reason for what was CPU pressure. The moves were the same.
-- Reads are not scheduled, apart from the catch-up above.
+- The signal includes the time until the log's goroutine runs again, so saturated cores can start pacing on an uncapped disk.
+- A disk whose one cap covers reads and writes is seen as two.
 - Nodes that share a disk estimate it separately.

@@ -123,7 +123,9 @@ func (h *housekeeper) isLogIdle() bool {
 // releaseLog asks the groups that pin the log's old segments to let them go.
 func (h *housekeeper) releaseLog() {
 	config, log := h.shared.Config, h.shared.Log
-	keepBytes, flushBytes, retention := config.LogRetainBytes, config.LogFlushBytes, replica.RetainForAll
+	keepBytes, retention := config.LogRetainBytes, replica.RetainForAll
+	// A longer log is worth its space only while it saves large flushes.
+	flushBytes := min(config.LogFlushBytes, max(keepBytes, 4*h.shared.Engine.GetMemoryTableBytes()))
 	if h.diskFreeBytes.Load() < 2*config.DiskReserveBytes {
 		keepBytes, retention = keepBytes/maxRetentionFactor, replica.RetainForNone
 		flushBytes = min(flushBytes, keepBytes)

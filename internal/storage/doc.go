@@ -12,6 +12,9 @@
 // and otherwise through Pebble. Pebble picks and runs compactions, but the
 // store decides when (package compaction).
 //
+// A Store joins parts that own their state: package writebuffer holds the
+// unflushed rows and their limits, and rowtable cuts a flush into files.
+//
 // A split builds on the same mechanism. The files of each flush are the
 // changes between two log indexes, so a FlushObserver records them with hard
 // links. At cutover the children inherit the parent's memory tables by

@@ -122,6 +122,9 @@ func (e *Engine) Close() {
 // call for. It does not block, and should be called several times a second.
 func (e *Engine) ScheduleCompactions(diskFreeBytes int64) { e.compactions.Update(diskFreeBytes) }
 
+// GetMemoryTableBytes returns the size of all the memory tables that await a flush.
+func (e *Engine) GetMemoryTableBytes() int64 { return e.memory.GetUsedBytes() }
+
 // EngineStats holds gauges and cumulative counters for all of a node's stores.
 type EngineStats struct {
 	MemoryTableBytes       int64
