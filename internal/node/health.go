@@ -52,7 +52,8 @@ func (s *healthSampler) updateVerdict() {
 	}
 	shared.Health.Update(leadership.Readings{
 		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending,
-		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount, CPUUtilization: resources.CPUUtilization,
+		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount,
+		CPUUtilization:   resources.GetOwnCoreUtilization(),
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,
 	}, now)
 	for _, peer := range shared.Health.ListUrgentPeers() {

@@ -91,3 +91,12 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	}
 	return pb.Resource_RESOURCE_UNSPECIFIED
 }
+
+// GetOwnCoreUtilization returns the fraction of the cores that the node's load takes,
+// and so would take elsewhere. A busy node is taken to cause the kernel's work too.
+func (r Resources) GetOwnCoreUtilization() float64 {
+	if r.CPUUtilization >= minOwnUtilization {
+		return max(r.CPUUtilization, r.CoreUtilization)
+	}
+	return r.CPUUtilization
+}

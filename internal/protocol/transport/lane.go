@@ -41,6 +41,8 @@ func getLaneKind(message *peerpb.Message) laneKind {
 	switch {
 	case message.Replica != nil || message.Ping != nil || message.Capture != nil:
 		return controlLane
+	case message.Forward.GetCommand() != nil || message.ForwardReply.GetResult() != nil:
+		return controlLane // A command may be what ends a flood of requests.
 	case message.Forward != nil || message.ForwardReply != nil:
 		return requestLane
 	default:

@@ -71,15 +71,16 @@ func (s *sender) continueStream() {
 	var files []storage.StreamedFile
 	var isLast bool
 	s.runStep(func(done func(error)) {
-		s.manager.steps.submit(func() {
+		s.manager.steps.submit(func() (hasMore bool) {
 			var err error
 			files, isLast, err = s.stream.WriteStep()
-			done(err)
+			if hasMore = len(files) == 0 && err == nil; !hasMore {
+				done(err)
+			}
+			return hasMore
 		})
 	}, func() error {
-		if len(files) > 0 {
-			s.offerFiles(files, isLast)
-		}
+		s.offerFiles(files, isLast)
 		s.continueStream()
 		return nil
 	})

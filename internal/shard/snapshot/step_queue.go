@@ -15,37 +15,52 @@ type stepQueue struct {
 	getCoreShare func() float64
 
 	mu sync.Mutex
-	// steps starts with the one that is running, or whose pause has not ended.
-	steps []func()
+	// jobs starts with the one that is running, or whose pause has not ended.
+	jobs []job
 }
 
-func (q *stepQueue) submit(step func()) {
+// job does one step, and reports whether it has another.
+type job func() (hasMore bool)
+
+// maxStepDuration bounds what a step is charged. A longer one has waited for the disk or for a core.
+const maxStepDuration = 5 * time.Millisecond
+
+func (q *stepQueue) submit(next job) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.steps = append(q.steps, step); len(q.steps) == 1 {
-		q.runtime.Go(func() { q.runStep(step) })
+	if q.jobs = append(q.jobs, next); len(q.jobs) == 1 {
+		q.startJob(next)
 	}
 }
 
-func (q *stepQueue) runStep(step func()) {
-	start := q.runtime.Elapsed()
-	step()
-	share := q.getCoreShare()
-	if share >= 1 {
-		q.startNextStep()
-		return
-	}
-	// A longer step has waited for the disk or for a core, and has not used one.
-	const maxStepDuration = 5 * time.Millisecond
-	duration := min(q.runtime.Elapsed()-start, maxStepDuration)
-	q.runtime.After(time.Duration(float64(duration)*(1/share-1)), q.startNextStep)
+// startJob counts the job's wait for a core as a pause. On a starved node, that
+// wait is far longer than a step, and the move that would end it must not starve too.
+func (q *stepQueue) startJob(next job) {
+	postTime := q.runtime.Elapsed()
+	q.runtime.Go(func() {
+		start, share := q.runtime.Elapsed(), min(q.getCoreShare(), 1)
+		pause, hasMore := postTime-start, true
+		for isDue := true; isDue; isDue = hasMore && pause < 0 && share < 1 {
+			hasMore = next()
+			end := q.runtime.Elapsed()
+			pause, start = pause+time.Duration(float64(min(end-start, maxStepDuration))*(1/share-1)), end
+		}
+		if pause > 0 {
+			q.runtime.After(pause, func() { q.startNextJob(hasMore) })
+		} else {
+			q.startNextJob(hasMore)
+		}
+	})
 }
 
-func (q *stepQueue) startNextStep() {
+// startNextJob continues an unfinished job, so that its file is complete sooner.
+func (q *stepQueue) startNextJob(isUnfinished bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.steps = q.steps[1:]; len(q.steps) > 0 {
-		next := q.steps[0]
-		q.runtime.Go(func() { q.runStep(next) })
+	if !isUnfinished {
+		q.jobs = q.jobs[1:]
+	}
+	if len(q.jobs) > 0 {
+		q.startJob(q.jobs[0])
 	}
 }
