@@ -1,7 +1,9 @@
 package data_test
 
 import (
+	"context"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"regexp"
@@ -13,7 +15,11 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
@@ -167,4 +173,43 @@ func TestRestoreKeepsIdempotencyKeys(t *testing.T) {
 	perShard := createBackup(t, source, "--per-shard")
 	require.Contains(t, harness.Run(t, "restore", perShard, "--verify-only").Stderr, "different moments")
 	incrementAll(restoreIntoNewCluster(t, perShard))
+}
+
+// interruptedSource fails the read of every shard but the first.
+type interruptedSource struct{ *backup.ClusterSource }
+
+func (s interruptedSource) ReadShard(
+	ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,
+) error {
+	if len(request.Start) > 0 {
+		return io.ErrUnexpectedEOF
+	}
+	return s.ClusterSource.ReadShard(context.WithoutCancel(ctx), node, request, visit)
+}
+
+func TestResumedBackupReadsItsCaptureAfterNodesRestart(t *testing.T) {
+	cluster, directory := startCluster(t, 3, "p"), t.TempDir()
+	store := connect(t, cluster.Endpoints()...)
+	writeBothShards := func(value string) {
+		require.NoError(t, store.Load(t.Context(), []client.Record{{Key: "order", Value: []byte(value)}, {Key: "seat", Value: []byte(value)}}))
+	}
+	writeBothShards("captured")
+	expected := clearVersions(scanAll(t, store))
+	_, err := backup.Create(t.Context(), interruptedSource{&backup.ClusterSource{Admin: cluster.Admin()}}, directory,
+		backup.CreateOptions{}, new(backup.Progress))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+
+	writeBothShards("later")
+	splitAt(t, cluster, "q")
+	for index := range cluster.Endpoints() {
+		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
+	}
+	harness.RunOn(t, cluster, "backup", directory, "--resume").RequireSuccess(t)
+	require.Equal(t, expected, clearVersions(scanAll(t, restoreIntoNewCluster(t, directory))))
+	for index := range cluster.Endpoints() {
+		require.Eventually(t, func() bool {
+			entries, _ := os.ReadDir(catalog.Layout(cluster.NodeDirectory(index)).Captures())
+			return len(entries) == 0
+		}, harness.Timeout, 10*time.Millisecond)
+	}
 }
