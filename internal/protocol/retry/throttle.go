@@ -1,7 +1,6 @@
 package retry
 
 import (
-	"math"
 	"strings"
 	"time"
 
@@ -12,9 +11,8 @@ import (
 const (
 	// A client refuses up to localRefusalFactor attempts itself for each that a node has refused.
 	localRefusalFactor = 8
-	// throttleWindow is the time constant over which those are spread. It is long against
-	// a shard's queue, which would otherwise run empty after each burst of refusals.
-	throttleWindow = time.Second
+	// throttleWindow is the time constant over which those are spread.
+	throttleWindow = 200 * time.Millisecond
 	// throttleTimeout without a node's refusal ends the throttling.
 	throttleTimeout = 500 * time.Millisecond
 )
@@ -33,8 +31,8 @@ type Throttle struct{ flows map[Flow]*throttledFlow }
 
 type throttledFlow struct {
 	// attemptCount and refusalCount decay with throttleWindow, as of updateTime.
-	attemptCount, refusalCount         float64
-	startTime, updateTime, refusalTime time.Duration
+	attemptCount, refusalCount float64
+	updateTime, refusalTime    time.Duration
 	// allowance is how many more attempts may be refused locally.
 	allowance int
 	// failure is the last refusal's, and maxTimeout the longest of a refused request.
@@ -49,7 +47,7 @@ func (t *Throttle) IsActive() bool { return len(t.flows) > 0 }
 func (t *Throttle) RecordRefusal(flow Flow, failure *pb.Failure, timeout, now time.Duration) {
 	f := t.flows[flow]
 	if f == nil {
-		if f = (&throttledFlow{startTime: now, updateTime: now}); t.flows == nil {
+		if f = (&throttledFlow{updateTime: now}); t.flows == nil {
 			t.flows = map[Flow]*throttledFlow{}
 		}
 		t.flows[flow] = f
@@ -77,9 +75,7 @@ func (t *Throttle) CheckAttempt(flow Flow, timeout, now time.Duration, random fu
 	}
 	retained := float64(throttleWindow) / float64(throttleWindow+max(now-f.updateTime, 0))
 	f.attemptCount, f.refusalCount, f.updateTime = f.attemptCount*retained+1, f.refusalCount*retained, now
-	// attemptCount covers only part of a window at first.
-	coveredShare := 1 - math.Exp(-float64(now-f.startTime)/float64(throttleWindow))
-	share := min(localRefusalFactor*(f.refusalCount-1)*coveredShare/f.attemptCount, localRefusalFactor/(localRefusalFactor+1.0))
+	share := min(localRefusalFactor*(f.refusalCount-1)/f.attemptCount, localRefusalFactor/(localRefusalFactor+1.0))
 	if f.allowance == 0 || random() >= share {
 		return nil
 	}

@@ -32,7 +32,6 @@ func TestThrottleKeepsNodeBusyAndSparesItMostRefusals(t *testing.T) {
 		}
 		return servedCount, remoteCount, localCount
 	}
-	offerLoad(200)
 	for range 3 {
 		servedCount, remoteCount, _ := offerLoad(200)
 		require.Equal(t, 100_000, servedCount)
