@@ -10,7 +10,7 @@ import (
 
 const (
 	// A client refuses up to localRefusalFactor attempts itself for each that a node has refused.
-	localRefusalFactor = 8
+	localRefusalFactor = 4
 	// throttleWindow is the time constant over which those are spread.
 	throttleWindow = 200 * time.Millisecond
 	// throttleTimeout without a node's refusal ends the throttling.

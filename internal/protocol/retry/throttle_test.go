@@ -35,7 +35,7 @@ func TestThrottleKeepsNodeBusyAndSparesItMostRefusals(t *testing.T) {
 	for range 3 {
 		servedCount, remoteCount, _ := offerLoad(200)
 		require.Equal(t, 100_000, servedCount)
-		require.Less(t, remoteCount, 15_000)
+		require.Less(t, remoteCount, 25_000)
 	}
 	for range 100 {
 		require.Nil(t, throttle.CheckAttempt(flow, 10*time.Second, now, random))
