@@ -64,3 +64,12 @@ func TestReadAfterDeadlineSettlesUnknownWrite(t *testing.T) {
 		s.requireValue(leftKey, string(settled.Value))
 	})
 }
+
+func TestResultOutlivesItsGenerationUntilItsDeadline(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		increment := s.incrementOnce(leftKey)
+		s.RunFor(requestTimeout / 2)
+		s.put(rightKey, "1")
+		s.Equal(increment.Response.Version, s.retryInDoubt(increment).Version)
+	})
+}
