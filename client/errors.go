@@ -75,7 +75,12 @@ type UnknownError struct {
 	cause     error
 }
 
-func (e *UnknownError) Error() string { return "outcome unknown: " + e.Message }
+func (e *UnknownError) Error() string {
+	if e.SettledAt.IsZero() {
+		return "outcome unknown: " + e.Message
+	}
+	return fmt.Sprintf("outcome unknown: %s; a read after %s is final", e.Message, e.SettledAt.Add(time.Second).Format(time.RFC3339))
+}
 func (e *UnknownError) Unwrap() error { return e.cause }
 
 // convertOutcome returns the error for a final response, or nil if it applied.

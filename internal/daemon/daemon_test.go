@@ -24,6 +24,8 @@ func TestCompleteGuardsListeners(t *testing.T) {
 		{config: Config{ListenAddress: "192.0.2.1:7400"}, expectedError: "--insecure"},
 		{config: Config{ListenAddress: "127.0.0.1:7400", HTTPListenAddress: ":8080"}, expectedError: "--http-listen"},
 		{config: Config{ListenAddress: "127.0.0.1:0"}, expectedError: "fixed port"},
+		{config: Config{ListenAddress: "127.0.0.1:7400", MemoryLimitBytes: 256 << 20}, expectedError: "needs at least 512 MiB"},
+		{config: Config{ListenAddress: "127.0.0.1:7400", MemoryLimitBytes: 1 << 60}, expectedError: "the cgroup or the machine has"},
 		{config: Config{ListenAddress: "127.0.0.1:7400", AdvertiseAddress: "0.0.0.0:7400"}, expectedError: "--advertise"},
 	} {
 		config := test.config

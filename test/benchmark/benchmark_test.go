@@ -37,6 +37,13 @@ func TestDemo(t *testing.T) {
 	require.Contains(t, output, "PASS")
 }
 
+func TestClosedLoopsRunOnlyDuringTheSurge(t *testing.T) {
+	result := runOnSale(t, "--local-nodes 1 --callers 8 --scanners 4 --scan-timeout 10s --surge-at 1s --surge-end 2s --base-rate 1")
+	require.Zero(t, result.Timeline[0].ScanCount)
+	require.Positive(t, result.Scans.ServedPerSecond)
+	require.Zero(t, result.Scans.FailedCount)
+}
+
 func TestEachFaultGetsASplit(t *testing.T) {
 	result := runOnSale(t, "--local-nodes 3 --faults kill-leader,kill-follower,pause,partition --fault-duration 1s")
 	require.Len(t, result.Splits, 4)
