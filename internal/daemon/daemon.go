@@ -41,9 +41,6 @@ import (
 // shutdownTimeout bounds the wait for clients' requests during a graceful stop.
 const shutdownTimeout = 5 * time.Second
 
-// compressingUtilization is low, because compression itself lowers the disk's utilization.
-const compressingUtilization = 0.5
-
 // ErrWrongCluster marks a data directory that belongs to another cluster than the configured one.
 var ErrWrongCluster = errors.New("refusing to start")
 
@@ -148,7 +145,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			BlockCacheBytes: config.Budget.BlockCacheBytes, RowCacheBytes: config.Budget.RowCacheBytes,
 			TableIndexBytes: config.Budget.TableIndexBytes, MemoryBytes: config.Budget.MemoryTableBytes,
 			MaxOpenFileCount: config.Budget.GetTableFileLimit(), IsPageCacheCold: fs.IsPageCacheCold,
-			IsDiskContended: func() bool { return fs.GetUtilization() >= compressingUtilization },
+			IsDiskContended: fs.IsWriteLimited,
 		},
 		Log: raftlog.Options{CacheBytes: config.Budget.LogCacheBytes},
 		Config: replica.Config{

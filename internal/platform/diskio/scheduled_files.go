@@ -97,10 +97,17 @@ func (f *backgroundWriter) SyncData() error {
 type foregroundReader struct {
 	vfs.File
 	limiter *limiter
+	// isUntimed is set once the file system could not tell a miss from a hit.
+	isUntimed atomic.Bool
 }
 
 func (f *foregroundReader) ReadAt(buffer []byte, offset int64) (int, error) {
+	if f.isUntimed.Load() {
+		return f.File.ReadAt(buffer, offset)
+	}
 	switch isCached, err := readCached(f.File, buffer, offset); {
+	case errors.Is(err, errors.ErrUnsupported):
+		f.isUntimed.Store(true)
 	case isCached:
 		return len(buffer), nil
 	case err == nil:

@@ -69,6 +69,13 @@ func (s *Scheduler) GetBandwidth() float64 {
 // GetWait returns how long requests have recently waited for one log batch or one read.
 func (s *Scheduler) GetWait() time.Duration { return max(s.writes.getWait(), s.reads.getWait()) }
 
+// IsWriteLimited reports whether a write has waited for the bandwidth within the last minute.
+func (s *Scheduler) IsWriteLimited() bool {
+	now := s.writes.lockAndAdvance()
+	defer s.writes.mu.Unlock()
+	return s.writes.bandwidth.limitedTime > 0 && now-s.writes.bandwidth.limitedTime < time.Minute
+}
+
 // IsPageCacheCold reports whether many random reads have recently waited for the disk.
 func (s *Scheduler) IsPageCacheCold() bool {
 	const minColdBytesPerSecond = 2 << 20
@@ -88,7 +95,7 @@ func (s *Scheduler) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 	case err != nil:
 		return nil, err
 	case slices.Contains(options, vfs.RandomReadsOption):
-		return &foregroundReader{file, s.reads}, nil
+		return &foregroundReader{File: file, limiter: s.reads}, nil
 	default:
 		return &backgroundReader{File: file, limiter: s.reads}, nil
 	}
