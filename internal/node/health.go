@@ -14,6 +14,7 @@ import (
 const (
 	// Readings are random times apart, so that they cannot keep step with a CPU quota's period.
 	maxHealthInterval = 2 * replica.TickInterval
+	idleHealthDelay   = 200 * time.Millisecond
 	voterSetsLifetime = time.Second
 	lossProbeInterval = 4 * time.Millisecond
 )
@@ -29,6 +30,9 @@ type healthSampler struct {
 func (s *healthSampler) scheduleReading() {
 	shared := s.node.shared
 	delay := env.Jitter(shared.Runtime, maxHealthInterval)
+	if s.node.housekeeper.isIdle.Load() {
+		delay += idleHealthDelay
+	}
 	if target := shared.Health.GetProbeTarget(); target != 0 {
 		for offset := time.Duration(0); offset < delay; offset += lossProbeInterval {
 			shared.Runtime.After(offset, func() { s.node.options.Network.Send(target, &peerpb.Message{}) })

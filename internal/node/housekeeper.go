@@ -13,6 +13,7 @@ import (
 )
 
 const (
+	idleTickInterval  = 2 * replica.TickInterval
 	diskCheckInterval = 250 * time.Millisecond
 	// A leader keeps log for its followers up to maxRetentionFactor times the usual amount.
 	maxRetentionFactor = 8
@@ -31,6 +32,8 @@ type housekeeper struct {
 	node      *Node
 	shared    *replica.Shared
 	isStopped atomic.Bool
+	// isIdle means that no replica needed the last tick. Each wake-up then costs more than the work that it does.
+	isIdle atomic.Bool
 
 	diskFreeBytes, diskTotalBytes atomic.Int64
 	// The log had written logGrowthBytes at logGrowthTime.
@@ -48,7 +51,7 @@ func newHousekeeper(n *Node) *housekeeper {
 }
 
 func (h *housekeeper) start() {
-	h.repeat(replica.TickInterval, h.tick)
+	h.scheduleTick(replica.TickInterval)
 	h.repeat(diskCheckInterval, func() {
 		h.measureDisk()
 		h.releaseLog()
@@ -75,13 +78,29 @@ func (h *housekeeper) repeat(interval time.Duration, task func()) {
 	})
 }
 
+func (h *housekeeper) scheduleTick(interval time.Duration) {
+	h.shared.Runtime.After(interval, func() {
+		if h.isStopped.Load() {
+			return
+		}
+		if h.tick(interval); h.isIdle.Load() {
+			h.scheduleTick(idleTickInterval)
+		} else {
+			h.scheduleTick(replica.TickInterval)
+		}
+	})
+}
+
 // tick ticks all replicas together, so that their heartbeats share network frames.
-func (h *housekeeper) tick() {
-	h.shared.Peers.Tick(replica.TickInterval)
+func (h *housekeeper) tick(interval time.Duration) {
+	h.shared.Peers.Tick(interval)
 	h.node.gateway.Tick()
+	isIdle := true
 	for _, r := range h.node.replicas.list() {
+		isIdle = isIdle && !r.NeedsTicks()
 		r.Tick()
 	}
+	h.isIdle.Store(isIdle)
 }
 
 func (h *housekeeper) measureDisk() {

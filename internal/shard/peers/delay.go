@@ -12,10 +12,9 @@ const (
 	baseRoundTripLifetime = 10 * time.Minute
 	// summaryInterval is the period of the medians over all peers.
 	summaryInterval = 200 * time.Millisecond
-	// Timeouts allow for ordinaryQueueingDelay. They grow by extensionFactor times any more, up to maxTimeoutExtension.
+	// Timeouts allow for ordinaryQueueingDelay. They grow by extensionFactor times any more.
 	ordinaryQueueingDelay = 50 * time.Millisecond
-	extensionFactor       = 8
-	maxTimeoutExtension   = 5 * time.Second
+	extensionFactor       = 4
 )
 
 // roundTrips separates a peer's queueing delay from its distance, as LEDBAT does.
@@ -59,7 +58,7 @@ func (t *Tracker) getTimeoutExtensionLocked(p *peer) time.Duration {
 	if p != nil && p.isLive() {
 		delay = max(delay, p.roundTrips.queueingDelay)
 	}
-	return min(extensionFactor*max(delay-ordinaryQueueingDelay, 0), maxTimeoutExtension)
+	return extensionFactor * max(delay-ordinaryQueueingDelay, 0)
 }
 
 func (t *Tracker) updateQueueingDelayLocked() {

@@ -80,7 +80,7 @@ func TestTimeoutsGrowWhileRoundTripsQueue(t *testing.T) {
 		return p.first.GetTimeoutExtension(2)
 	}
 	require.Zero(t, measureExtension(100*time.Millisecond), "distance is no queueing")
-	require.Greater(t, measureExtension(400*time.Millisecond), time.Second)
+	require.InEpsilon(t, time.Second, measureExtension(400*time.Millisecond), 0.01)
 	require.Zero(t, measureExtension(100*time.Millisecond))
 }
 

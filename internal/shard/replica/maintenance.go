@@ -19,7 +19,7 @@ const idleRetryBytes = 64 << 10
 // Maintain does the work that even a quiescent replica has.
 func (r *Replica) Maintain() {
 	r.post(func() {
-		if r.quiescent.Load() && r.watchTicks.Load() == 0 && r.group.log.BytesAfter(r.getDurableIndex()) > idleFlushBytes {
+		if !r.NeedsTicks() && r.group.log.BytesAfter(r.getDurableIndex()) > idleFlushBytes {
 			r.applier.queue.Post(r.applier.flush)
 		}
 		r.expiredRows.update(r.applied.store, r.shared.Runtime.Now())

@@ -33,6 +33,9 @@ func (r *Replica) Tick() {
 	}
 }
 
+// NeedsTicks reports whether the replica has a timer that runs.
+func (r *Replica) NeedsTicks() bool { return !r.quiescent.Load() || r.watchTicks.Load() > 0 }
+
 // watchLeader lets a follower with recent traffic find its leader's failure as
 // fast as with heartbeats, by pings that all shards of the two nodes share.
 func (r *Replica) watchLeader() {
