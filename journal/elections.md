@@ -73,3 +73,6 @@ The longest of 864 simulated cutovers then paused for 1.37 s, and of 60 on real 
 
 **Wrong guess:** that the simulation's ordinary clients could measure this. They send to a random node, and wait out
 their timeouts on a paused one, so 75 of 216 cases "failed" for reasons that the Go client does not share.
+
+In one run on real processes, with the leader's file system shrunk to 400 MiB free as it proposed the cutover, no request
+failed, and writes paused for 51 ms. A stalled disk was tested only in the simulation.

@@ -52,6 +52,15 @@ func (c *connection) close(cause error) {
 	})
 }
 
+func (c *connection) isClosed() bool {
+	select {
+	case <-c.done:
+		return true
+	default:
+		return false
+	}
+}
+
 // receive delivers messages until the connection ends, and closes it.
 func (c *connection) receive() {
 	t := c.transport

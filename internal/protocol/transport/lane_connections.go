@@ -17,7 +17,7 @@ func (l *lane) getConnection() *connection {
 func (l *lane) addConnection(c *connection) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.connections = append(l.connections, c)
+	l.connections = append(slices.DeleteFunc(l.connections, (*connection).isClosed), c)
 	for _, other := range l.connections {
 		isSuperseded := other != c && other.isDialed == c.isDialed
 		if isSuperseded || other.isDialed && l.transport.nodeID > l.peer.id &&
