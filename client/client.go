@@ -182,6 +182,7 @@ func (c *Client) ClusterID() string { return c.pin.GetClusterID() }
 func (c *Client) Stats() Stats {
 	c.mutex.Lock()
 	defer c.unlock()
+	c.stats.RouteUpdateCount = c.selector.RouteUpdateCount
 	return c.stats
 }
 

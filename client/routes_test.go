@@ -145,6 +145,7 @@ func TestColdClientFetchesRoutesInPages(t *testing.T) {
 	}
 	stats := c.Stats()
 	require.EqualValues(t, shardCount, stats.WriteAttemptCount)
+	require.EqualValues(t, shardCount, stats.RouteUpdateCount)
 	require.InDelta(t, 20, stats.AttemptCount-stats.WriteAttemptCount, 15, "pages")
 }
 

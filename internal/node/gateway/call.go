@@ -28,8 +28,9 @@ type call struct {
 	// routes and advice go out with the response.
 	routes []*pb.Route
 	advice *pb.RelayAdvice
-	// rejectionCount is how often another node has sent the call back.
+	// rejectionCount is how often another node has sent the call back while rejectedRoute was the newest.
 	rejectionCount int
+	rejectedRoute  *pb.Route
 	// These spare the Raft queue a look at the request.
 	size        int
 	remainingMs uint32

@@ -15,9 +15,9 @@ const (
 	// replica to learn of a leader, before it asks other members or sends a
 	// forwarded request back.
 	electionWait = 200 * time.Millisecond
-	// Only maxSearchCalls of a backlog go to a member that is not known to lead. Their
-	// responses name the leader, whereas all would return at every poll until there is one.
-	maxSearchCalls = 16
+	// A large backlog leaves replayFactor times as fast as it arrived. The oldest requests were
+	// lost with the previous leader, and their retries would otherwise queue behind all of it.
+	replayFactor = 2
 )
 
 var noLeader = &pb.Failure{
@@ -71,7 +71,7 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self) != nil
 	now := g.Runtime.Elapsed()
 	var waiting []replica.Call
-	outgoing, rejectionCount := calls[:0], 0
+	outgoing := calls[:0]
 	for _, element := range calls {
 		switch c := element.(*call); {
 		case now > c.GetDeadline().GetExpiry():
@@ -85,21 +85,49 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 		case c.forwarder != 0 || now-c.arrival > holdTimeout:
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
 		default:
-			outgoing, rejectionCount = append(outgoing, c), max(rejectionCount, c.rejectionCount)
+			outgoing = append(outgoing, c)
 		}
 	}
 	if len(outgoing) > 0 {
-		for _, node := range g.listCandidates(route, view, rejectionCount) {
-			if uint64(node) != route.LeaderNodeId && node != view.Leader && len(outgoing) > maxSearchCalls {
-				// Rejected calls rejoin the queue at its end, and their count selects the member.
-				waiting, outgoing = append(waiting, outgoing[:len(outgoing)-maxSearchCalls]...), outgoing[len(outgoing)-maxSearchCalls:]
-			}
-			if outgoing = g.forwarder.sendCalls(node, route, outgoing); len(outgoing) == 0 {
-				break
-			}
+		waiting = append(waiting, g.forwardCalls(route, view, outgoing, now)...)
+	}
+	g.waiting.add(waiting, g.waiting.changeCount.Load() != changeCount)
+}
+
+// forwardCalls returns the calls that must wait.
+func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []replica.Call, now time.Duration) []replica.Call {
+	// The call with the most rejections selects the node, so it must be among those sent.
+	for index, element := range calls {
+		if c := element.(*call); c.rejectedRoute != route {
+			c.rejectionCount = 0
+		} else if c.rejectionCount > calls[0].(*call).rejectionCount {
+			calls[0], calls[index] = calls[index], calls[0]
 		}
 	}
-	g.waiting.add(append(waiting, outgoing...), g.waiting.changeCount.Load() != changeCount)
+	for _, node := range g.listCandidates(route, view, calls[0].(*call).rejectionCount) {
+		shard, count := route.Shard.ShardID(), countReplayable(calls)
+		isSearch := uint64(node) != route.LeaderNodeId && node != view.Leader
+		if isSearch {
+			count = min(len(calls), g.searches.getRoom(shard, now))
+		}
+		sentCount := count - len(g.forwarder.sendCalls(node, route, calls[:count]))
+		if calls = calls[sentCount:]; isSearch {
+			g.searches.countCalls(shard, sentCount, now)
+		}
+		if sentCount == count {
+			break
+		}
+	}
+	return calls
+}
+
+// countReplayable returns how many of calls, which are roughly in order of arrival, leave before the next poll.
+func countReplayable(calls []replica.Call) int {
+	count := min(len(calls), maxForwardCalls/4)
+	for end := calls[count-1].(*call).arrival + replayFactor*pollInterval; count < len(calls) && calls[count].(*call).arrival <= end; {
+		count++
+	}
+	return count
 }
 
 // listCandidates orders the other nodes by how likely each is to lead the shard.

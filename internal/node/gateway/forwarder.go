@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -21,7 +22,7 @@ const (
 	forwardTimeout = 4 * time.Second
 	// A node that holds a forward and has answered nothing for silenceTimeout is tried last,
 	// until it answers or suspectDuration passes. Once another node leads, the forward is lost.
-	silenceTimeout  = 300 * time.Millisecond
+	silenceTimeout  = 200 * time.Millisecond
 	suspectDuration = 5 * time.Second
 )
 
@@ -126,7 +127,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	if pending.onResult != nil {
 		pending.onResult(reply.Result)
 	} else {
-		f.gateway.relayResponses(calls, reply.Responses)
+		f.gateway.relayResponses(pending.route, calls, reply.Responses)
 	}
 }
 
@@ -138,7 +139,7 @@ func (f *forwarder) recordReplyLocked(from ids.NodeID, reply *peerpb.ForwardRepl
 }
 
 // relayResponses answers each call, unless its response sends it back.
-func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response) {
+func (g *Gateway) relayResponses(followed *pb.Route, calls []replica.Call, responses []*pb.Response) {
 	var rejected []replica.Call
 	var lists routeLists
 	hasLearned := false
@@ -151,7 +152,7 @@ func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response)
 			hasLearned = g.learnRoute(learned) || hasLearned
 		}
 		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE {
-			c.rejectionCount++
+			c.rejectionCount, c.rejectedRoute = c.rejectionCount+1, followed
 			rejected = append(rejected, c)
 			continue
 		}
@@ -166,9 +167,7 @@ func (g *Gateway) relayResponses(calls []replica.Call, responses []*pb.Response)
 		c.Respond(response)
 	}
 	if hasLearned {
-		for _, c := range rejected {
-			c.(*call).rejectionCount = 0
-		}
+		g.forwarder.expireIfSuspicious()
 		g.waiting.notifyChange()
 	}
 	g.waiting.add(rejected, hasLearned)
@@ -180,8 +179,21 @@ func (f *forwarder) isSuspect(node ids.NodeID) bool {
 	return f.gateway.Runtime.Elapsed() < f.suspects[node]
 }
 
+// expireIfSuspicious follows a new route, which may depose a silent node.
+func (f *forwarder) expireIfSuspicious() {
+	f.mu.Lock()
+	hasSuspects := len(f.suspects) > 0
+	f.mu.Unlock()
+	if hasSuspects {
+		f.expire()
+	}
+}
+
 func (f *forwarder) expire() {
 	now := f.gateway.Runtime.Elapsed()
+	f.mu.Lock()
+	maps.DeleteFunc(f.suspects, func(_ ids.NodeID, until time.Duration) bool { return until <= now })
+	f.mu.Unlock()
 	var silent []ids.NodeID
 	f.abandon(func(pending *forward) bool {
 		if f.isSilent(pending, now) && f.suspects[pending.node] < now+suspectDuration-silenceTimeout {

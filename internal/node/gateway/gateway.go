@@ -68,6 +68,7 @@ type Gateway struct {
 	Advisor   *relay.Advisor
 	waiting   waitQueue
 	forwarder forwarder
+	searches  searchLimiter
 	replies   replySender
 
 	// ForwardedCount and RedirectCount are cumulative numbers of requests.
@@ -76,7 +77,7 @@ type Gateway struct {
 
 // New returns a Gateway.
 func New(options Options) *Gateway {
-	g := &Gateway{Options: options}
+	g := &Gateway{Options: options, searches: searchLimiter{searches: map[ids.ShardID]search{}}}
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1,
@@ -146,6 +147,7 @@ func (g *Gateway) NotifyChange() { g.waiting.notifyChange() }
 // Tick ends the forwards that got no reply, and checks the relays. The caller runs it several times a second.
 func (g *Gateway) Tick() {
 	g.forwarder.expire()
+	g.searches.removeEnded(g.Runtime.Elapsed())
 	g.Advisor.Tick()
 }
 

@@ -282,3 +282,28 @@ func TestBacklogWaitsWhileFewRequestsSearchForSuccessor(t *testing.T) {
 	f.answer(search, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: noLeader, Routes: []*pb.Route{newRoute(2, 1, 3, 2, "", "")}})
 	require.Len(t, f.takeMessage(3).Forward.Requests, 100)
 }
+
+func TestRejectedCallsDoNotDelayBacklogOnceLeaderIsKnown(t *testing.T) {
+	f := newFixture(t)
+	f.unreachable = []ids.NodeID{1}
+	f.submit(slices.Repeat([]*pb.Request{newPut(11, "a")}, 100)...)
+	for range 3 {
+		f.answer(f.takeMessage(2), &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: noLeader})
+	}
+	f.Routes.Update(newRoute(2, 1, 3, 2, "", ""))
+	require.Len(t, f.takeMessage(3).Forward.Requests, 100)
+}
+
+func TestLargeBacklogIsReplayedFasterThanItArrived(t *testing.T) {
+	f := newFixture(t)
+	f.unreachable = []ids.NodeID{1, 2, 3}
+	for range 600 {
+		f.submit(newPut(11, "a"))
+		f.RunFor(time.Millisecond)
+	}
+	f.unreachable = nil
+	f.RunFor(pollInterval)
+	require.InDelta(t, 200, f.ForwardedCount.Load(), 150)
+	f.RunFor(600 * time.Millisecond / replayFactor)
+	require.EqualValues(t, 600, f.ForwardedCount.Load())
+}

@@ -89,6 +89,9 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 		substitute = s.findAnyUsable(shard, now)
 	}
 	if substitute != nil {
+		if call.relayed != nil && substitute == s.getLeader(call.route) {
+			spread /= 2
+		}
 		s.dialLater(preferred, spread, now)
 		return substitute
 	}

@@ -105,7 +105,7 @@ func TestClientsSpreadOverRelaysByWeightAndOverTime(t *testing.T) {
 		f.serve(f.send("a"), spareAdvice)
 		for index := range dialCounts {
 			require.NotNil(t, f.send("a").Node, "no request waits for a relay")
-			dialCounts[index] += f.completeDials(relayDialSpread / 10)
+			dialCounts[index] += f.completeDials(relayDialSpread / 2 / 10)
 		}
 		clientCounts[parseID(f.send("a").Node)]++
 	}
