@@ -20,8 +20,9 @@ const (
 // roundTrips separates a peer's queueing delay from its distance, as LEDBAT does.
 type roundTrips struct {
 	base, baseExpiry time.Duration
-	// lastPing is that of the last ping which no other message carried, and which so waited behind no entries.
-	lastPing time.Duration
+	// slowSince is when replies began to exceed promptReplyTimeout, or zero. Carried
+	// pings do not count, because they wait behind entries.
+	slowSince time.Duration
 	// queueingDelay is a moving average of the round trips' excess over base.
 	queueingDelay time.Duration
 }
@@ -33,6 +34,19 @@ func (r *roundTrips) observe(sent, received time.Duration) {
 	}
 	// A reply that follows a pause or a partition must not count for longer than a few pings.
 	r.queueingDelay += (min(roundTrip-r.base, pingInterval) - r.queueingDelay) / 2
+}
+
+func (r *roundTrips) observeUncarried(roundTrip, received time.Duration) {
+	if roundTrip < promptReplyTimeout {
+		r.slowSince = 0
+	} else if r.slowSince == 0 {
+		r.slowSince = received
+	}
+}
+
+// isSlow is false during the burst of late replies that ends a stall.
+func (r *roundTrips) isSlow(now time.Duration) bool {
+	return r.slowSince != 0 && now-r.slowSince >= roundRetryDelay
 }
 
 // GetQueueingDelay returns how long this node's pings wait for a core or a

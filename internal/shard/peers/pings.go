@@ -129,7 +129,7 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 	wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
 	roundTrip := max(received-sent-time.Duration(ping.HeldNanos), 0)
 	if p.roundTrips.observe(received-roundTrip, received); !isCarried {
-		p.roundTrips.lastPing = roundTrip
+		p.roundTrips.observeUncarried(roundTrip, received)
 	}
 	if t.OnRoundTrip != nil {
 		t.runAfterUnlock(func() { t.OnRoundTrip(from, roundTrip, ping.Health) })

@@ -109,7 +109,7 @@ func (t *Tracker) expectsReadingLocked(r *round, elapsed time.Duration) bool {
 	return elapsed-r.start < silenceTimeout && slices.ContainsFunc(r.set.nodes, func(node ids.NodeID) bool {
 		_, hasAnswered := r.readings[node]
 		p := t.peers[node]
-		return !hasAnswered && p != nil && p.isLive() && p.roundTrips.lastPing < promptReplyTimeout &&
+		return !hasAnswered && p != nil && p.isLive() && !p.roundTrips.isSlow(elapsed) &&
 			elapsed-max(r.start, time.Duration(p.lastMessageTime.Load())) < promptReplyTimeout
 	})
 }

@@ -286,3 +286,15 @@ func TestTimeBoundsHoldThroughConcurrentConfirmations(t *testing.T) {
 		})
 	})
 }
+
+func TestLateReplyToAnEarlierRoundDoesNotEndTheWaitForAVoter(t *testing.T) {
+	n, _ := startDisputedConfirmation(time.Second)
+	n.runFor(100 * time.Millisecond)
+	var confirmedTime ids.Timestamp
+	n.startConfirmation(t, n.shard, func(result ids.Timestamp) { confirmedTime = result })
+	for confirmedTime == 0 {
+		n.RecordMessage(3)
+		n.runFor(networkStep)
+	}
+	require.LessOrEqual(t, confirmedTime.Sub(n.getTrueTime()), ClockTolerance)
+}
