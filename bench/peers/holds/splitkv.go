@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/bench/peers/internal/servers"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
 // startSplitKV founds a cluster of one shard, with the default settings.
@@ -52,18 +53,23 @@ type splitkvConnection struct {
 // holdRequest is one request with all its parts. The client returns it at the callback, for the next hold.
 type holdRequest struct {
 	pb.Request
-	record [recordBytes]byte
-	id     holdID
-	done   func(*pb.Response)
+	txn        pb.TxnRequest
+	condition  pb.Condition
+	mutation   pb.Mutation
+	conditions [1]*pb.Condition
+	mutations  [1]*pb.Mutation
+	record     [recordBytes]byte
+	id         holdID
+	done       func(*pb.Response)
 }
 
 func (c *splitkvConnection) newRequest() *holdRequest {
 	r := &holdRequest{}
 	key, value := r.record[:keyBytes], r.record[keyBytes:]
-	r.Txn = &pb.TxnRequest{
-		Conditions: []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: key}},
-		Mutations:  []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: key, Value: value, TtlMs: uint64(holdTTL.Milliseconds())}},
-	}
+	r.condition = pb.Condition{Kind: pb.Condition_KIND_ABSENT, Key: key}
+	r.mutation = pb.Mutation{Kind: pb.Mutation_KIND_PUT, Key: key, Value: value, TtlMs: uint64(holdTTL.Milliseconds())}
+	r.conditions[0], r.mutations[0] = &r.condition, &r.mutation
+	r.txn.Conditions, r.txn.Mutations, r.Txn = r.conditions[:], r.mutations[:], &r.txn
 	r.done = func(response *pb.Response) {
 		switch response.Outcome {
 		case pb.Outcome_OUTCOME_APPLIED:
@@ -89,6 +95,9 @@ func (c *splitkvConnection) submitHold(id holdID) {
 	}
 	r := c.unused[len(c.unused)-1]
 	r.id, c.unused = id, c.unused[:len(c.unused)-1]
+	if len(c.unused) > 0 {
+		prefetch.Object(c.unused[len(c.unused)-1])
+	}
 	id.appendRecord(r.record[:0])
 	c.Submit(&r.Request, requestTimeout, r.done)
 }

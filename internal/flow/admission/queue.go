@@ -125,9 +125,13 @@ func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, siz
 	}
 	q.backlog.servedBytes += float64(size + len(items)*RequestOverheadBytes)
 	clear(q.entries[:count])
-	switch {
-	case count < len(q.entries):
-		q.entries = q.entries[count:]
+	switch rest := q.entries[count:]; {
+	case len(rest) > 0 && len(rest) <= count:
+		// Moving a short rest keeps the array's capacity.
+		q.entries = append(q.entries[:0], rest...)
+		clear(rest)
+	case len(rest) > 0:
+		q.entries = rest
 	case cap(q.entries) > maxIdleCapacity:
 		q.entries = nil
 	default:

@@ -21,8 +21,13 @@ type result struct {
 	detail  []byte // if set, the whole pb.Response
 }
 
+// IsOnlyVersion reports whether an evaluated write applied, and its response holds nothing but the version.
+func IsOnlyVersion(response *pb.Response) bool {
+	return response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 && !response.Replayed
+}
+
 func newResult(response *pb.Response) result {
-	if response.Outcome == pb.Outcome_OUTCOME_APPLIED && len(response.Counters) == 0 && response.LoadedCount == 0 && !response.Replayed {
+	if IsOnlyVersion(response) {
 		return result{version: ids.Version(response.Version)}
 	}
 	detail, _ := response.MarshalVT() // cannot fail

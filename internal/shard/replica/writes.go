@@ -150,14 +150,14 @@ func (w *writePipeline) respondCommitted() {
 
 func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counters) {
 	var appliedCount, conflictCount int64
-	for index, call := range committed.Calls {
-		switch committed.Responses[index].Outcome {
+	for call, response := range committed.BuildResponses {
+		switch response.Outcome {
 		case pb.Outcome_OUTCOME_APPLIED:
 			appliedCount++
 		case pb.Outcome_OUTCOME_CONFLICT:
 			conflictCount++
 		}
-		call.Respond(&committed.Responses[index])
+		call.Respond(response)
 	}
 	counters.AppliedWrites.Add(appliedCount)
 	counters.Conflicts.Add(conflictCount)

@@ -45,6 +45,8 @@ type Pipeline[C any] struct {
 	needsEntry       bool
 	pacer            entryPacer
 	compressionEnd   ids.Timestamp
+	// emptyResponse is nil, or ready for the next evaluation.
+	emptyResponse *pb.Response
 
 	unapplied      []entrySize // in log order
 	unappliedBytes int
@@ -60,14 +62,36 @@ type entrySize struct {
 // commit confirms both the leadership and the effects that they saw.
 type Proposal[C any] struct {
 	Calls []C
-	// Responses has one element for each of Calls.
-	Responses  []pb.Response
+	// outcomes has one element for each of Calls.
+	outcomes   []outcome
 	EntryBytes int
 	// Arrival is when the oldest call was admitted, and Time when it was evaluated.
 	Arrival, Time time.Duration
 	index         ids.Index
 	// windowBytes is what awaited commit when it was proposed, itself included.
 	windowBytes int
+}
+
+// outcome stands for a response. Most hold only a version, and a whole one would cost
+// the ordered step three cache lines.
+type outcome struct {
+	version  uint64
+	response *pb.Response // nil if version says it all
+}
+
+// BuildResponses yields each of Calls with its response. Any task may run it.
+func (p *Proposal[C]) BuildResponses(yield func(C, *pb.Response) bool) {
+	responses := make([]pb.Response, len(p.Calls))
+	for index, call := range p.Calls {
+		response := p.outcomes[index].response
+		if response == nil {
+			response = &responses[index]
+			response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, p.outcomes[index].version
+		}
+		if !yield(call, response) {
+			return
+		}
+	}
 }
 
 // Start begins evaluation. base must include every entry of earlier terms.
@@ -127,12 +151,12 @@ func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, no
 func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
 	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes)
 	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
-	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Responses: make([]pb.Response, callCount)}
+	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), outcomes: make([]outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
 		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < limitBytes; count++ {
-			err = p.evaluator.Evaluate(&f.Writes[count], &next.Responses[len(next.Calls)+count])
+			next.outcomes[len(next.Calls)+count], err = p.evaluateWrite(&f.Writes[count])
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
 		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {
@@ -141,8 +165,21 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		p.evaluator.Purge(f.Expired)
 		p.removeFetch(f)
 	}
-	next.Responses = next.Responses[:len(next.Calls)]
 	return next, err
+}
+
+func (p *Pipeline[C]) evaluateWrite(write *kv.Write) (outcome, error) {
+	if p.emptyResponse == nil {
+		p.emptyResponse = &pb.Response{}
+	}
+	response := p.emptyResponse
+	if err := p.evaluator.Evaluate(write, response); err != nil || !kv.IsOnlyVersion(response) {
+		p.emptyResponse = nil
+		return outcome{response: response}, err
+	}
+	version := response.Version
+	response.Outcome, response.Version = 0, 0
+	return outcome{version: version}, nil
 }
 
 // FinishEntry returns the entry's encoding, as kv.Evaluator.FinishEntry does.

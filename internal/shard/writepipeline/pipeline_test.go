@@ -103,9 +103,9 @@ func TestEachWriteSeesAllEarlierOnesInAnyInterleaving(t *testing.T) {
 				l.proposeIfDue()
 			case step == 2 && int(l.applied) < len(l.log):
 				committed := l.applyNext()
-				for index := range committed.Calls {
+				for _, response := range committed.BuildResponses {
 					answeredCount++
-					require.Equal(t, []int64{answeredCount}, committed.Responses[index].Counters)
+					require.Equal(t, []int64{answeredCount}, response.Counters)
 				}
 			case step == 3:
 				running, submittedCount = append(running, l.runFetch(newIncrement(), newIncrement())), submittedCount+2
