@@ -24,10 +24,10 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		}
 		return
 	}
-	c.waiting.removeCall(call)
-	if c.throttleAttempt(call, now) {
+	if !c.claimRoom(call, now) {
 		return
 	}
+	c.waiting.removeCall(call)
 	c.selector.BeginAttempt(&call.Call, node, now)
 
 	c.stats.AttemptCount++
@@ -112,7 +112,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
-			c.recordOverload(call, response, now)
+			c.recordAnswer(call, response, now)
 			c.endAttempt(call, response, now)
 		}
 	}
@@ -123,6 +123,7 @@ func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch
 }
 
 func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration) {
+	c.releaseRoom(call, false, now)
 	decision := call.retry.Decide(response, &c.budget, rand.Float64)
 	if !c.config.NaiveRetries {
 		decision = call.retry.FitDeadline(decision, call.getTimeout(), call.deadline-now)

@@ -37,6 +37,7 @@ type call struct {
 
 	// The current attempt; connection is nil if there is none.
 	connection *connection
+	limit      *retry.InFlightLimit
 	attemptID  uint64
 
 	// waitElement is set while the call waits for a connection.
@@ -155,7 +156,9 @@ func (c *Client) advanceCall(call *call, now time.Duration) {
 }
 
 func (c *Client) abortCall(call *call, cause string) {
-	if call.waitElement != nil && c.lastDialError != nil {
+	if call.isWaitingForRoom() {
+		cause += " behind earlier requests that the shard has not answered"
+	} else if call.waitElement != nil && c.lastDialError != nil {
 		cause = fmt.Sprintf("%s without a connection (%v)", cause, c.lastDialError)
 	}
 	c.finishCall(call, call.retry.Abort(cause))
@@ -165,6 +168,9 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	c.inFlight.removeAttempt(call.attemptID)
 	c.waiting.removeCall(call)
 	c.schedule.removeCall(call)
+	if call.limit != nil {
+		c.releaseRoom(call, false, readClock())
+	}
 	if call.sequence != 0 {
 		c.window.FinishWrite(call.sequence)
 	}

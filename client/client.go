@@ -109,6 +109,7 @@ type Client struct {
 	window        retry.Window
 	budget        retry.Budget
 	throttle      retry.Throttle
+	limits        retry.InFlightLimits
 	clusterEpoch  ids.Timestamp // the cluster's time when readClock returned zero
 	wallEpoch     ids.Timestamp // the same by the local wall clock, which no node can mislead
 	lastDialError error

@@ -170,26 +170,29 @@ func submitAll(c *Client, count int, timeout time.Duration) map[pb.Outcome]int {
 
 func TestOverloadIsNotMultiplied(t *testing.T) {
 	const requestCount = 5000
-	for name, test := range map[string]struct {
-		handle          func(exchange) *pb.Response
-		config          Config
-		timeout         time.Duration
-		expectedOutcome pb.Outcome
-	}{
-		"refusing": {func(exchange) *pb.Response {
-			return newRejection(ReasonOverloaded, "busy")
-		}, Config{}, testTimeout, pb.Outcome_OUTCOME_REJECTED},
-		"slow": {
-			func(exchange) *pb.Response { return nil }, Config{AttemptTimeout: 2 * time.Second}, 3 * time.Second,
-			pb.Outcome_OUTCOME_UNKNOWN,
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := startMock(t, test.handle).connect(test.config)
-			require.Equal(t, map[pb.Outcome]int{test.expectedOutcome: requestCount}, submitAll(c, requestCount, test.timeout))
-			require.Less(t, float64(c.Stats().WriteAttemptCount), 1.11*requestCount)
-		})
-	}
+	c := startMock(t, func(exchange) *pb.Response { return newRejection(ReasonOverloaded, "busy") }).connect(Config{})
+	require.Equal(t, map[pb.Outcome]int{pb.Outcome_OUTCOME_REJECTED: requestCount}, submitAll(c, requestCount, testTimeout))
+	require.Less(t, float64(c.Stats().WriteAttemptCount), 1.11*requestCount)
+}
+
+func TestBacklogOfSlowShardStaysInClientAndIsNeverInDoubt(t *testing.T) {
+	const requestCount = 5000
+	var sequences sync.Map
+	var receivedCount atomic.Int64
+	c := startMock(t, func(e exchange) *pb.Response {
+		if !e.IsWrite() {
+			return nil
+		}
+		if _, isRetry := sequences.LoadOrStore(e.WriteID().Sequence, true); !isRetry {
+			receivedCount.Add(1)
+		}
+		return nil
+	}).connect(Config{AttemptTimeout: 2 * time.Second})
+	outcomes := submitAll(c, requestCount, 3*time.Second)
+	unknownCount := outcomes[pb.Outcome_OUTCOME_UNKNOWN]
+	require.Equal(t, requestCount-unknownCount, outcomes[pb.Outcome_OUTCOME_REJECTED])
+	require.Eventually(t, func() bool { return receivedCount.Load() == int64(unknownCount) }, testTimeout, time.Millisecond)
+	require.Less(t, c.Stats().WriteAttemptCount, uint64(requestCount/2))
 }
 
 func TestNaiveRetriesIgnoreBudgetAndDelay(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+	"github.com/finchline/splitkv/internal/protocol/retry"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 )
@@ -29,6 +30,8 @@ type waitKey struct {
 	node, suspect *nodeselect.Node
 	shard         ids.ShardID
 	isRouteQuery  bool
+	// limit alone is set for calls that wait for room under it.
+	limit *retry.InFlightLimit
 }
 
 // unroutedKey is that of the calls that wait for a route.
@@ -41,12 +44,19 @@ func (w *waitQueues) addCall(call *call, node *nodeselect.Node, now time.Duratio
 	if node == nil {
 		key = waitKey{shard: call.GetShardID(), suspect: call.Suspect, isRouteQuery: call.Request.GetRoutes != nil}
 	}
+	w.addCallWithKey(call, key, now)
+}
+
+func (w *waitQueues) addCallWithKey(call *call, key waitKey, now time.Duration) {
 	if call.waitElement == nil || key != call.waitKey {
 		w.removeCall(call)
 		if w.queues[key] == nil {
 			w.queues[key] = list.New()
 		}
 		call.waitKey, call.waitElement = key, w.queues[key].PushBack(call)
+		if isRetry := call.attemptID != 0; isRetry && key.limit != nil {
+			w.queues[key].MoveToFront(call.waitElement) // it has had its turn, and may be in doubt
+		}
 	}
 	if call.waitElement.Prev() == nil {
 		w.schedule.wakeCallAt(call, now+connectionPollInterval)

@@ -14,7 +14,7 @@ import (
 const (
 	sweepInterval = 250 * time.Millisecond
 	// A connection that holds memory without completing a message is closed after
-	// stallTimeout, or after scarceStallTimeout if others need that memory.
+	// stallTimeout, or after scarceStallTimeout if such connections hold a quarter of their pool.
 	stallTimeout       = 30 * time.Second
 	scarceStallTimeout = time.Second
 	// At the limit, one in evictionDivisor connections is closed, so that few accepts pay for the choice.
@@ -146,16 +146,25 @@ func (s *connectionSet) evictStalled(pool *budget.Pool, reason string, getAccoun
 	if usedBytes == 0 {
 		return
 	}
+	var stalled []*connection
+	var stalledBytes int64
 	for c := range s.open {
 		account := getAccount(c)
 		if !account.IsCharged() {
 			continue
 		}
-		stall := time.Duration(account.idleSweepCount.Add(1)) * sweepInterval
-		if stall > stallTimeout || stall > scarceStallTimeout && usedBytes > limitBytes/2 {
-			usedBytes -= int64(account.GetUsedBytes())
+		if stall := time.Duration(account.idleSweepCount.Add(1)) * sweepInterval; stall > stallTimeout {
 			s.evict(c, reason)
+		} else if stall > scarceStallTimeout {
+			stalled, stalledBytes = append(stalled, c), stalledBytes+int64(account.GetUsedBytes())
 		}
+	}
+	// The largest go first, so that a client on a slow network is spared.
+	for len(stalled) > 0 && stalledBytes > limitBytes/4 {
+		largest := slices.MaxFunc(stalled, func(a, b *connection) int { return getAccount(a).GetUsedBytes() - getAccount(b).GetUsedBytes() })
+		stalledBytes -= int64(getAccount(largest).GetUsedBytes())
+		stalled = slices.DeleteFunc(stalled, func(c *connection) bool { return c == largest })
+		s.evict(largest, reason)
 	}
 }
 

@@ -124,12 +124,19 @@ func (s *State) FitDeadline(decision Decision, timeout, remaining time.Duration)
 	if decision.Result != nil || s.inDoubt || s.lastFailure.GetReason() != pb.Failure_REASON_OVERLOADED {
 		return decision
 	}
-	maxDelay := remaining - min(timeout/2, maxLastAttemptTime)
+	maxDelay := remaining - getLastAttemptTime(timeout)
 	if maxDelay < max(decision.Delay/2, s.lastFailure.RetryDelay()) {
 		return Decision{Result: s.newResult(s.lastFailure)}
 	}
 	decision.Delay = min(decision.Delay, maxDelay)
 	return decision
+}
+
+// IsTooLate reports whether a request that has waited for a busy shard should end unsent.
+func IsTooLate(timeout, remaining time.Duration) bool { return remaining < getLastAttemptTime(timeout) }
+
+func getLastAttemptTime(timeout time.Duration) time.Duration {
+	return min(timeout/2, maxLastAttemptTime)
 }
 
 // Abort returns the result of a request that stops early, as at its deadline.

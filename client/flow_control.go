@@ -1,0 +1,69 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/retry"
+)
+
+func (c *call) getTimeout() time.Duration { return c.deadline - c.start }
+
+func (c *call) getFlow() retry.Flow {
+	return retry.Flow{
+		Shard: c.GetShardID(), IsWrite: c.retry.IsWrite, IsCostly: c.Request.Scan != nil || c.byteCount >= admission.MinLargeWriteBytes,
+	}
+}
+
+// isInternal is true for a probe or a query for routes.
+func (c *call) isInternal() bool { return c.byteCount == 0 }
+
+func (c *call) isWaitingForRoom() bool { return c.waitElement != nil && c.waitKey.limit != nil }
+
+// recordAnswer takes a node's response to call's current attempt.
+func (c *Client) recordAnswer(call *call, response *pb.Response, now time.Duration) {
+	isOverloaded := response.Failure.GetReason() == ReasonOverloaded
+	if c.releaseRoom(call, response.Failure == nil || isOverloaded, now); isOverloaded {
+		c.throttle.RecordRefusal(call.getFlow(), response.Failure, call.getTimeout(), now)
+	}
+}
+
+// claimRoom counts call's next attempt as in flight. If it returns false, it has queued or ended call instead.
+func (c *Client) claimRoom(call *call, now time.Duration) bool {
+	if call.isInternal() || c.config.NaiveRetries {
+		return true
+	}
+	flow := call.getFlow()
+	limit := c.limits.Get(flow, now)
+	if !limit.HasRoom(now) {
+		c.waiting.addCallWithKey(call, waitKey{limit: limit}, now)
+		return false
+	}
+	if call.isWaitingForRoom() && retry.IsTooLate(call.getTimeout(), call.deadline-now) {
+		c.abortCall(call, "timed out")
+		return false
+	}
+	if c.throttle.IsActive() {
+		if failure := c.throttle.CheckAttempt(flow, call.getTimeout(), now, rand.Float64); failure != nil {
+			c.waiting.removeCall(call)
+			call.retry.BeginAttempt()
+			c.endAttempt(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}, now)
+			return false
+		}
+	}
+	limit.BeginAttempt(call.byteCount)
+	call.limit = limit
+	return true
+}
+
+// releaseRoom does nothing unless call has claimed room.
+func (c *Client) releaseRoom(call *call, isAnswered bool, now time.Duration) {
+	if limit := call.limit; limit != nil {
+		call.limit = nil
+		if limit.EndAttempt(call.byteCount, isAnswered, now); len(c.waiting.queues) > 0 {
+			c.waiting.pollQueue(waitKey{limit: limit}, now)
+		}
+	}
+}
