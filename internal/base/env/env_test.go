@@ -1,6 +1,7 @@
 package env
 
 import (
+	"io"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -94,4 +95,18 @@ func TestJitterCoversExactlyItsRange(t *testing.T) {
 		seen[Jitter(system, 3)] = true
 	}
 	require.Equal(t, map[time.Duration]bool{0: true, 1: true, 2: true}, seen)
+}
+
+func TestRunParallelOverlapsSlowCallsAndReturnsAnError(t *testing.T) {
+	const callCount = 4
+	var started sync.WaitGroup
+	started.Add(callCount)
+	err := NewSystem().RunParallel(callCount, func(index int) error {
+		started.Done()
+		if started.Wait(); index == 2 {
+			return io.EOF
+		}
+		return nil
+	})
+	require.ErrorIs(t, err, io.EOF)
 }

@@ -15,6 +15,10 @@ const (
 	maxIdleWorkers = 64
 	// maxParallelCalls bounds the goroutines of one RunParallel.
 	maxParallelCalls = 16
+	// RunParallel starts the next call once the last has returned or has run for
+	// callStagger. Calls that wait for a slow disk so overlap, and those that
+	// compute do not take every core from the requests.
+	callStagger = 10 * time.Millisecond
 )
 
 // System is the production Runtime. It reuses goroutines, because a new one
@@ -68,7 +72,15 @@ func (*System) RunParallel(count int, work func(index int) error) error {
 	var group errgroup.Group
 	group.SetLimit(maxParallelCalls)
 	for index := range count {
-		group.Go(func() error { return work(index) })
+		returned := make(chan struct{})
+		group.Go(func() error {
+			defer close(returned)
+			return work(index)
+		})
+		select {
+		case <-returned:
+		case <-time.After(callStagger):
+		}
 	}
 	return group.Wait()
 }
