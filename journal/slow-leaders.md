@@ -1,0 +1,62 @@
+# Leadership that follows measured health
+
+## The problem
+
+Raft replaces a leader that is silent, and keeps one that answers late. With 150 ms added to what the leader's machine sends, release 7744f2b failed hundreds of thousands of requests of an on-sale, split the shard in vain, and left that machine leading. With 5% loss, the p99 stayed at 200 to 600 ms.
+
+## The design
+
+Each node estimates the commit latency that every voter of its shards would give, and calls itself slow if it is clearly the worst.
+
+- **The node judges itself, not the placement controller.** That works while automation is frozen or the system shard is down, and takes no report interval. The verdict is for the node, because all four causes are.
+- **Only differences count.** A fixed limit would call a cluster that spans regions slow.
+- **Loss comes from TCP_INFO.** A busy connection repairs a loss in one round trip, so round trips hardly show it, while each quiet client connection pays a timeout of 200 ms.
+- **The wait for a core is the lateness of a timer with a random delay.** A fixed 50 ms tick can stay in step with a CPU quota's 100 ms period.
+- **Overload must not look like slowness**, or leadership would circle. A candidate without twice the cores in use inherits the leader's wait. A node that is already slow counts in no other node's faster majority. The recovery period doubles with each relapse. In a model in which whoever leads is slow, that leaves one transfer in five minutes at most.
+
+## What failed
+
+**Even loss looked like the leader's.** Followers exchange one packet a second, so their link showed no loss, and the simulation moved leadership when all three nodes lost 5%. That case and a leader with a bad cable give the same readings. Now a node that sees loss on one link sends empty messages on the others, never more than the lossy link carries.
+
+**Idle links are stale.** The first version waited 1.2 s plus two round trips, so that followers would have measured each other again. It passed every local test, and failed on separate machines: with 150 ms of delay, the p99 stayed above 1 s for nine seconds and two requests failed. TCP's window still fitted the old round trip, so the throughput halved. The leader queued up to 12 MiB of entries in its sockets, the round trips behind them grew, and with them the wait. The verdict took 2.6 s, the transfer had to drain that queue, and then the leader forwarded its backlog through the same link.
+
+The injected delay now cuts the throughput too, which reproduced this on one machine. There, at 60,000 writes/s, one run each on a busy host:
+
+| | Seconds with a p99 above 100 ms | Worst second, ms | Failed |
+|---|---|---|---|
+| First version | 8 | 7,110 | 5,394 |
+| All three changes | 2 | 1,531 | 0 |
+| All but the limit of 2 MiB uncommitted while suspect | 8 | 5,275 | 0 |
+| All but returning the backlog to the clients | 3 | 1,744 | 0 |
+
+The third change is the confirmation: 0.8 s, by round trips that began after the suspicion, which the followers make at once when they hear of it. It was not measured alone. The limit matters most.
+
+**One burst before an idle period read as lasting slowness**, because an idle node renews its samples once a second or never. The confirming samples must now come from the end of the period. The first attempt at that used a reply's arrival, but a reply waits for a message to carry it, so a new arrival can hold an old round trip.
+
+**Every follower seems to lag behind a slow leader**, so at 300 ms none was eligible. A slow leader now accepts the follower that has applied the most.
+
+## Measured
+
+Separate virtual machines with a round trip of 3 ms: three replicas of 8 cores, six spare nodes of 4, and 5,000 clients with TLS on eight more, at 60,000 writes/s. The p99 was 30 to 85 ms before the fault. Hosts took a median of 0.12 cores from a machine, and at most 1.7. A request counts in the second for which it was scheduled, and a fault begins inside a second.
+
+| Fault on the leader, for 12 s | Seconds with a p99 above twice the earlier one | Worst second, ms | Failed |
+|---|---|---|---|
+| 150 ms of delay | 4, 4 | 2,523, 2,441 | 0 |
+| 5% loss | 3, 1, 2 | 340, 528, 295 | 0 |
+| 20 disk operations a second | 2, 2, 2 | 881, 938, 942 | 0 |
+| Stopped for 90 of every 100 ms | 5, 5, 3 | 3,752, 4,293, 2,327 | 0 |
+
+A third run with delay is void, because the node did not lead. With three nodes and 64 clients, one run each:
+
+| Fault | 7744f2b: failed; slow seconds | Now: failed; slow seconds |
+|---|---|---|
+| Delay | 274,706; all 12, and it was slow before the fault | void, as above |
+| Loss | 0; all 12 | 0; 2, then a p99 of 38-81 ms against 20-29 before |
+| Disk | 313,352; 10 | 0; 2 |
+| CPU | 342,829; 11 | 0; all 12. The successor's host took 1.7 of its cores |
+
+Ten graceful restarts of three nodes, 4 s apart, at 60,000 writes/s over 64 connections, failed no request in one run; the worst second had a p99 of 213 ms.
+
+## What remains
+
+The goal is 3 s. Loss and a slow disk meet it; delay is at or just past it, and a throttled CPU misses it. The verdict takes 1.0 to 1.6 s in every case. The rest is the backlog of the slow node, which must still read and return each request that was sent to it. Relays could give up their forwards to a node as soon as they learn of a later term; that was not tried. A leader pinned to one core was not found slow in one run of the first version: its p99 rose to 260 ms, and a split then relieved it.
