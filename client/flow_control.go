@@ -38,7 +38,7 @@ func (c *Client) claimRoom(call *call, now time.Duration) bool {
 	flow := call.getFlow()
 	limit := c.limits.Get(flow, now)
 	if !limit.HasRoom(now) {
-		c.waiting.addCallWithKey(call, waitKey{limit: limit}, now)
+		c.waitForRoom(call, limit, now)
 		return false
 	}
 	if call.isWaitingForRoom() && retry.IsTooLate(call.getTimeout(), call.deadline-now) {
@@ -47,15 +47,33 @@ func (c *Client) claimRoom(call *call, now time.Duration) bool {
 	}
 	if c.throttle.IsActive() {
 		if failure := c.throttle.CheckAttempt(flow, call.getTimeout(), now, rand.Float64); failure != nil {
-			c.waiting.removeCall(call)
-			call.retry.BeginAttempt()
-			c.endAttempt(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}, now)
+			c.refuseAttempt(call, failure, now)
 			return false
 		}
 	}
 	limit.BeginAttempt(call.byteCount)
 	call.limit = limit
 	return true
+}
+
+// waitForRoom queues call, unless the client's own backlog is an overload by the rule of a node's.
+func (c *Client) waitForRoom(waiting *call, limit *retry.InFlightLimit, now time.Duration) {
+	key, waitingCount, delay := waitKey{limit: limit}, 0, time.Duration(0)
+	if queue := c.waiting.queues[key]; queue != nil {
+		waitingCount, delay = queue.Len(), now-queue.Front().Value.(*call).start
+	}
+	if !waiting.isWaitingForRoom() && limit.Backlog.Refuses(waiting.getTimeout(), waitingCount, delay, now) {
+		c.refuseAttempt(waiting, admission.OverloadedFailure, now)
+	} else {
+		c.waiting.addCallWithKey(waiting, key, now)
+	}
+}
+
+// refuseAttempt ends call's next attempt unsent, as its shard would.
+func (c *Client) refuseAttempt(call *call, failure *pb.Failure, now time.Duration) {
+	c.waiting.removeCall(call)
+	call.retry.BeginAttempt()
+	c.endAttempt(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}, now)
 }
 
 // releaseRoom does nothing unless call has claimed room.

@@ -31,8 +31,8 @@ func (t Threshold) refusesDeadline(deadline Deadline) bool {
 	return cmp.Or(deadline.Timeout, unstatedTimeout) < time.Duration(t)
 }
 
-// backlog tells an overload from a slowdown that will pass.
-type backlog struct {
+// Backlog tells an overload from a slowdown that will pass.
+type Backlog struct {
 	// start is when the queue was last short or draining, and peakBytes its largest size since.
 	start     time.Duration
 	peakBytes int
@@ -44,7 +44,7 @@ type backlog struct {
 }
 
 // update takes the queue's size and the wait of its oldest request.
-func (b *backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
+func (b *Backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
 	b.servedBytes = decayCount(b.servedBytes, now-b.updateTime)
 	b.updateTime, b.peakBytes = now, max(b.peakBytes, queuedBytes)
 	if isDraining := delay < standingDelay || queuedBytes < b.peakBytes/4*3; isDraining && now >= b.refusingUntil {
@@ -60,6 +60,18 @@ func (b *backlog) update(queuedBytes int, delay, now time.Duration) Threshold {
 	}
 	return Threshold(min(now-b.start, overloadWaitDivisor*time.Duration(expectedWait)))
 }
+
+// Refuses is for a queue that keeps its own requests. It reports whether one with
+// timeout must not join waitingCount others, the oldest of which has waited for delay.
+func (b *Backlog) Refuses(timeout time.Duration, waitingCount int, delay, now time.Duration) bool {
+	isRefused := b.update(waitingCount*RequestOverheadBytes, delay, now).refusesDeadline(Deadline{now, timeout})
+	if isRefused {
+		b.recordRefusal()
+	}
+	return isRefused
+}
+
+func (b *Backlog) recordRefusal() { b.refusingUntil = b.updateTime + refusalMemory }
 
 func decayCount(count float64, duration time.Duration) float64 {
 	return count * float64(rateWindow) / float64(rateWindow+duration)

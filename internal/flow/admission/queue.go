@@ -30,7 +30,7 @@ type Queue[T Item] struct {
 	byteCount int
 	// No entry expires before nextExpiry.
 	nextExpiry time.Duration
-	backlog    backlog
+	backlog    Backlog
 
 	// As of the last Update.
 	account   *budget.Account
@@ -80,7 +80,7 @@ func (q *Queue[T]) Push(item T) *pb.Failure { return q.push(item, item.GetDeadli
 
 func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 	if q.threshold.refusesDeadline(deadline) {
-		q.recordRefusal()
+		q.backlog.recordRefusal()
 		return OverloadedFailure
 	}
 	if q.isFull {
@@ -89,8 +89,6 @@ func (q *Queue[T]) push(item T, deadline Deadline, size int) *pb.Failure {
 	q.entries = append(q.entries, q.addEntry(item, deadline, size))
 	return nil
 }
-
-func (q *Queue[T]) recordRefusal() { q.backlog.refusingUntil = q.backlog.updateTime + refusalMemory }
 
 // Requeue returns items that Pop gave out, and that were not served, to the head.
 func (q *Queue[T]) Requeue(items []T) {

@@ -99,7 +99,7 @@ func (w *WriteQueue[T]) RecordOverload() {
 	w.refusingUntil = w.updateTime + refusalMemory
 	for class, queue := range w.queues {
 		if w.policy.thresholds[class]+w.policy.lateThresholds[class] > 0 {
-			queue.recordRefusal()
+			queue.backlog.recordRefusal()
 		}
 	}
 }

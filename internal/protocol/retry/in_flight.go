@@ -3,6 +3,8 @@ package retry
 import (
 	"maps"
 	"time"
+
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 const (
@@ -18,6 +20,9 @@ const (
 // leave none for serving them. A request that waits here is also never in doubt, and
 // goes to whichever node leads when its turn comes.
 type InFlightLimit struct {
+	// Backlog describes the requests that wait for room.
+	Backlog admission.Backlog
+
 	inFlightBytes int
 	// answeredBytes decays with inFlightWindow, as of updateTime.
 	answeredBytes float64
