@@ -1,0 +1,70 @@
+# The request path
+
+This follows `write-path.md`. Unless stated, figures are from a quiet 32-vCPU virtual machine (AMD EPYC, one disk, loopback),
+with three nodes and the driver on 8 cores each. CPU is the three nodes' sum for each applied write.
+
+## Problem
+
+At release 7744f2b a write cost 25 to 30 us, and the leader allocated 3.3 KB for it. Once storage had its own redesign, the
+path from the socket to the log and the memory table was the larger half. 400,000 writes/s at 18 us leave it 11.
+
+## Roofline
+
+An estimate for a write of the default mix, in a client's batch of 14 and an entry of 800, at about 3 GHz. The prices come
+from our profiles: 7 to 12 us for a socket write over loopback, 2 to 4 for a read, and about 200 ns for a cache miss.
+
+| | For one write | us | Cycles |
+|---|---|---|---|
+| System calls for clients | 1/14 of a poll, a read and two writes | 1.5 | 4,500 |
+| System calls for replication and logs | 1/800 of about 30 | 0.5 | 1,500 |
+| Copies of 300 to 400 bytes | 4 on the way to the entry, 1 into Raft, 2 for each follower's frame and 2 on receipt, and 3 on each replica: 22 | 0.9 | 2,700 |
+| Checksums | 11 | 0.2 | 600 |
+| Decoding, validation and the response | about 30 fields | 0.5 | 1,500 |
+| Changes of core | 4, each with several cache lines | 1.2 | 3,600 |
+| Finding the row, and 3 inserts | about 12 misses, overlapped | 1.0 | 3,000 |
+| Evaluation | | 0.2 | 600 |
+| **Sum** | | **6** | **18,000** |
+
+So bytes are cheap here, and system calls and misses are not. At 420,000/s the leader's profile had 10.4 us a write, its
+flushes included: event loops 3.5, fetches 1.7, the Raft queue 1.4, applying 1.0 and the scheduler 0.7.
+
+## What each change gained
+
+| Change | Alone | Kept |
+|---|---|---|
+| Entries up to 2 ms apart instead of 1, which only a shard above 125,000 writes/s reaches | 16.6 to 14.7 us at 420,000/s, for 1.2 ms of median latency. One run each | yes |
+| Requests decoded into slabs | 7 allocations a request to 0.2; 320 to 470 ns to 260 to 280, on a busy machine | yes |
+| The version cache | see `version-cache.md` | yes |
+| Retry results without pointers, and a cache of the last session | 0.20 to 0.08 us a hold in each follower's profile | yes |
+| Keys hashed in the fetch | with the last row and the next, evaluation fell from 0.66 to 0.35 us a hold in the profile. Not measured alone | yes |
+| Prefetching each request level by level in the ordered step (72dc175) | 9.2 us a hold with it, 9.4 without. One run each | no |
+| One socket write for each client batch, waiting up to 2 ms for its last response (dc21da2) | 16.6 us with it, 16.7 without, and 0.4 ms slower. One run each | no |
+| Three event loops instead of six | 14.7 us either way | never on main |
+| A summary of each request for admission; plain responses built outside the ordered step; a list for short route tables; a ring for the client's attempts | each was 0.1 to 0.5 us in a profile, below the noise of a run | yes |
+
+## What still allocates
+
+A put or a delete makes no allocation of its own between the socket and the memory table, but the leader is not free of
+them: about two for each write of the default mix, and 1.9 KB. They are the chunks of slabs, the slices of each batch, Raft's
+messages, and the results of increments, conflicts and reads. Nor were the copies removed; at 40 ns each they were not worth
+a buffer's ownership passing between tasks.
+
+**Slabs are never reused.** A request can outlive its response: in a peer's send queue after a timeout, and in the
+evaluator's overlay until its entry is applied. One wrong release would store another client's value. The collector's
+price is clearing cold memory, about 0.3 us a write.
+
+**The generated code still decodes every field.** The slab decoder only finds the bounds of messages, so a new field needs
+no second parser. A fuzzer compares the two.
+
+## The slow start
+
+A jump to 60,000 writes/s had one slow second. `MADV_POPULATE_WRITE` holds the address space's lock while it clears a huge
+page, and Go's allocator waits for that lock while it holds the heap's. The heap now faults each huge page from user mode
+first. In four alternating pairs, a prototype of this took the worst second from 10, 48, 37 and 58 ms to 10, 8, 8 and 7.
+
+## Wrong guesses
+
+- We took the number of response writes for the largest waste, and expected 1 us from merging them.
+- We built the prefetching that `write-path.md` had already found useless, on the theory that something else had been the
+  limit then. The misses were in the retry table and the overlay, not in the requests.
+- We expected allocation to be most of decoding. It was about a third.

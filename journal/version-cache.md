@@ -1,0 +1,31 @@
+# The version cache
+
+## Problem
+
+A conditional write reads its row, and a row that has left the memory tables costs a read of a table file. Fetches were a
+quarter of the leader's CPU. Yet a condition that holds needs only the row's version and expiry.
+
+## Choices
+
+**The apply queue fills it, not the evaluator.** The first design kept it beside the evaluator's overlay, and let fetches
+fill it in the ordered step. That step is the one thread that all of a shard's writes pass, and a fill must be ordered
+against later writes. But a row that a condition has passed is written next, and a condition that fails needs the value,
+which the cache lacks. So fills by reads add almost nothing. Filled by effects alone, the cache is just more applied state:
+the overlay already covers whatever is newer than a fetch's start, and nothing is ever invalidated.
+
+**One table for the node, and a namespace for each term of leadership.** A leader starts with an empty namespace, also after
+a cutover, and followers pay nothing. Whoever stops feeding a namespace closes it first. The table starts at a few KiB and
+grows eightfold when it has filled, up to two fifths of `--cache-size`. A larger table starts empty, which is always correct.
+
+**No keys.** Four rows and their lock fit in 128 bytes, each with 112 bits of keyed hash. The bucket comes from an unkeyed
+hash, so that the simulation evicts alike in every run.
+
+**New keys enter behind rewritten ones.** Orders are written once, and would otherwise displace the carts.
+
+## Cost and gain
+
+Where every key is new, the cache only costs: in a profile of 900,000 holds/s, 0.12 us for the lookup and about as much for
+the insert.
+
+The first version cost 0.24 us for each hashed key. `&bucket.slots[3]`, written to prefetch the second line, makes Go
+check the pointer with a load, and that load waited for the very miss that the prefetch was to hide.
