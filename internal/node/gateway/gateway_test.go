@@ -307,3 +307,12 @@ func TestLargeBacklogIsReplayedFasterThanItArrived(t *testing.T) {
 	f.RunFor(600 * time.Millisecond / replayFactor)
 	require.EqualValues(t, 600, f.ForwardedCount.Load())
 }
+
+func TestResponseDoesNotWaitForSlowRequestOfItsForward(t *testing.T) {
+	f := newFixture(t)
+	collector := &replyCollector{gateway: f.Gateway, to: 5, id: 77, remaining: 3}
+	for range 2 {
+		collector.Respond(&pb.Response{})
+		require.Len(t, f.takeMessage(5).ForwardReply.Responses, 1)
+	}
+}

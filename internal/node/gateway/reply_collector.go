@@ -14,6 +14,10 @@ import (
 // resendInterval is short against the time that a full lane takes to drain.
 const resendInterval = 5 * time.Millisecond
 
+// maxCollectionDelay bounds the wait of a response for the others of its forward,
+// which may be in the queue of another shard, or of an overloaded kind of request.
+const maxCollectionDelay = 10 * time.Millisecond
+
 // replyCollector sends a forward's responses in as few messages as their size allows.
 type replyCollector struct {
 	gateway *Gateway
@@ -24,6 +28,8 @@ type replyCollector struct {
 	remaining int
 	responses []*pb.Response
 	size      int
+	// cancelTimer is set while responses wait.
+	cancelTimer func()
 }
 
 func (c *replyCollector) Respond(response *pb.Response) {
@@ -31,9 +37,24 @@ func (c *replyCollector) Respond(response *pb.Response) {
 	defer c.mu.Unlock()
 	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()
 	if c.remaining--; c.remaining == 0 || c.size >= maxForwardBytes {
-		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses})
-		c.responses, c.size = nil, 0
+		c.flushLocked()
+	} else if c.cancelTimer == nil {
+		c.cancelTimer = c.gateway.Runtime.After(maxCollectionDelay, func() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			c.flushLocked()
+		})
 	}
+}
+
+func (c *replyCollector) flushLocked() {
+	if c.cancelTimer != nil {
+		c.cancelTimer()
+	}
+	if len(c.responses) > 0 {
+		c.gateway.replies.send(c.to, &peerpb.ForwardReply{Id: c.id, Responses: c.responses})
+	}
+	c.responses, c.size, c.cancelTimer = nil, 0, nil
 }
 
 // HasRoom makes a peer's reads wait while its lane is full.
