@@ -46,7 +46,7 @@ func estimateDecodedBytes(requests ...*pb.Request) int {
 	const keyBytes, messageBytes = 32, 144
 	byteCount := len(requests) * admission.RequestOverheadBytes
 	for _, request := range requests {
-		messageCount := len(request.Txn.GetConditions()) + len(request.Txn.GetMutations()) + len(request.Load.GetRecords())
+		messageCount := len(request.Txn.GetConditions()) + len(request.Txn.GetMutations()) + len(request.Load.ListRecords())
 		// RequestOverheadBytes covers one condition and one mutation.
 		byteCount += keyBytes*len(request.Get.GetKeys()) + messageBytes*max(messageCount-2, 0)
 	}

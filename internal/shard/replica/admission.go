@@ -41,7 +41,7 @@ func EstimateSize(request *pb.Request) int {
 	for _, condition := range request.Txn.GetConditions() {
 		size += len(condition.Key) + len(condition.Value)
 	}
-	for _, record := range request.Load.GetRecords() {
+	for _, record := range request.Load.ListRecords() {
 		size += rowBytes + len(record.Key) + len(record.Value)
 	}
 	for _, result := range request.Load.GetIdempotencyResults() {

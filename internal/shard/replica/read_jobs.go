@@ -75,11 +75,7 @@ func (p *readPipeline) startJobs(class readClass) {
 	var now ids.Timestamp
 	for reads.queue.Len() > 0 && reads.jobCount < l.shared.ReadSchedulers[class].GetJobLimit() {
 		if now == 0 {
-			var isKnown bool
-			if now, _, isKnown = l.shared.Peers.BoundTime(l.replica.applied.Shard); !isKnown {
-				// One clock may make a read wait for an entry. Only a majority's can expire a record.
-				now = l.shared.Runtime.Now()
-			}
+			now = l.shared.Peers.GetReadTime(l.replica.applied.Shard)
 		}
 		calls, _, expired := reads.queue.Pop(jobCallCounts[class], maxJobBytes, l.now)
 		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) > 0 {

@@ -42,3 +42,10 @@ func TestShedderRefusesOnlyWritesOfItsOwnShard(t *testing.T) {
 	r.view.Store(&View{IsLeader: true, IsFrozen: true})
 	require.Nil(t, r.ShedWrite(0, 0, true), "the write belongs to a child")
 }
+
+func TestSizeCountsEveryKindOfLoad(t *testing.T) {
+	records := []*pb.Record{{Value: make([]byte, 1<<20)}}
+	for _, load := range []*pb.LoadRequest{{Records: records}, {ConditionalRecords: records}} {
+		require.Greater(t, EstimateSize(&pb.Request{Load: load}), 1<<20)
+	}
+}
