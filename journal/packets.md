@@ -56,6 +56,17 @@ it campaigns; otherwise one follower with a broken link would depose an idle lea
 `TestPacketLimitCausesNoCollapse` limits each simulated machine's packets, with drops and TCP's backoff. At 40% of
 the capacity for four messages a write, 7744f2b answered 33 to 44 of 90 writes/s in 0.5 s, and this design all.
 
+## 282 machines
+
+200 writes/s a machine took 8.2 packets each, and none failed. At 1,600, 0.18% timed out. The logs showed three causes,
+whose fixes have unit tests, but were not measured at that size by this run:
+
+| Seen | Cause | Change |
+|---|---|---|
+| Four machines went from about 500 sockets to 1,500 in 10 s, and their round trips to 1-3 s | Once all replicas had failed a slow leader's request, a client tried one other node after another, and each dialed that leader | A client that is connected to two replicas stays with the replicas |
+| Timeouts of request connections, each of which made followers campaign | Any broken lane marked the peer as down | Only the control lane does |
+| Dials ended with "connection timed out" | `TCP_USER_TIMEOUT` also bounds the SYN, so the first dial had 2 s, not 15 | It is set after the handshake |
+
 ## Wrong guesses
 
 - **That fewer packets would save most of the CPU.** They saved a fifth. In a profile at 20 writes/s, a third is

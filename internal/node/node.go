@@ -250,6 +250,9 @@ func (n *Node) NotifyPeerDown(node ids.NodeID) {
 	n.gateway.NotifyPeerDown(node)
 }
 
+// NotifyRequestsLost reports that the connection for forwards to node broke.
+func (n *Node) NotifyRequestsLost(node ids.NodeID) { n.gateway.NotifyPeerDown(node) }
+
 // ConfirmDisk lets the recovering replicas vote without hearing from every
 // other voter, and returns their number.
 func (n *Node) ConfirmDisk() (count int) {

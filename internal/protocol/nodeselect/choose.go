@@ -145,6 +145,11 @@ func (s *Selector) listCandidates(route *pb.Route, relayed *relayedShard) []*Nod
 
 // mayUseAnyNode reports whether a node other than candidates may forward to the route's leader.
 func (s *Selector) mayUseAnyNode(route *pb.Route, candidates []*Node, now time.Duration) bool {
+	// Once two of them have failed, the leader is the cause, and each further node would have to dial it.
+	if first := slices.IndexFunc(candidates, (*Node).IsReady); first >= 0 &&
+		slices.ContainsFunc(candidates, func(node *Node) bool { return node.IsReady() && node != candidates[first] }) {
+		return false
+	}
 	leader := ids.NodeID(route.LeaderNodeId)
 	maps.DeleteFunc(s.forwardedLeaders, func(_ ids.NodeID, until time.Duration) bool { return until <= now })
 	if s.forwardedLeaders[leader] != 0 || len(s.forwardedLeaders) < maxForwardedLeaderCount {

@@ -263,3 +263,13 @@ func TestIdleClientRestoresItsLastConnection(t *testing.T) {
 	f.MarkFailed(f.nodes[1], f.now)
 	require.Equal(t, 1, f.completeDials(time.Minute))
 }
+
+func TestSlowLeaderIsNotDialedByEveryNodeOfAClient(t *testing.T) {
+	f := newFixture(1, 1, 2, 3, 4, 5, 6, 7, 8)
+	f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
+	call := f.send("a")
+	for range 10 {
+		f.RecordRetry(call, true, f.now)
+		require.LessOrEqual(t, parseID(f.attempt(call).Node), ids.NodeID(3))
+	}
+}

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"syscall"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -74,9 +73,6 @@ func DialFrames(
 	ctx context.Context, address string, tlsConfig *tls.Config, protocol Protocol, hello *peerpb.Hello,
 ) (*Conn, error) {
 	dialer := net.Dialer{KeepAliveConfig: handshakeKeepAlive}
-	if protocol == ProtocolPeer {
-		dialer.Control = func(_, _ string, socket syscall.RawConn) error { return setUserTimeout(socket, peerUserTimeout) }
-	}
 	connection, err := systemResolver.dialTCP(ctx, dialer, address)
 	if err != nil {
 		return nil, err
@@ -95,6 +91,7 @@ func DialFrames(
 		err = ctx.Err()
 	}
 	if err == nil {
+		conn.limitRetransmissions(protocol) // Any earlier, it would also end a slow dial.
 		// Go's default intervals suit thousands of idle connections.
 		err = tcp.SetKeepAliveConfig(net.KeepAliveConfig{Enable: true})
 	}
@@ -103,6 +100,15 @@ func DialFrames(
 		return nil, fmt.Errorf("handshake with %s: %w", address, err)
 	}
 	return conn, nil
+}
+
+// limitRetransmissions applies peerUserTimeout to a connection between nodes.
+func (c *Conn) limitRetransmissions(protocol Protocol) {
+	if protocol == ProtocolPeer && c.Socket != nil {
+		if socket, err := c.Socket.SyscallConn(); err == nil {
+			_ = setUserTimeout(socket, peerUserTimeout) // The next read reports a closed socket.
+		}
+	}
 }
 
 // addServerName does what tls.Dialer does, which cannot dial an eventloop.Socket.
@@ -158,11 +164,7 @@ func AcceptFrames(
 	connection net.Conn, protocol Protocol, checkHello func(*peerpb.Hello) (Welcome, error),
 ) (*Conn, *peerpb.Hello, error) {
 	conn := newConn(connection, protocol.getReadBufferBytes())
-	if protocol == ProtocolPeer && conn.Socket != nil {
-		if socket, err := conn.Socket.SyscallConn(); err == nil {
-			_ = setUserTimeout(socket, peerUserTimeout) // The next read reports a closed socket.
-		}
-	}
+	conn.limitRetransmissions(protocol)
 	hello := &peerpb.Hello{}
 	conn.Reserve = checkHelloSize
 	if err := conn.Receive(hello); err != nil {

@@ -1,13 +1,16 @@
 package rpc
 
 import (
+	"context"
 	"net"
 	"os"
 	"strconv"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
@@ -53,4 +56,24 @@ func TestDialProbesEachSecondOnlyDuringHandshake(t *testing.T) {
 	require.NoError(t, <-dialResult)
 	defer dialed.Close()
 	require.Greater(t, getKeepAliveIdleSeconds(t, accepted.RemoteAddr()), 1)
+}
+
+func TestPeerDialOutlastsTheUserTimeout(t *testing.T) {
+	t.Parallel()
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // which takes no filter
+	listener, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	socket, err := listener.(*net.TCPListener).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, socket.Control(func(descriptor uintptr) {
+		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
+		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+	}))
+	ctx, cancel := context.WithTimeout(t.Context(), peerUserTimeout+time.Second/2)
+	defer cancel()
+	_, err = DialFrames(ctx, listener.Addr().String(), nil, ProtocolPeer, &peerpb.Hello{})
+	require.Error(t, err)
+	require.NotErrorIs(t, err, syscall.ETIMEDOUT)
 }

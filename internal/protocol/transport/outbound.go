@@ -45,16 +45,16 @@ func (l *lane) run() {
 		return
 	}
 	logger := t.options.Logger.With("peer", l.peer.id, "lane", laneNames[l.kind])
-	delay, timeout, lastRefusal := minRedialDelay, firstDialTimeout, ""
+	delay, timeout, lastRefusal, hasWarned := minRedialDelay, firstDialTimeout, "", false
 	for {
 		start := time.Now()
 		err := l.connect(timeout)
 		dialDuration := time.Since(start)
 		if err == nil {
-			if lastRefusal != "" || delay > minRedialDelay {
+			if lastRefusal != "" || hasWarned {
 				logger.Info("peer is reachable again")
 			}
-			delay, lastRefusal = minRedialDelay, ""
+			delay, lastRefusal, hasWarned = minRedialDelay, "", false
 			if err = l.sendUntilClosed(); err == nil && l.stopIfEmpty() {
 				return
 			}
@@ -70,12 +70,13 @@ func (l *lane) run() {
 		if _, refused := status.FromError(err); refused && err.Error() != lastRefusal {
 			lastRefusal = err.Error()
 			logger.Warn("peer refused the connection", "error", err)
-		} else if wasUp && !refused {
+		} else if wasUp && !refused && !hasWarned && l.getIdleDuration() < redialIdleTimeout+dialDuration {
+			hasWarned = true
 			logger.Warn("peer is unreachable", "error", err)
 		}
 		if wasUp {
 			t.counters[l.kind].failures.Add(1)
-			t.handler.NotifyPeerDown(l.peer.id)
+			l.reportFailure()
 		}
 		// A dial that timed out has waited enough.
 		if l.sleep(delay/2 + rand.N(delay/2) - dialDuration) {
@@ -85,6 +86,17 @@ func (l *lane) run() {
 		if l.getIdleDuration() > redialIdleTimeout && l.stopIfEmpty() {
 			return
 		}
+	}
+}
+
+// reportFailure starts no election for the loss of another lane: overload can break
+// one, and a node that shares a shard with a failed one loses its control lane too.
+func (l *lane) reportFailure() {
+	switch l.kind {
+	case controlLane:
+		l.transport.handler.NotifyPeerDown(l.peer.id)
+	case requestLane:
+		l.transport.handler.NotifyRequestsLost(l.peer.id)
 	}
 }
 

@@ -30,8 +30,10 @@ import (
 type Handler interface {
 	// Receive takes ownership of messages, whose byte fields alias one buffer.
 	Receive(from ids.NodeID, messages []*peerpb.Message)
-	// NotifyPeerDown says that messages to or from the peer may have been lost.
+	// NotifyPeerDown says that the peer may have failed, and that any messages to or from it may have been lost.
 	NotifyPeerDown(ids.NodeID)
+	// NotifyRequestsLost says that forwards to the peer, or their replies, may have been lost.
+	NotifyRequestsLost(ids.NodeID)
 }
 
 // AddressBook maps nodes to their advertised addresses.

@@ -36,6 +36,7 @@ type testNode struct {
 	onReceive func(*peerpb.Message)
 	received  chan *peerpb.Message
 	downCount atomic.Int64
+	lossCount atomic.Int64
 }
 
 func newTestNode(t testing.TB, address string, credentials *security.NodeCredentials) *testNode {
@@ -72,6 +73,7 @@ func (n *testNode) Receive(_ ids.NodeID, messages []*peerpb.Message) {
 }
 
 func (n *testNode) NotifyPeerDown(ids.NodeID)                  { n.downCount.Add(1) }
+func (n *testNode) NotifyRequestsLost(ids.NodeID)              { n.lossCount.Add(1) }
 func (n *testNode) LearnAddress(id ids.NodeID, address string) { n.book.Store(id, address) }
 
 func (n *testNode) GetAddress(id ids.NodeID) string {
@@ -398,4 +400,13 @@ func TestDialerOfClusterVersion1GetsOnlyEmptyBatches(t *testing.T) {
 		require.NoError(t, conn.Receive(&batch))
 		require.Empty(t, batch.Messages)
 	}
+}
+
+func TestBrokenRequestLaneDoesNotReportPeerDown(t *testing.T) {
+	first, second := startPair(t, nil)
+	require.True(t, first.Send(2, &peerpb.Message{Forward: &peerpb.Forward{}}))
+	second.receiveMessage(t)
+	second.getPeer(1).lanes[requestLane].getConnection().close(errUnacknowledged)
+	waitUntil(t, func() bool { return first.lossCount.Load() > 0 && second.lossCount.Load() > 0 })
+	require.Zero(t, first.downCount.Load()+second.downCount.Load())
 }
