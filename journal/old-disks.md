@@ -41,6 +41,10 @@ For the sole voter, "wait for the operator whenever other nodes exist" was simpl
 while a cluster grows would then need a command. It asks the other nodes for a newer descriptor
 instead. A single node that is plainly restored from a copy still serves: nobody holds anything newer.
 
+An audit then held a seat twice in two more ways. A node that is rolled back to 7744f2b makes progress
+that neither record sees, so a disk of version 1 now recovers at every start. And deleting the files of
+absent directories also deleted the one of a directory that was being restored; a file that names a peer now stays.
+
 ## Recovering
 
 The replica asks for a term and a last entry, from every other voter or from a

@@ -92,6 +92,8 @@ func (n *Node) checkDisk() error {
 	}
 	records := n.shared.Catalog
 	epoch, position, isKnown := detector.Load()
+	// A release of version 1 may have run on a copy, and it neither updates this detector nor announces an epoch.
+	isKnown = isKnown && ids.DecodeClusterVersion(records.Identity().FormatVersion) >= ids.ClusterVersion2
 	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition())
 	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs)
 	n.detectorPeer = detector.LoadPeer()

@@ -133,3 +133,13 @@ func TestDiskCopiedDuringFoundingRecovers(t *testing.T) {
 		})
 	})
 }
+
+func TestDiskThatAnOlderReleaseCanOpenRecoversAtEachStart(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.leader.Kill()
+		s.follower.Kill()
+		s.follower.Start()
+		s.RunFor(time.Second)
+		s.Contains(s.findUnavailableReason(s.follower, s.parentID), "confirm-disk")
+	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion1 })
+}

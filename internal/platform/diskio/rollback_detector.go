@@ -79,7 +79,8 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 	if err != nil {
 		return nil, err
 	}
-	RemoveRollbackDetectors(dataDirectory)
+	// A directory may be absent only while it is restored, and its peer must outlast that.
+	removeDetectors(dataDirectory, false)
 	mapping, err := mapDetectorFile(file.Name(), dataDirectory)
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(file.Name()), file.Close())
@@ -143,17 +144,23 @@ func mapDetectorFile(path, dataDirectory string) ([]byte, error) {
 	return unix.Mmap(int(file.Fd()), 0, detectorBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
-// RemoveRollbackDetectors deletes the unused detectors of dataDirectory, and of
-// directories that no longer exist. A node without its detector starts as after a reboot.
-func RemoveRollbackDetectors(dataDirectory string) {
+// RemoveRollbackDetectors deletes the unused detectors of dataDirectory. A node
+// without its detector starts as after a reboot.
+func RemoveRollbackDetectors(dataDirectory string) { removeDetectors(dataDirectory, true) }
+
+// removeDetectors deletes the unused detectors of dataDirectory, and of directories that
+// no longer exist. It keeps those that name a peer, except dataDirectory's if isForced.
+func removeDetectors(dataDirectory string, isForced bool) {
 	// Each failure below leaves a file of one page until the next reboot.
 	dataDirectory, _ = filepath.Abs(dataDirectory)
 	digest := sha256.Sum256([]byte(dataDirectory)) // names a file of format 1
 	_ = os.Remove(formatDetectorPath(fmt.Sprintf("%x", digest[:12])))
 	paths, _ := filepath.Glob(formatDetectorPath("*"))
 	for _, path := range paths {
-		directory := readDetectorDirectory(path)
-		if _, err := os.Stat(directory); directory == "" || directory != dataDirectory && !errors.Is(err, fs.ErrNotExist) {
+		directory, hasPeer := describeDetectorFile(path)
+		_, err := os.Stat(directory)
+		isOwn, isGone := directory == dataDirectory, directory != "" && errors.Is(err, fs.ErrNotExist)
+		if isRemovable := isOwn && isForced || (isOwn || isGone) && !hasPeer; !isRemovable {
 			continue
 		}
 		if file, err := lockDetectorFile(path, 0); err == nil {
@@ -162,15 +169,18 @@ func RemoveRollbackDetectors(dataDirectory string) {
 	}
 }
 
-// readDetectorDirectory returns the data directory that the file at path names, or "".
-func readDetectorDirectory(path string) string {
+// describeDetectorFile returns the data directory that the file at path names, or "".
+func describeDetectorFile(path string) (directory string, hasPeer bool) {
 	file, err := openDetectorFile(path, 0)
 	if err != nil {
-		return ""
+		return "", false
 	}
 	defer file.Close()
 	content, _ := io.ReadAll(file)
-	return string(content[min(detectorBytes, len(content)):])
+	if len(content) < detectorBytes {
+		return "", false
+	}
+	return string(content[detectorBytes:]), binary.NativeEndian.Uint64(content[unsafe.Offsetof(detectorRecord{}.peer):]) != 0
 }
 
 // Load implements RollbackDetector.

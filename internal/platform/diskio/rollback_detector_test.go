@@ -70,14 +70,21 @@ func TestCopiesOfOneLogShareOneDetector(t *testing.T) {
 	require.ErrorIs(t, err, ErrDetectorInUse)
 }
 
-func TestOpenRemovesOnlyDetectorsOfDeletedDirectories(t *testing.T) {
+func TestOpenRemovesOnlyDetectorsOfDeletedDirectoriesWithoutAPeer(t *testing.T) {
+	createUnused := func(directory string) string {
+		detector, err := OpenRollbackDetector(rand.Uint64(), directory)
+		require.NoError(t, err)
+		require.NoError(t, detector.Close())
+		return detector.file.Name()
+	}
 	deletedDirectory := newDataDirectory(t)
-	deletedPath := storeAndClose(t, rand.Uint64(), deletedDirectory, 0)
-	keptPath := storeAndClose(t, rand.Uint64(), newDataDirectory(t), 0)
+	pathWithPeer := storeAndClose(t, rand.Uint64(), deletedDirectory, 0)
+	deletedPath, keptPath := createUnused(deletedDirectory), createUnused(newDataDirectory(t))
 	require.NoError(t, os.Remove(deletedDirectory))
 	openTestRollbackDetector(t, rand.Uint64())
 	require.NoFileExists(t, deletedPath)
 	require.FileExists(t, keptPath)
+	require.FileExists(t, pathWithPeer)
 }
 
 func TestKilledProcessLeavesNoMixedValues(t *testing.T) {
