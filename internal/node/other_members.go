@@ -40,11 +40,11 @@ func (n *Node) listUnregisteredJoinAddresses() []string {
 	})
 }
 
-// checkSoleVoters makes the replicas that list no other voter recover, if the
-// join addresses suggest members that the disk has never heard of. No peer's
+// checkSoleVoters makes the replicas that list no other voter recover, if there is
+// any sign of another node. No peer's
 // epoch protects such a replica, because it needs no peer for a majority.
 func (n *Node) checkSoleVoters(opened []replica.Options) {
-	if len(n.listUnregisteredJoinAddresses()) == 0 {
+	if len(n.listUnregisteredJoinAddresses()) == 0 && len(n.directory.ListRegisteredNodes()) <= 1 && n.detectorPeer == 0 {
 		return
 	}
 	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {

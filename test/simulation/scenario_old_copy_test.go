@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 )
 
@@ -69,8 +70,13 @@ func (s *scenario) growFromOneNode() {
 }
 
 func TestOneNodeCopyOfGrownClusterDoesNotLeadAlone(t *testing.T) {
-	variants := nameVariants("detector knows a peer", "reboot with join addresses", "original machine with join addresses", "shard has split")
+	variants := nameVariants("detector knows a peer", "reboot with join addresses", "original machine with join addresses", "shard has split",
+		"original machine that knew other nodes")
 	runScenarios(t, variants, func(s *scenario, variant string) {
+		if variant == "original machine that knew other nodes" {
+			s.AddMachine().Start()
+			s.RunFor(3 * time.Second)
+		}
 		returnToOriginal := s.leader.Migrate()
 		backup := s.leader.Disk.Clone()
 		s.leader.Start()
@@ -84,6 +90,8 @@ func TestOneNodeCopyOfGrownClusterDoesNotLeadAlone(t *testing.T) {
 		case "reboot with join addresses":
 			reboot(s.leader)
 			s.leader.JoinAddresses = []string{s.leader.Name, s.follower.Name}
+		case "original machine that knew other nodes":
+			returnToOriginal()
 		case "original machine with join addresses":
 			returnToOriginal()
 			s.leader.JoinAddresses = []string{s.other.Name}
