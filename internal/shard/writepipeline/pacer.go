@@ -13,11 +13,6 @@ const (
 	maxSpacing      = 2 * time.Millisecond
 	// flowTimeout is the longest gap between the entries of a busy leader.
 	flowTimeout = 5 * time.Millisecond
-	// The log pads each batch to a block, which can take a quarter of a slow disk's
-	// bandwidth. On a contended disk, an entry below minDenseEntryBytes therefore
-	// waits for contendedSpacing after the previous one.
-	contendedSpacing   = 3 * time.Millisecond
-	minDenseEntryBytes = 64 << 10
 
 	unpacedBytesPerSecond = 512 << 20
 	// PacingInterval is the longest time after which a leader asks again whether an entry is due.
@@ -32,7 +27,6 @@ type entryPacer struct {
 	entryTime             time.Duration // of the last entry
 	pacedRate             float64       // the bytes per second from which pacedTime follows
 	pressure              float64
-	isDiskContended       bool
 	disk                  diskShare
 }
 
@@ -50,11 +44,8 @@ func (p *entryPacer) setPressure(pressure float64, now time.Duration) {
 }
 
 func (p *entryPacer) getDueTime(entryBytes int) time.Duration {
-	switch {
-	case entryBytes >= maxEntryBytes:
+	if entryBytes >= maxEntryBytes {
 		return p.pacedTime
-	case p.isDiskContended && entryBytes < minDenseEntryBytes:
-		return max(p.pacedTime, p.entryTime+contendedSpacing)
 	}
 	return max(p.pacedTime, p.spacedTime)
 }

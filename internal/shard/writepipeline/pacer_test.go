@@ -36,12 +36,3 @@ func TestReadRoundsWaitOnlyWithinTheSpacingOfEntries(t *testing.T) {
 	require.Equal(t, maxSpacing*3/4, pacer.getRoundDelay(now+maxSpacing/4))
 	require.Zero(t, pacer.getRoundDelay(now+maxSpacing), "no further entry came")
 }
-
-func TestContendedDiskSpacesOnlySmallEntries(t *testing.T) {
-	const now = time.Minute
-	pacer := entryPacer{isDiskContended: true}
-	require.Less(t, pacer.getDueTime(1), now, "the first write after a pause never waits")
-	pacer.countEntry(1, 400, now)
-	require.Equal(t, now+contendedSpacing, pacer.getDueTime(minDenseEntryBytes-1))
-	require.Equal(t, now+spacingPerWrite, pacer.getDueTime(minDenseEntryBytes))
-}

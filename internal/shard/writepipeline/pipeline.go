@@ -44,6 +44,7 @@ type Pipeline[C any] struct {
 	proposals        []*Proposal[C] // in log order
 	needsEntry       bool
 	pacer            entryPacer
+	isDiskContended  bool
 	compressionEnd   ids.Timestamp
 	// emptyResponse is nil, or ready for the next evaluation.
 	emptyResponse *pb.Response
@@ -111,8 +112,8 @@ func (p *Pipeline[C]) SetPressure(pressure float64, now time.Duration) {
 // SetRetryLimit is kv.Evaluator.SetRetryLimit.
 func (p *Pipeline[C]) SetRetryLimit(maxBytes int) { p.evaluator.SetRetryLimit(maxBytes) }
 
-// SetDiskContended makes entries save bytes rather than time.
-func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.pacer.isDiskContended = isContended }
+// SetDiskContended turns the compression of entries on or off.
+func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.isDiskContended = isContended }
 
 // IsEntryDue reports whether to propose now. If only time is lacking, it also
 // returns the delay after which to ask again.
@@ -139,7 +140,7 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 // BeginEntry starts the entry that will have the given index.
 func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, now kv.TimeBounds) {
 	p.evaluator.SetClusterVersion(version)
-	if p.pacer.isDiskContended {
+	if p.isDiskContended {
 		p.compressionEnd = now.Earliest.Add(compressionDuration)
 	}
 	p.evaluator.SetCompression(now.Earliest < p.compressionEnd)

@@ -153,7 +153,7 @@ func TestCompressedEntriesCountAtTheirFullSizeUntilApplied(t *testing.T) {
 	l.SetDiskContended(true)
 	for range maxUnappliedBytes/pb.MaxValueBytes + 1 {
 		l.FinishFetch(l.runFetch(newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_PUT, Value: make([]byte, pb.MaxValueBytes)})))
-		l.now += contendedSpacing
+		l.now += maxSpacing
 		l.proposeIfDue()
 		l.PopCommitted(math.MaxInt64, 0)
 	}
