@@ -13,6 +13,8 @@ const (
 	// An overload begins at a saturated node that has minSkew times the mean work.
 	// So a cluster that is saturated evenly is left alone: any action would only add load.
 	minSkew = 1.25
+	// Where most nodes are saturated, the served rates fluctuate by more than that, so it takes saturatedClusterSkew.
+	saturatedClusterSkew = 2.5
 	// It ends after maxSaturationGap without saturation or an action.
 	maxSaturationGap = 6 * time.Second
 	// The estimated capacity of a node that stays saturated with less work halves each capacityHalfLife.
@@ -48,11 +50,13 @@ func IsOverloaded(load *pb.ShardLoad) bool {
 func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	c.updateBacklogs(now, cluster)
 	served, mean := measureNodes(cluster)
+	var minWork work
+	minWork.addMultiple(mean, getMinSkew(cluster))
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
 		// A snapshot keeps its receiver busy only for a while.
 		if n.needsRelief && n.isAvailable() && now >= c.getNodeHistory(n).receivingUntil {
-			c.recordSaturation(now, n, served[index], mean)
+			c.recordSaturation(now, n, served[index], minWork)
 		}
 	}
 	for index := 0; index < len(cluster.Shards) && len(c.overloads) > 0; index++ {
@@ -126,7 +130,23 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 	return served, mean
 }
 
-func (c *Controller) recordSaturation(now time.Duration, n *Node, served, mean work) {
+func getMinSkew(cluster *Cluster) float64 {
+	saturatedCount, otherCount := 0, 0
+	for index := range cluster.Nodes {
+		if n := &cluster.Nodes[index]; n.isAvailable() && n.needsRelief {
+			saturatedCount++
+		} else if n.isAvailable() {
+			otherCount++
+		}
+	}
+	// One shard can saturate ReplicationFactor nodes.
+	if saturatedCount > max(3*otherCount, ReplicationFactor) {
+		return saturatedClusterSkew
+	}
+	return minSkew
+}
+
+func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWork work) {
 	next := overload{resource: n.saturatedResource, capacity: served[requestCost], saturatedTime: now}
 	if n.Load.GetSaturatedResource() == pb.Resource_RESOURCE_DISK {
 		// The log goes first, so for a while a disk serves more than it can sustain.
@@ -135,7 +155,7 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, mean w
 		next.dimension, next.capacity = leaderCost, served[leaderCost]
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
-	if next.capacity == 0 || current == nil && served[next.dimension] < minSkew*mean[next.dimension] {
+	if next.capacity == 0 || current == nil && served[next.dimension] < minWork[next.dimension] {
 		return
 	}
 	if current != nil {

@@ -1,6 +1,10 @@
 package placement
 
-import "time"
+import (
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
 
 // A node sends at most moveSlots' worth of snapshots at once, and receives as
 // many: two large shards or eight small ones. The nodes of one machine share
@@ -62,7 +66,11 @@ func (n *node) hasReceiveSlot() bool {
 	return n.receiveSlots < moveSlots && n.machine.receiveSlots < n.machine.slotLimit
 }
 
+// hasSendSlot allows one snapshot on a saturated link. Several would share it, and all end late.
 func (n *node) hasSendSlot() bool {
+	if n.overload != nil && n.overload.resource == pb.Resource_RESOURCE_NETWORK {
+		return n.sendSlots == 0
+	}
 	return n.sendSlots < n.machine.nodeSendSlotLimit && n.machine.sendSlots < n.machine.slotLimit
 }
 

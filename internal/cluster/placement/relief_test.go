@@ -150,6 +150,21 @@ func TestEvenLoadOnALargeClusterCausesHardlyAnyCommand(t *testing.T) {
 	}
 }
 
+// Under overload, the rate that a shard serves varies far more than its demand.
+func TestEvenOverloadWithUnsteadyRatesCausesNoRelief(t *testing.T) {
+	m := newModel(24)
+	var records []*pb.Node
+	for _, n := range m.Nodes {
+		records = append(records, n.Node)
+	}
+	for _, voters := range AssignNodes(records, 48) {
+		m.addShard(60_000, voters...)
+	}
+	random := rand.New(rand.NewPCG(1, 2))
+	m.noise = func() float64 { return 0.4 + 1.2*random.Float64() }
+	require.Empty(t, m.run(t, 3*time.Minute))
+}
+
 func TestCommandsHaveABudgetForTheWholeCluster(t *testing.T) {
 	m := newLargeModel(2)
 	for index := range 600 {
