@@ -16,30 +16,7 @@ import (
 // be a valid database that lacks rows. Every ingestion replaces the state row,
 // so the index in a checkpoint's own state row proves which rows it holds.
 
-// Checkpoint hard-links the durable state into directory, which must not
-// exist, and passes its index to done on the I/O queue. Unless a flush fails or
-// the store is frozen, that state includes every table that was sealed before the call.
-func (s *Store) Checkpoint(directory string, done func(ids.Index, error)) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	write := func() {
-		if s.isPending() {
-			done(0, errors.New("the store has not flushed the rows that it inherited"))
-		} else {
-			done(s.WriteCheckpoint(directory))
-		}
-	}
-	sealed := s.buffer.ListSealed()
-	if len(sealed) == 0 || s.buffer.IsFrozen() {
-		s.PostIO(write)
-		return
-	}
-	newest := &sealed[len(sealed)-1].Attachment
-	newest.waiters = append(newest.waiters, write)
-	s.startFlushLocked()
-}
-
-// WriteCheckpoint is the blocking form of Checkpoint, and waits for no flush.
+// WriteCheckpoint hard-links the durable state into directory, which must not exist. It blocks on I/O.
 // The index is at least the DurableIndex at the time of the call.
 func (s *Store) WriteCheckpoint(directory string) (index ids.Index, err error) {
 	minIndex := s.DurableIndex()

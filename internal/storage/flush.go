@@ -179,21 +179,9 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 		s.flusher.retryCount++
 		s.engine.options.Logger.Warn("flush failed", "directory", s.directory, "retry_delay", delay,
 			"error", s.health.observeResult(&s.flusher.failures, err))
-		s.mu.Lock()
-		s.postWaitersLocked(s.buffer.ListSealed()...)
-		s.mu.Unlock()
 		s.engine.options.Runtime.After(delay, s.restartFlush)
 	}
 	return err == nil
-}
-
-func (s *Store) postWaitersLocked(sealed ...*sealedTables) {
-	for _, tables := range sealed {
-		for _, waiter := range tables.Attachment.waiters {
-			s.PostIO(waiter)
-		}
-		tables.Attachment.waiters = nil
-	}
 }
 
 func (s *Store) ingestTables(flush Flush) error {
@@ -266,7 +254,6 @@ func (s *Store) completeFlush(tables *sealedTables, record stateRecord, generati
 	}
 	defer s.publishFilesLocked(generation).releaseBlocking()
 	s.buffer.RemoveOldest()
-	s.postWaitersLocked(tables)
 	s.flusher.attempt = nil
 	s.startFlushLocked()
 	onDurable := s.onDurable

@@ -73,8 +73,6 @@ type seal struct {
 	encodeState func() []byte
 	// siblingCount other stores flush as much of the same tables, at about the same time.
 	siblingCount int
-	// waiters go to the I/O queue once the tables are durable, a flush has failed, or the store is frozen.
-	waiters []func()
 }
 
 type sealedTables = writebuffer.Sealed[seal]
@@ -153,7 +151,6 @@ func (s *Store) freezeLocked() {
 	s.buffer.Freeze()
 	s.cacheGate.Close()
 	s.cancelFlushLocked()
-	s.postWaitersLocked(s.buffer.ListSealed()...)
 	s.compactions.Stop()
 	s.garbage.cancel()
 }

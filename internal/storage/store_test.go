@@ -229,18 +229,12 @@ func TestFailedSyncStopsTheNodeAndKeepsTheStoreReadable(t *testing.T) {
 func TestCheckpointOpensAtTheDurableState(t *testing.T) {
 	f := createFixture(t, 4)
 	defer f.close()
-	for _, entryCount := range []int{3, 3, 4} { // a backlog of sealed tables
-		f.apply(entryCount)
-		f.seal()
-	}
+	f.apply(10)
+	f.flush()
 	f.apply(5)
-	f.WaitForCallback(t, func(done func()) {
-		f.store.Checkpoint("/node/checkpoint", func(index ids.Index, err error) {
-			require.NoError(t, err)
-			require.Equal(t, ids.Index(10), index)
-			done()
-		})
-	})
+	index, err := f.store.WriteCheckpoint("/node/checkpoint")
+	require.NoError(t, err)
+	require.Equal(t, ids.Index(10), index)
 	checkpoint := f.open(f.Disk.CloneAfterPowerLoss(f.Scheduler.Rand()), "/node/checkpoint")
 	defer checkpoint.close()
 	require.Equal(t, ids.Index(10), checkpoint.applied)

@@ -294,7 +294,7 @@ func TestStartUpDeletesOnlyUnclaimedDirectories(t *testing.T) {
 		s.other.Kill()
 		orphans := []string{
 			scenarioLayout.Store(catalog.NameStore(99, 0)), scenarioLayout.Store(catalog.NameStore(ids.ShardID(s.parentID), 7)),
-			scenarioLayout.Split(99), scenarioLayout.Snapshot(99),
+			scenarioLayout.Split(99), path.Join(scenarioLayout.Snapshots(), "63"),
 		}
 		for _, directory := range orphans {
 			s.NoError(s.other.Disk.MkdirAll(directory, 0o700))

@@ -23,7 +23,7 @@ func (l Layout) Stores() string { return filepath.Join(string(l), "stores") }
 // Splits holds a scratch directory for each running split.
 func (l Layout) Splits() string { return filepath.Join(string(l), "splits") }
 
-// Snapshots holds a checkpoint for each outgoing snapshot.
+// Snapshots is emptied at start. Cluster version 1 kept outgoing checkpoints there.
 func (l Layout) Snapshots() string { return filepath.Join(string(l), "snapshots") }
 
 // Captures holds the captured shards of each running backup.
@@ -35,11 +35,6 @@ func (l Layout) Store(name string) string { return filepath.Join(l.Stores(), nam
 // Split returns the path of a split's scratch directory.
 func (l Layout) Split(id ids.SplitID) string {
 	return filepath.Join(l.Splits(), strconv.FormatUint(uint64(id), 10))
-}
-
-// Snapshot returns the path of an outgoing snapshot's checkpoint.
-func (l Layout) Snapshot(transferID uint64) string {
-	return filepath.Join(l.Snapshots(), strconv.FormatUint(transferID, 16))
 }
 
 // NameStore names a store of shard. transferID is zero unless a snapshot brought it.
