@@ -34,6 +34,9 @@ type overload struct {
 	saturatedTime, actionTime time.Duration
 	// isInferred means that only a peer was saturated.
 	isInferred bool
+	// isSkewed means that the node served far more than the mean. With less, it may only
+	// be working off a backlog, which says nothing about the capacity of its peers.
+	isSkewed bool
 }
 
 // IsUnderPressure reports whether a node with this load needs relief.
@@ -155,7 +158,8 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWor
 		next.dimension, next.capacity = leaderCost, served[leaderCost]
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
-	if next.capacity == 0 || current == nil && served[next.dimension] < minWork[next.dimension] {
+	next.isSkewed = served[next.dimension] >= minWork[next.dimension]
+	if next.capacity == 0 || current == nil && !next.isSkewed {
 		return
 	}
 	if current != nil {
@@ -175,7 +179,7 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWor
 func (c *Controller) inferOverloads(now time.Duration, s *Shard) {
 	for _, replica := range s.Replicas {
 		measured := c.overloads[replica.NodeID()]
-		if measured == nil || measured.isInferred || measured.saturatedTime != now {
+		if measured == nil || measured.isInferred || !measured.isSkewed || measured.saturatedTime != now {
 			continue
 		}
 		for _, peer := range s.Replicas {

@@ -44,7 +44,7 @@ func TestMovesArePacedForEachMachine(t *testing.T) {
 
 func TestQueueingDelayLimitsRepairButNotRelief(t *testing.T) {
 	countMoves := func(queueingDelay time.Duration, prepare func(*model)) int {
-		m := newModel(6)
+		m := newModel(7)
 		for index := range m.Nodes {
 			m.Nodes[index].Machine, m.Nodes[index].Load.QueueingDelaySeconds = "shared", queueingDelay.Seconds()
 		}

@@ -56,7 +56,9 @@ func (p *planner) relieve() {
 	r := p.newReliefRound()
 	sources = slices.DeleteFunc(sources, func(n *node) bool { return r.getExcess(n) <= 1 })
 	for _, n := range sources {
-		r.splitHotShards(n)
+		if !n.overload.isInferred { // A split cannot be undone.
+			r.splitHotShards(n)
+		}
 	}
 	sources = slices.DeleteFunc(sources, (*node).awaitsSplit)
 	for _, n := range sources {
@@ -162,7 +164,9 @@ func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
 	d := from.overload.dimension
 	shifted, tolerated := s.getWorkOn(from)[d], s.countConflicts(from, from)
 	for _, to := range r.candidates {
-		if !to.isFull && isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
+		// Large snapshots that share a slow disk would all end late.
+		isFull := to.isFull || d == writtenBytes && to.receiveSlots >= largeShardSlots
+		if !isFull && isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated {
 			best = to

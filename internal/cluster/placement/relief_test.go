@@ -127,6 +127,14 @@ func TestReliefMovesToOtherMachines(t *testing.T) {
 	}
 }
 
+func TestDiskReliefSendsEachTargetOneLargeSnapshot(t *testing.T) {
+	m := newModel(6)
+	m.diskBytesPerSecond = 256 * 30_000
+	m.addShard(50_000, 1, 2, 3)
+	m.splitShard(m.Shards[0], 9)
+	require.Equal(t, 3, countActions(m.decide(), MoveReplica))
+}
+
 // newLargeModel has 1,950 nodes, whose 10,000 shards take about the given fraction of their CPU.
 func newLargeModel(utilization float64) *model {
 	m := newModel(1950)
