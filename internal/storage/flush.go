@@ -127,7 +127,7 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 		if attempt.tables.Attachment.encodeState != nil {
 			s.engine.options.Runtime.HitFailpoint("child.first-flush.after")
 		}
-		s.completeFlush(attempt.tables, record, s.refreshCache(attempt.tables, attempt.spans))
+		s.completeFlush(record, s.refreshCache(attempt.tables, attempt.spans))
 		s.renewIndex()
 		return nil
 	}
@@ -243,7 +243,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 }
 
 // completeFlush replaces the flushed memory tables with the new files.
-func (s *Store) completeFlush(tables *sealedTables, record stateRecord, generation rowcache.Generation) {
+func (s *Store) completeFlush(record stateRecord, generation rowcache.Generation) {
 	s.flusher.retryCount = 0
 	s.flusher.failures.count.Store(0)
 	s.mu.Lock()

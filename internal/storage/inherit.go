@@ -111,13 +111,6 @@ func (s *Store) startFirstFlush() {
 	}
 }
 
-// isPending reports whether the store's files still hold an ancestor's state.
-func (s *Store) isPending() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.isPendingLocked()
-}
-
 func (s *Store) isPendingLocked() bool {
 	sealed := s.buffer.ListSealed()
 	return len(sealed) > 0 && sealed[0].Attachment.encodeState != nil

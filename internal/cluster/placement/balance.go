@@ -23,6 +23,8 @@ const (
 	maxBalanceCPU = 0.55
 	// A shard below minDataBytes counts as empty.
 	minDataBytes = 1 << 20
+	// A smaller difference than minImbalanceBytes matters to no disk, and may only show which shards have flushed.
+	minImbalanceBytes = 256 << 20
 )
 
 func (n *node) isStable() bool { return n.LiveDuration >= stableDuration }
@@ -74,7 +76,7 @@ func (p *planner) balanceBytes() {
 		for index := 0; byteCount > 0 && index < len(s.voters) && s.isIdle(); index++ {
 			from := s.voters[index]
 			// Sizes differ, so the threshold lies between two and three shards.
-			limit := from.dataBytes - max(minImbalance*byteCount-byteCount/2, from.dataBytes/imbalanceDivisor)
+			limit := from.dataBytes - max(minImbalance*byteCount-byteCount/2, from.dataBytes/imbalanceDivisor, minImbalanceBytes)
 			// A node with one large shard must not give away all its small ones.
 			if from == s.leader || minBytes > limit || 2*byteCount*int64(from.replicaCount) < from.dataBytes {
 				continue

@@ -173,6 +173,15 @@ func TestEvenOverloadWithUnsteadyRatesCausesNoRelief(t *testing.T) {
 	require.Empty(t, m.run(t, 3*time.Minute))
 }
 
+func TestSmallShardsOfUnequalSizesStayInPlace(t *testing.T) {
+	m := newLargeModel(0)
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, s := range m.Shards {
+		s.Load.DiskBytes = random.Uint64N(16 << 20)
+	}
+	require.Zero(t, countActions(m.run(t, 2*stableDuration), MoveReplica))
+}
+
 func TestCommandsHaveABudgetForTheWholeCluster(t *testing.T) {
 	m := newLargeModel(2)
 	for index := range 600 {

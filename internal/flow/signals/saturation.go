@@ -45,8 +45,10 @@ type NodeDetector struct{ cpu, disk history }
 func (d *NodeDetector) AddSample(r Resources) pb.Resource {
 	isCPUBound := d.cpu.addSample(r.CPUUtilization >= minOwnUtilization &&
 		(r.RunQueueDelay >= MaxWait || r.CoreUtilization >= fullUtilization), samplesPerSecond)
+	// Flushes also fall behind for lack of CPU.
+	isDiskBehind := r.StoragePressure >= maxStoragePressure && r.CoreUtilization < fullUtilization
 	switch {
-	case d.disk.addSample(r.DiskUtilization >= fullUtilization || r.StoragePressure >= maxStoragePressure, samplesPerSecond):
+	case d.disk.addSample(r.DiskUtilization >= fullUtilization || isDiskBehind, samplesPerSecond):
 		return pb.Resource_RESOURCE_DISK
 	case isCPUBound:
 		return pb.Resource_RESOURCE_CPU
@@ -80,6 +82,9 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	switch {
 	case isBusy && sample.Node.Saturated != pb.Resource_RESOURCE_UNSPECIFIED:
 		return sample.Node.Saturated
+	case (isReadBound || isWriteBound) && sample.Node.CoreUtilization >= fullUtilization &&
+		sample.Node.RunQueueDelay >= max(sample.Node.DiskWait/2, MaxWait): // The other waits include some for a core.
+		return pb.Resource_RESOURCE_CPU
 	case isStepBound:
 		return pb.Resource_RESOURCE_ORDERED_STEP
 	case isReadBound && sample.Node.DiskWait < MaxWait: // Scans get only a part of the cores.

@@ -18,6 +18,7 @@ func TestNodeIsSaturatedOnlyByItsOwnLastingWork(t *testing.T) {
 		"starved by others":  {Resources: Resources{CPUUtilization: 0.1, CoreUtilization: 1, RunQueueDelay: time.Second}},
 		"slow disk":          {Resources: Resources{DiskWait: time.Second}},
 		"waits for cores":    {Resources{CPUUtilization: 0.6, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
+		"flushes lack CPU":   {Resources{StoragePressure: 0.5, CPUUtilization: 0.5, CoreUtilization: 1}, pb.Resource_RESOURCE_CPU},
 		"flushes are behind": {Resources{StoragePressure: 0.5}, pb.Resource_RESOURCE_DISK},
 	} {
 		var detector NodeDetector
@@ -42,6 +43,9 @@ func TestShardNamesTheResourceThatLimitsIt(t *testing.T) {
 		"few large scans": {
 			ShardSample{Load: &pb.ShardLoad{ReadsPerSecond: 500, ReadBytesPerSecond: 80 << 20}, ReadWait: time.Second}, pb.Resource_RESOURCE_CPU,
 		},
+		"shared cores": {ShardSample{
+			Load: growing, WriteWait: time.Second, Node: Resources{DiskWait: time.Second, CoreUtilization: 1, RunQueueDelay: time.Second},
+		}, pb.Resource_RESOURCE_CPU},
 		"ordered step":    {ShardSample{Load: &pb.ShardLoad{WritesPerSecond: 5000, OrderedStepWaitSeconds: 0.01}}, pb.Resource_RESOURCE_ORDERED_STEP},
 		"reads from disk": {ShardSample{Load: growing, WriteWait: time.Second, Node: Resources{DiskWait: time.Second}}, pb.Resource_RESOURCE_DISK},
 		"replication":     {ShardSample{Load: growing, WriteWait: time.Second}, pb.Resource_RESOURCE_NETWORK},
