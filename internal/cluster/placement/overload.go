@@ -76,14 +76,21 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	}
 }
 
-// updateBacklogs tells load that saturates a link or a disk from a leader whose link or
-// disk is slow. The first outlasts a change of leader, or the time that one would take.
+// mayBeSlow reports whether a shard's wait for resource may have a cause other than the node's load.
+func (n *Node) mayBeSlow(resource pb.Resource) bool {
+	if resource == pb.Resource_RESOURCE_CPU {
+		return !IsUnderPressure(n.Load) && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() >= 0.5
+	}
+	return resource == pb.Resource_RESOURCE_NETWORK || resource == pb.Resource_RESOURCE_DISK
+}
+
+// updateBacklogs tells load that saturates a resource from a leader on which that resource
+// is slow. The first outlasts a change of leader, or the time that one would take.
 func (c *Controller) updateBacklogs(now time.Duration, cluster *Cluster) {
 	for index := range cluster.Shards {
 		s := &cluster.Shards[index]
 		leader := cluster.findNode(s.Leader)
-		if resource := s.Load.GetSaturatedResource(); leader == nil ||
-			resource != pb.Resource_RESOURCE_NETWORK && resource != pb.Resource_RESOURCE_DISK {
+		if leader == nil || !leader.mayBeSlow(s.Load.GetSaturatedResource()) {
 			continue
 		}
 		history := c.getHistory(s.ShardID())
