@@ -106,6 +106,15 @@ func (s *replicaSet) IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, n
 	})
 }
 
+// holdsShardOrAncestor reports whether the node has a store from which it may yet reach shard's cutover.
+func (s *replicaSet) holdsShardOrAncestor(shard *pb.Shard) bool {
+	return slices.ContainsFunc(s.shared.Catalog.Shards(), func(id ids.ShardID) bool {
+		record := s.shared.Catalog.Get(id)
+		isTombstone := record.State == statepb.Catalog_STATE_RETIRED || record.State == statepb.Catalog_STATE_REMOVED
+		return !isTombstone && id != ids.SystemShard && id <= shard.ShardID() && record.Shard.Range().Overlaps(shard.Range())
+	})
+}
+
 // hasMissedCutover reports whether the disk is known to have been current since
 // before shard's cutover, which it has not applied. That is the test by which
 // CreateChildren spares a child its recovery. r is nil unless the replica is running.

@@ -151,6 +151,8 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 	case message.RecoveryReply != nil:
 		s.releaseCorruptReplicaLog(shard, message.RecoveryReply)
 		return nil
+	case message.SplitReport.GetFrozenShard() != nil && !s.holdsShardOrAncestor(message.SplitReport.FrozenShard):
+		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_NO_ANCESTOR}
 	case message.Raft == nil:
 		return nil
 	case messageType == raftpb.MsgHeartbeat && isMissing:

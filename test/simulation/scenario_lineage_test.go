@@ -12,6 +12,8 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
+var withLongRetireTimeout = withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour })
+
 // stallFlushes keeps the flushes of every machine from writing their files, as an overloaded disk does.
 func (s *scenario) stallFlushes() (release func()) {
 	var releases []func()
@@ -192,7 +194,7 @@ func TestFrozenParentDoesNotWaitWhileItPinsALargeLog(t *testing.T) {
 		s.other.Kill()
 		s.completeSplit()
 		s.waitForParentDeletion(s.leader, s.follower)
-	}, withShortLog, withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour }))
+	}, withShortLog, withLongRetireTimeout)
 }
 
 func TestFrozenParentDoesNotWaitForAReplacedMember(t *testing.T) {
@@ -201,7 +203,24 @@ func TestFrozenParentDoesNotWaitForAReplacedMember(t *testing.T) {
 		s.completeSplit()
 		s.SetAutomation(true)
 		s.waitForParentDeletion(s.leader, s.follower)
-	}, withNodeCount(4), withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour }))
+	}, withNodeCount(4), withLongRetireTimeout)
+}
+
+func TestFrozenChildDoesNotWaitForAMemberWithoutItsAncestor(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		oldDisk := s.other.Disk.Clone()
+		s.completeSplit()
+		s.waitForParentDeletion(s.Machines...)
+		s.other.RestoreDisk(oldDisk)
+		second := s.Split("p12#", pb.Cut_CUT_LINK)
+		s.waitForChildren(second)
+		defer s.Network.Drop(isSnapshot).Release() // a child that froze before its first flush sends none
+		s.other.Start()
+		s.WaitUntil("the frozen child retires", func() bool {
+			s.RunFor(time.Second)
+			return s.readCatalogState(s.leader, second.ParentId) == statepb.Catalog_STATE_RETIRED
+		})
+	}, withLongRetireTimeout)
 }
 
 func TestCopyRateRisesWhileTheCopyRuns(t *testing.T) {

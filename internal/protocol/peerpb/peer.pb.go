@@ -32,6 +32,8 @@ const (
 	Absence_REASON_MISSING Absence_Reason = 1
 	// The shard split, and a majority has created its children.
 	Absence_REASON_RETIRED Absence_Reason = 2
+	// Answers SplitReport.frozen_shard: the node holds no log that leads to the shard's cutover.
+	Absence_REASON_NO_ANCESTOR Absence_Reason = 3
 )
 
 // Enum value maps for Absence_Reason.
@@ -40,11 +42,13 @@ var (
 		0: "REASON_UNSPECIFIED",
 		1: "REASON_MISSING",
 		2: "REASON_RETIRED",
+		3: "REASON_NO_ANCESTOR",
 	}
 	Absence_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED": 0,
 		"REASON_MISSING":     1,
 		"REASON_RETIRED":     2,
+		"REASON_NO_ANCESTOR": 3,
 	}
 )
 
@@ -684,9 +688,11 @@ func (x *Entry) GetData() []byte {
 }
 
 type SplitReport struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	SplitId       uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
-	Progress      *v1.SplitProgress      `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	SplitId  uint64                 `protobuf:"varint,1,opt,name=split_id,json=splitId,proto3" json:"split_id,omitempty"`
+	Progress *v1.SplitProgress      `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
+	// Set after the cutover, for a node that has no record of the shard.
+	FrozenShard   *v1.Shard `protobuf:"bytes,3,opt,name=frozen_shard,json=frozenShard,proto3" json:"frozen_shard,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -731,6 +737,13 @@ func (x *SplitReport) GetSplitId() uint64 {
 func (x *SplitReport) GetProgress() *v1.SplitProgress {
 	if x != nil {
 		return x.Progress
+	}
+	return nil
+}
+
+func (x *SplitReport) GetFrozenShard() *v1.Shard {
+	if x != nil {
+		return x.FrozenShard
 	}
 	return nil
 }
@@ -2604,10 +2617,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +
 	"\x04type\x18\x03 \x01(\x05R\x04type\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"_\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\"\x95\x01\n" +
 	"\vSplitReport\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x125\n" +
-	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\"B\n" +
+	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\x124\n" +
+	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"B\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
 	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\"\xe3\x01\n" +
@@ -2625,13 +2639,14 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12'\n" +
 	"\x05shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\"+\n" +
 	"\x04Wake\x12#\n" +
-	"\rresigned_term\x18\x01 \x01(\x04R\fresignedTerm\"\x8c\x01\n" +
+	"\rresigned_term\x18\x01 \x01(\x04R\fresignedTerm\"\xa4\x01\n" +
 	"\aAbsence\x127\n" +
-	"\x06reason\x18\x01 \x01(\x0e2\x1f.splitkv.peer.v1.Absence.ReasonR\x06reason\"H\n" +
+	"\x06reason\x18\x01 \x01(\x0e2\x1f.splitkv.peer.v1.Absence.ReasonR\x06reason\"`\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
-	"\x0eREASON_RETIRED\x10\x02\"\xb5\x03\n" +
+	"\x0eREASON_RETIRED\x10\x02\x12\x16\n" +
+	"\x12REASON_NO_ANCESTOR\x10\x03\"\xb5\x03\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -2855,36 +2870,37 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	11, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
 	6,  // 18: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
 	31, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	32, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	32, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 22: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	14, // 23: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	15, // 24: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	33, // 25: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	19, // 26: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	18, // 27: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	34, // 28: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	22, // 29: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	18, // 30: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	20, // 31: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	35, // 32: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	21, // 33: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	36, // 34: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	37, // 35: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	38, // 36: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	24, // 37: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	28, // 38: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	28, // 39: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	29, // 40: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	32, // 41: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	27, // 42: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 43: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	37, // 44: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	32, // 20: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	32, // 21: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	32, // 22: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 23: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	14, // 24: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	15, // 25: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	33, // 26: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	19, // 27: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	18, // 28: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	34, // 29: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	22, // 30: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	18, // 31: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	20, // 32: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	35, // 33: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	21, // 34: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	36, // 35: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	37, // 36: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	38, // 37: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	24, // 38: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	28, // 39: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	28, // 40: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	29, // 41: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	32, // 42: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	27, // 43: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 44: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	37, // 45: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

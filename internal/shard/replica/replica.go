@@ -182,6 +182,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		case message.Absence.GetReason() == peerpb.Absence_REASON_RETIRED:
 			r.reporter.isRetired = true
 			r.wake()
+		case message.Absence.GetReason() == peerpb.Absence_REASON_NO_ANCESTOR:
+			r.reporter.stopAwaitingMember(sender)
 		case message.Absence != nil && r.leader != nil:
 			r.wake()
 			r.leader.followers.observeMissing(sender)

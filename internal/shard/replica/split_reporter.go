@@ -25,8 +25,10 @@ type splitReporter struct {
 	// hasChildren is set once the record that created the children is durable.
 	hasChildren bool
 	// cutOver holds the other members that have reported the same.
-	cutOver     map[ids.ReplicaID]bool
-	frozenTicks int
+	cutOver map[ids.ReplicaID]bool
+	// withoutAncestor holds the members that can no longer reach the cutover. Unlike cutOver, it counts toward no majority.
+	withoutAncestor []ids.ReplicaID
+	frozenTicks     int
 	// isRetired is set once another member has retired the shard.
 	isRetired bool
 	// pinsLog is set while the replica holds up the release of a log that is too large. Any task may read it.
@@ -52,6 +54,9 @@ func (s *splitReporter) tick() {
 
 func (s *splitReporter) send(to ids.ReplicaID, progress *pb.SplitProgress) {
 	report := &peerpb.SplitReport{SplitId: s.replica.applied.Split.Id, Progress: progress}
+	if progress.Phase == pb.SplitPhase_SPLIT_PHASE_CUT_OVER {
+		report.FrozenShard = s.replica.applied.Shard
+	}
 	s.replica.group.send(to, &peerpb.ReplicaMessage{SplitReport: report})
 }
 
@@ -95,11 +100,18 @@ func (s *splitReporter) tickFrozen() {
 	s.frozenTicks++
 	isAwaited := func(member *pb.Replica) bool {
 		id := member.ReplicaID()
-		return id != r.id && !s.cutOver[id] && !r.shared.LifeCycle.IsAbsentFromSuccessors(r.applied.Shard, id, member.NodeID())
+		return id != r.id && !s.cutOver[id] && !slices.Contains(s.withoutAncestor, id) &&
+			!r.shared.LifeCycle.IsAbsentFromSuccessors(r.applied.Shard, id, member.NodeID())
 	}
 	isOverdue := s.frozenTicks >= int(r.GetRetireTimeout()/TickInterval) || !slices.ContainsFunc(members, isAwaited)
 	if count := 1 + len(s.cutOver); count == len(members) || isOverdue && count > len(members)/2 {
 		r.shared.LifeCycle.Retire(r)
+	}
+}
+
+func (s *splitReporter) stopAwaitingMember(member ids.ReplicaID) {
+	if !slices.Contains(s.withoutAncestor, member) {
+		s.withoutAncestor = append(s.withoutAncestor, member)
 	}
 }
 
