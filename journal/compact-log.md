@@ -41,7 +41,7 @@ log's size, and would no longer have bounded the leader's memory.
 shard's writes pass. Not built.
 
 **The log still pads each batch to 4 KiB.** A smaller unit would rewrite a block that holds synced data, which a torn write
-could destroy. A contended disk gets one small entry each 3 ms, so the padding is about 0.7 MB/s, or 3% of 20 MiB/s.
+could destroy. With one batch each 3 ms, the padding is about 0.7 MB/s, or 3% of 20 MiB/s. A saturated log has fewer.
 
 **Replicas expand effects into a reused buffer**, in format 1, and the store takes them from there. That is one more copy,
 inside the second-level cache and part of the 100 ns above. It keeps versions and expiries out of the store's interface.

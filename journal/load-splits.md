@@ -1,0 +1,60 @@
+# Who splits a shard, when, and where
+
+## Problem
+
+A leader used to decide alone, from refusals and latency, and always cut in two at the median request. That erred in four ways:
+
+- It could not know whether a split would help. A full cluster, or three nodes whose disks each write everything, kept splitting.
+- A slow node looked like an overloaded one.
+- Reads and large values counted as small writes, so a shard saturated by scans never split.
+- The median of ascending keys leaves all load on one child, which then splits again for ever.
+
+[relief.md](relief.md#many-children-side-by-side) has the measured times.
+
+## Decisions
+
+### One signal for each resource: the wait for it
+
+`internal/flow/signals` names the resource that has been saturated for a second. Utilization does not show overload, because batches grow with the load. It only separates a resource that the node's own work saturates from one that is slow.
+
+The signals are not independent, which the first version ignored. On 282 machines that lacked CPU, placement began 45 actions for a "saturated disk": flushes fall behind without a core, and every measured wait includes one for a core. The CPU now takes precedence where the cores are full.
+
+### Placement decides, and the leader chooses the keys
+
+Only placement sees whether there is room. It takes the work that a node served when it saturated as that node's capacity. A shard that needs 60% of it splits into children of 25%, rounded up to a multiple of three so that the old voters lead equal shares at once.
+
+The price is that load splits need the system shard, and about 0.25 s for the report. Splits by size stay with the leader.
+
+### An overload outlasts its signal
+
+Saturation ends just below capacity, where latency is still poor and the backlog never drains. So relief continues to 55% of the estimated capacity, or 1.15 times the mean.
+
+The voters of a saturated node inherit its capacity, since a split gives them as much work. That caused a cascade once: an old node stayed saturated with little work, its estimate decayed, and its peers, with that estimate, split six healthy shards within 5 s. Now only a node far above the mean passes on its estimate, and an inherited one causes no split.
+
+### No split for ever
+
+Children may split 1.5 s after their parent. If they need to within 5 s more, the delay doubles. In the model, load that jumps to the newest shard each 15 s gets all 40 splits in ten minutes; load that jumps each second gets at most 10.
+
+### Keys
+
+The leader samples requests in proportion to their cost. Before it cuts at quantiles, it cuts around what quantiles divide badly: a hot partition, the growing end of sequential keys, and a large range without load, which no move of a hot child should copy. If no cut separates a tenth of the load, it declines.
+
+On nine one-core nodes, three runs each:
+
+| Mix | Rate | Result |
+|---|---|---|
+| `seat-map-readers` | 6,000/s | Splits; p50 falls from 18 to 46 ms to about 3 ms |
+| `sell-out` | 170,000/s | Relieved after 6, 6 and 19 s; 3 to 5 splits follow the load |
+| `orders-and-seats` | 250,000/s | One or two splits, then none. Not relieved |
+| `hot-counter` | 300,000/s | The same |
+
+The last two have a part that no split divides. That it exceeded one core at these rates is likely, but was not measured.
+
+### Even load causes no action
+
+A token bucket limits the whole cluster to 32 commands a second, plus one for each four nodes with headroom. A model of 1,950 nodes with 10% noise then looked quiet. Real clusters were not:
+
+| Observation | Cause | Change |
+|---|---|---|
+| 86 actions in 3 minutes on 24 evenly overloaded machines | Probably unsteady served rates: with 60% noise, the model even split shards | Where over three quarters of the nodes are saturated, relief begins at 2.5 times the mean, not 1.25 |
+| 1,050 actions for balance on 282 machines, as an even load ended | Probably balance by bytes, on shards of a few MiB | It ignores differences below 256 MiB |
