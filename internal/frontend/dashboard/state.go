@@ -34,25 +34,27 @@ type state struct {
 }
 
 type node struct {
-	ID            uint64  `json:"id"`
-	Address       string  `json:"address"`
-	Zone          string  `json:"zone"`
-	State         string  `json:"state"`
-	CPU           float64 `json:"cpu"`
-	DiskFreeBytes uint64  `json:"diskFreeBytes"`
-	ReplicaCount  uint32  `json:"replicaCount"`
-	LeaderCount   uint32  `json:"leaderCount"`
+	ID                uint64  `json:"id"`
+	Address           string  `json:"address"`
+	Zone              string  `json:"zone"`
+	State             string  `json:"state"`
+	CPU               float64 `json:"cpu"`
+	DiskFreeBytes     uint64  `json:"diskFreeBytes"`
+	ReplicaCount      uint32  `json:"replicaCount"`
+	LeaderCount       uint32  `json:"leaderCount"`
+	SaturatedResource string  `json:"saturatedResource,omitempty"`
 }
 
 type shard struct {
-	ID          uint64  `json:"id"`
-	Range       string  `json:"range"`
-	Leader      uint64  `json:"leader"`
-	WriteRate   float64 `json:"writeRate"`
-	ReadRate    float64 `json:"readRate"`
-	DiskBytes   uint64  `json:"diskBytes"`
-	Splitting   bool    `json:"splitting,omitempty"`
-	Unavailable string  `json:"unavailable,omitempty"`
+	ID                uint64  `json:"id"`
+	Range             string  `json:"range"`
+	Leader            uint64  `json:"leader"`
+	WriteRate         float64 `json:"writeRate"`
+	ReadRate          float64 `json:"readRate"`
+	DiskBytes         uint64  `json:"diskBytes"`
+	Splitting         bool    `json:"splitting,omitempty"`
+	Unavailable       string  `json:"unavailable,omitempty"`
+	SaturatedResource string  `json:"saturatedResource,omitempty"`
 }
 
 type hotPartition struct {
@@ -127,6 +129,7 @@ func newNode(status *pb.NodeStatus) node {
 		ID: status.Node.Id, Address: status.Node.Address, Zone: status.Node.Zone, State: formatEnum(status.Node.State, "STATE_"),
 		CPU: status.Load.GetCpuUtilization(), DiskFreeBytes: status.Load.GetDiskFreeBytes(),
 		ReplicaCount: status.Load.GetReplicaCount(), LeaderCount: status.Load.GetLeaderCount(),
+		SaturatedResource: formatResource(status.Load.GetSaturatedResource()),
 	}
 	if !status.Live {
 		n.State = "down"
@@ -146,6 +149,7 @@ func (s *state) addShard(status *pb.ShardStatus) {
 		Leader:    status.Route.GetLeaderNodeId(),
 		WriteRate: load.GetWritesPerSecond(), ReadRate: load.GetReadsPerSecond(), DiskBytes: load.GetDiskBytes(),
 		Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING, Unavailable: status.UnavailableReason,
+		SaturatedResource: formatResource(load.GetSaturatedResource()),
 	}
 	s.Shards = append(s.Shards, added)
 	if added.Splitting {
@@ -186,6 +190,13 @@ func quoteKey(key []byte) string {
 		quoted += "…"
 	}
 	return quoted
+}
+
+func formatResource(resource pb.Resource) string {
+	if resource == pb.Resource_RESOURCE_UNSPECIFIED {
+		return ""
+	}
+	return formatEnum(resource, "RESOURCE_")
 }
 
 func formatEnum(value fmt.Stringer, prefix string) string {

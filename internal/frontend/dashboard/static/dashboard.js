@@ -17,6 +17,7 @@ function createElement(tag, properties, ...children) {
 
 const createCode = (text) => createElement("code", {}, text);
 const createProblem = (text) => createElement("span", { className: "problem" }, text);
+const createSaturation = (row) => (row.saturatedResource ? createProblem(row.saturatedResource) : "-");
 const createBar = (fraction, label) => createElement("span", {}, createElement("progress", { value: fraction }), label);
 
 // A column is [heading, function from a row to a cell, optional class name].
@@ -118,6 +119,7 @@ function renderState(state) {
     ["Writes/s", (shard) => formatCount(shard.writeRate), "number"],
     ["Reads/s", (shard) => formatCount(shard.readRate), "number"],
     ["Size", (shard) => formatBytes(shard.diskBytes), "number"],
+    ["Saturated", createSaturation],
   ]));
   setContent("hot-partitions", createTable(state.hotPartitions, "No partition stands out.", [
     ["Partition", (hot) => createCode(hot.partition)],
@@ -134,6 +136,7 @@ function renderState(state) {
     ["Disk free", (node) => formatBytes(node.diskFreeBytes), "number"],
     ["Replicas", (node) => node.replicaCount, "number"],
     ["Leaders", (node) => node.leaderCount, "number"],
+    ["Saturated", createSaturation],
   ]));
   setContent("ended-splits", createTable(state.endedSplits, "No split has ended.", [
     ["Split", (split) => split.id],
