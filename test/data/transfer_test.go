@@ -184,6 +184,13 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 	}
 	requireRestored()
 	harness.RunOn(t, target, "delete", getCounterKey(3, "a")).RequireSuccess(t)
+	harness.RunOn(t, target, "restore", directory, "--resume").RequireFailure(t, exitConflict, "no unfinished restore")
+
+	// With the marker, the target looks like that of an interrupted restore.
+	verified, err := backup.Verify(t.Context(), directory, new(backup.Progress))
+	require.NoError(t, err)
+	_, err = connect(t, target.Endpoints()...).Put(t.Context(), "\x00unfinished-restore/"+verified.Manifest.SHA256, nil)
+	require.NoError(t, err)
 	harness.RunOn(t, target, "restore", directory, "--resume").RequireSuccess(t)
 	requireRestored()
 }

@@ -32,7 +32,25 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 	if err := raiseVersions(ctx, store, epochStart); err != nil {
 		return err
 	}
-	return b.visitBlocks(ctx, progress, func(ctx context.Context, next block) error { return next.restore(ctx, store, epochStart) })
+	if err := loadRecords(ctx, store, []client.Record{{Key: b.getMarkerKey()}}); err != nil {
+		return err
+	}
+	return b.restoreBlocks(ctx, store, progress, func(ctx context.Context, next block) error {
+		return next.restore(ctx, store, epochStart)
+	})
+}
+
+// getMarkerKey returns the key that exists while a restore of this backup is unfinished.
+func (b *Verified) getMarkerKey() string { return "\x00unfinished-restore/" + b.Manifest.SHA256 }
+
+// restoreBlocks calls restore for each block, and then deletes the marker.
+func (b *Verified) restoreBlocks(
+	ctx context.Context, store Store, progress *Progress, restore func(context.Context, block) error,
+) error {
+	if err := b.visitBlocks(ctx, progress, restore); err != nil {
+		return err
+	}
+	return loadRecords(ctx, store, []client.Record{{Key: b.getMarkerKey(), ExpiresAt: time.UnixMicro(1)}})
 }
 
 // drawEpochStart returns the version above which a restored cluster continues.

@@ -6,34 +6,51 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
 )
 
-// Resume finishes a Restore that was interrupted. It keeps no state: it compares
-// store with the backup, and writes nothing if store holds any other record.
+// Resume finishes a Restore that was interrupted. It compares store with the backup,
+// and writes nothing if store holds any other record, or if that Restore has finished:
+// a missing record has then been deleted.
 func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) error {
 	// A restore has raised every shard's versions before it writes its first record.
 	if err := b.Restore(ctx, store, progress); !errors.Is(err, ErrNotEmpty) {
 		return err
 	}
-	if err := b.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
-		_, err := next.listMissingRecords(ctx, store)
-		return err
+	markerKey, isUnfinished := b.getMarkerKey(), false
+	if err := visitRecords(ctx, store, []string{markerKey}, func(marker client.Record) error {
+		isUnfinished = marker.Version != 0
+		return nil
 	}); err != nil {
 		return err
 	}
+	if err := b.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
+		missing, err := next.listMissingRecords(ctx, store, markerKey)
+		if index := slices.IndexFunc(missing, isUnexpired); index >= 0 && !isUnfinished {
+			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, missing[index].Key)
+		}
+		return err
+	}); err != nil || !isUnfinished {
+		return err
+	}
 	epochStart := b.drawEpochStart()
-	return b.visitBlocks(ctx, progress, func(ctx context.Context, next block) (err error) {
-		if next.records, err = next.listMissingRecords(ctx, store); err != nil {
+	return b.restoreBlocks(ctx, store, progress, func(ctx context.Context, next block) (err error) {
+		if next.records, err = next.listMissingRecords(ctx, store, markerKey); err != nil {
 			return err
 		}
 		return next.restore(ctx, store, epochStart)
 	})
 }
 
+func isUnexpired(record *pb.Record) bool {
+	return record.ExpiresAtMicros == 0 || getExpiry(record).After(time.Now())
+}
+
 // listMissingRecords returns ErrNotEmpty if store holds a record in the block's span that the block lacks.
-func (b block) listMissingRecords(ctx context.Context, store Store) (missing []*pb.Record, _ error) {
+func (b block) listMissingRecords(ctx context.Context, store Store, markerKey string) (missing []*pb.Record, _ error) {
 	if b.results != nil {
 		return nil, nil
 	}
@@ -44,6 +61,9 @@ func (b block) listMissingRecords(ctx context.Context, store Store) (missing []*
 			return nil, err
 		}
 		for _, stored := range page.Records {
+			if stored.Key == markerKey {
+				continue
+			}
 			index, isFound := slices.BinarySearchFunc(remaining, []byte(stored.Key), func(record *pb.Record, key []byte) int {
 				return bytes.Compare(record.Key, key)
 			})

@@ -116,7 +116,7 @@ func TestRestoreResumesAndKeepsRestoredRecords(t *testing.T) {
 		target.beforeLoad = failAfter(random.IntN(60))
 		require.ErrorIs(t, verified.Restore(t.Context(), target, new(Progress)), errInterrupted)
 
-		restored := target.listRecords("", "")
+		restored := slices.DeleteFunc(target.listRecords("", ""), func(r client.Record) bool { return r.Key == verified.getMarkerKey() })
 		target.beforeLoad = failAfter(1000)
 		require.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
 		require.Equal(t, source.listContents(), target.listContents())
@@ -124,6 +124,20 @@ func TestRestoreResumesAndKeepsRestoredRecords(t *testing.T) {
 			require.Equal(t, record.Version, target.records[record.Key].Version)
 		}
 	}
+}
+
+func TestResumeOfFinishedRestoreRecreatesNoDeletedKey(t *testing.T) {
+	source, target := newFakeCluster(), newFakeCluster()
+	require.NoError(t, source.Load(t.Context(), []client.Record{{Key: "hold"}, {Key: "order"}}))
+	directory, _ := createBackup(t, source)
+	verified, err := Verify(t.Context(), directory, new(Progress))
+	require.NoError(t, err)
+	require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))
+	require.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
+
+	delete(target.records, "hold")
+	require.ErrorContains(t, verified.Resume(t.Context(), target, new(Progress)), "no unfinished restore")
+	require.NotContains(t, target.records, "hold")
 }
 
 func TestResumeRefusesClusterWithOtherRecord(t *testing.T) {
