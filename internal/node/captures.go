@@ -23,7 +23,7 @@ func (n *Node) startCaptureService() (err error) {
 	shared := n.shared
 	n.captures.archive, err = capture.OpenArchive(capture.ArchiveOptions{
 		Runtime: shared.Runtime, Logger: shared.Logger, FS: shared.FS, Directory: shared.Layout.Captures(), Engine: shared.Engine,
-		IsDiskLow: func() bool { return n.housekeeper.diskFreeBytes.Load() < 2*shared.Config.DiskReserveBytes },
+		IsDiskLow: func() bool { return n.diskFreeBytes.Load() < 2*shared.Config.DiskReserveBytes },
 	})
 	n.captures.participant = capture.NewParticipant(shared.Runtime, n.replicas.get, n.captures.archive, n.sendCaptureMessage)
 	n.captures.coordinator = capture.NewCoordinator(shared.Runtime, shared.Logger, n.routes, n.sendCaptureMessage)

@@ -48,7 +48,7 @@ func (s *replicaSet) MarkLineageCorrupt(shard ids.ShardID, err error) {
 }
 
 // announceCorruption tells a damaged replica's peers, which do not notice while
-// they are quiescent. The housekeeper repeats it.
+// they are quiescent. The replicaCollector repeats it.
 func (s *replicaSet) announceCorruption(record *statepb.Catalog) {
 	s.sendToMembers(record, &peerpb.ReplicaMessage{Absence: &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}})
 }

@@ -30,7 +30,7 @@ type healthSampler struct {
 func (s *healthSampler) scheduleReading() {
 	shared := s.node.shared
 	delay := env.Jitter(shared.Runtime, maxHealthInterval)
-	if s.node.housekeeper.isIdle.Load() {
+	if s.node.isIdle.Load() {
 		delay += idleHealthDelay
 	}
 	if target := shared.Health.GetProbeTarget(); target != 0 {
@@ -40,7 +40,7 @@ func (s *healthSampler) scheduleReading() {
 	}
 	due := shared.Runtime.Elapsed() + delay
 	shared.Runtime.After(delay, func() {
-		if !s.node.housekeeper.isStopped.Load() {
+		if !s.node.isStopped.Load() {
 			shared.Health.ObserveTimerDelay(shared.Runtime.Elapsed() - due)
 			s.updateVerdict()
 			s.scheduleReading()
@@ -94,7 +94,7 @@ func (n *Node) listVoterSets() (sets [][]ids.NodeID) {
 func (n *Node) isSlow() bool { return n.shared.Health.IsSlow(n.shared.NodeID) }
 
 func (n *Node) getUnhealthyReason() string {
-	if n.housekeeper.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes {
+	if n.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes {
 		return "its disk is full"
 	}
 	return n.shared.Health.GetSlowReason()

@@ -100,13 +100,17 @@ type Node struct {
 	// diskVersion is the durable format version of the node's identity.
 	diskVersion atomic.Uint32
 	// preparedStores are open from Initialize or PrepareStores until Start.
-	preparedStores map[ids.ShardID]replica.Options
+	preparedStores                map[ids.ShardID]replica.Options
+	diskFreeBytes, diskTotalBytes atomic.Int64
+	// isIdle means that no replica needed the last tick. Each wake-up then costs more than the work that it does.
+	isIdle atomic.Bool
+	// isStopped ends the periodic tasks.
+	isStopped atomic.Bool
 
 	// Start sets the rest.
 	replicas      *replicaSet
 	gateway       *gateway.Gateway
 	directory     *directory.Service
-	housekeeper   *housekeeper
 	resources     resourceMonitor
 	verifications verifications
 	captures      captureService
@@ -325,11 +329,11 @@ func (n *Node) Close(done func(error)) {
 			done(errors.Join(err, n.diskCheck.close(), n.lock.Close()))
 		})
 	}
-	if n.housekeeper == nil {
+	if n.directory == nil {
 		closeStorage()
 		return
 	}
-	n.housekeeper.isStopped.Store(true)
+	n.isStopped.Store(true)
 	n.directory.Close()
 	n.gateway.Close()
 	n.captures.archive.Close(func() { n.shared.Snapshots.Close(func() { n.replicas.close(closeStorage) }) })

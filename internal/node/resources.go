@@ -29,6 +29,6 @@ func (h replicaHost) GetResourceSignals() (resources signals.Resources) {
 	if latest := h.resources.latest.Load(); latest != nil {
 		resources = *latest
 	}
-	resources.DiskFreeBytes = h.housekeeper.diskFreeBytes.Load()
+	resources.DiskFreeBytes = h.diskFreeBytes.Load()
 	return resources
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"slices"
 	"time"
@@ -123,7 +124,8 @@ func (n *Node) Start() (err error) {
 		return err
 	}
 
-	n.housekeeper = newHousekeeper(n)
+	n.diskFreeBytes.Store(math.MaxInt64)
+	n.measureDisk()
 	if err := n.startCaptureService(); err != nil {
 		return err
 	}
@@ -142,7 +144,7 @@ func (n *Node) Start() (err error) {
 		n.replicas.start(options)
 	}
 	n.directory.Start()
-	n.housekeeper.start()
+	n.startPeriodicTasks()
 	(&healthSampler{node: n}).scheduleReading()
 	return nil
 }

@@ -70,7 +70,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		DiskUtilization:      resources.DiskUtilization,
 		DiskFreeBytes:        uint64(resources.DiskFreeBytes),
 		UnhealthyReason:      n.getUnhealthyReason(),
-		DiskTotalBytes:       uint64(n.housekeeper.diskTotalBytes.Load()),
+		DiskTotalBytes:       uint64(n.diskTotalBytes.Load()),
 		QueueingDelaySeconds: resources.NetworkWait.Seconds(),
 		CoreUtilization:      resources.CoreUtilization,
 		CpuWaitSeconds:       resources.RunQueueDelay.Seconds(),

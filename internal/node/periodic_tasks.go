@@ -1,0 +1,89 @@
+package node
+
+import (
+	"time"
+
+	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/shard/replica"
+)
+
+const (
+	idleTickInterval   = 2 * replica.TickInterval
+	diskCheckInterval  = 250 * time.Millisecond
+	staleCheckInterval = time.Second
+)
+
+// startPeriodicTasks gives timers and disk work separate tasks, so that a slow disk cannot delay a heartbeat.
+func (n *Node) startPeriodicTasks() {
+	truncator, collector := &logTruncator{node: n}, &replicaCollector{node: n}
+	n.scheduleTick(replica.TickInterval)
+	n.repeatTask(diskCheckInterval, func() {
+		n.measureDisk()
+		truncator.releaseLog()
+		n.scheduleBackgroundIO()
+		n.captures.archive.RemoveExpired()
+		n.replicas.expireParked()
+	})
+	n.repeatTask(signals.SampleInterval, n.sampleResources)
+	n.repeatTask(staleCheckInterval, collector.removeStaleReplicas)
+	n.repeatTask(replica.MaintenanceInterval, func() {
+		for _, r := range n.replicas.list() {
+			r.Maintain()
+		}
+	})
+	n.shared.Peers.Tick(0)
+}
+
+func (n *Node) repeatTask(interval time.Duration, task func()) {
+	n.shared.Runtime.After(interval, func() {
+		if !n.isStopped.Load() {
+			task()
+			n.repeatTask(interval, task)
+		}
+	})
+}
+
+func (n *Node) scheduleTick(interval time.Duration) {
+	n.shared.Runtime.After(interval, func() {
+		if n.isStopped.Load() {
+			return
+		}
+		if n.tickReplicas(interval); n.isIdle.Load() {
+			n.scheduleTick(idleTickInterval)
+		} else {
+			n.scheduleTick(replica.TickInterval)
+		}
+	})
+}
+
+// tickReplicas ticks all replicas together, so that their heartbeats share network frames.
+func (n *Node) tickReplicas(interval time.Duration) {
+	n.shared.Peers.Tick(interval)
+	n.gateway.Tick()
+	isIdle := true
+	for _, r := range n.replicas.list() {
+		isIdle = isIdle && !r.NeedsTicks()
+		r.Tick()
+	}
+	n.isIdle.Store(isIdle)
+}
+
+func (n *Node) measureDisk() {
+	if usage, err := n.shared.FS.GetDiskUsage(string(n.shared.Layout)); err == nil {
+		n.diskFreeBytes.Store(int64(usage.AvailBytes))
+		n.diskTotalBytes.Store(int64(usage.TotalBytes))
+		n.shared.Peers.SetDiskFull(int64(usage.AvailBytes) < n.shared.Config.DiskReserveBytes)
+	}
+}
+
+// scheduleBackgroundIO tells compactions how much space is left, and the disk how far they and flushes are behind.
+func (n *Node) scheduleBackgroundIO() {
+	n.shared.Engine.ScheduleCompactions(n.diskFreeBytes.Load())
+	if setUrgency := n.options.SetDiskUrgency; setUrgency != nil {
+		urgency := 0.0
+		for _, r := range n.replicas.list() {
+			urgency = max(urgency, r.GetStorageUrgency())
+		}
+		setUrgency(urgency)
+	}
+}
