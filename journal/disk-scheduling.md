@@ -92,6 +92,15 @@ identified a disk that had become slower, because pieces bunch up in the start o
 stale estimate made a surge look like a saturated disk, so a log that sets a new peak without a stall now
 discards it.
 
+**And then it failed a five-minute run anyway.** At 420,000 writes/s the host slowed the disk for a few seconds,
+several times. Each time the estimate fell within a second, as designed. But it could rise only by 7% in
+two seconds without any stall, and a shared disk has a small one more often than that. So three nodes
+stayed at 350 MB/s for 10 to 30 s, on a disk that gave 725 MB/s at other times, with few slow syncs. Flushes starved,
+the limit on the log (below) acted on the wrong estimate, 7.7 million requests failed, and the disk nearly filled.
+The simulated disk had only ever changed for good. A disk that has been faster is now probed without pacing,
+at doubling distances, and a faster probe discards the estimate. Only three probes that agree let it slow
+requests or start compression. The price is paid by a cap that really was lowered: its log stalls for 8% of the first 30 s.
+
 **Reads** get a second limiter with the same estimator. `RWF_NOWAIT` tells a miss of the page cache from
 a hit at no extra system call. The kernel's read-ahead, 8 MiB here, would evade the pacing, so it is off.
 This was tested only on the simulated disk.

@@ -30,6 +30,12 @@ const (
 	// the stalls are hardly longer without it, it stays off for maxProbeIntervals.
 	probeStallCount   = 50
 	maxProbeIntervals = 300
+	// A disk that was once changeRatio times as fast may have been slow only for a
+	// moment. It is also probed after minRetryIntervals of pacing, and then at doubling
+	// distances. confirmingProbeCount probes that find it unchanged confirm the estimate.
+	changeRatio          = 1.4
+	minRetryIntervals    = 10
+	confirmingProbeCount = 3
 	// Pacing ends after idleTimeout in which it delayed nothing. A quiet node
 	// flushes once in several minutes, and needs the estimate when a surge begins.
 	idleTimeout = time.Hour
@@ -78,6 +84,11 @@ type bandwidthEstimator struct {
 	probeIntervals int
 	// maxProbeWait is the wait that ends a probe after its first window.
 	maxProbeWait time.Duration
+	// bestRate is the highest peakRate, and probedRate the one that probeCount probes have found unchanged.
+	bestRate, probedRate float64
+	probeCount           int
+	// limitedCount counts the intervals, since the last probe, in which background I/O had to wait.
+	limitedCount int
 }
 
 // getLimit returns the bytes per second to admit now, or zero for no limit.
@@ -124,7 +135,9 @@ func (e *bandwidthEstimator) advance(now time.Duration) {
 	e.wait = time.Duration(total.latencySquareSum / max(total.latencySum, 1e-9) * float64(time.Second))
 	e.foregroundRate = float64(total.foregroundBytes) / total.duration.Seconds()
 	e.peakRate = max(e.peakRate, total.getThroughput())
+	e.bestRate = max(e.bestRate, e.peakRate)
 	if e.window[0].isLimited {
+		e.limitedCount++
 		e.limitedTime = now - e.window[0].duration
 	}
 	if !e.isFixed {
@@ -145,9 +158,13 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 	}
 	isSaturated := isStalled && total.stalledDuration.Seconds() >= saturatedStallShare*total.duration.Seconds()
 	hasDemand := !slices.ContainsFunc(e.window[:], func(past interval) bool { return past.backgroundBytes == 0 })
+	isProbeMeasured := e.probeIntervals > 0 && e.probeIntervals <= maxProbeIntervals-windowIntervals+1
 	if isSaturated && hasDemand && e.stalledCount >= windowIntervals &&
-		(e.getLimit() == 0 || total.getThroughput() < urgentPeakShare*e.rate) {
+		(e.rate == 0 || isProbeMeasured || total.getThroughput() < urgentPeakShare*e.rate) {
 		e.peakRate = total.getThroughput() // only the disk has limited this window
+	}
+	if e.rate == 0 || changeRatio*e.peakRate < e.probedRate {
+		e.probedRate, e.probeCount, e.limitedCount = e.peakRate, 0, 0
 	}
 	floor := (minPeakShare + (urgentPeakShare-minPeakShare)*urgency) * e.peakRate
 	switch {
@@ -161,14 +178,19 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 		e.rate = 0
 		return
 	case e.probeIntervals > 0:
-		if e.probeIntervals--; e.probeIntervals <= maxProbeIntervals-windowIntervals && e.wait > e.maxProbeWait {
-			e.probeIntervals = 0
+		if e.probeIntervals--; isProbeMeasured && e.wait > e.maxProbeWait {
+			e.probeIntervals, e.rate = 0, max(e.rate, floor)
+		}
+		if e.maxProbeWait == 0 && e.peakRate > changeRatio*e.probedRate {
+			e.probeIntervals, e.rate, e.stalledCount = 0, 0, 0
+			return
 		}
 		e.stalledCount = min(e.stalledCount, windowIntervals)
-	case isStalled && e.stalledCount >= probeStallCount:
+	case isStalled && e.stalledCount >= probeStallCount, e.hasBeenFaster() && e.limitedCount >= minRetryIntervals<<e.probeCount:
 		e.probeIntervals, e.maxProbeWait = maxProbeIntervals, 0
+		e.probedRate, e.probeCount, e.limitedCount = e.peakRate, e.probeCount+1, 0
 		// If the foreground has the disk nearly to itself, its stalls are its own.
-		if urgency >= 1 && 4*total.backgroundBytes > total.foregroundBytes {
+		if urgency >= 1 && e.stalledCount >= probeStallCount/2 && 4*total.backgroundBytes > total.foregroundBytes {
 			e.maxProbeWait = e.wait * 3 / 2
 		}
 	case isStalled:
@@ -183,6 +205,18 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
 		e.rate = max(e.rate, floor)
 	}
 	e.rate, e.lastUrgency = max(e.rate, minRate), urgency
+}
+
+func (e *bandwidthEstimator) hasBeenFaster() bool {
+	if e.lastUrgency >= 1 {
+		return urgentPeakShare*e.bestRate > changeRatio*e.rate
+	}
+	return e.bestRate > changeRatio*e.peakRate
+}
+
+// isConfirmed reports whether the bandwidth is certain enough to slow requests or spend CPU for it.
+func (e *bandwidthEstimator) isConfirmed() bool {
+	return e.isFixed || e.rate > 0 && (e.probeCount >= confirmingProbeCount || e.rate > urgentPeakShare*e.bestRate && e.limitedCount >= minRetryIntervals)
 }
 
 func (e *bandwidthEstimator) getForegroundShare() float64 {

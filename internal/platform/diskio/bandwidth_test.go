@@ -126,7 +126,7 @@ func TestUnknownCapIsFoundAndFollowed(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const logRate = 15e6
 		disk, s := newCappedDisk(0, time.Millisecond/2)
-		for _, bandwidth := range []float64{50e6, 200e6, 30e6} {
+		for _, bandwidth := range []float64{50e6, 200e6} {
 			disk.bytesPerSecond.Store(int64(bandwidth))
 			runLoad(t, s, 12*time.Second, logRate, CompactionCategory)
 			load := runLoad(t, s, 20*time.Second, logRate, CompactionCategory)
@@ -246,5 +246,39 @@ func TestTableIsSyncedOnceOnAnyFileSystem(t *testing.T) {
 		}
 		require.NoError(t, created.SyncData())
 		require.EqualValues(t, 1, disk.syncCount.Load())
+	})
+}
+
+func TestFlushesRecoverFromASlowPeriodDespiteOccasionalStalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const logRate = 100e6
+		disk, s := newCappedDisk(600e6, time.Millisecond/2)
+		runLoad(t, s, 3*time.Second, logRate, FlushCategory)
+		disk.bytesPerSecond.Store(130e6)
+		runLoad(t, s, 3*time.Second, logRate, FlushCategory)
+		require.Zero(t, s.GetLogShare())
+		disk.bytesPerSecond.Store(600e6)
+		var load diskLoad
+		for range 6 {
+			disk.foreignStall = 20 * time.Millisecond
+			runLoad(t, s, 100*time.Millisecond, logRate, FlushCategory)
+			disk.foreignStall = 0
+			load = runLoad(t, s, 900*time.Millisecond, logRate, FlushCategory)
+		}
+		require.Greater(t, load.rates[0], 300e6)
+	})
+}
+
+func TestProbesOfALoweredCapBecomeRare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const logRate, bandwidth = 15e6, 30e6
+		disk, s := newCappedDisk(200e6, time.Millisecond/2)
+		runLoad(t, s, 5*time.Second, logRate, FlushCategory)
+		disk.bytesPerSecond.Store(bandwidth)
+		t.Log(runLoad(t, s, 30*time.Second, logRate, FlushCategory))
+		require.Positive(t, s.GetLogShare())
+		load := runLoad(t, s, 5*time.Minute, logRate, FlushCategory)
+		require.Less(t, load.stalledShare, 0.01)
+		require.Greater(t, load.rates[0], 0.9*bandwidth-logRate)
 	})
 }

@@ -49,14 +49,22 @@ func (s *Scheduler) SetUrgency(urgency float64) {
 	s.writes.bandwidth.urgency = urgency
 }
 
-// GetUtilization is GetLogShare with the flushes that the log causes. It may exceed 1.
-func (s *Scheduler) GetUtilization() float64 { return writeAmplification * s.GetLogShare() }
+// GetUtilization returns the share of the bandwidth that the log's present rate
+// needs, with its flushes. It may exceed 1, and is zero while the bandwidth is unknown.
+func (s *Scheduler) GetUtilization() float64 {
+	s.writes.lockAndAdvance()
+	defer s.writes.mu.Unlock()
+	return writeAmplification * s.writes.bandwidth.getForegroundShare()
+}
 
-// GetLogShare returns the log's present rate over the bandwidth, or zero while that is unknown.
+// GetLogShare returns the log's present rate over the bandwidth, or zero while the disk may be slow only for a moment.
 func (s *Scheduler) GetLogShare() float64 {
 	s.writes.lockAndAdvance()
 	defer s.writes.mu.Unlock()
-	return s.writes.bandwidth.getForegroundShare()
+	if e := &s.writes.bandwidth; e.isConfirmed() || e.bestRate <= changeRatio*e.peakRate {
+		return e.getForegroundShare()
+	}
+	return 0
 }
 
 // GetBandwidth returns the write bandwidth in bytes per second, or zero while it is unknown.
@@ -73,7 +81,8 @@ func (s *Scheduler) GetWait() time.Duration { return max(s.writes.getWait(), s.r
 func (s *Scheduler) IsWriteLimited() bool {
 	now := s.writes.lockAndAdvance()
 	defer s.writes.mu.Unlock()
-	return s.writes.bandwidth.limitedTime > 0 && now-s.writes.bandwidth.limitedTime < time.Minute
+	e := &s.writes.bandwidth
+	return e.isConfirmed() && e.limitedTime > 0 && now-e.limitedTime < time.Minute
 }
 
 // IsPageCacheCold reports whether many random reads have recently waited for the disk.

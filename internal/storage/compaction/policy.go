@@ -33,6 +33,8 @@ const (
 const (
 	// maxSpaceRatio bounds a store's files over its live rows, apart from a surge's.
 	maxSpaceRatio = 3
+	// maxFreeShare bounds level 0 of all of a node's stores over the disk's free space.
+	maxFreeShare = 2.0 / 3
 	// A store's recent flushes, which decay over surgeDuration, are a surge's as far as
 	// they exceed minSurgeBytes. Those of a node's stores count up to maxSurgeBytes together.
 	surgeDuration = 5 * time.Minute
@@ -64,7 +66,7 @@ type Files struct {
 type nodeState struct {
 	// surgeExcess is the ratio by which the stores' recent flushes exceed maxSurgeBytes, if they do.
 	surgeExcess float64
-	// diskBacklog is the size of every store's level 0 over the disk's free space.
+	// diskBacklog is the size of every store's level 0 over what the disk's free space allows.
 	diskBacklog float64
 }
 

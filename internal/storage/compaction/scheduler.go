@@ -63,7 +63,7 @@ func (b *Budget) Update(diskFreeBytes int64) {
 			continue
 		}
 		node.surgeExcess += s.demand.recentFlushBytes / maxSurgeBytes
-		node.diskBacklog += float64(s.demand.LevelZeroBytes) / float64(max(diskFreeBytes, 1))
+		node.diskBacklog += float64(s.demand.LevelZeroBytes) / (maxFreeShare * float64(max(diskFreeBytes, 1)))
 	}
 	for _, s := range b.all {
 		s.demand.nodeState = node

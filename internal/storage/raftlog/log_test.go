@@ -77,13 +77,13 @@ func TestOnlyLiveEntriesPinSegments(t *testing.T) {
 	hardState := HardState{Term: 1, Vote: 2, Commit: 3}
 	h.appendDurably(Write{Shard: 2, Metadata: []byte("idle"), HardState: &hardState})
 	h.appendEntries(2, 3, 10)
-	h.appendEntries(1, 400, 10)
+	h.appendEntries(1, 1000, 10)
 	require.Empty(t, h.log.ListBlockers(math.MaxInt64))
 
 	keepBytes := 2 * h.options.SegmentBytes
 	blockers := h.log.ListBlockers(keepBytes)
-	require.Equal(t, []Blocker{{1, 380}, {2, 3}}, blockers)
-	h.appendDurably(Write{Shard: 1, TruncateThrough: 380})
+	require.Equal(t, []Blocker{{1, 980}, {2, 3}}, blockers)
+	h.appendDurably(Write{Shard: 1, TruncateThrough: 980})
 	require.Equal(t, segmentNumber(1), h.listSegments()[0])
 	h.appendDurably(Write{Shard: 2, TruncateThrough: 3})
 	require.Empty(t, h.log.ListBlockers(h.options.SegmentBytes+keepBytes))

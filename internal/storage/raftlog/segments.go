@@ -14,9 +14,9 @@ import (
 )
 
 const (
-	// maxSpareCount covers the segments that a retiring parent frees. Deleting
-	// them in the busy second after a cutover would delay the log's syncs.
-	maxSpareCount = 40
+	// maxSpareCount covers the segments that the largest flushes or a retiring parent
+	// free. Deleting them, and then growing new ones, would delay the log's syncs.
+	maxSpareCount = 96
 	// spareTimeout is how long spares are kept while the log needs no new segment.
 	spareTimeout = 30 * time.Second
 
