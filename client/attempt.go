@@ -87,10 +87,12 @@ func (c *Client) applyAction(call *call, action nodeselect.Action, now time.Dura
 
 // dropIfSilent drops connection, and returns true, if its node has stopped answering.
 func (c *Client) dropIfSilent(connection *connection, now time.Duration) bool {
-	if connection.checkLiveness(now, c.config.AttemptTimeout/2) || c.isReceiverLate(connection, now) {
+	timeout := c.selector.GetSilenceTimeout(connection.node, now)
+	if connection.checkLiveness(now, timeout/2) || c.isReceiverLate(connection, now) {
 		return false
 	}
-	c.dropConnection(connection, fmt.Errorf("no response for %v", c.config.AttemptTimeout), now)
+	c.selector.RecordSilence(connection.node, now)
+	c.dropConnection(connection, fmt.Errorf("no response for %v", timeout), now)
 	return true
 }
 

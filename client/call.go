@@ -5,9 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 

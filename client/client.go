@@ -28,10 +28,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )

@@ -5,10 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 

@@ -10,9 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/finchline/splitkv/internal/protocol/nodeselect"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )

@@ -4,10 +4,9 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
-
-	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 // connectionPollInterval is how often the selector is asked again for a usable connection.

@@ -11,11 +11,10 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/finchline/splitkv/internal/node/relay"
-
 	"github.com/dustin/go-humanize"
 
 	"github.com/finchline/splitkv/internal/flow/budget"
+	"github.com/finchline/splitkv/internal/node/relay"
 )
 
 // Config holds the settings of one node process. A zero size or duration selects the default.

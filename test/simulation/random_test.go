@@ -10,13 +10,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/finchline/splitkv/internal/node/relay"
-
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/node/relay"
 )
 
 var (

@@ -45,6 +45,9 @@ type Node struct {
 	Address string
 	// Index counts a Selector's nodes from zero, so its owner can keep their connections in a slice.
 	Index int
+	// silenceCount connections have fallen silent in a row, the last at silenceTime.
+	silenceCount int
+	silenceTime  time.Duration
 	nodeState
 }
 

@@ -273,3 +273,15 @@ func TestSlowLeaderIsNotDialedByEveryNodeOfAClient(t *testing.T) {
 		require.LessOrEqual(t, parseID(f.attempt(call).Node), ids.NodeID(3))
 	}
 }
+
+func TestSlowNodeIsRedialedLessAndLessOften(t *testing.T) {
+	f := newFixture(1, 1, 2)
+	dialCount := 0
+	for end := f.now + time.Minute; f.now < end; dialCount++ {
+		f.now += f.GetSilenceTimeout(f.nodes[0], f.now)
+		f.RecordSilence(f.nodes[0], f.now)
+	}
+	require.Equal(t, 10, dialCount)
+	require.Equal(t, time.Second, f.GetSilenceTimeout(f.nodes[1], f.now))
+	require.Equal(t, time.Second, f.GetSilenceTimeout(f.nodes[0], f.now+2*silenceMemory))
+}

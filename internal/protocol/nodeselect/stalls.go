@@ -26,6 +26,10 @@ const (
 	bypassDuration = 10 * time.Second
 	// An attempt may outlast its timeout by busyTimeoutFactor while its path serves others.
 	busyTimeoutFactor = 4
+	// A node that accepts a new connection soon after one fell silent is slow, not dead, and
+	// more dials would slow it further. So its timeout doubles, until silenceMemory has passed.
+	maxSilenceDoublings = 3
+	silenceMemory       = 30 * time.Second
 )
 
 // pathState describes how well a connected node serves.
@@ -76,6 +80,19 @@ func (n *Node) avoidForShard(shard ids.ShardID, now time.Duration) {
 
 func (n *Node) isUsable(shard ids.ShardID, now time.Duration) bool {
 	return n.IsReady() && n.bypassedUntil <= now && n.avoidedUntil[shard] <= now
+}
+
+// GetSilenceTimeout returns how long node may answer nothing, not even a ping, before its connection is closed.
+func (s *Selector) GetSilenceTimeout(node *Node, now time.Duration) time.Duration {
+	if now-node.silenceTime > silenceMemory {
+		node.silenceCount = 0
+	}
+	return s.options.AttemptTimeout << min(node.silenceCount, maxSilenceDoublings)
+}
+
+// RecordSilence notes that GetSilenceTimeout has passed.
+func (s *Selector) RecordSilence(node *Node, now time.Duration) {
+	node.silenceCount, node.silenceTime = node.silenceCount+1, now
 }
 
 // Action says what to do about an unanswered attempt.

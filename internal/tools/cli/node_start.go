@@ -5,14 +5,13 @@ import (
 	"log/slog"
 	"net"
 
-	"github.com/finchline/splitkv/internal/node/relay"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
-
 	"github.com/spf13/cobra"
 
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/daemon"
+	"github.com/finchline/splitkv/internal/node/relay"
 	"github.com/finchline/splitkv/internal/platform/heap"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
