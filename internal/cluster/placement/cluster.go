@@ -94,6 +94,8 @@ type Shard struct {
 	mayHaveSlowLeader bool
 	// maySplit means that the shard is busy enough, and that its last split has had its effect.
 	maySplit bool
+	// isNewChild means that splitHistory still has an ancestor.
+	isNewChild bool
 	// pinned exempts the shard from everything but a scatter and mandatory repair.
 	pinned bool
 	// vacated lists nodes to which relief and balance must not return the shard yet.

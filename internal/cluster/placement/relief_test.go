@@ -104,6 +104,38 @@ func TestMovingLoadSplitsAgainOnlyWhileSplitsLast(t *testing.T) {
 	require.LessOrEqual(t, countSplitsOfMovingLoad(t, time.Second), 10)
 }
 
+func TestNodeThatServesAlmostNothingSplitsNoSmallShard(t *testing.T) {
+	m := newModel(7)
+	m.addShard(2_000_000, 1, 2, 3)
+	m.splitShard(m.Shards[0], 12)
+	require.Zero(t, countActions(m.decide(), SplitShard))
+}
+
+func TestSlowVoterAllowsOnlyTheSplitOfASoleShard(t *testing.T) {
+	for shardCount, expected := range map[int]Action{1: {Kind: SplitShard, PartCount: ReplicationFactor}, 2: {Kind: TransferLeader}} {
+		m := newModel(7)
+		m.Nodes[1].Load.UnhealthyReason = "slow link"
+		for range shardCount {
+			m.addShard(150_000/float64(shardCount), 1, 2, 3)
+		}
+		action := m.decide()[0]
+		require.Equal(t, expected, Action{Kind: action.Kind, PartCount: action.PartCount})
+	}
+}
+
+func TestChildrenDoNotSplitWhileTheirReliefFails(t *testing.T) {
+	m := newModel(7)
+	m.addShard(200_000, 1, 2, 3)
+	require.Equal(t, 1, countActions(m.run(t, roundInterval), SplitShard))
+	m.Shards[0].Load.WritesPerSecond *= 3
+	for m.now < time.Minute {
+		for _, action := range m.decide() {
+			require.NotEqual(t, SplitShard, action.Kind)
+			m.controller.Fail(m.now, action)
+		}
+	}
+}
+
 func TestOrderedStepSplitsWithoutSaturatedNode(t *testing.T) {
 	m := newModel(3)
 	m.addShard(30_000, 1, 2, 3)

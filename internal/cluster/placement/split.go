@@ -16,9 +16,15 @@ const (
 	// into children that take childUtilization.
 	maxShardUtilization = 0.6
 	childUtilization    = 0.25
-	// So does one of childUtilization that would take too long to move, into children of childBytes.
+	// A node that a stall or a storm of retries keeps from serving seems to have hardly any
+	// capacity. So a shard counts for at most maxSplitDemandRatio times its share of the
+	// node's work. If it needs more, its children split again once they have nodes of their own.
+	maxSplitDemandRatio = 2.25
+	// A shard of childUtilization that would take too long to move splits into children of childBytes.
 	maxMovedBytes = 1 << 30
 	childBytes    = 128 << 20
+	// Only a split can relieve a node that has soleShardShare of its work in one shard.
+	soleShardShare = 0.8
 
 	// The children of a split may split minSplitDelay after it, when their loads are
 	// known. If they need to within lastingReliefDuration more, the next delay doubles.
@@ -59,11 +65,19 @@ func (c *Controller) recordSplit(now time.Duration, s *Shard) {
 	c.splits = append(c.splits, record)
 }
 
-// updateSplits sets maySplit of each shard.
+// updateSplits sets maySplit and isNewChild of each shard.
 func (c *Controller) updateSplits(now time.Duration, cluster *Cluster) {
 	for index, record := range c.splits {
 		if parent := cluster.findShard(record.parent); parent != nil && (parent.Splitting || parent.Leader == 0) {
 			c.splits[index].endTime = now
+		}
+	}
+	// A split has not had its effect while the transfers or moves of its children fail.
+	for index := 0; index < len(cluster.Shards) && len(c.splits) > 0; index++ {
+		if s := &cluster.Shards[index]; s.backingOff {
+			if ancestor := c.splits.findAncestor(s); ancestor != nil {
+				ancestor.endTime = now
+			}
 		}
 	}
 	c.splits = slices.DeleteFunc(c.splits, func(record splitRecord) bool { return now > record.endTime+record.delay+lastingReliefDuration })
@@ -72,6 +86,7 @@ func (c *Controller) updateSplits(now time.Duration, cluster *Cluster) {
 			ancestor := c.splits.findAncestor(s)
 			// After an action, the first readings include the requests that waited for it.
 			history := c.shards[s.ShardID()]
+			s.isNewChild = ancestor != nil
 			s.maySplit = (ancestor == nil || now >= ancestor.endTime+ancestor.delay) && (history == nil || now >= history.settledTime)
 		}
 	}
@@ -105,8 +120,12 @@ func (p *planner) splitStepBoundShards() {
 
 func (r *reliefRound) splitHotShards(from *node) {
 	o := from.overload
+	if slices.ContainsFunc(from.shards, from.isSheddingChild) {
+		return
+	}
+	capacity := max(o.capacity, from.work[o.dimension]/maxSplitDemandRatio)
 	for _, s := range from.shards {
-		utilization, byteCount := s.getWorkOn(from)[o.dimension]/o.capacity, s.Load.GetDiskBytes()
+		utilization, byteCount := s.getWorkOn(from)[o.dimension]/capacity, s.Load.GetDiskBytes()
 		if !s.canSplit() || utilization < childUtilization || utilization < maxShardUtilization && byteCount < maxMovedBytes {
 			continue
 		}
@@ -118,11 +137,22 @@ func (r *reliefRound) splitHotShards(from *node) {
 				}
 			}
 		}
+		// Children cannot spread over a voter that is behind, and many on few nodes only lose batching.
+		if slices.ContainsFunc(s.voters, func(n *node) bool { return n != s.leader && n.isBehind() }) && o.dimension == requestCost {
+			hasRoom, spareCount = hasRoom && s.getWorkOn(from)[requestCost] >= soleShardShare*from.work[requestCost], 0
+		}
 		if hasRoom {
 			r.startSplit(s, choosePartCount(utilization, byteCount, spareCount), reliefReasons[o.resource])
 		}
 	}
 }
+
+// isSheddingChild reports whether s, the child of a recent split, is being taken off n.
+func (n *node) isSheddingChild(s *shard) bool {
+	return s.isNewChild && s.inFlight != nil && s.inFlight.From == n.getID() && s.inFlight.Reason != ReasonBalance
+}
+
+func (n *node) isBehind() bool { return !n.isAvailable() || !n.isHealthy() }
 
 // choosePartCount returns a multiple of the number of voters, so that they lead
 // equal shares at once. Each child costs batching, so there are at most two for each spare node.
