@@ -75,6 +75,9 @@ func (n *Node) IsReady() bool { return n != nil && n.phase == phaseReady }
 // Selector holds one client's knowledge of routes and nodes. It is not safe for
 // concurrent use, but its Routes are.
 type Selector struct {
+	// slowestAnswer is that of about the last AttemptTimeout.
+	slowestAnswer struct{ latency, time time.Duration }
+
 	Routes *routing.Table
 	// RouteUpdateCount counts the routes adopted.
 	RouteUpdateCount uint64

@@ -285,3 +285,17 @@ func TestSlowNodeIsRedialedLessAndLessOften(t *testing.T) {
 	require.Equal(t, time.Second, f.GetSilenceTimeout(f.nodes[1], f.now))
 	require.Equal(t, time.Second, f.GetSilenceTimeout(f.nodes[0], f.now+2*silenceMemory))
 }
+
+func TestClientKeepsRelayWhileLeadersBacklogExplainsTheStall(t *testing.T) {
+	f, relay := newRelayedFixture(1)
+	slow := f.send("a")
+	f.now += time.Second
+	f.serve(slow, nil)
+	stalled := f.send("a")
+	f.now += f.GetCheckInterval()
+	probe, _ := f.NewProbe(stalled)
+	f.attempt(&probe)
+	f.serve(&probe, nil)
+	require.NotEqual(t, Abandon, f.RecheckAttempt(stalled, f.now))
+	require.Same(t, relay, f.send("a").Node)
+}

@@ -238,6 +238,9 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 		return needsRecheck
 	}
 	*call.getProgress() = progress{}
+	if latency := now - call.SentAt; latency > s.slowestAnswer.latency || now-s.slowestAnswer.time > s.options.AttemptTimeout {
+		s.slowestAnswer.latency, s.slowestAnswer.time = latency, now
+	}
 	if response.RelayAdvice != nil && s.findRoute(call) != nil {
 		s.learnAdvice(s.findRoute(call), response.RelayAdvice, now)
 	}
@@ -257,6 +260,8 @@ func (s *Selector) judgeRelay(probe *Call, now time.Duration) {
 		// That explains the stall, and the relay now has a backlog to forward.
 		relayed.progress.unservedSince = now
 		clear(relay.nextProbeTimes)
+	case relayed.progress.getStallDuration(now) < 2*s.slowestAnswer.latency:
+		// The leader's own backlog, which a probe overtakes, explains the stall.
 	case now-probe.SentAt < s.GetCheckInterval()/2:
 		// A slower probe has waited for the leader, as the relay's requests have.
 		relay.bypassedUntil = now + bypassDuration
