@@ -1,0 +1,92 @@
+# Admission by deadline, and one memory budget
+
+## Problem
+
+Release 7744f2b called any queue of 10 ms that lasted 200 ms an overload, counted requests instead of their cost, and kept its limits for each connection. So:
+
+- A network that slowed for a few seconds failed 88,000 requests that had 8 s left.
+- 4,096 scans passed admission whatever they cost, and ran after their callers had gone. After a 2 s stall, 490 readers kept a shard at zero.
+- Writes waited in sockets, where no queue saw them, and committed after their callers had heard "unknown".
+- 160 clients that did not read, or the default sizes in a 1 GiB container, killed a node.
+
+[docs/overload.md](../docs/overload.md) has the resulting rules. Every figure here is one run of `bench onsale --local-nodes 3 --no-split --freeze-automation --shard-size 64MiB --surge-at 1s --neighbor-rate 2000`, unless stated. "Quiet" is a 32-core machine that ran nothing else. "Shared" had a load average near 90, so compare only neighbors there. No run had a violation.
+
+## What counts as overload
+
+| Option | Why not |
+|---|---|
+| Queue every request until its deadline (on paper) | At twice the capacity and 10 s, that is gigabytes, and 10 s of backlog after the overload has ended |
+| Refuse early, and let clients retry until the deadline (on paper) | About seven attempts for each excess request |
+| Serve the newest first (on paper) | The requests from the start of a stall expire, though the backlog would drain in time |
+
+We kept the old rule, and replaced its 200 ms by the request's own timeout: a backlog that has stood that long would fail the request anyway. A queue that shrinks by a quarter starts again. Admission compares the *expected* wait, from the service rate, because the oldest request's wait lags, and a rule on it empties the queue.
+
+**Wrong guess:** that every queue needs the rule. The simulation refused a read that only waited for one slow round trip. Waits for a round trip no longer count.
+
+The wait in sockets is measured by echoing the node's clock. A minimum of one-way offsets was rejected on paper: a short window absorbs a standing queue into its baseline, and a long one refuses for good after a clock's jump.
+
+## Scans
+
+Quiet, nodes of 4 cores, 10,000 writes/s, scans of 1,500 rows with 200 ms, 7 s:
+
+| Scans offered | Served/s | Writes' p99, ms | Quiet shard's p99, ms |
+|---|---|---|---|
+| 32 callers | 2,877 | 17 | 7 |
+| 2,000 callers | 3,147 | 20 | 9 |
+| 16,000/s | 3,089 | 25 | 9 |
+
+With 10 s timeouts and relays in use (shared, 2 cores), two faults appeared. Writes took 3 s, because a forward was answered only once its scans were; finished responses now leave after 10 ms. And scans fell from 1,600/s to 150-700/s: a client's probe, a cheap get, overtook the backlog, so the client blamed its relay and sent everything again. With both fixed, writes' p99 was 79 ms and scans held 1,240/s. They were not measured apart.
+
+## A refusal is still not free
+
+Quiet, nodes of 4 cores, 800,000 writes/s with 200 ms, 7 s. A closed loop applied 299,000/s. The new admission applied **134,000/s, worse than the 215,000/s of 7744f2b**, though unknown outcomes fell from 45,700 to 3,400. The event loops took 57% of the leader's CPU, about 2 us for each request.
+
+So the client refuses most of the excess itself. On 2 cores at 450,000/s it then sent 0.48 attempts a write, and applied 157,000 and 164,000/s against a closed loop's 210,000 to 236,000/s. That was with eight local refusals for each remote one. A model of a shard with stalls, in which a refusal costs a quarter of a write, gave these shares of capacity:
+
+| Local refusals for each remote one | 0 | 2 | 4 | 8 | 16 |
+|---|---|---|---|---|---|
+| 1.2 times the capacity | 0.91 | 0.95 | 0.92 | 0.88 | 0.78 |
+| Twice | 0.65 | 0.90 | 0.93 | 0.93 | 0.92 |
+
+Hence four. Spreading them over 1 s instead of 200 ms (bb88c78) gained nothing in that model, and was reverted.
+
+## The backlog belongs in the client
+
+On separate machines of one core, ten times the capacity with 10 s timeouts took goodput to zero for good: receiving left no CPU for Raft. A client now keeps in flight only about a second's worth of a shard's answers. We could not reproduce that collapse on one machine, and have not repeated the run on separate ones.
+
+It did help after a stall. Shared, 4 cores, 100,000/s over 4 connections, followers paused for 3 s, no failure in either:
+
+| | Attempts a write | Applied in each second after the stall, thousands |
+|---|---|---|
+| Without the limit | 1.55 | 19, 83, 70, 110, 125, 204 |
+| With it | 1.06 | 114, 136, 238, 179, 93, 93 |
+
+It has two costs. The node no longer sees the backlog grow, so the client applies the overload rule to its own queue. Nor does the node see it drain: by our estimate, a 3 s stall above 70% of capacity can still end in refusals if the clients are few.
+
+## Retry storms
+
+Quiet, 2 cores, 450,000/s, `--naive-clients --request-timeout 1s`, thousands applied a second in three rounds:
+
+| Controllers | |
+|---|---|
+| The penalty for exceeding a budget, and late refusals | 40, 26, 27 |
+| Late refusals only | 30, 24, 27 |
+| Neither | 28, 27, 23 |
+
+The penalty gained nothing, and is deleted. The sockets' backlog probably hid the storm from the detector, so a backlogged socket now advises twice its own wait. After that, on the shared machine, naive clients got 62,000/s against 39,000/s with 7744f2b.
+
+Late refusals stay. On 4 cores at 800,000/s, where the storm was detected, they gave 105,000/s against 24,000/s. With 5,000 connections they made no difference (115,000 and 121,000/s).
+
+## Memory
+
+Fixed limits for each connection would have to assume the number of connections. In a pool, each may hold a multiple of what is free, as ports do in a switch's shared buffer. `test/stress` then found what the shares had missed, on nodes of 1 GiB:
+
+| Peak RSS, MiB | Cause | Fix |
+|---|---|---|
+| 1,166 | Batches of 10,000 one-byte keys decode to ten times their size | Charge the decoded size, and decode 64 KiB at a time |
+| 1,076 | We guessed: pages populated ahead, which the runtime counts as released | Stop populating near the limit. RSS still crept up |
+| 1,042, after 12 minutes | A plain `go build` gives Pebble the C heap, of which glibc kept 380 MiB. Without cgo, RSS stayed at 857 | Deduct foreign memory from the Go limit, and fix glibc's mmap threshold |
+
+With 128 busy shards in 2 GiB, followers that were behind on flushes held 250 MiB of received entries, because that bound was for each shard. It is a pool now.
+
+The retry table is a list of generations that are dropped whole, so nothing on the Raft queue passes over all clients. At 20,000 new client IDs a second, through a split into 64, another client's p99 was 17 ms (shared).
