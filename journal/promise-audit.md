@@ -310,3 +310,63 @@ Observed, and not changed:
 The three tests of storage pressure in `store_test.go` are sound. The expected ratio is (limit + extension) / limit, so 4.5/2.5 follows from the constants, at the same tolerance. Each of six seeded bugs in `pressure.go` fails at least one of them. bc75d71 changes only when a leader cuts over or hands over, and a follower that it newly counts as current lags by under 0.5 s.
 
 Not checked on real processes: unsynced writes, failed fsyncs, separate machines, TLS, loss of single packets, a 25 GB shard, 5,000 connections, and five voters. Most runs kept their data in tmpfs. Nothing confirms that a run reached a child's snapshot before its first flush, or a dead-node timeout that spanned two system leaders. The choice of a successor was exercised, but not judged.
+
+## Audit of the changes since 7744f2b
+
+By a model that wrote none of them, on a shared 32-core machine at load averages of 100 to 200, so none of this measures speed. The changes were read first, and each suspicion was then tried on real processes or in the simulation.
+
+### The checker
+
+`test/replay` has its own recorder and needs no search. Each transaction also writes a marker key and increments its partition's counter. The markers' versions give the exact order of the applied writes, so the whole history can be replayed, however many outcomes are unknown. Its own tests give it nine illegal histories and an inconsistent backup.
+
+Five nodes serve 192 workers, and 4,000 more in bursts, on 4,000 skewed partitions. Values range from 8 bytes to 64 KiB, and timeouts from 30 ms to 3 s. Calls use the Go client, unary gRPC, TTLs, and idempotency keys that are sent twice. The faults are kills, reboots, pauses, three kinds of partition, a slow node, two diverging old disks, and a kill of all nodes. Meanwhile an operator repeats N-way link and copy splits, aborts, moves, leadership transfers and backups. The four variants have a 512 MiB memory limit, forced relays, an 8 MB/s disk, and a rolling upgrade from 7744f2b.
+
+| Promise | Check |
+|---|---|
+| P1; a refused write or a conflict never applies; a retry applies once | an acknowledged write has its marker, a refused one has none, and the counter equals the markers |
+| P2, transactions | every condition holds in the replayed order, which respects real time; every read and conflict equals a state within its call |
+| P3 | the same through splits and moves; the replicas are equal at the end |
+| An unknown write settles | it does not apply after its `SettledAt` |
+| TTL | no read sees an expiry early or late |
+| A backup is consistent | it equals one cut through all partitions |
+
+### Runs
+
+| | At c1e3afc | At fbe25e7, with the race detector |
+|---|---|---|
+| Histories, none with a violation | 7 | 2 |
+| Writes: applied, conflict | 1,247,782; 314,870 | 164,833; 34,236 |
+| Reads | 830,702 | 111,275 |
+| Calls: rejected, unknown | 211,362; 180,884 | 62,487; 41,460 |
+| Faults; splits; moves; backups | 232; 314; 377; 69 | 56; 79; 59; 11 |
+
+1,000 new simulation seeds passed: 600 from 731,000 at c1e3afc, and 400 from 845,000 at deea0c2.
+
+### Findings
+
+The random runs found nothing. Reading did, and then a scripted mistake of an operator. In each of the first three, **a seat was held twice**, and the same script passes after the fix.
+
+| Finding | Fix |
+|---|---|
+| A disk was copied, the node rolled back to 7744f2b, and the copy later restored under the new release. The old release had not advanced the old-disk detector, which therefore confirmed the copy | f260178 |
+| A node's start-up deleted the detector of a data directory that was absent at that moment. A copy of that directory from the time of a one-node cluster then led alone | f260178 |
+| The disk of a sole voter that had registered peers returned after its shards had moved, and led alone despite `--join` | 8f4b5ec |
+| A merge had undone 6aad3be, so a read could serve an expired record. Admission counted a conditional load as 48 bytes. Both were found and verified by reading only | 9c775da |
+| A frozen child waited 5 minutes for a member that had no record of its parent, and `TestEachFault` reported an orphan. The simulation's `RetireTimeout` of 30 s had hidden that | 0f3e21f |
+| `restore --resume` after a finished restore created deleted keys again | 1e5b6f5 |
+| After an import into a new cluster, a record can have the version that the source assigned next, so a condition on that version applies | only documented, d045e6e |
+
+These mistakes lost nothing: old stores with a new log, and the reverse; swapped directories; deleted newest segments; a replaced manifest before a backup; and an old copy laid over a directory or renamed in place of a running node's, with which the node refuses to start. A revoked or expired certificate stops the writes of an open connection.
+
+### Tests that became less strict
+
+| Test | Change |
+|---|---|
+| `TestBusyShardCutsOverDespiteSlowReplication` | It accepts a cutover on any machine. Even so, at 300 ms it missed its 1.5 s on 3 of 24 seeds at deea0c2. At 7744f2b none did, and one missed the limit of the write pause |
+| `TestSnapshotDoesNotSpreadCorruptionThatFollowsItsStart` | It checks the receiver, and no longer that the sender notices |
+| The slow move | 20 s of load instead of 60 s, with snapshots four times as slow, and no variant with a contended disk |
+| The snapshot of a restarted frozen parent | No contended disk, whose mechanism is gone |
+
+`test/faults` now allows a pause of 1.5 s instead of 2 s; the simulation still allows 2 s. `TestBusyShardHandsOverToFollowerWithMoreCPUHeadroom` failed on 3 of 48 seeds at deea0c2, and on none at 7744f2b. **Do not run these two busy-shard tests with dozens of seeds in one process**: that very probably exhausted a 125 GB machine.
+
+Not checked on real processes: wrong clocks, unsynced writes, full disks, separate machines, TLS under load, and the length of the pause at a cutover. Not read: placement, the leadership policy, most of the directory, the disk scheduler, the log's segments and the CLI.
