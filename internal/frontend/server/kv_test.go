@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 	"pgregory.net/rapid"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -148,4 +149,27 @@ func TestGetRoutes(t *testing.T) {
 	require.Len(t, response.Routes, 2)
 	require.Equal(t, "b", string(response.Routes[0].Shard.Start))
 	require.NotEmpty(t, response.Routes[0].Addresses)
+}
+
+func addUnknownField[M proto.Message](message M) M {
+	message.ProtoReflect().SetUnknown([]byte{15 << 3, 1})
+	return message
+}
+
+func TestUnknownFieldIsInvalidArgument(t *testing.T) {
+	kv, ctx, key := startKV(t, newFakeNode()), t.Context(), []byte("key")
+	getError := func(_ any, err error) error { return err }
+	mutations := []*pb.Mutation{{Kind: pb.Mutation_KIND_DELETE, Key: key}}
+	for method, err := range map[string]error{
+		"Get":       getError(kv.Get(ctx, addUnknownField(&pb.GetRequest{Key: key}))),
+		"BatchGet":  getError(kv.BatchGet(ctx, addUnknownField(&pb.BatchGetRequest{Keys: [][]byte{key}}))),
+		"Scan":      getError(kv.Scan(ctx, addUnknownField(&pb.ScanRequest{}))),
+		"Put":       getError(kv.Put(ctx, addUnknownField(&pb.PutRequest{Key: key}))),
+		"Delete":    getError(kv.Delete(ctx, addUnknownField(&pb.DeleteRequest{Key: key}))),
+		"Increment": getError(kv.Increment(ctx, addUnknownField(&pb.IncrementRequest{Key: key}))),
+		"Txn":       getError(kv.Txn(ctx, addUnknownField(&pb.TxnRequest{Mutations: mutations}))),
+	} {
+		require.Equal(t, codes.InvalidArgument, status.Code(err), method)
+		require.ErrorContains(t, err, method+"Request has field 15")
+	}
 }

@@ -122,6 +122,9 @@ func groupByShard(routes *routing.Table, batch [][]byte) (groups [][]int) {
 }
 
 func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
+	if err := convertInvalid(pb.ValidateKnownFields(request)); err != nil {
+		return nil, err
+	}
 	limit := int(cmp.Or(request.Limit, pb.DefaultScanLimit))
 	page, size := &pb.ScanResponse{NextStart: request.Start}, 0
 	for range maxScanPageReads {
