@@ -104,3 +104,12 @@ func TestRangeStringQuotesKeys(t *testing.T) {
 	require.Equal(t, `["", max)`, Range{}.String())
 	require.Equal(t, `["a\n", "b\xff")`, Range{[]byte("a\n"), []byte("b\xff")}.String())
 }
+
+func FuzzDecodeIdempotencyKey(f *testing.F) {
+	f.Add([]byte("a\x00\x01\x00\xff#"), []byte("\x00\x01key"))
+	f.Fuzz(func(t *testing.T, partition, idempotencyKey []byte) {
+		decodedPartition, decodedKey := DecodeIdempotencyKey(AppendIdempotencyKey(nil, partition, idempotencyKey))
+		require.Equal(t, string(partition), string(decodedPartition))
+		require.Equal(t, string(idempotencyKey), string(decodedKey))
+	})
+}
