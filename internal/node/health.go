@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/leadership"
+	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -83,7 +84,7 @@ func (s *healthSampler) updateVerdict() {
 
 func (n *Node) listVoterSets() (sets [][]ids.NodeID) {
 	for _, r := range n.replicas.list() {
-		if voters := leadership.ListVoters(r.View().Shard); slices.Contains(voters, n.shared.NodeID) {
+		if voters := peers.AppendVoterNodes(nil, r.View().Shard); slices.Contains(voters, n.shared.NodeID) {
 			sets = append(sets, voters)
 		}
 	}

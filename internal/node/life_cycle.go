@@ -110,8 +110,7 @@ func (s *replicaSet) IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, n
 func (s *replicaSet) holdsShardOrAncestor(shard *pb.Shard) bool {
 	return slices.ContainsFunc(s.shared.Catalog.Shards(), func(id ids.ShardID) bool {
 		record := s.shared.Catalog.Get(id)
-		isTombstone := record.State == statepb.Catalog_STATE_RETIRED || record.State == statepb.Catalog_STATE_REMOVED
-		return !isTombstone && id != ids.SystemShard && id <= shard.ShardID() && record.Shard.Range().Overlaps(shard.Range())
+		return !isTombstone(record) && id != ids.SystemShard && id <= shard.ShardID() && record.Shard.Range().Overlaps(shard.Range())
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/storage"
@@ -50,16 +51,7 @@ func (n *Node) Stats() Stats {
 }
 
 func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
-	voterCount, liveCount := 0, 0
-	for _, member := range shard.Replicas {
-		if member.IsVoter() {
-			voterCount++
-			if n.shared.Peers.IsLive(member.NodeID()) {
-				liveCount++
-			}
-		}
-	}
-	return 2*liveCount > voterCount
+	return raftgroup.HasQuorum(shard, func(member *pb.Replica) bool { return n.shared.Peers.IsLive(member.NodeID()) })
 }
 
 // GetLoad returns the node's current load.

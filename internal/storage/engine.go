@@ -21,8 +21,8 @@ import (
 	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
 
-// Options configures an Engine. A zero size selects a default for a node with
-// 8 cores and 32 GiB. Memory is allocated only as it is used.
+// Options configures an Engine. A zero size selects a default; a node takes
+// its sizes from its budget.Budget. Memory is allocated only as it is used.
 type Options struct {
 	FS      vfs.FS
 	Runtime env.Runtime
@@ -50,16 +50,12 @@ type Options struct {
 	OnFailure func(error)
 }
 
-// Defaults of the Options that an operator can set.
 const (
-	DefaultBlockCacheBytes = 128 << 20 // serves the reads that the table index declines
-	DefaultRowCacheBytes   = 512 << 20
-	DefaultTableIndexBytes = 2 << 30 // covers about 200 GB of tables
-)
-
-const (
-	defaultMemoryBytes   = 1 << 30
-	defaultOpenFileCount = 1 << 16
+	defaultBlockCacheBytes = 128 << 20 // serves the reads that the table index declines
+	defaultRowCacheBytes   = 512 << 20
+	defaultTableIndexBytes = 2 << 30 // covers about 200 GB of tables
+	defaultMemoryBytes     = 1 << 30
+	defaultOpenFileCount   = 1 << 16
 	// One store may hold 3.5 tables. Beyond maxTableBytes, a larger table saves
 	// little compaction, and lengthens a restart.
 	tablesPerNode = 5
@@ -92,7 +88,7 @@ func NewEngine(options Options) *Engine {
 	options.TableBytes = cmp.Or(options.TableBytes, min(options.MemoryBytes/tablesPerNode, maxTableBytes))
 	// Pebble and the table index each open their own.
 	openFileCount := cmp.Or(options.MaxOpenFileCount, defaultOpenFileCount) / 2
-	indexBytes := cmp.Or(options.TableIndexBytes, DefaultTableIndexBytes)
+	indexBytes := cmp.Or(options.TableIndexBytes, defaultTableIndexBytes)
 	coreCount := runtime.GOMAXPROCS(0)
 	if options.Deterministic {
 		coreCount = 1
@@ -100,9 +96,9 @@ func NewEngine(options Options) *Engine {
 	return &Engine{
 		options:       options,
 		fs:            &haltingFS{FS: options.FS, onFailure: options.OnFailure},
-		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, DefaultBlockCacheBytes)),
+		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
 		fileCache:     pebble.NewFileCache(coreCount, max(openFileCount, coreCount)),
-		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, DefaultRowCacheBytes)),
+		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
 		memory:        &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
 		compactions:   compaction.NewBudget(options.Runtime, coreCount),
 		writerOptions: newWriterOptions(),

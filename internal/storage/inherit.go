@@ -38,7 +38,7 @@ type Handover struct {
 // Freeze ends the store's life as a writer, at the last applied mark. It cancels
 // a flush that has not begun to ingest, because childCount children write the
 // same rows. A restart therefore replays the log up to that mark again. Snapshot
-// keeps working until ReleaseMemory, and Checkpoint until Close.
+// keeps working until ReleaseMemory, and StreamDurableFiles until Close.
 func (s *Store) Freeze(childCount int) *Handover {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -99,7 +99,7 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 
 // startFirstFlush yields to a compaction that is due. Each split in a series
 // would otherwise deepen level 0 and discard that compaction, until writes stop.
-// A Seal or a Checkpoint starts the flush regardless.
+// A Seal starts the flush regardless.
 func (s *Store) startFirstFlush() {
 	s.ResumeCompactions()
 	s.mu.Lock()

@@ -62,7 +62,7 @@ type dialPlanner struct {
 	nextTime      time.Duration
 	// meanDuration is a moving average over the dials that succeeded.
 	meanDuration time.Duration
-	// anyNode is the last node dialed for want of any usable connection.
+	// anyNode is the last node that was dialed because no connection was usable.
 	anyNode *Node
 	// firstLearnedDialTime is when an address other than an endpoint was first
 	// dialed, and Never once such a dial has succeeded.

@@ -2,12 +2,10 @@ package leadership
 
 import (
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
@@ -31,7 +29,7 @@ type Readings struct {
 	CoreCount, CPUUtilization         float64
 	// GetSegmentCounts returns the cumulative counts of the TCP segments to a peer.
 	GetSegmentCounts func(ids.NodeID) (sentCount, lostCount int64)
-	// VoterSets holds the distinct results of ListVoters for the shards in which the node votes.
+	// VoterSets holds the distinct, ascending lists of voters of the shards in which the node votes.
 	VoterSets [][]ids.NodeID
 }
 
@@ -195,15 +193,4 @@ func (m *Monitor) IsSlow(node ids.NodeID) bool {
 // GetLogSyncTime returns how long a sync of node's log takes, or has taken so far. It is zero if unknown.
 func (m *Monitor) GetLogSyncTime(node ids.NodeID) time.Duration {
 	return m.published.Load().view.nodes[node].logSync
-}
-
-// ListVoters returns the nodes of shard's voters, in ascending order.
-func ListVoters(shard *pb.Shard) (voters []ids.NodeID) {
-	for _, member := range shard.Replicas {
-		if member.IsVoter() {
-			voters = append(voters, member.NodeID())
-		}
-	}
-	slices.Sort(voters)
-	return voters
 }

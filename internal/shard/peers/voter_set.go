@@ -36,13 +36,14 @@ type voterSet struct {
 
 // appendVoterKey appends the key of shard's voterSet.
 func appendVoterKey(key []byte, shard *pb.Shard) []byte {
-	for _, node := range appendVoterNodes(make([]ids.NodeID, 0, 8), shard) {
+	for _, node := range AppendVoterNodes(make([]ids.NodeID, 0, 8), shard) {
 		key = binary.AppendUvarint(key, uint64(node))
 	}
 	return key
 }
 
-func appendVoterNodes(nodes []ids.NodeID, shard *pb.Shard) []ids.NodeID {
+// AppendVoterNodes appends the nodes of shard's voters, and sorts the result.
+func AppendVoterNodes(nodes []ids.NodeID, shard *pb.Shard) []ids.NodeID {
 	for _, member := range shard.GetReplicas() {
 		if member.IsVoter() {
 			nodes = append(nodes, member.NodeID())
@@ -61,7 +62,7 @@ func (t *Tracker) replaceVoterSetLocked(previous, next *pb.Shard) {
 	if next != nil {
 		if t.findVoterSetLocked(next) == nil {
 			t.voterSets[string(appendVoterKey(nil, next))] = &voterSet{
-				nodes: appendVoterNodes(nil, next), checkedClocks: make(map[ids.NodeID]timeBounds),
+				nodes: AppendVoterNodes(nil, next), checkedClocks: make(map[ids.NodeID]timeBounds),
 			}
 		}
 		t.findVoterSetLocked(next).referenceCount++

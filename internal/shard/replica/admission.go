@@ -1,19 +1,13 @@
 package replica
 
 import (
-	"time"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 )
 
-const (
-	// callTimeout bounds the wait of a call for a majority.
-	callTimeout = admission.MaxWait
-	// A leader that has not heard a majority for isolationDelay refuses as unavailable.
-	isolationDelay = 200 * time.Millisecond
-)
+// callTimeout bounds the wait of a call for a majority.
+const callTimeout = admission.MaxWait
 
 var (
 	diskFull = &pb.Failure{
@@ -94,7 +88,7 @@ func (l *leader) reject(failure *pb.Failure, calls ...Call) {
 // with an overloaded node and shed load, and they must leave this one.
 func (l *leader) rejectExcess(failure *pb.Failure, calls ...Call) {
 	isStalled := l.stall.GetCause() != leadership.NoStall && l.stall.GetCause() != leadership.StorageStall
-	if len(calls) > 0 && (isStalled || !l.followers.hasHeardMajority(isolationDelay)) {
+	if len(calls) > 0 && (isStalled || !l.followers.hasHeardMajority(isolationTimeout)) {
 		failure = stalled
 	}
 	l.reject(failure, calls...)

@@ -24,8 +24,8 @@ const (
 	currentLagBytes = 2 << 20
 	currentLagTicks = 10
 	lagAverageTicks = 8
-	// A leader steps down once a majority has been silent for isolationTimeout,
-	// and then for maxIsolatedTicks more, which a pause of its own does not count.
+	// A leader refuses as unavailable once a majority has been silent for isolationTimeout.
+	// It steps down after maxIsolatedTicks more, which a pause of its own does not count.
 	isolationTimeout = 200 * time.Millisecond
 	maxIsolatedTicks = 12
 	// probeInterval separates the probes that heartbeat responses cause.

@@ -75,7 +75,7 @@ func (h *heartbeats) needsEveryMessage(id ids.ReplicaID) bool {
 	return !state.hasResponded || state.isRecovering || state.applied < h.controlIndex || h.leader.followers.getProgress(id).IsProbing
 }
 
-// permit notes a message that Raft wants to send, and reports whether it is needed.
+// permit notes a message that Raft has emitted, and reports whether it is needed.
 func (h *heartbeats) permit(message *raftpb.Message) bool {
 	l, id := h.leader, ids.ReplicaID(message.GetTo())
 	state := l.followers.get(id)

@@ -62,7 +62,7 @@ func (l *leader) updateShedder() {
 	}
 	l.updateAdmission()
 	policy := l.writes.queue.CopyPolicy()
-	if policy != nil && !l.followers.hasHeardMajority(isolationDelay) {
+	if policy != nil && !l.followers.hasHeardMajority(isolationTimeout) {
 		policy = nil
 	}
 	// A store on every call would take the cache line from the submitters.

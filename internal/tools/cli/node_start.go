@@ -77,7 +77,7 @@ leaderships, finishes its requests and exits.`,
 	flags.Var((*byteSize)(&config.MemoryLimitBytes), "memory-limit",
 		"memory of the whole node, at least 512MiB (default: that of its cgroup or machine)")
 	flags.Var((*byteSize)(&config.CacheBytes), "cache-size",
-		"memory for cached rows and blocks (default: 8% of --memory-limit, at most 640MiB)")
+		"memory for cached rows, versions and blocks (default: 8% of --memory-limit, at most 640MiB)")
 	flags.Var((*byteSize)(&config.TableIndexBytes), "table-index-size",
 		"memory for the filters and indexes of table files, about 1% of the data (default: 10% of --memory-limit, at most 2GiB)")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
