@@ -98,6 +98,19 @@ func (c *Client) connectNode(node *nodeselect.Node) {
 		c.selector.MarkFailed(node, now)
 	}
 	c.waiting.pollAfterChange(node, now)
+	c.closeSurplusConnection(now)
+}
+
+func (c *Client) closeSurplusConnection(now time.Duration) {
+	node := c.selector.FindSurplus(now)
+	if node == nil {
+		return
+	}
+	if surplus := c.connections[node.Index]; surplus.queuedCount+surplus.unansweredCount == 0 {
+		surplus.close()
+		c.connections[node.Index] = nil
+		c.selector.MarkClosed(node, now)
+	}
 }
 
 // openSocket connects to address; ctx bounds only that.

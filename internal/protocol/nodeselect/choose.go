@@ -189,7 +189,7 @@ func findLeastAvoided(nodes []*Node, shard ids.ShardID) (best *Node) {
 // BeginAttempt records that call is sent to node, which Choose has just returned,
 // and sets the generation and the advice ID of its request.
 func (s *Selector) BeginAttempt(call *Call, node *Node, now time.Duration) {
-	call.Node, call.SentAt = node, now
+	call.Node, call.SentAt, node.lastUsed = node, now, now
 	request := call.Request
 	request.Generation, request.RelayAdviceId = UnknownGeneration, s.relays.getAdviceID(call.relayed)
 	switch {

@@ -29,6 +29,9 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
+// keptConnectionCount leaves a client another path when two nodes fail.
+const keptConnectionCount = 3
+
 // Options configures a Selector.
 type Options struct {
 	// Endpoints are the addresses that the client knows at first.
@@ -58,6 +61,9 @@ type nodeState struct {
 	// id is the node that the connection reached, or zero if its release does not say.
 	id ids.NodeID
 	pathState
+	// isInitial is set for a connection that no request asked for.
+	isInitial bool
+	lastUsed  time.Duration
 }
 
 type phase uint8
@@ -170,7 +176,7 @@ func (s *Selector) HasConnection() bool { return len(s.ready) > 0 }
 // MarkReady records that a connection to node has reached the node with id.
 func (s *Selector) MarkReady(node *Node, id ids.NodeID, now time.Duration) {
 	s.dials.finishDial(node, true, now)
-	node.nodeState = nodeState{phase: phaseReady, id: id}
+	node.nodeState = nodeState{phase: phaseReady, id: id, isInitial: node.phase == phaseIdle}
 	if s.ready = append(s.ready, node); id != 0 {
 		s.reached[id] = node
 	}
@@ -192,6 +198,22 @@ func (s *Selector) MarkFailed(node *Node, now time.Duration) {
 		failureCount: node.failureCount + 1, redialTime: now + GetRedialDelay(node.failureCount, s.random.Float64()),
 	}}
 	s.keepConnected(now)
+}
+
+// FindSurplus returns a connection that the client no longer needs, or nil. Its
+// first connections only serve as other paths, until it has enough that it chose.
+func (s *Selector) FindSurplus(now time.Duration) *Node {
+	index := slices.IndexFunc(s.ready, func(node *Node) bool { return node.isInitial && now-node.lastUsed > s.options.AttemptTimeout })
+	if index < 0 || len(s.ready) <= keptConnectionCount {
+		return nil
+	}
+	return s.ready[index]
+}
+
+// MarkClosed records that the client has closed a working connection.
+func (s *Selector) MarkClosed(node *Node, now time.Duration) {
+	s.MarkFailed(node, now)
+	node.failureCount, node.redialTime = 0, 0
 }
 
 func (s *Selector) drawDuration(limit time.Duration) time.Duration {

@@ -299,3 +299,18 @@ func TestClientKeepsRelayWhileLeadersBacklogExplainsTheStall(t *testing.T) {
 	require.NotEqual(t, Abandon, f.RecheckAttempt(stalled, f.now))
 	require.Same(t, relay, f.send("a").Node)
 }
+
+func TestChosenConnectionReplacesUnusedInitialOne(t *testing.T) {
+	f := newFixture(1, 8, 9)
+	f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
+	f.send("a")
+	f.completeDials(leaderDialSpread)
+	require.Nil(t, f.FindSurplus(f.now))
+	f.serve(f.send("a"), spareAdvice)
+	f.send("a")
+	f.completeDials(relayDialSpread)
+	surplus := f.FindSurplus(f.now)
+	require.EqualValues(t, 8, parseID(surplus))
+	f.MarkClosed(surplus, f.now)
+	require.Nil(t, f.FindSurplus(f.now))
+}
