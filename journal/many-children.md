@@ -58,6 +58,7 @@ These were not measured apart, and other changes to the write path landed with t
 In the one traced run with a long pause, it began 3 ms after the begin entry: 16 cuts in parallel had
 taken all 8 cores. A cut is about 15 syncs for each child, so on a slow disk they must overlap. A
 fixed limit suits only one kind of disk. The next cut now starts when the last has ended or has run for 10 ms.
+The figures above precede that change, and its effect has not been measured on a quiet machine.
 
 ## With a fault
 
