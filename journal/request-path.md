@@ -42,6 +42,63 @@ flushes included: event loops 3.5, fetches 1.7, the Raft queue 1.4, applying 1.0
 | Three event loops instead of six | 14.7 us either way | never on main |
 | A summary of each request for admission; plain responses built outside the ordered step; a list for short route tables; a ring for the client's attempts | each was 0.1 to 0.5 us in a profile, below the noise of a run | yes |
 
+The first changes were then timed end to end, each against its parent commit: three alternating pairs of 22 s at 130,000/s
+over 16 connections, on a 512 MiB shard. Each pair of commits had one 8-core machine for its nodes and the driver, which
+lost 5 to 33 s to its host.
+
+| CPU a write, us | Before | After |
+|---|---|---|
+| The compact log (449f739) | 31.9, 30.6, 31.3 | 31.5, 31.3, 30.9 |
+| Slabs (378c93b) | 31.5, 30.8, 31.3 | 30.9, 31.4, 31.4 |
+| The version cache (ac47fd9) | 28.5, 30.6, 31.3 | 28.9, 30.7, 30.6 |
+| Retry results (a9d9a69) | 30.1, 28.9, 29.4 | 29.4, 29.1, 29.5 |
+| Everything from 7744f2b to 48eb7ae, in storage and replication too | 32.1, 31.4, 30.8 | 20.7, 22.5, 20.0 |
+
+**None of the four shows alone.** Their profiles promised under 1 us each, and at this rate the fixed costs of entries and
+wake-ups are far larger. They stay because they shorten the threads that limit a shard near a million requests a second,
+which this series does not test.
+
+## Against Dragonboat
+
+`bench/peers/holds` at deea0c2, in applied holds a second, with the p99 in ms:
+
+| | splitkv | Dragonboat |
+|---|---|---|
+| One search with trials of 5 s, during or before which the host took 314 s of CPU | 936,000 (20.2); 988,000 failed requests | 851,000 (21.4); 900,000 (33.6) |
+| Two more trials at those rates, undisturbed | 15.9, 18.9 | 28.5; 29.1 with two batches in flight |
+| CPU a hold there, us | 7.7 to 8.1 | 5.3 to 6.1 |
+| Single trials of 60 s | 495,000 (11.2); at 720,000, 4% of requests failed | 360,000 (269) |
+
+That is 1.1 times in short trials, against a goal of 1.3. At 900,000 requests/s a profile had the leader's Raft queue about
+60% busy and the driver at 5 to 7 of 8 cores; what ends it at 1.1 million was not traced. Nor was the failure at 720,000/s
+for a minute, or Dragonboat's slow minute, which may be our server's fault. So the long trials give no ratio.
+
+## 5,000 connections
+
+With Go clients the driver needs 33 us a request, and saturates its 8 cores at 210,000 writes/s: p99 was 69 and 96 ms in two
+short runs. A lean client needs 29, of which 18 are system calls. With it, one run of five minutes through a split applied
+203,000 writes/s, with no failure and a p99 of 16.3 ms. But 20 seconds had a p99 above 25 ms, up to 112. They were not traced.
+
+## 60,000 writes/s
+
+Three alternating pairs of 15 s for each mix, with nodes and driver sharing one 8-core machine, which they nearly saturate:
+
+| Median p99, ms | 7744f2b | 48eb7ae |
+|---|---|---|
+| `default` | 27 | 36 |
+| `failed-holds` | 19 | 16 |
+| `hot-partition` | 15 | 20 |
+| `moving-hot-spot` | 49 | 43 |
+| `monotonic-orders` | 18 | 15 |
+| `large-values` | 32 | 39 |
+| `mass-expiry` | 10 | 17 |
+| `seat-maps` | 86 | 81 |
+| `reads-only` | 3.0 | 7.9 |
+| `single-key` | 21 | 22 |
+
+`hot-partition`, `mass-expiry` and `reads-only` were slower in every pair, and most mixes took up to 10% more CPU. The cause
+is not known. With two requests in a batch, this load is system calls and wake-ups, which none of the above reduces.
+
 ## What still allocates
 
 A put or a delete makes no allocation of its own between the socket and the memory table, but the leader is not free of
@@ -61,6 +118,10 @@ no second parser. A fuzzer compares the two.
 A jump to 60,000 writes/s had one slow second. `MADV_POPULATE_WRITE` holds the address space's lock while it clears a huge
 page, and Go's allocator waits for that lock while it holds the heap's. The heap now faults each huge page from user mode
 first. In four alternating pairs, a prototype of this took the worst second from 10, 48, 37 and 58 ms to 10, 8, 8 and 7.
+
+At 900,000 requests/s on a freshly booted virtual machine, allocation still outruns the faults: the first trial had a p99 of
+171 ms, and the next 13. We tried to cap the collector's headroom at the pages already present. Its two trials were worse, but
+on a disturbed host, so they prove nothing. It was never on main.
 
 ## Wrong guesses
 

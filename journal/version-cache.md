@@ -24,6 +24,11 @@ hash, so that the simulation evicts alike in every run.
 
 ## Cost and gain
 
+**No gain has been shown end to end.** On a 512 MiB shard at 130,000 writes/s for 22 s, three alternating pairs took 28.5,
+30.6 and 31.3 us a write without the cache, and 28.9, 30.7 and 30.6 with it. That shard fits the row cache, and in so short
+a run most cold rows are written for the first time. The case for the cache is a prototype of storage alone, whose fetches
+fell from 2.6 to 1.1 us over 120 million writes. A pair of five-minute runs on a large shard should decide whether it stays.
+
 Where every key is new, the cache only costs: in a profile of 900,000 holds/s, 0.12 us for the lookup and about as much for
 the insert.
 
