@@ -33,7 +33,7 @@ needs one more round trip, half to learn of C and half to return the responses.
 | Keep both children on the parent's leader, and transfer one later | Not built. The transfer has the same election, and relief comes later |
 | **Lead in T, the term of C** | Chosen. No child replica can be elected in T, so the term is free |
 
-`internal/shard/replica/appointment.go` has the argument. The replica accepts only if C was not
+`internal/shard/raftgroup/appointment.go` has the argument. The replica accepts only if C was not
 in its log when it started, which needs no new state, because applying follows the sync.
 
 Five things were not obvious:

@@ -9,7 +9,7 @@ A leader used to decide alone, from refusals and latency, and always cut in two 
 - Reads and large values counted as small writes, so a shard saturated by scans never split.
 - The median of ascending keys leaves all load on one child, which then splits again for ever.
 
-[relief.md](relief.md#many-children-side-by-side) has the measured times.
+[relief.md](relief.md#results) has the measured times.
 
 ## Decisions
 

@@ -69,7 +69,7 @@ removal committed. By the same reasoning, so can one that has just been promoted
 |---|---|
 | An outgoing voter never campaigns, or gets no votes | If it has the longest log and one other voter is down, nobody can win |
 | Ask the voters of every descriptor | The removed one may be gone, so a power loss of all could need an operator |
-| An incoming or outgoing candidate collects its votes twice | Built (`replica/joint_votes.go`). After the first round, a voter that the replica does ask is in the candidate's term. It costs such a candidate one round trip |
+| An incoming or outgoing candidate collects its votes twice | Built (`raftgroup/joint_votes.go`). After the first round, a voter that the replica does ask is in the candidate's term. It costs such a candidate one round trip |
 
 Both holes elected a leader without an acknowledged write on 5 of 5 scripted schedules
 (`TestForgottenVote...`). The promoted voter's case has no script. Random seeds had found neither.

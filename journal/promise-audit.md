@@ -6,11 +6,11 @@ The benchmark's checker and the simulation were written beside the product, and 
 
 | Promise | Check |
 |---|---|
-| P1: an acknowledged write survives crashes, restarts, splits and moves | porcupine, with a final scan in the history; counters; 1,000 static rows that every split passes on |
-| P2: one writable owner; reads and conditional writes are linearizable | porcupine for each partition, with all four conditions and the record that a conflict returns |
-| P3: the children hold exactly the parent's data | a single-writer counter on each side of each split key, and one in the parent of every split, each write conditional on the last version; `--verify` on every split |
-| P4: a split completes or aborts, and leaves no file | every split is followed to its end; afterwards each node has one store for each of its replicas and no scratch directory |
-| P4: writes pause at most 2 s with one fault | the longest gap of the two counters beside the split key |
+| An acknowledged write survives crashes, restarts, splits and moves | porcupine, with a final scan in the history; counters; 1,000 static rows that every split passes on |
+| One writable owner; reads and conditional writes are linearizable | porcupine for each partition, with all four conditions and the record that a conflict returns |
+| The children hold exactly the parent's data | a single-writer counter on each side of each split key, and one in the parent of every split, each write conditional on the last version; `--verify` on every split |
+| A split completes or aborts, and leaves no file | every split is followed to its end; afterwards each node has one store for each of its replicas and no scratch directory |
+| Writes pause at most 2 s with one fault | the longest gap of the two counters beside the split key |
 | A transaction is all or nothing; an increment keeps its bounds | the model, over three keys a partition |
 | A TTL never fires early, at most 1 s late, and a record never returns | the model carries a lower bound of time, and branches at each possible expiry |
 | Versions increase, across delete, expiry and split | the model keeps each key's highest version |
@@ -260,12 +260,12 @@ It fails when it should. A client that forgets that a write is in doubt gave 8,3
 
 | Promise | Check |
 |---|---|
-| P1, and a full disk loses nothing | every applied write is present at its version, after a reboot of all nodes |
-| P2, atomic transactions, versions | an exact model of each partition; digests in concurrent scans; contended version conditions |
-| P3, F2 | the same, through link and copy cuts with `--verify`, moves and faults; `shard verify` of every shard at the end |
-| P4 | `TestCutoverPause`, and `TestConsecutiveSplits`, which also looks for orphans |
-| F1 | splits and moves on disks capped at 30 to 80 MiB/s, under more than they can write. The buffer's cap was not reached |
-| F3, exactly once | a flood key is 1 if applied, absent if rejected or a conflict, and at most 1 if unknown; replays of idempotency keys |
+| Durability, and a full disk loses nothing | every applied write is present at its version, after a reboot of all nodes |
+| Linearizability, atomic transactions, versions | an exact model of each partition; digests in concurrent scans; contended version conditions |
+| Children equal their parent, also after a crash during the split | the same, through link and copy cuts with `--verify`, moves and faults; `shard verify` of every shard at the end |
+| A split completes or aborts, with a short pause | `TestCutoverPause`, and `TestConsecutiveSplits`, which also looks for orphans |
+| A split ends on a disk that is slower than its writes | splits and moves on disks capped at 30 to 80 MiB/s, under more than they can write. The buffer's cap was not reached |
+| Exactly once, also in a retry storm | a flood key is 1 if applied, absent if rejected or a conflict, and at most 1 if unknown; replays of idempotency keys |
 | TTL | each read, scan and conflict is compared with the last hold: not early, not over 1 s late, never back. Half the keys also get unary writes without a clock |
 | Upgrades | from v0.1.0 and from 3db0fe2, a node at a time by SIGTERM or SIGKILL, on the old data directories, with the old client; from v0.1.0 with the new client too, at 054c191 |
 | Backups | interrupted, resumed and restored; each partition matches its digest |
@@ -323,9 +323,9 @@ Five nodes serve 192 workers, and 4,000 more in bursts, on 4,000 skewed partitio
 
 | Promise | Check |
 |---|---|
-| P1; a refused write or a conflict never applies; a retry applies once | an acknowledged write has its marker, a refused one has none, and the counter equals the markers |
-| P2, transactions | every condition holds in the replayed order, which respects real time; every read and conflict equals a state within its call |
-| P3 | the same through splits and moves; the replicas are equal at the end |
+| Durability; a refused write or a conflict never applies; a retry applies once | an acknowledged write has its marker, a refused one has none, and the counter equals the markers |
+| Linearizability, transactions | every condition holds in the replayed order, which respects real time; every read and conflict equals a state within its call |
+| Children equal their parent | the same through splits and moves; the replicas are equal at the end |
 | An unknown write settles | it does not apply after its `SettledAt` |
 | TTL | no read sees an expiry early or late |
 | A backup is consistent | it equals one cut through all partitions |
