@@ -5,7 +5,7 @@ const HEAT_THRESHOLDS = [1, 100, 1_000, 10_000, 50_000];
 const MAX_LABELED_CELLS = 600;
 const BUSIEST_SHARD_COUNT = 8;
 const MIN_REFRESH_DELAY_MS = 1000;
-// Each refresh asks every shard's leader, so a large cluster is polled less often.
+// Each refresh lists every shard, so a large cluster is polled less often.
 const REFRESH_DELAY_MS_PER_SHARD = 1;
 
 // Children that are strings become text nodes, never markup.
