@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ func TestClocksThatAreWrongInTurnExpireNothing(t *testing.T) {
 	runScenarios(t, map[string]time.Duration{"fast": time.Hour, "slow": -time.Hour}, func(s *scenario, offset time.Duration) {
 		s.StartWorkload()
 		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
-		for index, m := range []*Machine{s.follower, s.leader, s.other, s.follower, s.other, s.leader} {
+		for index, m := range slices.Repeat([]*Machine{s.follower, s.leader, s.other, s.follower, s.other, s.leader}, 4) {
 			m.SetClockOffset(offset)
 			// Like a blind write, this entry raises log time and waits for no clock.
 			s.executeCommandThrough(s.leader, &peerpb.Command{
