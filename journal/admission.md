@@ -63,6 +63,20 @@ It did help after a stall. Shared, 4 cores, 100,000/s over 4 connections, follow
 
 It has two costs. The node no longer sees the backlog grow, so the client applies the overload rule to its own queue. Nor does the node see it drain: by our estimate, a 3 s stall above 70% of capacity can still end in refusals if the clients are few.
 
+## Where writes stand
+
+Quiet, nodes of 2 cores, 45396bc. Two clusters ran side by side on one disk. A closed loop (`--callers 8000`, 25 s) applied 165,000/s, with a quiet shard's p99 of 23 ms.
+
+| Offered | Timeout | Applied/s | Unknown | Quiet shard's p99, ms |
+|---|---|---|---|---|
+| 360,000/s for 100 s | 10 s | 152,000 (92%) | 0 | 69 |
+| 360,000/s for 100 s | 200 ms | 126,000 (76%) | 985,000 | 57 |
+| 180,000/s for 24 s | 200 ms | 123,000 (75%) | 281,000 | 17 |
+
+The quiet shard had no failure, and p99 was 5 to 7 ms in the second second after the overload. Scans at 2.4 times their capacity with 10 s timeouts (3 cores, 25 s) kept 1,485/s of 1,635/s, with writes at a p99 of 15 ms and the quiet shard at 9 ms.
+
+**Missed:** 90% at 200 ms, and 25 ms for the quiet shard. Throughput varied twofold from second to second even in the closed loop. We suspect flushes on two saturated cores and the shared disk, during which proposed writes outlast 200 ms, but did not trace it. Five minutes, and nodes of 8 cores, were not run.
+
 ## Retry storms
 
 Quiet, 2 cores, 450,000/s, `--naive-clients --request-timeout 1s`, thousands applied a second in three rounds:
@@ -73,7 +87,7 @@ Quiet, 2 cores, 450,000/s, `--naive-clients --request-timeout 1s`, thousands app
 | Late refusals only | 30, 24, 27 |
 | Neither | 28, 27, 23 |
 
-The penalty gained nothing, and is deleted. The sockets' backlog probably hid the storm from the detector, so a backlogged socket now advises twice its own wait. After that, on the shared machine, naive clients got 62,000/s against 39,000/s with 7744f2b.
+The penalty gained nothing, and is deleted. The sockets' backlog probably hid the storm from the detector, so a backlogged socket now advises twice its own wait. After that, on the shared machine, naive clients got 62,000/s against 39,000/s with 7744f2b, and on the quiet one 123,000/s.
 
 Late refusals stay. On 4 cores at 800,000/s, where the storm was detected, they gave 105,000/s against 24,000/s. With 5,000 connections they made no difference (115,000 and 121,000/s).
 

@@ -27,7 +27,11 @@ type Flow struct {
 // quarter of a write's CPU time to read and refuse one, so at twice its capacity, refusals
 // would cost it that much goodput. The node still refuses a share, which is how the
 // client learns that the overload lasts. The zero Throttle refuses nothing.
-type Throttle struct{ flows map[Flow]*throttledFlow }
+type Throttle struct {
+	flows map[Flow]*throttledFlow
+	// refusalTime is the latest of any flow.
+	refusalTime time.Duration
+}
 
 type throttledFlow struct {
 	// attemptCount and refusalCount decay with throttleWindow, as of updateTime.
@@ -56,6 +60,7 @@ func (t *Throttle) RecordRefusal(flow Flow, failure *pb.Failure, timeout, now ti
 		f.failure = failure.CloneVT()
 		f.failure.Message = strings.Clone(failure.Message) // it aliases a whole batch
 	}
+	t.refusalTime = now
 	f.refusalCount++
 	f.allowance += localRefusalFactor
 	f.refusalTime, f.maxTimeout = now, max(f.maxTimeout, timeout)
@@ -64,6 +69,9 @@ func (t *Throttle) RecordRefusal(flow Flow, failure *pb.Failure, timeout, now ti
 // CheckAttempt returns the failure with which to end an attempt unsent, or nil.
 // random returns a number in [0, 1).
 func (t *Throttle) CheckAttempt(flow Flow, timeout, now time.Duration, random func() float64) *pb.Failure {
+	if now-t.refusalTime > throttleTimeout {
+		clear(t.flows) // a shard that has split gets no further attempt
+	}
 	f := t.flows[flow]
 	if f == nil || now-f.refusalTime > throttleTimeout {
 		delete(t.flows, flow)

@@ -41,6 +41,7 @@ func TestThrottleKeepsNodeBusyAndSparesItMostRefusals(t *testing.T) {
 		require.Nil(t, throttle.CheckAttempt(flow, 10*time.Second, now, random))
 		require.Nil(t, throttle.CheckAttempt(Flow{Shard: 3}, time.Second, now, random))
 	}
+	throttle.RecordRefusal(Flow{Shard: 3}, &pb.Failure{}, time.Second, now)
 	offerLoad(1)
 	require.False(t, throttle.IsActive())
 }
