@@ -4,7 +4,7 @@
 
 At 1.5 times the unsplit capacity, p99 should be back under 25 ms within 10 s if CPU-bound, and within 60 s if disk-bound. [placement.md](placement.md) could show neither.
 
-[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity).
+[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity). All of those describe an earlier mechanism. [The present one](#many-children-side-by-side) is last.
 
 ## First attempts
 
@@ -219,3 +219,33 @@ A child cannot export its memory tables before its first flush, which took 54 to
 ### The receiver's verification
 
 In an execution trace, each of two receivers spent 0.53 s verifying 620 MB: 0.85 s a GB, or 2% of a core at 25 MB/s and 11% at the default 128 MiB/s. It overlaps the transfer, so only the last file adds to a move, about 30 ms.
+
+## Many children, side by side
+
+A shard now [splits into many children at once](load-splits.md), which [move as streams of rows](row-snapshots.md) to many nodes. The targets became 5 s if CPU-bound, 30 s if disk-bound, and 30 s for a surge of ten times one node's capacity, with goodput never below the unsplit shard's. **None is met in three runs of three.**
+
+These runs are on separate virtual machines, with a round trip of 2 ms and 0.1 to 0.2 cores stolen from each busy node. Every answer was checked and none was wrong; the final scan was skipped. Even a third of the load had a p99 of 41 ms, so relief here means that the backlog is gone.
+
+| Setup | Offered | Split ended, s | Backlog gone, s | Failed requests | p99 afterwards |
+|---|---|---|---|---|---|
+| 12 two-core nodes, disks capped at 20 MiB/s, 2 GiB | 63,000/s | 6.4, 3.9, 6.9 | 35, 24, 29 | 0, 0, 4,232 | 90 to 310 ms, while moves go on |
+| 9 two-core nodes, 256 MiB | 97,500/s | 2.5, 2.0, 1.7 | 9, 8, 9 | 0 | Mostly 30 to 100 ms |
+| 9 one-core nodes, 256 MiB | 42,000/s | 9.7, 3.0, 2.3 | Not within 17 | 0, 26,621, 328 | |
+| 36 one-core nodes, 256 MiB | 280,000/s | 3.6, 3.5, 3.1 | Not within 40 | 5.7, 5.7, 8.7 million | |
+
+The disk's capacity, 42,000/s, was measured with `--disk-throttle` on one machine. Unsplit, one core serves 25,000 to 30,000/s. Two cores report saturation at 65,000/s, but served nearly all of 97,500/s at a p99 of 214 ms.
+
+At ten times the capacity, two runs served about 200,000/s from the 21st second, and the third about 90,000/s. Before clients limited their requests in flight, such a run served almost nothing.
+
+### Where the time goes
+
+- **CPU.** Detection takes 1.4 to 1.9 s, the split 0.3 to 0.6 s, and the children's first loads about 1 s more. Moves then take 3 to 5 s on two cores, and 6 to 12 s on one, because the senders have no CPU to spare. Only a split that relieves by itself could meet 5 s, but smaller batches use up what spreading the leaders gains.
+- **One core.** Tasks wait 100 to 200 ms for it. In four runs of six the system shard, which shared those nodes, changed its leader during the first moves.
+- **Disk.** The split waits 2 to 5 s behind the saturated log. Each round of moves takes 10 s or more, and two are needed before the backlog shrinks quickly. In the first run, some first moves took 29 s, which was not traced.
+- **Goodput** falls below the unsplit rate for a second or two around the split: to 32,000/s on the disks, and once to 40,000/s on two cores. At ten times the capacity it stays at 10,000 to 25,000/s for about 10 s.
+
+### Not built
+
+- Move the system shard off saturated nodes before anything else.
+- Retry at once a command that reaches a child before its node has opened it. It is refused now, and backs off.
+- Let a move survive a change of leader. Its snapshot starts again.
