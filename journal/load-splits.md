@@ -58,3 +58,13 @@ A token bucket limits the whole cluster to 32 commands a second, plus one for ea
 |---|---|---|
 | 86 actions in 3 minutes on 24 evenly overloaded machines | Probably unsteady served rates: with 60% noise, the model even split shards | Where over three quarters of the nodes are saturated, relief begins at 2.5 times the mean, not 1.25 |
 | 1,050 actions for balance on 282 machines, as an even load ended | Probably balance by bytes, on shards of a few MiB | It ignores differences below 256 MiB |
+
+### A split can prolong a collapse
+
+At 120,000 writes/s on nine machines, one run of three collapsed for minutes. A follower lagged, both shards were led by one node, and each split into twelve because that node served so little. Every transfer then failed, and eight more splits followed. Since then:
+
+- A shard counts for at most 2.25 times its share of its node's work.
+- Children do not split while transfers or moves of their siblings fail, or are still leaving their node.
+- Beside a slow or dead follower, a lack of CPU splits only a node's sole busy shard, and only in three. A ban would let one slow node block relief for ever.
+
+These rules are tested in the model; the run was not repeated. They have a price: two of six runs on one-core nodes split in only three at first.

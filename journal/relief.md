@@ -239,13 +239,14 @@ At ten times the capacity, two runs served about 200,000/s from the 21st second,
 
 ### Where the time goes
 
-- **CPU.** Detection takes 1.4 to 1.9 s, the split 0.3 to 0.6 s, and the children's first loads about 1 s more. Moves then take 3 to 5 s on two cores, and 6 to 12 s on one, because the senders have no CPU to spare. Only a split that relieves by itself could meet 5 s, but smaller batches use up what spreading the leaders gains.
-- **One core.** Tasks wait 100 to 200 ms for it. In four runs of six the system shard, which shared those nodes, changed its leader during the first moves.
-- **Disk.** The split waits 2 to 5 s behind the saturated log. Each round of moves takes 10 s or more, and two are needed before the backlog shrinks quickly. In the first run, some first moves took 29 s, which was not traced.
+- **CPU.** Detection takes 1.4 to 1.9 s, the split 0.3 to 0.6 s, and the children's first loads about 1 s more. Moves then take 3 to 5 s on two cores, and 4 to 12 s on one, because the senders have no CPU to spare. Only a split that relieves by itself could meet 5 s, and this one does not. Smaller batches may use up what spreading the leaders gains.
+- **One core.** Tasks wait 100 to 200 ms for it. The busiest node then sent snapshots at only 2 to 5 MB/s in all, against 25 MB/s from its peers, so its moves took 15 to 40 s or were cancelled. Probably each file of 4 MiB waits for the core several times. In four runs of six the system shard, which shared those nodes, changed its leader during the first moves.
+- **Disk.** The split takes 2 to 5 s. Each round of moves takes 10 s or more, and two are needed before the backlog shrinks quickly. In the first run, some first moves took 29 s, which was not traced.
 - **Goodput** falls below the unsplit rate for a second or two around the split: to 32,000/s on the disks, and once to 40,000/s on two cores. At ten times the capacity it stays at 10,000 to 25,000/s for about 10 s.
 
 ### Not built
 
+- Give the tasks of a snapshot priority on a starved sender.
 - Move the system shard off saturated nodes before anything else.
 - Retry at once a command that reaches a child before its node has opened it. It is refused now, and backs off.
 - Let a move survive a change of leader. Its snapshot starts again.
