@@ -160,7 +160,10 @@ func TestReadsWritesAndBegunSplitContinueWithoutSystemShard(t *testing.T) {
 		split, release := s.prepareSplit()
 		s.Network.Drop(matchShards(uint64(ids.SystemShard)))
 		s.Network.Drop(func(p *Packet) bool { return p.Message.Directory != nil })
-		_, _ = s.GetStatus(uint64(ids.SystemShard)) // wakes the group, whose leader then steps down
+		// An idle leader sends no heartbeat. It steps down once this entry gets no acknowledgement.
+		_, _ = s.ExecuteCommand(&peerpb.Command{
+			ShardId: uint64(ids.SystemShard), Action: &peerpb.Command_ChecksumId{ChecksumId: 1},
+		})
 		s.WaitUntil("the system shard has no leader", func() bool {
 			return !slices.ContainsFunc(s.Machines, func(m *Machine) bool {
 				return s.getLeaderStatus(m, uint64(ids.SystemShard)) != nil
