@@ -18,6 +18,8 @@ const (
 	minWindowRequests = 100
 	maxLoadWindow     = 2 * signals.SampleInterval
 	hotSpotCount      = 5
+	// peakRateHalfLife spans several windows.
+	peakRateHalfLife = time.Second
 	// abortCooldown separates an aborted split from the next split by size.
 	abortCooldown = time.Minute
 )
@@ -46,6 +48,8 @@ type loadMonitor struct {
 	window        loadWindow
 	load          *pb.ShardLoad // of the last window
 	meanScanBytes int
+	// peakRate is the decaying maximum of the admitted requests a second. One window can fall between bursts.
+	peakRate float64
 
 	// writeWait is that of the last committed entry.
 	writeWait time.Duration
@@ -139,6 +143,7 @@ func (m *loadMonitor) endWindow(seconds float64) {
 		OrderedStepWaitSeconds: w.totalStepWait.Seconds() / float64(max(w.tickCount, 1)),
 	}
 	smoothRates(m.load, previous, seconds)
+	m.peakRate = max(m.load.AdmittedPerSecond(), m.peakRate*math.Exp2(-seconds/peakRateHalfLife.Seconds()))
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
 		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: l.shared.Host.GetResourceSignals(),
@@ -152,7 +157,7 @@ func (m *loadMonitor) endWindow(seconds float64) {
 
 // reset clears the load of a group that is about to quiesce.
 func (m *loadMonitor) reset() {
-	m.load, m.detector = nil, signals.ShardDetector{}
+	m.load, m.peakRate, m.detector = nil, 0, signals.ShardDetector{}
 	m.leader.replica.publishStatus()
 }
 

@@ -186,13 +186,14 @@ func (c *splitCoordinator) tick() {
 	var members []reshard.Member
 	var ready []ids.ReplicaID
 	for _, replica := range applied.Shard.Replicas {
-		member := reshard.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.isCurrent(replica.ReplicaID())}
+		member := reshard.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.canTakeOver(replica.ReplicaID())}
 		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
 			member.Progress = &pb.SplitProgress{} // alive, but it has not applied the begin entry
 		}
 		// The node's silence counts too, or each new leader would wait the whole timeout again.
 		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
 		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
+		member.IsLeader = replica.ReplicaID() == l.replica.id
 		if members = append(members, member); member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}

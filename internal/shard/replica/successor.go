@@ -24,6 +24,13 @@ func (f *followers) isFurthest(id ids.ReplicaID) bool {
 		})
 }
 
+// canTakeOver reports whether the member has applied enough to lead the shard,
+// or a child of it. Every follower seems to lag behind a slow leader.
+func (f *followers) canTakeOver(id ids.ReplicaID) bool {
+	shared := f.leader.shared
+	return f.isCurrent(id) || shared.Health.IsSlow(shared.NodeID) && f.isFurthest(id)
+}
+
 // listSuccessors returns the eligible voters that could best take over the leader's load.
 func (t *leaderTransfer) listSuccessors() []leadership.Candidate {
 	l := t.leader
@@ -37,5 +44,5 @@ func (t *leaderTransfer) listSuccessors() []leadership.Candidate {
 			})
 		}
 	}
-	return leadership.SelectSuccessors(candidates, l.load.load.AdmittedPerSecond())
+	return leadership.SelectSuccessors(candidates, l.load.peakRate)
 }

@@ -58,10 +58,8 @@ func (t *leaderTransfer) handOver() {
 // entries too, unless the leader has stalled and may never apply them.
 func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 	l := t.leader
-	// Every follower seems to lag behind a slow leader.
-	isCurrent := l.followers.isCurrent(id) || l.shared.Health.IsSlow(l.shared.NodeID) && l.followers.isFurthest(id)
 	return (len(l.controls) == 0 || l.stall.IsStoreStalled()) && !l.shared.Peers.IsDraining(l.group.findNode(id)) &&
-		isCurrent && l.followers.getApplied(id) >= t.shardIndex
+		l.followers.canTakeOver(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
 // limitsProposals keeps a leader that is about to hand over from filling a slow

@@ -21,6 +21,8 @@ type Member struct {
 	IsLost bool
 	// IsSlow is whether its node will lead no child, so that waiting for it gains little.
 	IsSlow bool
+	// IsLeader is whether it leads the parent.
+	IsLeader bool
 }
 
 // IsReady reports whether the member could serve a child at once.
@@ -45,6 +47,9 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 	var readyCount, droppedCount, lostCount, stragglerCount int
 	var dropReason string
 	var pressures []float64
+	// The cutover takes the load off a slow leader. Waiting for a member that only lags in
+	// applying would let a transfer come first, whose backlog of writes delays the cutover further.
+	isLeaderSlow := slices.ContainsFunc(members, func(member Member) bool { return member.IsLeader && member.IsSlow })
 	for _, member := range members {
 		switch {
 		case member.Progress == nil:
@@ -58,6 +63,7 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 			continue
 		case member.IsReady():
 			readyCount++
+		case isLeaderSlow && member.Progress.Phase == pb.SplitPhase_SPLIT_PHASE_READY:
 		case !member.IsSlow:
 			stragglerCount++
 		}

@@ -76,6 +76,7 @@ func TestDecide(t *testing.T) {
 	}
 	ready, dropped := newMember(pb.SplitPhase_SPLIT_PHASE_READY, 0), newMember(pb.SplitPhase_SPLIT_PHASE_DROPPED, 0)
 	slow, lagging := newMember(pb.SplitPhase_SPLIT_PHASE_REPLAY, 0.5), Member{Progress: ready.Progress}
+	slowLeader := Member{Progress: ready.Progress, Current: true, IsLeader: true, IsSlow: true}
 	commit := Decision{Commit: true, HasMajority: true}
 	for name, test := range map[string]struct {
 		members     []Member
@@ -91,6 +92,10 @@ func TestDecide(t *testing.T) {
 		"majority replays slow":   {[]Member{ready, slow, slow}, 0, Decision{Pressure: 0.5}},
 		"majority has dropped":    {[]Member{dropped, ready, dropped}, 0, Decision{AbortReason: "cap"}},
 		"majority is unreachable": {[]Member{ready, {}, {}}, time.Hour, Decision{}},
+
+		"slow leader awaits no applying": {[]Member{slowLeader, ready, lagging}, 0, commit},
+		"slow leader awaits a replay":    {[]Member{slowLeader, ready, slow}, 0, Decision{HasMajority: true}},
+		"slow leader needs a majority":   {[]Member{slowLeader, lagging, lagging}, 0, Decision{}},
 	} {
 		require.Equal(t, test.expected, decide(test.members, time.Second, test.majorityAge), name)
 	}
