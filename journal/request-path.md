@@ -99,6 +99,43 @@ Three alternating pairs of 15 s for each mix, with nodes and driver sharing one 
 `hot-partition`, `mass-expiry` and `reads-only` were slower in every pair, and most mixes took up to 10% more CPU. The cause
 is not known. With two requests in a batch, this load is system calls and wake-ups, which none of the above reduces.
 
+### A search for added waits, which found none
+
+We compared the request path of 054f21b with that of 7744f2b. By their code, the suspects do not delay this load:
+
+- The entry spacing of 2 ms differs from the old 1 ms only after an entry of over 125 writes: here, after a stall or a slow commit.
+- Frames are spaced only on the lane of forwarded requests, and a leader advises no relay on its own machine.
+- The delayed commit index concerns only followers. The leader answers at its own commit.
+- A confirmed read passes its admission queue in the same step of the Raft queue, and has at least as many workers as before.
+
+The measurements decide little. They are three pairs of 6 s, with 64 connections and a 32 MiB shard, on a shared 32-core machine
+with a load average of 75 to 150. The p99 of the driver's own send delay was 3 to 25 ms.
+
+| p50 / p99, ms | 7744f2b | 054f21b |
+|---|---|---|
+| `reads-only`, alternating, 8 cores a node | 2.9 / 14.0, 2.5 / 17.8, 1.4 / 8.8 | 3.3 / 13.2, 3.0 / 13.0, 1.4 / 6.6 |
+| `reads-only`, both at once | 3.3 / 15.5, 2.3 / 9.6, 3.3 / 16.6 | 3.6 / 12.6, 2.5 / 10.2, 3.6 / 14.6 |
+| `default`, both at once | 40 / 537, 21 / 226, 15 / 73 | 27 / 113, 18 / 100, 17 / 70 |
+
+The higher p99 did not reproduce, but this noise would hide it. The p50 of reads was 0.02 to 0.5 ms higher in all six pairs.
+With 5,000 TLS clients the driver was starved under both binaries, so those runs say nothing.
+
+A write took 6 to 27% more CPU in five pairs. In one profile of all three nodes, populating the heap was 1.1 s of the difference
+of 1.4 s; an earlier profile of the leader alone showed the reverse. It remains a suspect for short runs: unlike a system call,
+a fault from user mode (see "The slow start") keeps its Go processor, so a stop of the world must wait for it.
+
+**A deeper pipeline showed no gain.** A third small entry waits for a commit, or for 128 KiB, which is 6 ms of this load. We let
+it go with 64 writes, 2 ms after the previous entry, and delayed every peer message by 1.5 ms in both binaries to model a network.
+Six alternating pairs on the same machine:
+
+| ms | Unchanged | Deeper |
+|---|---|---|
+| p50 | 12.3, 14.3, 17.7, 13.4, 12.5, 12.5 | 14.8, 14.7, 26.6, 12.0, 11.6, 17.0 |
+| p99 | 27, 52, 45, 30, 28, 27 | 35, 50, 62, 30, 31, 44 |
+
+In three more pairs, run at once, its p50 was 1 to 5 ms lower out of about 33, and its p99 higher twice. It was never on main,
+and is untested on separate machines.
+
 ## What still allocates
 
 A put or a delete makes no allocation of its own between the socket and the memory table, but the leader is not free of
