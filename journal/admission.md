@@ -103,4 +103,12 @@ Fixed limits for each connection would have to assume the number of connections.
 
 With 128 busy shards in 2 GiB, followers that were behind on flushes held 250 MiB of received entries, because that bound was for each shard. It is a pool now.
 
+Ten-minute runs on the shared machine, with `--memory-limit`, `GOMAXPROCS=4` and a leader restarted at 300 s:
+
+| Memory | Load | Peak RSS, MiB | Result |
+|---|---|---|---|
+| 1 GiB | 20,000/s, a split | 855 | No failure in 570 s; the machine itself stalled at 590 s |
+| 2 GiB | 60,000/s, a split | 1,621 | **Missed:** 1.3 million refusals from 260 to 300 s, with idle CPU. We suspect the first compaction of level 0 |
+| 2 GiB | 128 shards, 250/s each | **2,980** | **Missed:** goodput fell to near zero in the last minutes. Not traced |
+
 The retry table is a list of generations that are dropped whole, so nothing on the Raft queue passes over all clients. At 20,000 new client IDs a second, through a split into 64, another client's p99 was 17 ms (shared).
