@@ -313,7 +313,7 @@ Not checked on real processes: unsynced writes, failed fsyncs, separate machines
 
 ## Audit of the changes since 7744f2b
 
-By a model that wrote none of them, on a shared 32-core machine at load averages of 100 to 200, so none of this measures speed. The changes were read first, and each suspicion was then tried on real processes or in the simulation.
+By a model that wrote none of them, on a shared 32-core machine at load averages of 50 to 200, so none of this measures speed. The last commit audited is 377bce0. The changes were read first, and each suspicion was then tried on real processes or in the simulation.
 
 ### The checker
 
@@ -332,15 +332,17 @@ Five nodes serve 192 workers, and 4,000 more in bursts, on 4,000 skewed partitio
 
 ### Runs
 
-| | At c1e3afc | At fbe25e7, with the race detector |
-|---|---|---|
-| Histories, none with a violation | 7 | 2 |
-| Writes: applied, conflict | 1,247,782; 314,870 | 164,833; 34,236 |
-| Reads | 830,702 | 111,275 |
-| Calls: rejected, unknown | 211,362; 180,884 | 62,487; 41,460 |
-| Faults; splits; moves; backups | 232; 314; 377; 69 | 56; 79; 59; 11 |
+| | At c1e3afc | At fbe25e7, with the race detector | At 377bce0 |
+|---|---|---|---|
+| Histories, none with a violation | 7 | 2 | 4 |
+| Writes: applied, conflict | 1,247,782; 314,870 | 164,833; 34,236 | 847,964; 202,916 |
+| Reads | 830,702 | 111,275 | 557,701 |
+| Calls: rejected, unknown | 211,362; 180,884 | 62,487; 41,460 | 118,646; 88,643 |
+| Faults; splits; moves; backups | 232; 314; 377; 69 | 56; 79; 59; 11 | 139; 182; 273; 42 |
 
-1,000 new simulation seeds passed: 600 from 731,000 at c1e3afc, and 400 from 845,000 at deea0c2.
+1,200 new simulation seeds passed: 600 from 731,000 at c1e3afc, 400 from 845,000 at deea0c2, and 200 from 912,000 at 377bce0.
+
+`test/mutations` caught 47 of 48 seeded bugs. `clock-readings-of-earlier-rounds-reused` survived on 3 of 12 seeds, the default among them. Its test now makes a clock wrong 24 times instead of 6, and catches it (d449364).
 
 ### Findings
 
@@ -366,7 +368,10 @@ These mistakes lost nothing: old stores with a new log, and the reverse; swapped
 | `TestSnapshotDoesNotSpreadCorruptionThatFollowsItsStart` | It checks the receiver, and no longer that the sender notices |
 | The slow move | 20 s of load instead of 60 s, with snapshots four times as slow, and no variant with a contended disk |
 | The snapshot of a restarted frozen parent | No contended disk, whose mechanism is gone |
+| `TestProbesOfALoweredCapBecomeRare`, which is new since 7744f2b | Its limit of 1% now covers 5 minutes after the first 30 s, instead of 20 s after the first 12 s, because the scheduler now probes |
 
-`test/faults` now allows a pause of 1.5 s instead of 2 s; the simulation still allows 2 s. `TestBusyShardHandsOverToFollowerWithMoreCPUHeadroom` failed on 3 of 48 seeds at deea0c2, and on none at 7744f2b. **Do not run these two busy-shard tests with dozens of seeds in one process**: that very probably exhausted a 125 GB machine.
+`test/faults` now allows a pause of 1.5 s instead of 2 s; the simulation still allows 2 s. The set-up of `TestReadsWritesAndBegunSplitContinueWithoutSystemShard` timed out on 3 of 24 seeds, because a status query did not make an idle, cut-off leader step down. It now proposes an entry, with the same assertions.
+
+`TestBusyShardHandsOverToFollowerWithMoreCPUHeadroom` failed on 3 of 48 seeds at deea0c2, and on none at 7744f2b. After the product's fix in 377bce0, it and the 300 ms cutover pass all of those seeds unchanged. **Do not run these two busy-shard tests with dozens of seeds in one process**: that very probably exhausted a 125 GB machine.
 
 Not checked on real processes: wrong clocks, unsynced writes, full disks, separate machines, TLS under load, and the length of the pause at a cutover. Not read: placement, the leadership policy, most of the directory, the disk scheduler, the log's segments and the CLI.
