@@ -89,6 +89,8 @@ type Client struct {
 	lifetime   context.Context // canceled by Close, under mutex
 	cancel     context.CancelFunc
 
+	// senderMutex lets one sender at a time wait for mutex.
+	senderMutex sync.Mutex
 	// mutex guards the rest, and every call and connection. It is released
 	// with unlock, which runs the callbacks of the calls that finished.
 	mutex         sync.Mutex

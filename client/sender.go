@@ -131,7 +131,7 @@ func (s *sender) checkDue(now time.Duration) bool {
 }
 
 func (s *sender) handleTimer() {
-	s.client.mutex.Lock()
+	s.client.lockAsSender()
 	wasSending := s.isSending
 	s.isTimerSet, s.isSending = false, true
 	s.client.mutex.Unlock()
@@ -155,7 +155,7 @@ func (s *sender) sendInline() {
 }
 
 func (s *sender) sendWhileDue() {
-	s.client.mutex.Lock()
+	s.client.lockAsSender()
 	defer s.client.mutex.Unlock()
 	s.isWriting = true
 	for s.checkDue(readClock()) {
@@ -163,7 +163,7 @@ func (s *sender) sendWhileDue() {
 		if socket := s.socket.Socket; socket.HasBacklog() {
 			s.client.mutex.Unlock()
 			socket.WaitForBacklog()
-			s.client.mutex.Lock()
+			s.client.lockAsSender()
 		}
 	}
 	s.isSending, s.isWriting = false, false
@@ -187,6 +187,15 @@ func (s *sender) sendBatch() {
 	if s.socket.Send(&s.message) != nil {
 		s.close() // The receiver then fails and cleans up.
 	}
-	s.client.mutex.Lock()
+	s.client.lockAsSender()
 	s.spare = batch[:0]
+}
+
+// lockAsSender acquires the client's mutex. That is handed on in order of arrival,
+// and each connection may have a goroutine that sends, while a few receive for all.
+// If the senders all waited for it, responses would go unread, and cause more senders.
+func (c *Client) lockAsSender() {
+	c.senderMutex.Lock()
+	defer c.senderMutex.Unlock()
+	c.mutex.Lock()
 }
