@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -42,5 +43,37 @@ func TestFrozenLeaderWithRecentBoundsDoesNotShortenTTL(t *testing.T) {
 		s.leader.SetClockOffset(0)
 		s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
 		s.NotZero(s.executeOnce(s.leader, NewGet(seatKey)).Records[0].Version)
+	})
+}
+
+// The leader's time bounds expire while the scan is queued, but their lower bound stays true.
+func TestQueuedScanServesNoExpiredRecordAfterLeaderClockStepsBack(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const ttl, boundsLifetime, queueDelay = time.Second, 3 * time.Second, 800 * time.Millisecond
+		sendScan := func(key string) *Operation {
+			scan := &pb.ScanRequest{Start: []byte(key), End: []byte(key + "\x00")}
+			return s.sendOnce(s.leader, &pb.Request{Scan: scan, RemainingMs: 60_000})
+		}
+		s.executeOnce(s.leader, newPutIfAbsent(seatKey, "held", ttl))
+		s.RunFor(ttl + 2*maxExpiryDelay)
+
+		// Two running jobs and two waiting ones reach the shard's limit for scans.
+		resumeFirst := s.suspendTask(s.leader, "read.before", func() { sendScan(leftKey) })
+		resumeSecond := s.suspendTask(s.leader, "read.before", func() { sendScan(leftKey) })
+		for range 2 {
+			s.requireUndecided(sendScan(leftKey), 10*maxLinkDelay)
+		}
+		s.RunFor(boundsLifetime - queueDelay/2)
+		scan := sendScan(seatKey)
+		s.RunFor(queueDelay)
+		s.Nil(scan.Response, "%v", scan.Response)
+		// After an earlier step, a follower's clock would disagree, and a new round would renew the bounds.
+		s.leader.SetClockOffset(-time.Hour)
+		resumeFirst()
+		resumeSecond()
+
+		response := s.waitForResponse(scan)
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, response.Outcome, "%v", response)
+		s.Empty(response.Records)
 	})
 }
