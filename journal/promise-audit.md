@@ -356,7 +356,7 @@ The random runs found nothing. Reading did, and then a scripted mistake of an op
 | A merge had undone 6aad3be, so a read could serve an expired record. Admission counted a conditional load as 48 bytes. Both were found and verified by reading only | 9c775da |
 | A frozen child waited 5 minutes for a member that had no record of its parent, and `TestEachFault` reported an orphan. The simulation's `RetireTimeout` of 30 s had hidden that | 0f3e21f |
 | `restore --resume` after a finished restore created deleted keys again | 1e5b6f5 |
-| After an import into a new cluster, a record can have the version that the source assigned next, so a condition on that version applies | only documented, d045e6e |
+| After an import into a new cluster, a record can have the version that the source assigned next, so a condition on that version applies | `import` adds a random 2^36 to 2^37 to each given version. The 2^44 of a restore would take a daily export and import past 2^53 in about a year. Keys that the import does not write are only documented |
 
 These mistakes lost nothing: old stores with a new log, and the reverse; swapped directories; deleted newest segments; a replaced manifest before a backup; and an old copy laid over a directory or renamed in place of a running node's, with which the node refuses to start. A revoked or expired certificate stops the writes of an open connection.
 

@@ -103,3 +103,19 @@ func TestImportReadsGzipAndNamesOtherFormats(t *testing.T) {
 		harness.RunOn(t, cluster, "import", writeFile(t, content)).RequireFailure(t, exitUsage, expectedCause)
 	}
 }
+
+func TestVersionAssignedAfterExportConflictsAfterImport(t *testing.T) {
+	source, target := startCluster(t, 1), startCluster(t, 1)
+	sourceStore, targetStore := connect(t, source.Endpoints()...), connect(t, target.Endpoints()...)
+	_, err := sourceStore.Put(t.Context(), "seat", []byte("exported"))
+	require.NoError(t, err)
+	exported := harness.RunOn(t, source, "export").RequireSuccess(t)
+	harness.RunOn(t, target, "import", writeFile(t, exported)).RequireSuccess(t)
+
+	for range 3 {
+		version, err := sourceStore.Put(t.Context(), "seat", []byte("later"))
+		require.NoError(t, err)
+		_, err = targetStore.Put(t.Context(), "seat", []byte("sold"), client.IfVersion(version))
+		require.ErrorAs(t, err, new(*client.ConflictError), "version %d", version)
+	}
+}

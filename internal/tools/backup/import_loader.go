@@ -28,6 +28,9 @@ type LineStore interface {
 // lineLoader writes the records of an import. Calls for disjoint keys may run concurrently.
 type lineLoader struct {
 	store LineStore
+	// offset is added to the input's versions, not to the shards' counters, so
+	// repeated and resumed imports of one input do not accumulate offsets.
+	offset epochOffset
 	// lines holds a digest of each record of the input so far, on disk, so that
 	// memory stays bounded. The last line for a key wins, so an existing record that
 	// equals one of them may be replaced. It is nil if any record may.
@@ -40,8 +43,9 @@ type quietLogger struct{ pebble.Logger }
 func (quietLogger) Infof(string, ...any) {}
 
 func newLineLoader(store LineStore, overwrite bool) (*lineLoader, error) {
+	offset := drawEpochOffset(minImportOffset)
 	if overwrite {
-		return &lineLoader{store: store}, nil
+		return &lineLoader{store: store, offset: offset}, nil
 	}
 	directory, err := os.MkdirTemp("", "splitkv-import-")
 	if err != nil {
@@ -54,7 +58,7 @@ func newLineLoader(store LineStore, overwrite bool) (*lineLoader, error) {
 	if err != nil {
 		return nil, errors.Join(err, os.RemoveAll(directory))
 	}
-	return &lineLoader{store: store, lines: lines, directory: directory}, nil
+	return &lineLoader{store: store, offset: offset, lines: lines, directory: directory}, nil
 }
 
 func (l *lineLoader) close() {
@@ -122,6 +126,7 @@ func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omis
 		return !record.ExpiresAt.IsZero() && !record.ExpiresAt.After(now)
 	})
 	omissions.ExpiredCount = int64(len(all) - len(records))
+	l.raiseGivenVersions(records)
 	if l.lines == nil {
 		return omissions, loadRecords(ctx, l.store, records)
 	}
@@ -135,6 +140,16 @@ func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omis
 		records, err = l.resolveConflicts(ctx, records, conflictingKeys, expectedVersions, &omissions)
 	}
 	return omissions, err
+}
+
+// raiseGivenVersions skips a record without a version, which no cluster has exported.
+func (l *lineLoader) raiseGivenVersions(records []client.Record) {
+	now := time.Now()
+	for index := range records {
+		if record := &records[index]; record.Version != 0 {
+			record.Version = l.offset.raiseVersion(record.Version, now)
+		}
+	}
 }
 
 // resolveConflicts reads the existing records of conflictingKeys. It returns

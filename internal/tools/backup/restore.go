@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -56,17 +55,14 @@ func (b *Verified) restoreBlocks(
 // drawEpochStart returns the version above which a restored cluster continues.
 // Clients may hold versions that no backup knows: those assigned after it, and
 // after any other restore of it. A shard takes a year at its peak rate to assign
-// epochVersionCount versions. An import can raise its counter at once, but cannot
+// minRestoreOffset versions. An import can raise its counter at once, but cannot
 // aim at a random start.
 func (b *Verified) drawEpochStart() uint64 {
-	// 256 restores in a row leave versions below 2^53, which any JSON parser reads exactly.
-	const epochVersionCount = 1 << 44
 	var lastVersion uint64
 	for _, piece := range b.Manifest.Pieces {
 		lastVersion = max(lastVersion, uint64(piece.LastVersion))
 	}
-	// The limit of a load grows faster than any counter, so it too is above every version assigned so far.
-	return max(lastVersion, min(lastVersion+epochVersionCount+rand.Uint64N(epochVersionCount), pb.GetMaxLoadedVersion(time.Now())))
+	return drawEpochOffset(minRestoreOffset).raiseVersion(lastVersion, time.Now())
 }
 
 // getExpiry limits the expiry, because a backup of format version 1 may hold a later one than a load accepts.
