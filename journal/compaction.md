@@ -188,3 +188,32 @@ chained all later ones into a single compaction.
 Steering sweeps by the share of expired rows that the last steps found needs no samples, but fails on
 paper: a sweep would crawl through 25 GB of cold rows while one prefix fills with expired ones.
 Flushing every store by age would have cost a rewrite of the base level for every four tiny flushes.
+
+### Five minutes at 405,000 writes/s
+
+    splitkv bench onsale --local-nodes 3 --cores-per-node 8 --rate 420000 --shard-size 2GiB \
+        --duration 305s --split-at 30s
+
+Commit 054f21b, on a 32-vCPU virtual machine that ran nothing else, with one disk for all three nodes.
+The rows ran in this order. Each applied 405,000 writes/s, with no failed request and no violation.
+
+| Run | p99, ms | Worst second, ms | Seconds over 25 ms | CPU, us a write | Bytes a write on each node | Stolen cores |
+|---|---|---|---|---|---|---|
+| 1 | 15.8 | 107 | 14 | 25.4 | 492 | 0.06 |
+| On tmpfs, 125 s | 8.3 | 15 | 0 | 18.6 | | 0.01 |
+| 2 | 10.0 | 18 | 0 | 22.9 | 495 | 0.01 |
+| 7744f2b, only 45 s | 19.8 | 29 | 1 | 24.1 | 799 | 0.07 |
+| 3 | 14.5 | 42 | 17 | 26.7 | 495 | 0.04 |
+
+The log wrote 286 of those bytes, flushes 160 and compactions 47. The three nodes took at most 59 GB.
+
+**One run of three kept every second within 25 ms, and none reached 18 us.** The CPU of the short run of
+7744f2b is not comparable: a write costs about a quarter more after the split, which it ran for only 15 s.
+
+Each slow second stood alone, and none began with a log sync over 17 ms on two nodes. The worst three
+of run 1 fell into flushes, at 800 to 990 MB/s and with up to twice the usual kernel time. Faults on fresh
+pages of the page cache are the likely cause. In the worst three of run 3, one leader collected garbage,
+but it does in two seconds of three, and the driver used 7 of its 8 cores. Neither cause was confirmed.
+
+An earlier run, on a host whose disk stalled, [failed badly](disk-scheduling.md#later-reads-other-programs-and-quiet-shards).
+This disk did not stall, so these runs do not show that the fix works.
