@@ -40,3 +40,24 @@ The first design sent each founder only its own shards. But every node caches ev
 Reading only reports was rejected. `shard list` is documented to work while the system shard is down, and scripts list a shard right after splitting it. So the choice follows the request's fan-out, not the cluster's size: leaders on up to 32 nodes are asked, more are read from reports, and shards without a report are asked if they are few.
 
 `status --wait` must not accept a report from before a restart. The time of arrival does not prove that, since a report can wait in a relay. So each reply carries a reading of the leader's clock, which the next report echoes. That bounds the report's age from above without comparing two clocks.
+
+## On real machines
+
+Machines of one core with two nodes each, ten shards a machine, and `bench spread` at about 200 writes/s a machine. One run each; 15 to 18% of a core was stolen under load. Packets are those of the machine's network device: TCP's own counters also include the tunnel, and first suggested 33 for a write.
+
+| Machines | Commit | Init, s | Writes/s | Failed or unknown | Packets a write |
+|---|---|---|---|---|---|
+| 291 | 38a9fe1 | 6 | 58,000 for 30 s | 0 | |
+| 282 | 485f0bf | 7 | 56,000 for 15 s; for 55 s with a zone cut off | 0; 0 | 8.2 |
+| 975 | 37fbf3d | 16 | 200,000 for 90 s | 2,183,480 | |
+| 975 | clients of dc29c9b | | 200,000 for 60 s | 14,234 | 7.7 |
+| 975 | the same, a zone cut off | | 200,000 for 66 s | 30,559 | |
+
+The wrong guess was that the servers would be the limit. Both collapses that remained were in the Go client:
+
+- At 14,500/s over 582 nodes, 8 of 12 clients fell to 800/s. Each served probe made the client walk all its unanswered attempts, and a backlog causes a probe for each shard. Those passes are now paced, and clients then applied 25,000/s.
+- With 1,950 connections, 8 of 25 clients failed requests after a cold start. Their sockets held 600 to 850 KB of unread responses, and up to 424 goroutines waited for the client's mutex: a sender for each connection, ahead of the few receivers. With one sender admitted at a time, one client of 25 still fell behind. The single mutex remains the limit.
+
+**Overload**, on the 282 machines. 450,000/s were served, but 0.18% ended as unknown, because clients made many nodes dial four slow leaders. At 900,000/s offered, about 600,000/s applied, and the drivers were saturated too. There were 691 campaigns up to the zone's loss, those of bootstrap, splits and transfers included, so "no election" is not shown. Balance also started 1,060 moves of tiny shards. Both causes were changed; neither change was run under that overload.
+
+**Still open.** On 975 machines the lost zone held the system leader. About a minute later the new leader counted 736 of 1,300 nodes as live, the busiest machine held 4,786 sockets, the tunnel's included, and two machines lost network links. Probably repair makes the leader dial every shard's leader, which is again one node contacting all; commands and calls should pass through the relays as reports do. That was not traced. Two seconds after init, only 620 of 1,950 nodes were live too. And a machine held 5,000 sockets before init, probably a join address.

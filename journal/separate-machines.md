@@ -102,7 +102,7 @@ A follower counted as current for 0.5 s after its last answer, even with its con
 
 ## The third series
 
-130 more faults at 60,000 writes/s (8 of them at 6,000), with no violation. [docs/performance.md](../docs/performance.md#on-separate-machines) has the tables.
+130 more faults at 60,000 writes/s (8 of them at 6,000), with no violation. [docs/performance.md](figures-at-7744f2b.md#on-separate-machines) has the tables.
 
 ### Reaching the replay
 
