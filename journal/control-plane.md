@@ -55,7 +55,7 @@ Machines of one core with two nodes each, ten shards a machine, and `bench sprea
 
 The wrong guess was that the servers would be the limit. Both collapses that remained were in the Go client:
 
-- At 14,500/s over 582 nodes, 8 of 12 clients fell to 800/s. Each served probe made the client walk all its unanswered attempts, and a backlog causes a probe for each shard. Those passes are now paced, and clients then applied 25,000/s.
+- At 14,500/s over 582 nodes, 8 of 12 clients fell to 800/s. Each served probe made the client walk all its unanswered attempts, and a backlog causes a probe for each shard. Those passes are now paced, and clients, on machines of 8 cores instead of 4, then applied 25,000/s.
 - With 1,950 connections, 8 of 25 clients failed requests after a cold start. Their sockets held 600 to 850 KB of unread responses, and up to 424 goroutines waited for the client's mutex: a sender for each connection, ahead of the few receivers. With one sender admitted at a time, one client of 25 still fell behind. The single mutex remains the limit.
 
 **Overload**, on the 282 machines. 450,000/s were served, but 0.18% ended as unknown, because clients made many nodes dial four slow leaders. At 900,000/s offered, about 600,000/s applied, and the drivers were saturated too. There were 691 campaigns up to the zone's loss, those of bootstrap, splits and transfers included, so "no election" is not shown. Balance also started 1,060 moves of tiny shards. Both causes were changed; neither change was run under that overload.
