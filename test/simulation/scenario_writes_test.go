@@ -240,3 +240,19 @@ func TestVersionsIncreaseAcrossDeletionExpiryAndSplit(t *testing.T) {
 		s.IsIncreasing(versions)
 	})
 }
+
+func TestRetryAtSnapshotReceiverReturnsFirstResult(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		increment := s.incrementOnce(leftKey)
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+		s.WaitUntil("the move ends", func() bool {
+			status, err := s.GetStatus(s.parentID)
+			return err == nil && status.Route.Shard.FindReplicaOnNode(s.other.ID) == nil
+		})
+		s.transferLeader(s.parentID, s.spare)
+		s.NotZero(s.countSnapshots(s.spare))
+
+		s.Equal(increment.Response.Version, s.retryInDoubt(increment).Version)
+		s.requireValue(leftKey, "1")
+	}, withNodeCount(4))
+}
