@@ -32,6 +32,7 @@ import (
 type Store interface {
 	Load(ctx context.Context, records []client.Record) error
 	LoadIf(ctx context.Context, records []client.Record, expectedVersions map[string]uint64) ([]string, error)
+	RaiseVersions(ctx context.Context, version uint64) error
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
@@ -73,11 +74,21 @@ func loadRecordsIf(
 		conflictingKeys, err = store.LoadIf(ctx, records, expectedVersions)
 		return err
 	})
-	// A node of cluster version 1 does not know the field of conditional records.
+	return conflictingKeys, explainLoadError(err)
+}
+
+func raiseVersions(ctx context.Context, store Store, version uint64) error {
+	return explainLoadError(repeatWhileOverloaded(ctx, func() error { return store.RaiseVersions(ctx, version) }))
+}
+
+var errOldRelease = errors.New("a node's release can only overwrite records; finish the upgrade first")
+
+// explainLoadError recognizes a node of cluster version 1, which does not know the field of conditional records.
+func explainLoadError(err error) error {
 	if rejected, ok := errors.AsType[*client.RejectedError](err); ok && strings.Contains(rejected.Message, "load has no record") {
-		err = fmt.Errorf("a node's release can only overwrite records; finish the upgrade first: %w", err)
+		return fmt.Errorf("%w: %w", errOldRelease, err)
 	}
-	return conflictingKeys, err
+	return err
 }
 
 // visitRecords reads keys in batches that bound the memory, as a value may have 1 MiB.

@@ -35,6 +35,8 @@ func TestRepeatedImportsDoNotAccumulateOffsets(t *testing.T) {
 	require.Less(t, lastVersion, uint64(41+2*minImportOffset+importCount))
 }
 
-func TestImportWithoutVersionsStartsNoEpoch(t *testing.T) {
-	require.EqualValues(t, 1, importSeat(t, newFakeCluster(), `{"key":"seat","value":"free"}`, false))
+func TestImportStartsEpochInShardsThatItDoesNotWrite(t *testing.T) {
+	cluster := newFakeCluster("order")
+	require.Greater(t, importSeat(t, cluster, `{"key":"seat","value":"free"}`, false), uint64(minImportOffset))
+	require.GreaterOrEqual(t, cluster.lastVersions[""], uint64(minImportOffset))
 }

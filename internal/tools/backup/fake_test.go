@@ -87,6 +87,15 @@ func (c *fakeCluster) Load(_ context.Context, records []client.Record) error {
 	return nil
 }
 
+func (c *fakeCluster) RaiseVersions(_ context.Context, version uint64) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for start, lastVersion := range c.lastVersions {
+		c.lastVersions[start] = max(lastVersion, version)
+	}
+	return nil
+}
+
 func (c *fakeCluster) ScanPage(_ context.Context, start, end string, limit int) (client.Page, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

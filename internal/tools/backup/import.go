@@ -120,6 +120,9 @@ func importLines(
 	if err := position.save(checkpointPath); err != nil {
 		return err
 	}
+	if err := loader.startEpoch(ctx); err != nil {
+		return err
+	}
 	progress.TotalBytes.Add(-min(position.ByteCount, progress.TotalBytes.Load()))
 
 	group, ctx := errgroup.WithContext(ctx)

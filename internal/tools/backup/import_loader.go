@@ -121,12 +121,14 @@ func (l *lineLoader) addImportedLines(input io.Reader) error {
 
 // loadRecords skips an expired record, because writing it would delete its key.
 func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omissions Omissions, err error) {
-	now := l.store.GetClusterTime()
+	now, localTime := l.store.GetClusterTime(), time.Now()
 	records := slices.DeleteFunc(slices.Clone(all), func(record client.Record) bool {
 		return !record.ExpiresAt.IsZero() && !record.ExpiresAt.After(now)
 	})
 	omissions.ExpiredCount = int64(len(all) - len(records))
-	l.raiseGivenVersions(records)
+	for index := range records {
+		records[index].Version = l.offset.raiseVersion(records[index].Version, localTime)
+	}
 	if l.lines == nil {
 		return omissions, loadRecords(ctx, l.store, records)
 	}
@@ -142,14 +144,13 @@ func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omis
 	return omissions, err
 }
 
-// raiseGivenVersions skips a record without a version, which no cluster has exported.
-func (l *lineLoader) raiseGivenVersions(records []client.Record) {
-	now := time.Now()
-	for index := range records {
-		if record := &records[index]; record.Version != 0 {
-			record.Version = l.offset.raiseVersion(record.Version, now)
-		}
+// startEpoch covers the keys that the input lacks: they may have existed in its source.
+func (l *lineLoader) startEpoch(ctx context.Context) error {
+	err := raiseVersions(ctx, l.store, uint64(l.offset))
+	if l.lines == nil && errors.Is(err, errOldRelease) {
+		return nil
 	}
+	return err
 }
 
 // resolveConflicts reads the existing records of conflictingKeys. It returns

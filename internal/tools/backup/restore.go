@@ -17,7 +17,18 @@ var ErrNotEmpty = errors.New("the cluster is not empty")
 
 // CheckEmpty returns ErrNotEmpty if store holds a record.
 func CheckEmpty(ctx context.Context, store Store) error {
-	return visitEmptyShards(ctx, store, func(string) error { return nil })
+	for start := ""; ; {
+		page, err := scanPage(ctx, store, start, "", 1)
+		if err != nil {
+			return err
+		}
+		if len(page.Records) > 0 {
+			return fmt.Errorf("%w: it holds key %.100q", ErrNotEmpty, page.Records[0].Key)
+		}
+		if start = page.NextStart; start == "" {
+			return nil
+		}
+	}
 }
 
 // Restore writes the backup into store, which must be empty,
@@ -120,36 +131,4 @@ func loadIdempotencyResults(ctx context.Context, store Store, results []*pb.Idem
 		}
 	}
 	return nil
-}
-
-// raiseVersions lifts the version counter of every shard, including those that
-// will get no record: their keys may have existed and been deleted. Loading an
-// expired record does that and leaves nothing visible.
-func raiseVersions(ctx context.Context, store Store, version uint64) error {
-	return visitEmptyShards(ctx, store, func(start string) error {
-		const firstKey = "\x00"
-		expired := client.Record{Key: cmp.Or(start, firstKey), Version: version, ExpiresAt: time.UnixMicro(1)}
-		_, err := loadRecordsIf(ctx, store, []client.Record{expired}, nil)
-		return err
-	})
-}
-
-// visitEmptyShards calls visit with the start of each shard. It reads a shard's
-// end after the visit, so no key is missed when shards split meanwhile.
-func visitEmptyShards(ctx context.Context, store Store, visit func(start string) error) error {
-	for start := ""; ; {
-		if err := visit(start); err != nil {
-			return err
-		}
-		page, err := scanPage(ctx, store, start, "", 1)
-		if err != nil {
-			return err
-		}
-		if len(page.Records) > 0 {
-			return fmt.Errorf("%w: it holds key %.100q", ErrNotEmpty, page.Records[0].Key)
-		}
-		if start = page.NextStart; start == "" {
-			return nil
-		}
-	}
 }
