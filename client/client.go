@@ -30,6 +30,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -137,6 +138,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		dialTime:  nodeselect.Never,
 		pin:       rpc.NewClusterPin(config.ClusterID),
 	}
+	c.writeID.ClockId = uint32(bootid.GetClockID())
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.selector = nodeselect.New(nodeselect.Options{
 		Endpoints: config.Endpoints, AttemptTimeout: config.AttemptTimeout, Budget: &c.budget, Seed: c.writeID.ClientLow,

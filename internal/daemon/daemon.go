@@ -28,6 +28,7 @@ import (
 	"github.com/finchline/splitkv/internal/frontend/monitor"
 	"github.com/finchline/splitkv/internal/frontend/server"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -132,7 +133,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 			clusterID, _ := d.node.Identity()
 			return prober.Probe(clusterID, address)
 		},
-		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
+		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone, ClockID: bootid.GetClockID(),
 		GetResourceSignals: func() signals.Resources {
 			resources := usage.getCPUSignals()
 			resources.DiskUtilization, resources.DiskWait, resources.DiskBytesPerSecond = fs.GetUtilization(), fs.GetWait(), fs.GetBandwidth()

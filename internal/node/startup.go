@@ -92,7 +92,7 @@ func (n *Node) Start() (err error) {
 	shared.LifeCycle = n.replicas
 	shared.Health = leadership.NewMonitor(shared.NodeID)
 	shared.Peers = peers.NewTracker(peers.Options{
-		GetHealth: shared.Health.GetSample,
+		ClockID: options.ClockID, GetHealth: shared.Health.GetSample,
 		OnRoundTrip: func(node ids.NodeID, roundTrip time.Duration, sample *peerpb.HealthSample) {
 			shared.Health.ObserveRoundTrip(node, roundTrip, sample, options.Runtime.Elapsed())
 		},

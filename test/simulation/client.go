@@ -56,11 +56,14 @@ type Client struct {
 // NewClient returns a client with an identity of its own.
 func (c *Cluster) NewClient() *Client { return &Client{cluster: c, id: c.Rand().Uint64() | 1} }
 
+// clientClockID is that of no Machine.
+const clientClockID = 1
+
 // NewWriteID returns the identity of the client's next write.
 func (client *Client) NewWriteID(timeout time.Duration) *pb.WriteID {
 	return &pb.WriteID{
 		ClientLow: client.id, Sequence: client.window.BeginWrite(), Watermark: client.window.GetWatermark(),
-		DeadlineMicros: int64(client.cluster.Now().Add(timeout)),
+		DeadlineMicros: int64(client.cluster.Now().Add(timeout)), ClockId: clientClockID,
 	}
 }
 

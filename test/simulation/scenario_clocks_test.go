@@ -46,6 +46,27 @@ func TestFrozenLeaderWithRecentBoundsDoesNotShortenTTL(t *testing.T) {
 	})
 }
 
+// The writer's clock agrees with the leader's bounds, because both have missed the same time.
+func TestWriterFrozenWithLeaderDoesNotShortenTTL(t *testing.T) {
+	runScenarios(t, map[string]bool{"clock ID": true, "no clock ID": false}, func(s *scenario, hasClockID bool) {
+		const ttl, freezeDuration = 5 * time.Second, 500 * time.Millisecond
+		s.executeThrough(s.leader, newPutIfAbsent(leftKey+"hold", "held", ttl))
+		resume := s.leader.Freeze()
+		s.RunFor(freezeDuration)
+		resume()
+		start, hold := s.Elapsed(), s.begin(newPutIfAbsent(seatKey, "held", ttl))
+		id := hold.Request.Txn.WriteId
+		if id.SentMicros, id.ClockId = int64(s.Now().Add(-freezeDuration)), 0; hasClockID {
+			id.ClockId = uint32(s.leader.getClockID())
+		}
+		s.leader.Send(hold.Request, hold.Finish)
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
+		s.leader.SetClockOffset(0)
+		s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
+		s.NotZero(s.get(seatKey).Version)
+	})
+}
+
 // The leader's time bounds expire while the scan is queued, but their lower bound stays true.
 func TestQueuedScanServesNoExpiredRecordAfterLeaderClockStepsBack(t *testing.T) {
 	runScenario(t, func(s *scenario) {

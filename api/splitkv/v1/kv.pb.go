@@ -862,7 +862,11 @@ type WriteID struct {
 	// Optional: the client's own wall clock when it sent the first attempt.
 	// If the leader's time agrees with it, a write that sets or may read
 	// a TTL saves a round trip between the replicas.
-	SentMicros    int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
+	SentMicros int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
+	// That saving also needs the ID of the client's clock, because one that is suspended
+	// together with the leader's proves nothing: the CRC-32 (IEEE) of the content of
+	// /proc/sys/kernel/random/boot_id.
+	ClockId       uint32 `protobuf:"fixed32,8,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -942,6 +946,13 @@ func (x *WriteID) GetInDoubt() bool {
 func (x *WriteID) GetSentMicros() int64 {
 	if x != nil {
 		return x.SentMicros
+	}
+	return 0
+}
+
+func (x *WriteID) GetClockId() uint32 {
+	if x != nil {
+		return x.ClockId
 	}
 	return 0
 }
@@ -2457,7 +2468,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0eKIND_INCREMENT\x10\x03\x12\x10\n" +
 	"\fKIND_SET_TTL\x10\x04B\x06\n" +
 	"\x04_minB\x06\n" +
-	"\x04_max\"\xe8\x01\n" +
+	"\x04_max\"\x83\x02\n" +
 	"\aWriteID\x12\x1f\n" +
 	"\vclient_high\x18\x01 \x01(\x06R\n" +
 	"clientHigh\x12\x1d\n" +
@@ -2468,7 +2479,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x0fdeadline_micros\x18\x05 \x01(\x03R\x0edeadlineMicros\x12\x19\n" +
 	"\bin_doubt\x18\x06 \x01(\bR\ainDoubt\x12\x1f\n" +
 	"\vsent_micros\x18\a \x01(\x10R\n" +
-	"sentMicros\"\xd9\x01\n" +
+	"sentMicros\x12\x19\n" +
+	"\bclock_id\x18\b \x01(\aR\aclockId\"\xd9\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +

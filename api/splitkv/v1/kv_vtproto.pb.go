@@ -267,6 +267,7 @@ func (m *WriteID) CloneVT() *WriteID {
 	r.DeadlineMicros = m.DeadlineMicros
 	r.InDoubt = m.InDoubt
 	r.SentMicros = m.SentMicros
+	r.ClockId = m.ClockId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1109,6 +1110,9 @@ func (this *WriteID) EqualVT(that *WriteID) bool {
 		return false
 	}
 	if this.SentMicros != that.SentMicros {
+		return false
+	}
+	if this.ClockId != that.ClockId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2382,6 +2386,12 @@ func (m *WriteID) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ClockId))
+		i--
+		dAtA[i] = 0x45
 	}
 	if m.SentMicros != 0 {
 		i -= 8
@@ -4007,6 +4017,9 @@ func (m *WriteID) SizeVT() (n int) {
 	}
 	if m.SentMicros != 0 {
 		n += 9
+	}
+	if m.ClockId != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5832,6 +5845,16 @@ func (m *WriteID) UnmarshalVT(dAtA []byte) error {
 			}
 			m.SentMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10779,6 +10802,16 @@ func (m *WriteID) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.SentMicros = int64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 8:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

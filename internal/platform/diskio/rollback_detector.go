@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/bootid"
 )
 
 // RollbackDetector remembers, outside the data directory, how far the node's log was
@@ -71,7 +72,7 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 	if dataDirectory, err = filepath.Abs(dataDirectory); err != nil {
 		return nil, err
 	}
-	bootID, err := readBootID()
+	bootID, err := bootid.Read()
 	if err != nil {
 		return nil, fmt.Errorf("read boot ID: %w", err)
 	}

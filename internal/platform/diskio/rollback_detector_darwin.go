@@ -1,11 +1,5 @@
 package diskio
 
-import (
-	"os"
-
-	"golang.org/x/sys/unix"
-)
+import "os"
 
 func getRollbackDetectorDirectory() string { return os.TempDir() }
-
-func readBootID() ([]byte, error) { return unix.SysctlRaw("kern.bootsessionuuid") }

@@ -1072,7 +1072,9 @@ type Ping struct {
 	// In a reply: the sent_nanos of a request in the other direction, if any.
 	RequestNanos int64 `protobuf:"varint,11,opt,name=request_nanos,json=requestNanos,proto3" json:"request_nanos,omitempty"`
 	// That request must not wait for a message to carry its reply.
-	NeedsReply    bool `protobuf:"varint,12,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	NeedsReply bool `protobuf:"varint,12,opt,name=needs_reply,json=needsReply,proto3" json:"needs_reply,omitempty"`
+	// In a reply: as in WriteID.
+	ClockId       uint32 `protobuf:"fixed32,13,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1189,6 +1191,13 @@ func (x *Ping) GetNeedsReply() bool {
 		return x.NeedsReply
 	}
 	return false
+}
+
+func (x *Ping) GetClockId() uint32 {
+	if x != nil {
+		return x.ClockId
+	}
+	return 0
 }
 
 // HealthSample holds the sender's recent measurements, from which its peers estimate how well it would lead.
@@ -2646,7 +2655,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
 	"\x0eREASON_RETIRED\x10\x02\x12\x16\n" +
-	"\x12REASON_NO_ANCESTOR\x10\x03\"\xb5\x03\n" +
+	"\x12REASON_NO_ANCESTOR\x10\x03\"\xd0\x03\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -2666,7 +2675,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x03R\theldNanos\x12#\n" +
 	"\rrequest_nanos\x18\v \x01(\x03R\frequestNanos\x12\x1f\n" +
 	"\vneeds_reply\x18\f \x01(\bR\n" +
-	"needsReply\"\xf8\x01\n" +
+	"needsReply\x12\x19\n" +
+	"\bclock_id\x18\r \x01(\aR\aclockId\"\xf8\x01\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +

@@ -325,6 +325,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.HeldNanos = m.HeldNanos
 	r.RequestNanos = m.RequestNanos
 	r.NeedsReply = m.NeedsReply
+	r.ClockId = m.ClockId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1281,6 +1282,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.NeedsReply != that.NeedsReply {
+		return false
+	}
+	if this.ClockId != that.ClockId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2987,6 +2991,12 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClockId != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(m.ClockId))
+		i--
+		dAtA[i] = 0x6d
 	}
 	if m.NeedsReply {
 		i--
@@ -4793,6 +4803,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.NeedsReply {
 		n += 2
+	}
+	if m.ClockId != 0 {
+		n += 5
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7789,6 +7802,16 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NeedsReply = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13155,6 +13178,16 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NeedsReply = bool(v != 0)
+		case 13:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClockId", wireType)
+			}
+			m.ClockId = 0
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -54,6 +54,7 @@ func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *p
 	}
 	ping.IsReply, ping.RequesterBootId, ping.SentNanos, ping.RequestNanos = true, request.bootID, request.stamp, int64(stamp)
 	ping.WallMicros, ping.HeldNanos = int64(t.Runtime.Now()), int64(t.Runtime.Elapsed()-request.arrival)
+	ping.ClockId = uint32(t.ClockID)
 	if t.GetHealth != nil {
 		ping.Health = t.GetHealth()
 	}
@@ -138,5 +139,6 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 		t.runAfterUnlock(func() { t.OnChange(from) })
 	}
 	p.isSuspected, p.silence, p.watchedSilence, p.bootID, p.clockOffset = false, 0, 0, ping.BootId, wall.Add(-received)
+	p.clockID = ids.ClockID(ping.ClockId)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))
 }

@@ -20,6 +20,7 @@ import (
 type Options struct {
 	Runtime env.Runtime
 	Self    ids.NodeID
+	ClockID ids.ClockID
 	Send    func(ids.NodeID, *peerpb.Ping)
 	// OnChange reports that a peer fell silent, returned or restarted.
 	OnChange func(ids.NodeID)
@@ -68,6 +69,7 @@ type peer struct {
 	exchange
 	// clockOffset is the wall clock of the last reply minus the local monotonic clock, or zero.
 	clockOffset ids.Timestamp
+	clockID     ids.ClockID
 	roundTrips  roundTrips
 	isDraining  bool
 	isDiskFull  bool

@@ -145,3 +145,16 @@ func (t *Tracker) IsReadTimeBehind(shard *pb.Shard, node ids.NodeID, wall ids.Ti
 	_, checked := set.checkedClocks[node].getAt(elapsed)
 	return wall.Sub(max(earliest, checked)) > ClockTolerance
 }
+
+// SharesClockWithMajority reports whether a majority of shard's voters is known to run on this node's kernel.
+func (t *Tracker) SharesClockWithMajority(shard *pb.Shard) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	voters, sharingCount := AppendVoterNodes(make([]ids.NodeID, 0, 8), shard), 0
+	for _, node := range voters {
+		if p := t.peers[node]; node == t.Self || p != nil && p.clockID != 0 && p.clockID == t.ClockID {
+			sharingCount++
+		}
+	}
+	return sharingCount > len(voters)/2
+}

@@ -10,6 +10,7 @@ import (
 // request is in its core's cache, where the Raft queue would miss four times.
 type callSummary struct {
 	sentTime ids.Timestamp
+	clockID  ids.ClockID
 	// cost is zero for a scan, whose cost only the leader can estimate.
 	cost                          int32
 	isWrite, setsTTL, readsRecord bool
@@ -20,6 +21,7 @@ func summarizeCalls(calls []Call) []callSummary {
 	for index, call := range calls {
 		request, s := call.Request(), &summaries[index]
 		s.isWrite, s.sentTime = request.IsWrite(), ids.Timestamp(request.WriteID().GetSentMicros())
+		s.clockID = ids.ClockID(request.WriteID().GetClockId())
 		if request.Scan == nil {
 			s.cost = int32(signals.GetRequestCost(request, 0))
 		}

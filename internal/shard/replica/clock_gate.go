@@ -17,7 +17,7 @@ const boundsLifetime = time.Millisecond
 
 // clockGate protects TTLs from a leader that was frozen together with its
 // clocks: it would start them in the past, and serve records that have expired.
-// Only a clock that was read after a request was made can rule that out.
+// Only another machine's clock, read after a request was made, can rule that out.
 //
 // For a write, the writer's own clock is free; without its agreement, the write
 // waits for pings of the other voters. For a read, the heartbeat responses that
@@ -36,6 +36,8 @@ type clockGate struct {
 	// earliest and latest bound the time at boundsTime. Both are zero if it is unknown.
 	earliest, latest ids.Timestamp
 	boundsTime       time.Duration
+	// isMajorityLocal means that a freeze would stop a majority of the clocks, so no ping could show it.
+	isMajorityLocal bool
 }
 
 // confirmedCall is a write with the result of the confirmation that it waited for.
@@ -54,7 +56,7 @@ func getRequestTime(call Call) ids.Timestamp {
 
 // holdWrite reports whether the gate has taken call, which is a write.
 func (g *clockGate) holdWrite(call Call, write callSummary) bool {
-	if !g.dependsOnTime(write) || g.agreesWith(write.sentTime) {
+	if !g.dependsOnTime(write) || g.agreesWith(write.sentTime) && (g.isMajorityLocal || g.isRemoteClock(write.clockID)) {
 		return false
 	}
 	if failure := g.waiting.Push(call); failure != nil {
@@ -83,10 +85,15 @@ func (g *clockGate) hasDisagreement() bool { return g.isCheckingDisagreement || 
 
 func (g *clockGate) isEmpty() bool { return len(g.checking)+g.waiting.Len() == 0 }
 
+func (g *clockGate) isRemoteClock(id ids.ClockID) bool {
+	local := g.leader.shared.Peers.ClockID
+	return id != 0 && local != 0 && id != local
+}
+
 func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 	if l := g.leader; l.now-g.boundsTime > boundsLifetime || g.latest == 0 {
 		g.earliest, g.latest, _ = l.shared.Peers.BoundTime(l.replica.applied.Shard)
-		g.boundsTime = l.now
+		g.boundsTime, g.isMajorityLocal = l.now, l.shared.Peers.SharesClockWithMajority(l.replica.applied.Shard)
 	}
 	return g.latest != 0 && writerTime >= g.earliest.Add(-maxWriterClockLag) && writerTime <= g.latest.Add(peers.ClockTolerance)
 }
