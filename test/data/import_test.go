@@ -40,6 +40,26 @@ func TestImportKeepsNewerRecords(t *testing.T) {
 	require.Contains(t, harness.RunOn(t, cluster, "import", path).RequireSuccess(t), "skipped 1 expired")
 }
 
+func TestSourceVersionMatchesNoKeyAfterImport(t *testing.T) {
+	var splitKeys []string
+	for index := range 20 {
+		splitKeys = append(splitKeys, fmt.Sprintf("seat/%02d", index))
+	}
+	source, target := startCluster(t, 1, splitKeys...), startCluster(t, 3, splitKeys...)
+	splitAt(t, target, "ticket")
+	harness.RunOn(t, source, "put", "order", "paid").RequireSuccess(t)
+	harness.RunOn(t, target, "import", writeFile(t, harness.RunOn(t, source, "export").RequireSuccess(t))).RequireSuccess(t)
+
+	sourceStore, targetStore := connect(t, source.Endpoints()...), connect(t, target.Endpoints()...)
+	for _, key := range append(splitKeys, "ticket") {
+		sourceVersion, err := sourceStore.Put(t.Context(), key, []byte("cart 1"))
+		require.NoError(t, err)
+		targetVersion, err := targetStore.Put(t.Context(), key, []byte("cart 2"), client.IfAbsent())
+		require.NoError(t, err)
+		require.Greater(t, targetVersion, sourceVersion+1<<35, key)
+	}
+}
+
 func TestConditionalLoadKeepsRecordsBeyondOneFetch(t *testing.T) {
 	store := connect(t, startCluster(t, 1, "key/15").Endpoints()...)
 	var existing, loaded []client.Record
