@@ -19,8 +19,9 @@ const (
 	// maxForwardedLeaderCount leaders within forwardedLeaderDuration.
 	maxForwardedLeaderCount = 4
 	forwardedLeaderDuration = 10 * time.Second
-	// maxUnroutedNodeCount bounds the connections opened for a key with no known route.
-	maxUnroutedNodeCount = 3
+	// maxForwarderCount bounds the number of those nodes, each of which must dial the leaders,
+	// and the connections opened for a key with no known route.
+	maxForwarderCount = 3
 )
 
 // Call is the state of one request across its attempts.
@@ -103,7 +104,7 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	}
 	// Every reachable node has failed this shard, so they take turns.
 	if !slices.ContainsFunc(candidates, (*Node).IsReady) && s.mayUseAnyNode(call.route, candidates, now) {
-		candidates = s.ready
+		candidates = s.listForwarders(now)
 	}
 	return findLeastAvoided(candidates, shard)
 }
@@ -113,11 +114,11 @@ func (s *Selector) chooseWithoutRoute(call *Call, now time.Duration) *Node {
 		return nil
 	}
 	node := s.findAnyUsable(0, now)
-	if node == nil && len(s.ready) < maxUnroutedNodeCount {
+	if node == nil && len(s.ready) < maxForwarderCount {
 		node = s.awaitAnyDial(now)
 	}
 	if node == nil {
-		return findLeastAvoided(s.ready, 0)
+		return findLeastAvoided(s.listForwarders(now), 0)
 	}
 	return node
 }
@@ -145,9 +146,11 @@ func (s *Selector) listCandidates(route *pb.Route, relayed *relayedShard) []*Nod
 
 // mayUseAnyNode reports whether a node other than candidates may forward to the route's leader.
 func (s *Selector) mayUseAnyNode(route *pb.Route, candidates []*Node, now time.Duration) bool {
-	// Once two of them have failed, the leader is the cause, and each further node would have to dial it.
-	if first := slices.IndexFunc(candidates, (*Node).IsReady); first >= 0 &&
-		slices.ContainsFunc(candidates, func(node *Node) bool { return node.IsReady() && node != candidates[first] }) {
+	if s.dials.reachesOnlyEndpoints(now) {
+		return true
+	}
+	// Once a connected candidate has failed, the shard is the likely cause, and further dials would slow its leader more.
+	if slices.ContainsFunc(candidates, (*Node).IsReady) {
 		return false
 	}
 	leader := ids.NodeID(route.LeaderNodeId)
@@ -156,16 +159,25 @@ func (s *Selector) mayUseAnyNode(route *pb.Route, candidates []*Node, now time.D
 		s.forwardedLeaders[leader] = now + forwardedLeaderDuration
 		return true
 	}
-	return s.dials.reachesOnlyEndpoints(now) || !slices.ContainsFunc(candidates, func(node *Node) bool { return node.failureCount == 0 })
+	return !slices.ContainsFunc(candidates, func(node *Node) bool { return node.failureCount == 0 })
 }
 
-// findAnyUsable spreads the shards over the connections, so that no node gets a whole backlog.
+// listForwarders returns the oldest connections, because those change least often.
+func (s *Selector) listForwarders(now time.Duration) []*Node {
+	if s.dials.reachesOnlyEndpoints(now) {
+		return s.ready
+	}
+	return s.ready[:min(len(s.ready), maxForwarderCount)]
+}
+
+// findAnyUsable spreads the shards over the forwarders, so that no node gets a whole backlog.
 func (s *Selector) findAnyUsable(shard ids.ShardID, now time.Duration) *Node {
-	if len(s.ready) == 0 {
+	nodes := s.listForwarders(now)
+	if len(nodes) == 0 {
 		return nil
 	}
-	offset := uint64(shard) % uint64(len(s.ready))
-	return cmp.Or(findUsable(s.ready[offset:], shard, now), findUsable(s.ready[:offset], shard, now))
+	offset := uint64(shard) % uint64(len(nodes))
+	return cmp.Or(findUsable(nodes[offset:], shard, now), findUsable(nodes[:offset], shard, now))
 }
 
 func findUsable(nodes []*Node, shard ids.ShardID, now time.Duration) *Node {

@@ -217,7 +217,7 @@ func (s *Selector) chooseForProbe(call *Call, now time.Duration) *Node {
 	if node := findUsable(candidates, shard, now); node != nil {
 		return node
 	}
-	if call.route == nil && len(s.ready) < maxUnroutedNodeCount {
+	if call.route == nil && len(s.ready) < maxForwarderCount {
 		return s.awaitAnyDial(now)
 	}
 	return s.dials.awaitDial(candidates, now)
