@@ -58,7 +58,8 @@ func (s *memoryStore) Submit(request *pb.Request, timeout time.Duration, done fu
 	request = request.CloneVT() // as the network does
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	drawDelay := func(limit time.Duration) time.Duration { return time.Duration(s.random.Int64N(int64(limit))) }
+	// A delay of zero can crash the race detector; see docs/development.md.
+	drawDelay := func(limit time.Duration) time.Duration { return 1 + time.Duration(s.random.Int64N(int64(limit))) }
 	requestDelay, responseDelay := drawDelay(10*time.Millisecond), drawDelay(10*time.Millisecond)
 	respond := func(response *pb.Response) { time.AfterFunc(responseDelay, func() { done(response) }) }
 	mayFail := s.isUnreliable && timeout != bulkTimeout

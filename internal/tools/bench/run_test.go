@@ -132,11 +132,11 @@ type stallingStore struct {
 }
 
 func (s *stallingStore) Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response)) {
-	delay := time.Duration(0)
-	if time.Now().After(s.start) && s.matches(request.FirstKey()) {
-		delay = time.Until(s.end)
+	if now := time.Now(); now.After(s.start) && now.Before(s.end) && s.matches(request.FirstKey()) {
+		time.AfterFunc(s.end.Sub(now), func() { s.memoryStore.Submit(request, timeout, done) })
+		return
 	}
-	time.AfterFunc(delay, func() { s.memoryStore.Submit(request, timeout, done) })
+	s.memoryStore.Submit(request, timeout, done)
 }
 
 func TestStallIsChargedToEveryDelayedRequest(t *testing.T) {

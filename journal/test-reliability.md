@@ -1,0 +1,17 @@
+# Tests that fail only when the product does
+
+## A crash in the race detector
+
+**Problem.** `go test -race` of `internal/tools/bench` died once in CI, after passing everywhere else. Only the end of the output survived: a register dump.
+
+**Finding it.** The test binary is reproducible, so the same commit was built again and `rip` looked up in it: `__tsan::SlotLock`, reading a thread state's `slot`, which was nil. The first guess was a stray `munmap` of ours. But the thread state was still mapped, and the package's tests run under `testing/synctest`. In Go 1.26's `runtime/time.go`, a fake timer that is already due runs at once on the caller's thread, under `bubble.timers.raceCtx`. That context belongs to the whole bubble, and has no lock.
+
+| Experiment, with `-race` | Crashes |
+|---|---|
+| 64 goroutines in one bubble receive from `time.NewTimer(0)`, 8 threads | 10 of 10 runs |
+| The same on 1 thread | 0 of 10 |
+| `TestStallIsChargedToEveryDelayedRequest`, on a busy machine | the first try, at CI's instruction |
+
+That test passed every request that it did not stall through `time.AfterFunc(0, ...)`, from hundreds of goroutines. [Go issue 78156](https://github.com/golang/go/issues/78156) reports the failed checks that the first experiment prints.
+
+**Options.** One thread for all fake-time tests removes the crash, but serializes minutes of parallel subtests. Instead, the test's stores no longer start timers that are due. The other bubbles use positive constants.
