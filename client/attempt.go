@@ -2,22 +2,22 @@ package client
 
 import (
 	"cmp"
-	"fmt"
 	"math/rand/v2"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
 func (c *Client) sendAttempt(call *call, now time.Duration) {
-	node := c.selector.Choose(&call.Call, now)
-	for node.IsReady() && c.dropIfSilent(c.connections[node.Index], now) {
-		node = c.selector.Choose(&call.Call, now)
+	if call.isBeingEncoded() {
+		c.schedule.wakeCallAt(call, now+time.Millisecond)
+		return
 	}
-	if !node.IsReady() || c.connections[node.Index].isFull() {
+	node := c.selector.Choose(&call.Call, now)
+	if !node.IsReady() || c.connections[node.Index].sender.isFull.Load() {
 		c.waiting.addCall(call, node, now)
 		if query := c.selector.TakeRouteQuery(now); query != nil {
 			c.startInternalCall(nodeselect.Call{Request: query}, nodeselect.RouteQueryTimeout, now)
@@ -31,46 +31,57 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.selector.BeginAttempt(&call.Call, node, now)
 
 	c.stats.AttemptCount++
-	request := call.Request
-	call.connection, call.attemptID, request.Id = c.connections[node.Index], c.stats.AttemptCount, c.stats.AttemptCount
-	if request.IsRelayed() {
+	connection := c.connections[node.Index]
+	call.connection, call.attemptID = connection, connection.attempts.addAttempt(call)
+	if call.Request.Id = call.attemptID; call.Request.IsRelayed() {
 		c.stats.RelayedAttemptCount++
 	}
 	inDoubt := call.retry.BeginAttempt()
 	if call.retry.IsWrite {
 		c.stats.WriteAttemptCount++
-		if call.sequence == 0 {
-			call.sequence = c.window.BeginWrite()
-			call.deadlineMicros = int64(c.clusterEpoch.Add(call.deadline + deadlineSlack))
-			call.sentMicros = int64(c.wallEpoch.Add(now))
-		}
-		id := &c.writeID
-		id.Sequence = call.sequence
-		id.Watermark = c.window.GetWatermark()
-		id.DeadlineMicros = call.deadlineMicros
-		id.InDoubt = inDoubt
-		id.SentMicros = call.sentMicros
-		setWriteID(request, id)
+		c.updateWriteID(call, inDoubt, now)
 	}
-	request.RemainingMs = admission.ToRemainingMs(call.deadline - now)
-	call.connection.enqueueRequest(request, now)
-	setWriteID(request, nil)
-	c.inFlight.addAttempt(call.attemptID, call)
-	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
+	c.effects.addAttempt(call)
+
+	checkDelay := c.selector.GetCheckInterval()
+	connection.unansweredSince = cmp.Or(connection.unansweredSince, now)
+	if now-max(connection.unansweredSince, connection.checkedAt) > checkDelay {
+		// The connection's earlier calls were canceled before their checks.
+		checkDelay, connection.checkedAt = 0, now
+	}
+	c.schedule.wakeCallAt(call, now+checkDelay)
+}
+
+// updateWriteID changes only Watermark and InDoubt after the first attempt.
+func (c *Client) updateWriteID(call *call, inDoubt bool, now time.Duration) {
+	id := &call.writeID
+	if id.Sequence == 0 {
+		id.ClientHigh, id.ClientLow, id.Sequence = c.idHigh, c.idLow, c.window.BeginWrite()
+		id.DeadlineMicros = int64(c.clusterEpoch.Add(call.deadline + deadlineSlack))
+		id.SentMicros, id.ClockId = int64(c.wallEpoch.Add(now)), uint32(bootid.GetClockID())
+	}
+	id.Watermark, id.InDoubt = c.window.GetWatermark(), inDoubt
 }
 
 // startInternalCall starts a probe or a query for routes.
 func (c *Client) startInternalCall(selection nodeselect.Call, timeout, now time.Duration) {
-	c.sendAttempt(&call{
-		Call: selection, done: func(*pb.Response) {}, start: now, deadline: now + timeout, scheduleIndex: unscheduled,
-	}, now)
+	c.sendAttempt(newCall(selection, timeout, now, func(*pb.Response) {}), now)
 }
 
-// checkAttempt runs periodically while an attempt is unanswered.
+// checkAttempt runs periodically while an attempt is unanswered, and at its call's deadline.
 func (c *Client) checkAttempt(call *call, now time.Duration) {
-	call.connection.unansweredSince = cmp.Or(call.connection.unansweredSince, now)
+	connection := call.connection
+	connection.unansweredSince = cmp.Or(connection.unansweredSince, now)
 	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
-	if !c.isReceiverLate(call.connection, now) && !c.dropIfSilent(call.connection, now) {
+	if c.isReceiverLate(connection, now) {
+		connection.pingedAt, connection.checkedAt = 0, now
+		return
+	}
+	switch c.checkLiveness(connection, now); {
+	case connection.failure != nil:
+	case now >= call.deadline:
+		c.selector.RecordTimeout(&call.Call, now)
+	default:
 		c.applyAction(call, c.selector.CheckAttempt(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now), now)
 	}
 }
@@ -85,32 +96,13 @@ func (c *Client) applyAction(call *call, action nodeselect.Action, now time.Dura
 	}
 }
 
-// dropIfSilent drops connection, and returns true, if its node has stopped answering.
-func (c *Client) dropIfSilent(connection *connection, now time.Duration) bool {
-	timeout := c.selector.GetSilenceTimeout(connection.node, now)
-	if connection.checkLiveness(now, timeout/2) || c.isReceiverLate(connection, now) {
-		return false
-	}
-	c.selector.RecordSilence(connection.node, now)
-	c.dropConnection(connection, fmt.Errorf("no response for %v", timeout), now)
-	return true
-}
-
-func (c *Client) handleResponses(connection *connection, batch *pb.ResponseBatch) {
-	c.mutex.Lock()
-	defer c.unlock()
-	if c.connections[connection.node.Index] != connection {
-		return
-	}
-	now := readClock()
-	c.recordContact(connection, batch, now)
-	connection.countResponses(batch, now)
+func (c *Client) handleResponses(connection *connection, responses []*pb.Response, now time.Duration) {
 	needsRecheck := false
-	for _, response := range batch.Responses {
-		c.inFlight.prefetchCall(response.Id)
+	for _, response := range responses {
+		connection.attempts.prefetchCall(response.Id)
 	}
-	for _, response := range batch.Responses {
-		if call := c.inFlight.findCall(response.Id); call == nil {
+	for _, response := range responses {
+		if call := connection.attempts.findCall(response.Id); call == nil {
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
@@ -138,7 +130,6 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 		decision.Delay, c.budget = 0, retry.Budget{}
 	}
 	c.selector.RecordRetry(&call.Call, decision.AvoidNode, now)
-	c.inFlight.removeAttempt(call.attemptID)
-	call.connection = nil
+	call.detachAttempt()
 	c.schedule.wakeCallAt(call, now+decision.Delay)
 }

@@ -6,13 +6,14 @@ import (
 	"github.com/finchline/splitkv/internal/platform/prefetch"
 )
 
-// attemptTable maps the ID of each unanswered attempt to its call. IDs ascend, and
-// most attempts end in that order. So a ring holds the recent ones side by side, where
+// attemptTable maps the ID of each unanswered attempt of a connection to its call. IDs ascend,
+// and most attempts end in that order. So a ring holds the recent ones side by side, where
 // a map would miss the processor's cache for each. The zero value is empty.
 type attemptTable struct {
 	// ring's length is zero or a power of two.
 	ring      []tableAttempt
 	ringCount int
+	lastID    uint64
 	// overdue holds the attempts whose slot a later one has taken.
 	overdue map[uint64]*call
 }
@@ -30,8 +31,9 @@ func (t *attemptTable) isInRing(id uint64) bool {
 	return t.ringCount > 0 && id != 0 && t.getSlot(id).id == id
 }
 
-// addAttempt needs an id that is neither zero nor in the table.
-func (t *attemptTable) addAttempt(id uint64, c *call) {
+// addAttempt returns the new attempt's ID, which is never zero.
+func (t *attemptTable) addAttempt(c *call) uint64 {
+	t.lastID++
 	if previous := t.ring; 2*t.ringCount >= len(previous) {
 		t.ring = make([]tableAttempt, max(2*len(previous), 4))
 		for _, attempt := range previous {
@@ -40,7 +42,7 @@ func (t *attemptTable) addAttempt(id uint64, c *call) {
 			}
 		}
 	}
-	slot := t.getSlot(id)
+	slot := t.getSlot(t.lastID)
 	switch {
 	case slot.call == nil:
 		t.ringCount++
@@ -49,7 +51,8 @@ func (t *attemptTable) addAttempt(id uint64, c *call) {
 	default:
 		t.overdue[slot.id] = slot.call
 	}
-	*slot = tableAttempt{id, c}
+	*slot = tableAttempt{t.lastID, c}
+	return t.lastID
 }
 
 // findCall returns nil if the attempt has ended.

@@ -13,7 +13,7 @@ func TestAttemptTableMatchesMap(t *testing.T) {
 		expected := map[uint64]*call{}
 		for id := uint64(1); id < 100; id++ {
 			expected[id] = &call{attemptID: id}
-			table.addAttempt(id, expected[id])
+			require.Equal(t, id, table.addAttempt(expected[id]))
 			for _, age := range rapid.SliceOfN(rapid.Uint64Range(0, id), 0, 4).Draw(t, "ages") {
 				require.True(t, expected[id-age] == table.findCall(id-age))
 				delete(expected, id-age)

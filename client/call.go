@@ -3,6 +3,7 @@ package client
 import (
 	"container/list"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -28,11 +29,7 @@ type call struct {
 	byteCount       int
 	start, deadline time.Duration
 	retry           retry.State
-
-	// The WriteID's fixed part, chosen at the first attempt.
-	sequence       uint64
-	deadlineMicros int64
-	sentMicros     int64
+	writeID         pb.WriteID
 
 	// The current attempt; connection is nil if there is none.
 	connection *connection
@@ -47,18 +44,36 @@ type call struct {
 	scheduleIndex int
 
 	result *pb.Response // set once finished
-	next   *call        // in Client.finished
+
+	// referenceCount is one until the call has finished, plus one while an attempt awaits its
+	// encoding. done runs at zero, so nothing reads a caller's memory afterwards.
+	referenceCount atomic.Int32
+	// These belong to effects.
+	sender                  *sender
+	nextAttempt, nextResult *call
 }
 
-type callList struct{ first, last *call }
+func newCall(selection nodeselect.Call, timeout, now time.Duration, done func(*pb.Response)) *call {
+	c := &call{Call: selection, done: done, start: now, deadline: now + timeout, scheduleIndex: unscheduled}
+	c.referenceCount.Store(1)
+	return c
+}
 
-func (l *callList) append(c *call) {
-	if l.first == nil {
-		l.first = c
-	} else {
-		l.last.next = c
+// isBeingEncoded can outlast an attempt whose connection fails. Until it is false, the request and writeID must not change.
+func (c *call) isBeingEncoded() bool { return c.referenceCount.Load() > 1 }
+
+func (c *call) releaseReference() {
+	if c.referenceCount.Add(-1) == 0 {
+		c.done(c.result)
 	}
-	l.last = c
+}
+
+// detachAttempt makes the client ignore a late response to the current attempt, if there is one.
+func (c *call) detachAttempt() {
+	if c.connection != nil {
+		c.connection.attempts.removeAttempt(c.attemptID)
+		c.connection = nil
+	}
 }
 
 // Submit is the asynchronous form of every other method, for callers that keep
@@ -79,15 +94,12 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 		done(newRejection(ReasonInvalid, err.Error()))
 		return nil
 	}
+	if request.IsWrite() {
+		timeout = min(timeout, maxWriteTimeout)
+	}
 	now := readClock()
-	call := &call{
-		Call: nodeselect.Call{Request: request}, done: done, byteCount: request.SizeVT(),
-		start: now, deadline: now + min(timeout, maxReadTimeout), scheduleIndex: unscheduled,
-	}
-	call.retry.IsWrite, call.retry.IsBulk = request.IsWrite(), request.Load != nil
-	if call.retry.IsWrite {
-		call.deadline = now + min(timeout, maxWriteTimeout)
-	}
+	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
+	call.byteCount, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Load != nil
 
 	c.mutex.Lock()
 	if refusal := c.checkAdmission(call); refusal != nil {
@@ -132,25 +144,15 @@ func setWriteID(request *pb.Request, id *pb.WriteID) {
 	}
 }
 
-func (c *Client) wakeDueCalls() {
-	c.mutex.Lock()
-	defer c.unlock()
-	now := readClock()
-	c.schedule.runDueCalls(now, func(call *call) { c.advanceCall(call, now) })
-}
-
 // advanceCall takes the call's next step, and finishes or reschedules it.
 func (c *Client) advanceCall(call *call, now time.Duration) {
-	switch {
-	case now >= call.deadline:
-		if call.connection != nil && !c.isReceiverLate(call.connection, now) {
-			c.selector.RecordTimeout(&call.Call, now)
-		}
-		c.abortCall(call, "timed out")
-	case call.connection == nil:
-		c.sendAttempt(call, now)
-	default:
+	if call.connection != nil {
 		c.checkAttempt(call, now)
+	} else if now < call.deadline {
+		c.sendAttempt(call, now)
+	}
+	if now >= call.deadline && call.result == nil {
+		c.abortCall(call, "timed out")
 	}
 }
 
@@ -164,14 +166,14 @@ func (c *Client) abortCall(call *call, cause string) {
 }
 
 func (c *Client) finishCall(call *call, result *pb.Response) {
-	c.inFlight.removeAttempt(call.attemptID)
+	call.detachAttempt()
 	c.waiting.removeCall(call)
 	c.schedule.removeCall(call)
 	if call.limit != nil {
 		c.releaseRoom(call, false, readClock())
 	}
-	if call.sequence != 0 {
-		c.window.FinishWrite(call.sequence)
+	if call.writeID.Sequence != 0 {
+		c.window.FinishWrite(call.writeID.Sequence)
 	}
 	if call.Request.GetRoutes != nil {
 		now := readClock()
@@ -180,5 +182,5 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	}
 	c.pendingBytes -= call.byteCount
 	call.result = result
-	c.finished.append(call)
+	c.effects.addResult(call)
 }

@@ -26,11 +26,10 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/platform/bootid"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -87,27 +86,26 @@ type Client struct {
 	config     Config
 	pin        *rpc.ClusterPin
 	goroutines sync.WaitGroup
-	lifetime   context.Context // canceled by Close, under mutex
+	lifetime   context.Context // canceled by Close
 	cancel     context.CancelFunc
 
-	// senderMutex lets one sender at a time wait for mutex.
-	senderMutex sync.Mutex
-	// mutex guards the rest, and every call and connection. It is released
-	// with unlock, which runs the callbacks of the calls that finished.
+	// idHigh and idLow identify the client in each WriteID.
+	idHigh, idLow uint64
+	dialCount     atomic.Uint64
+	timer         wakeTimer
+	inbox         inbox
+
+	// mutex guards the rest, and every call and connection. It covers decisions
+	// only, and is released with unlock, which then runs their effects.
 	mutex         sync.Mutex
+	effects       effects
 	closed        bool
 	selector      *nodeselect.Selector
 	connections   []*connection // by Node.Index
-	dialTimer     *time.Timer
-	dialTime      time.Duration // when dialTimer fires
 	schedule      schedule      // every unfinished call
-	inFlight      attemptTable
 	waiting       waitQueues
 	recheck       recheckPacer
-	finished      callList
-	inlineSender  *sender // whose batch unlock sends
 	pendingBytes  int
-	writeID       pb.WriteID // the identity; the rest is overwritten for each attempt
 	window        retry.Window
 	budget        retry.Budget
 	throttle      retry.Throttle
@@ -133,19 +131,18 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	rand.Read(id[:])
 	c := &Client{
 		config:    config,
-		writeID:   pb.WriteID{ClientHigh: binary.BigEndian.Uint64(id[:8]), ClientLow: binary.BigEndian.Uint64(id[8:])},
+		idHigh:    binary.BigEndian.Uint64(id[:8]),
+		idLow:     binary.BigEndian.Uint64(id[8:]),
 		wallEpoch: readWallEpoch(),
-		dialTime:  nodeselect.Never,
 		pin:       rpc.NewClusterPin(config.ClusterID),
 	}
-	c.writeID.ClockId = uint32(bootid.GetClockID())
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.selector = nodeselect.New(nodeselect.Options{
-		Endpoints: config.Endpoints, AttemptTimeout: config.AttemptTimeout, Budget: &c.budget, Seed: c.writeID.ClientLow,
+		Endpoints: config.Endpoints, AttemptTimeout: config.AttemptTimeout, Budget: &c.budget, Seed: c.idLow,
 	})
-	c.dialTimer = time.AfterFunc(nodeselect.Never, c.startDials)
+	c.timer.timer = time.AfterFunc(nodeselect.Never, c.handleTimer)
+	c.timer.wakeTime.Store(int64(nodeselect.Never))
 	c.waiting = waitQueues{schedule: &c.schedule, queues: map[waitKey]*list.List{}}
-	c.schedule.onTimer = c.wakeDueCalls
 	if err := c.connectEndpoints(ctx); err != nil {
 		c.Close()
 		return nil, err
@@ -186,7 +183,7 @@ func (c *Client) ClusterID() string { return c.pin.GetClusterID() }
 func (c *Client) Stats() Stats {
 	c.mutex.Lock()
 	defer c.unlock()
-	c.stats.RouteUpdateCount = c.selector.RouteUpdateCount
+	c.stats.RouteUpdateCount, c.stats.DialCount = c.selector.RouteUpdateCount, c.dialCount.Load()
 	return c.stats
 }
 
@@ -195,35 +192,17 @@ func (c *Client) Stats() Stats {
 func (c *Client) Close() {
 	c.mutex.Lock()
 	c.closed = true
-	c.cancel()
 	for _, call := range c.schedule.listCalls() {
 		c.finishCall(call, call.retry.Abort(closedMessage))
 	}
-	c.schedule.stopTimer()
-	c.dialTimer.Stop()
+	c.timer.wakeTime.Store(0)
 	c.unlock()
+	c.timer.reset()
+	c.cancel()
 	c.goroutines.Wait()
 }
 
 const closedMessage = "the client is closed"
-
-// unlock releases the mutex, then does the sending and reports the results that
-// were decided under it, so that a callback may submit again.
-func (c *Client) unlock() {
-	call, sender := c.finished.first, c.inlineSender
-	c.finished, c.inlineSender = callList{}, nil
-	if dialTime := c.selector.GetNextDialTime(); dialTime < c.dialTime && !c.closed {
-		c.dialTime = dialTime
-		c.dialTimer.Reset(dialTime - readClock())
-	}
-	if sender != nil {
-		sender.sendInline()
-	}
-	c.mutex.Unlock()
-	for ; call != nil; call = call.next {
-		call.done(call.result)
-	}
-}
 
 var clockEpoch = time.Now()
 

@@ -1,81 +1,89 @@
 package client
 
 import (
-	"cmp"
 	"fmt"
+	"sync/atomic"
 	"time"
 
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
-// connection is a ready connection to a node.
+// connection is a connection to a node. The client's mutex guards the fields above hasUnreadBytes.
 type connection struct {
-	node *nodeselect.Node
-	sender
+	// node is set from the time at which the connection is ready, and failure once it has been dropped.
+	node     *nodeselect.Node
+	failure  error
+	attempts attemptTable
 
 	// The connection keeps these itself, because its calls may all have timeouts
 	// too short to see them pass. Each instant is zero until it applies.
 	unansweredSince time.Duration // the first attempt after the last batch received
 	pingedAt        time.Duration // the ping after the last batch received
-	// receiverLateUntil saves a system call for each unanswered attempt.
-	receiverLateUntil time.Duration
+	checkedAt       time.Duration // the last check of its liveness
+
+	// hasUnreadBytes is sampled before each check of a silent connection.
+	hasUnreadBytes atomic.Bool
+	sender         sender
 }
 
-func (c *connection) enqueueRequest(request *pb.Request, now time.Duration) {
-	c.unansweredSince = cmp.Or(c.unansweredSince, now)
-	c.sender.enqueueRequest(request, now)
+func (c *connection) isSilentFor(duration, now time.Duration) bool {
+	return c.unansweredSince != 0 && now-c.unansweredSince >= duration
 }
 
-// checkLiveness pings a node that has answered nothing for interval, and returns
-// false once the ping has gone unanswered for another. The time that the ping
-// waits for this process to write it does not count.
-func (c *connection) checkLiveness(now, interval time.Duration) bool {
-	if c.pingedAt != 0 {
-		isUnwritten := c.pingWrittenAt < c.pingedAt && !c.isWriting
-		return isUnwritten || now-max(c.pingedAt, c.pingWrittenAt) < interval
-	}
-	if c.unansweredSince != 0 && now-c.unansweredSince >= interval {
-		c.pingedAt = now
-		c.enqueuePing(now)
-	}
-	return true
+// hasPingTimedOut does not count the time that the ping waits for this process to write it.
+func (c *connection) hasPingTimedOut(timeout, now time.Duration) bool {
+	writtenAt := time.Duration(c.sender.pingWrittenAt.Load())
+	isUnwritten := writtenAt < c.pingedAt && !c.sender.isWriting.Load()
+	return c.pingedAt != 0 && !isUnwritten && now-max(c.pingedAt, writtenAt) >= timeout
 }
 
 // isReceiverLate reports whether connection seems silent only because this
 // process has not read its socket. A process that is short of CPU would otherwise
 // replace healthy connections, and the dials would take the rest of its CPU.
 func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool {
-	isSilent := connection.unansweredSince != 0 && now-connection.unansweredSince >= c.selector.GetCheckInterval()
-	if isSilent && now >= connection.receiverLateUntil && connection.socket.Socket.HasUnreadBytes() {
-		connection.receiverLateUntil, connection.pingedAt = now+c.selector.GetCheckInterval(), 0
-	}
-	return now < connection.receiverLateUntil
+	return connection.isSilentFor(c.selector.GetCheckInterval(), now) && connection.hasUnreadBytes.Load()
 }
 
-func (c *Client) recordContact(connection *connection, batch *pb.ResponseBatch, now time.Duration) {
-	connection.unansweredSince, connection.pingedAt, connection.receiverLateUntil = 0, 0, 0
+// checkLiveness pings a node that has answered nothing for half of its silence
+// timeout, and drops the connection if the ping is unanswered for the other half.
+func (c *Client) checkLiveness(connection *connection, now time.Duration) {
+	connection.checkedAt = now
+	switch timeout := c.selector.GetSilenceTimeout(connection.node, now); {
+	case connection.hasPingTimedOut(timeout/2, now):
+		c.selector.RecordSilence(connection.node, now)
+		c.dropConnection(connection, fmt.Errorf("no response for %v", timeout), now)
+	case connection.pingedAt == 0 && connection.isSilentFor(timeout/2, now):
+		connection.pingedAt = now
+		c.effects.addTask(connection.sender.sendPing)
+	}
+}
+
+func (c *Client) recordContact(connection *connection, clusterTimeMicros int64, receivedAt time.Duration) {
+	connection.unansweredSince, connection.pingedAt = 0, 0
 	c.wallEpoch = readWallEpoch()
-	if batch.ClusterTimeMicros != 0 {
-		c.clusterEpoch = ids.Timestamp(batch.ClusterTimeMicros).Add(-now)
+	if clusterTimeMicros != 0 {
+		c.clusterEpoch = ids.Timestamp(clusterTimeMicros).Add(-receivedAt)
 	}
 }
 
 // dropConnection closes connection and retries its attempts, all now in doubt.
 func (c *Client) dropConnection(connection *connection, cause error, now time.Duration) {
-	if c.connections[connection.node.Index] != connection {
+	if c.closeConnection(connection, cause); connection.node == nil {
 		return
 	}
-	connection.close()
 	lost := retry.NewLostResponse(fmt.Sprintf("connection to %s lost: %v", connection.node.Address, cause))
-	for call := range c.inFlight.listCalls() {
-		if call.connection == connection {
-			c.endAttempt(call, lost, now)
-		}
+	for call := range connection.attempts.listCalls() {
+		c.endAttempt(call, lost, now)
 	}
-	c.connections[connection.node.Index] = nil
 	c.selector.MarkFailed(connection.node, now)
 	c.waiting.pollAfterChange(connection.node, now)
+}
+
+func (c *Client) closeConnection(connection *connection, cause error) {
+	c.effects.addTask(connection.sender.close)
+	if connection.failure = cause; connection.node != nil {
+		c.connections[connection.node.Index] = nil
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -59,65 +60,54 @@ func (c *Client) discoverCluster(ctx context.Context) error {
 		}
 		return sockets[index].Reached, nil
 	})
-	c.mutex.Lock()
-	defer c.unlock()
-	err := discoveryErr
+	err, isConnected := discoveryErr, false
 	for index, socket := range sockets {
 		if socket != nil && discoveryErr != nil {
 			socket.Close()
 		} else if socket != nil {
-			err = errors.Join(err, c.addConnection(c.selector.AddNode(endpoints[index]), socket))
+			addErr := c.addConnection(endpoints[index], socket)
+			err, isConnected = errors.Join(err, addErr), isConnected || addErr == nil
 		}
 	}
-	if c.selector.HasConnection() {
+	if isConnected {
 		return nil
 	}
 	return err
 }
 
-// startDials runs when dialTimer fires.
-func (c *Client) startDials() {
-	c.mutex.Lock()
-	defer c.unlock()
-	if c.dialTime = nodeselect.Never; !c.closed {
-		for _, node := range c.selector.TakeDials(readClock()) {
-			c.goroutines.Go(func() { c.connectNode(node) })
-		}
+func (c *Client) startDials(now time.Duration) {
+	for _, node := range c.selector.TakeDials(now) {
+		c.goroutines.Add(1)
+		c.effects.addTask(func() { go c.connectNode(node) })
 	}
 }
 
 func (c *Client) connectNode(node *nodeselect.Node) {
+	defer c.goroutines.Done()
 	socket, err := c.openSocket(c.lifetime, node.Address)
-	c.mutex.Lock()
-	defer c.unlock()
 	if err == nil {
-		err = c.addConnection(node, socket)
+		err = c.addConnection(node.Address, socket)
 	}
-	now := readClock()
-	if c.lastDialError = err; err != nil {
+	if err != nil {
+		c.mutex.Lock()
+		defer c.unlock()
+		now := readClock()
+		c.lastDialError = err
 		c.selector.MarkFailed(node, now)
+		c.waiting.pollAfterChange(node, now)
 	}
-	c.waiting.pollAfterChange(node, now)
-	c.closeSurplusConnection(now)
 }
 
 func (c *Client) closeSurplusConnection(now time.Duration) {
-	node := c.selector.FindSurplus(now)
-	if node == nil {
-		return
-	}
-	if surplus := c.connections[node.Index]; surplus.queuedCount+surplus.unansweredCount == 0 {
-		surplus.close()
-		c.connections[node.Index] = nil
+	if node := c.selector.FindSurplus(now); node != nil && c.connections[node.Index].attempts.getCount() == 0 {
+		c.closeConnection(c.connections[node.Index], net.ErrClosed)
 		c.selector.MarkClosed(node, now)
 	}
 }
 
 // openSocket connects to address; ctx bounds only that.
 func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket, error) {
-	c.mutex.Lock()
-	c.stats.DialCount++
-	c.unlock()
+	c.dialCount.Add(1)
 	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 	defer cancel()
 	conn, err := rpc.DialKV(ctx, address, c.config.TLS, c.pin.GetClusterID())
@@ -137,26 +127,42 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 }
 
 // addConnection takes ownership of socket, and uses it if it has reached the client's cluster.
-func (c *Client) addConnection(node *nodeselect.Node, socket *greetedSocket) error {
+func (c *Client) addConnection(address string, socket *greetedSocket) error {
 	ctx, cancel := c.newConnectionContext(socket.Conn)
 	context.AfterFunc(ctx, func() { socket.Close() })
-	added := &connection{node: node, sender: sender{client: c, socket: socket.Conn, close: cancel}}
+	added := &connection{sender: sender{socket: socket.Conn, close: cancel}}
 	err := c.pin.Admit(socket.Reached)
 	if err == nil {
 		err = c.startReceiving(added)
 	}
+	if err == nil {
+		err = c.markReady(added, address, socket)
+	}
 	if err != nil {
 		cancel()
-		return fmt.Errorf("%s: %w", node.Address, err)
+		return fmt.Errorf("%s: %w", address, err)
 	}
-	now := readClock()
-	c.recordContact(added, &socket.greeting, now)
+	return nil
+}
+
+// markReady lets calls use added, unless its receiver has already reported an error.
+func (c *Client) markReady(added *connection, address string, socket *greetedSocket) error {
+	c.mutex.Lock()
+	defer c.unlock()
+	if added.failure != nil {
+		return added.failure
+	}
+	node, now := c.selector.AddNode(address), readClock()
+	added.node, c.lastDialError = node, nil
+	c.recordContact(added, socket.greeting.ClusterTimeMicros, now)
 	c.connections = append(c.connections, make([]*connection, max(0, node.Index+1-len(c.connections)))...)
 	c.connections[node.Index] = added
 	for _, address := range socket.MemberAddresses {
 		c.selector.AddNode(address)
 	}
 	c.selector.MarkReady(node, socket.Reached.NodeID, now)
+	c.waiting.pollAfterChange(node, now)
+	c.closeSurplusConnection(now)
 	return nil
 }
 

@@ -61,8 +61,12 @@ func (e exchange) respond(response *pb.Response) {
 
 // startMock starts three nodes. handle returns nil to leave a request unanswered.
 func startMock(t testing.TB, handle func(exchange) *pb.Response) *mockCluster {
+	return startMockNodes(t, 3, handle)
+}
+
+func startMockNodes(t testing.TB, nodeCount int, handle func(exchange) *pb.Response) *mockCluster {
 	cluster := &mockCluster{t: t}
-	for index := range 3 {
+	for index := range nodeCount {
 		listener, err := net.Listen("tcp", "127.0.0.1:0")
 		require.NoError(t, err)
 		node := &mockNode{listener: listener}
@@ -156,15 +160,16 @@ func (n *mockNode) closeConnections() {
 	}
 }
 
-// newRoute returns a route whose replicas are the three nodes, with IDs from 1.
+// newRoute returns a route whose replicas are the leader's group of three nodes. Node IDs count from 1.
 func (m *mockCluster) newRoute(id, generation uint64, start, end string, leaderIndex int) *pb.Route {
 	route := &pb.Route{
 		Shard:        &pb.Shard{Id: id, Generation: generation, Start: []byte(start), End: []byte(end)},
 		LeaderNodeId: uint64(leaderIndex + 1), Term: 1,
 	}
-	for index, node := range m.nodes {
+	for offset := range 3 {
+		index := leaderIndex/3*3 + offset
 		route.Shard.Replicas = append(route.Shard.Replicas, &pb.Replica{NodeId: uint64(index + 1)})
-		route.Addresses = append(route.Addresses, node.listener.Addr().String())
+		route.Addresses = append(route.Addresses, m.nodes[index].listener.Addr().String())
 	}
 	return route
 }

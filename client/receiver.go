@@ -25,24 +25,31 @@ var getSharedLoops = sync.OnceValue(func() *eventloop.Group {
 // startReceiving handles connection's responses until it fails, and then drops it.
 func (c *Client) startReceiving(connection *connection) error {
 	var batch rpc.ResponseDecoder
+	sender := &connection.sender
 	handleReadiness := func(int) (isDone bool) {
-		err := connection.socket.Receive(&batch)
-		for ; err == nil; err = connection.socket.Receive(&batch) {
-			c.handleResponses(connection, &batch.ResponseBatch)
+		err := sender.socket.Receive(&batch)
+		for ; err == nil; err = sender.socket.Receive(&batch) {
+			now := readClock()
+			sentBatchSize, mustFlush := sender.countResponses(&batch.ResponseBatch, now)
+			c.deliverBatch(receivedBatch{
+				connection: connection, responses: batch.Responses, clusterTimeMicros: batch.ClusterTimeMicros,
+				receivedAt: now, sentBatchSize: sentBatchSize,
+			})
+			if mustFlush {
+				sender.flush()
+			}
 			clear(batch.Responses)
 			batch.ResponseBatch = pb.ResponseBatch{Responses: batch.Responses[:0]}
 		}
 		if errors.Is(err, eventloop.ErrWouldBlock) {
 			return false
 		}
-		c.mutex.Lock()
-		c.dropConnection(connection, err, readClock())
-		c.unlock()
+		c.deliverBatch(receivedBatch{connection: connection, err: err})
 		c.goroutines.Done()
 		return true
 	}
 	c.goroutines.Add(1)
-	err := runReceiver(connection.socket.Socket, c.config.ShareEventLoops, handleReadiness)
+	err := runReceiver(sender.socket.Socket, c.config.ShareEventLoops, handleReadiness)
 	if err != nil {
 		c.goroutines.Done()
 	}

@@ -1,6 +1,10 @@
 package client
 
-import "time"
+import (
+	"time"
+
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
+)
 
 // recheckIntervalPerAttempt spaces out the passes over all unanswered attempts, to about
 // a tenth of the client's time. Any new route or served probe asks for one, and a
@@ -9,30 +13,34 @@ const recheckIntervalPerAttempt = 2 * time.Microsecond
 
 // recheckPacer merges the requests for a pass that arrive before nextTime.
 type recheckPacer struct {
-	nextTime   time.Duration
-	isTimerSet bool
+	nextTime    time.Duration
+	isRequested bool
+}
+
+func (p *recheckPacer) getDueTime() time.Duration {
+	if !p.isRequested {
+		return nodeselect.Never
+	}
+	return p.nextTime
 }
 
 // requestRecheck reconsiders every unanswered attempt, now or soon.
 func (c *Client) requestRecheck(now time.Duration) {
-	switch pacer := &c.recheck; {
-	case pacer.isTimerSet:
-	case now >= pacer.nextTime:
+	if c.recheck.isRequested = true; now >= c.recheck.nextTime {
 		c.recheckAttempts(now)
-	default:
-		pacer.isTimerSet = true
-		time.AfterFunc(pacer.nextTime-now, func() {
-			c.mutex.Lock()
-			defer c.unlock()
-			pacer.isTimerSet = false
-			c.recheckAttempts(readClock())
-		})
 	}
 }
 
 func (c *Client) recheckAttempts(now time.Duration) {
-	c.recheck.nextTime = now + time.Duration(c.inFlight.getCount())*recheckIntervalPerAttempt
-	for call := range c.inFlight.listCalls() {
-		c.applyAction(call, c.selector.RecheckAttempt(&call.Call, now), now)
+	visitCount := len(c.connections)
+	for _, connection := range c.connections {
+		if connection == nil || connection.attempts.getCount() == 0 {
+			continue
+		}
+		for call := range connection.attempts.listCalls() {
+			visitCount++
+			c.applyAction(call, c.selector.RecheckAttempt(&call.Call, now), now)
+		}
 	}
+	c.recheck = recheckPacer{nextTime: now + time.Duration(visitCount)*recheckIntervalPerAttempt}
 }

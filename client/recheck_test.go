@@ -22,6 +22,6 @@ func TestRechecksOfBacklogAreMergedAndNotLost(t *testing.T) {
 	}
 	pacer := c.recheck
 	c.unlock()
-	require.Equal(t, recheckPacer{nextTime: start + backlogLength*recheckIntervalPerAttempt, isTimerSet: true}, pacer)
+	require.Equal(t, recheckPacer{nextTime: start + (backlogLength+1)*recheckIntervalPerAttempt, isRequested: true}, pacer)
 	waitUntilLocked(t, c, func() bool { return c.recheck.nextTime > pacer.nextTime })
 }

@@ -251,8 +251,9 @@ func BenchmarkSubmit(b *testing.B) {
 	for index := 0; b.Loop(); index = (index + 1) % batchSize {
 		c.Submit(request, time.Minute, func(*pb.Response) {})
 		if batch.Responses[index].Id = request.Id; index == batchSize-1 {
-			unsent.queue, unsent.spare = unsent.queue[:0], unsent.queue[0][:0]
-			c.handleResponses(unsent, batch)
+			encodedBatches.Put(unsent.sender.queue[0])
+			unsent.sender.setQueue(unsent.sender.queue[:0])
+			c.deliverBatch(receivedBatch{connection: unsent, responses: batch.Responses})
 		}
 	}
 }
@@ -285,13 +286,14 @@ func TestRetryAvoidsFailedNodeAcrossSplit(t *testing.T) {
 
 // The leader of a parent fails a request whose forward to a child's cut-off leader was lost.
 func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
-	c, _, receive := connectToLeader(t)
+	c, cluster, receive := connectToLeader(t)
 	submitPut(c, "z")
 	receive().respond(newRejection(ReasonUnavailable, "the leader did not answer"))
 	second := receive()
 	c.mutex.Lock()
 	defer c.unlock()
-	call := &c.inFlight.findCall(second.Id).Call
+	node := c.selector.AddNode(cluster.nodes[second.nodeIndex].listener.Addr().String())
+	call := &c.connections[node.Index].attempts.findCall(second.Id).Call
 	deadline := call.SentAt + c.config.AttemptTimeout/2
 	require.NotEqual(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline-1))
 	require.Equal(t, nodeselect.Abandon, c.selector.CheckAttempt(call, 2*c.config.AttemptTimeout, deadline))
@@ -300,7 +302,7 @@ func TestRetryThroughAnotherNodeHasShortTimeout(t *testing.T) {
 // stallCalls lets a check interval pass for the unanswered attempts.
 func stallCalls(c *Client) {
 	clockOffset.Add(int64(c.selector.GetCheckInterval()))
-	c.wakeDueCalls()
+	c.handleTimer()
 }
 
 func TestProbeMovesWritesOnlyFromDeposedLeader(t *testing.T) {

@@ -3,19 +3,15 @@ package client
 import (
 	"container/heap"
 	"time"
+
+	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 )
 
 // unscheduled is the scheduleIndex of a call that is not in the schedule.
 const unscheduled = -1
 
-// schedule wakes calls with one timer. The timer is not moved when a call
-// finishes, so a steady stream of prompt responses almost never touches it.
-type schedule struct {
-	calls   callHeap
-	onTimer func() // must call runDueCalls
-	timer   *time.Timer
-	firesAt time.Duration // zero if the timer is not armed
-}
+// schedule orders calls by the time of their next step.
+type schedule struct{ calls callHeap }
 
 // wakeCallAt adds or moves call. It wakes no later than its deadline.
 func (s *schedule) wakeCallAt(call *call, wakeAt time.Duration) {
@@ -26,7 +22,6 @@ func (s *schedule) wakeCallAt(call *call, wakeAt time.Duration) {
 	}
 	s.calls[call.scheduleIndex].wakeAt = call.wakeAt
 	heap.Fix(&s.calls, call.scheduleIndex)
-	s.armTimer(call.wakeAt)
 }
 
 func (s *schedule) removeCall(call *call) {
@@ -44,32 +39,19 @@ func (s *schedule) listCalls() []*call {
 	return calls
 }
 
-// runDueCalls passes each due call to advance, which must move or remove it.
-func (s *schedule) runDueCalls(now time.Duration, advance func(*call)) {
-	for len(s.calls) > 0 && s.calls[0].wakeAt <= now {
-		advance(s.calls[0].call)
+func (s *schedule) getNextWakeTime() time.Duration {
+	if len(s.calls) == 0 {
+		return nodeselect.Never
 	}
-	s.firesAt = 0
-	if len(s.calls) > 0 {
-		s.armTimer(s.calls[0].wakeAt)
-	}
+	return s.calls[0].wakeAt
 }
 
-func (s *schedule) armTimer(wakeAt time.Duration) {
-	if s.firesAt != 0 && s.firesAt <= wakeAt {
-		return
-	}
-	s.firesAt = wakeAt
-	if s.timer == nil {
-		s.timer = time.AfterFunc(wakeAt-readClock(), s.onTimer)
-	} else {
-		s.timer.Reset(wakeAt - readClock())
-	}
-}
-
-func (s *schedule) stopTimer() {
-	if s.timer != nil {
-		s.timer.Stop()
+// visitDueCalls visits, in no order, the calls in the heap's subtree at index that are due at dueTime.
+func (s *schedule) visitDueCalls(index int, dueTime time.Duration, visit func(*call)) {
+	if index < len(s.calls) && s.calls[index].wakeAt <= dueTime {
+		visit(s.calls[index].call)
+		s.visitDueCalls(2*index+1, dueTime, visit)
+		s.visitDueCalls(2*index+2, dueTime, visit)
 	}
 }
 

@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -21,104 +23,145 @@ const (
 	maxQueuedBatchCount = 16
 	// maxBatchAge bounds that in time too. A write that times out before it is queued ends as rejected, not unknown.
 	maxBatchAge = 25 * time.Millisecond
-	// While earlier requests are unanswered, new ones gather for up to
-	// maxBatchDelay or eagerBatchBytes. A system call costs both ends more than
-	// several requests do; a request on an idle connection never waits.
-	maxBatchDelay   = 2 * time.Millisecond
-	eagerBatchBytes = 32 << 10
+	// While earlier requests are unanswered, new ones gather for up to maxBatchDelay or
+	// eagerBatchBytes, because a system call costs both ends more than several requests do.
+	// At a mean interval above maxBatchedInterval, a request would nearly always wait alone.
+	maxBatchDelay      = 2 * time.Millisecond
+	eagerBatchBytes    = 32 << 10
+	maxBatchedInterval = 4 * maxBatchDelay
 	// maxInlineBytes fits the smallest send buffer of a socket. That buffer is
-	// empty once every request is answered, so such a write cannot block.
+	// empty once every request is answered, so the next maxInlineBytes cannot block.
 	maxInlineBytes = 2 << 10
 	// Field numbers of RequestBatch.
 	requestsField, clusterTimeField = 1, 2
 )
 
-// sender batches a connection's requests, and has a goroutine only while it
-// writes. Requests are encoded as they are queued, so nothing reads a caller's
-// memory after its call has finished, even if that call was canceled before the
-// socket took it. The client's mutex guards a sender.
+// encodedBatch is a RequestBatch in wire format. One without requests is a ping.
+type encodedBatch struct {
+	rpc.Message  // nil: a batch is only sent, never decoded
+	data         []byte
+	requestCount int
+}
+
+// encodedBatches is shared, so that an idle connection holds no buffer, and a busy one gets one from the CPU's cache.
+var encodedBatches = sync.Pool{New: func() any { return new(encodedBatch) }}
+
+func (b *encodedBatch) SizeVT() int { return len(b.data) }
+
+func (b *encodedBatch) MarshalToSizedBufferVT(buffer []byte) (int, error) {
+	return copy(buffer, b.data), nil
+}
+
+// sender encodes, batches and writes one connection's requests. It has no access to its
+// Client, whose mutex no caller may hold. It has a goroutine only while it writes.
 type sender struct {
-	client *Client
 	socket *rpc.Conn
 	close  context.CancelFunc
 
-	queue [][]byte // encoded RequestBatch messages
-	spare []byte   // the buffer of a sent batch
+	// The client reads these without mutex. isWriting says that the sending goroutine
+	// has begun to run, so that whatever is still queued waits for the socket.
+	isFull, isWriting atomic.Bool
+	pingWrittenAt     atomic.Int64
+
+	mutex sync.Mutex
+	queue []*encodedBatch
 	// The remaining times in the newest batch count from batchStart, if it hasNodeTime.
 	nodeClock   admission.RemoteClock
 	batchStart  time.Duration
 	hasNodeTime bool
-	// queuedCount requests are in queue, and unansweredCount have left it.
-	queuedCount, unansweredCount int
-	sentAt, pingWrittenAt        time.Duration
-	// isSending gives one goroutine the socket and message. isWriting says that it has
-	// begun to run, so that whatever is still queued waits for the socket.
-	isSending, isWriting bool
-	message              pb.RequestBatch
-	timer                *time.Timer
-	isTimerSet           bool
+	// isSending gives one goroutine the socket.
+	isSending  bool
+	isTimerSet bool
+	timer      *time.Timer
+	// unansweredCount requests have left queue. writtenBytes counts since that was last zero.
+	unansweredCount, writtenBytes int
+	// lastBatchSize is zero once countResponses has returned it.
+	lastBatchSize      int
+	sentAt, enqueuedAt time.Duration
+	// meanInterval is a moving average of the time between two requests.
+	meanInterval time.Duration
 }
 
-func (s *sender) isFull() bool { return len(s.queue) >= maxQueuedBatchCount }
-
-// enqueueRequest needs a request that has its RemainingMs.
-func (s *sender) enqueueRequest(request *pb.Request, now time.Duration) {
-	size, age := request.SizeVT(), now-s.batchStart
-	// A queued batch that is empty is a ping, and must stay empty.
-	if last := len(s.queue) - 1; last < 0 || len(s.queue[last]) == 0 || len(s.queue[last])+size > maxBatchBytes || age > maxBatchAge {
+// enqueueRequest encodes request, of about byteCount bytes, and does not retain it.
+// After this or any other method that returns mustFlush, the caller calls flush.
+func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, now time.Duration) (mustFlush bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if last := len(s.queue) - 1; last < 0 || s.queue[last].requestCount == 0 ||
+		len(s.queue[last].data)+byteCount > maxBatchBytes || now-s.batchStart > maxBatchAge {
 		s.beginBatch(now)
-	} else if s.hasNodeTime && age >= time.Millisecond {
-		size -= protowire.SizeVarint(uint64(request.RemainingMs))
-		request.RemainingMs += admission.ToRemainingMs(age)
-		size += protowire.SizeVarint(uint64(request.RemainingMs))
 	}
-	batch := &s.queue[len(s.queue)-1]
-	encoded := protowire.AppendVarint(protowire.AppendTag(*batch, requestsField, protowire.BytesType), uint64(size))
-	*batch = slices.Grow(encoded, size)[:len(encoded)+size]
-	_, _ = request.MarshalToSizedBufferVT(*batch) // Fills the last size bytes; these messages cannot fail to encode.
-	s.queuedCount++
-	s.startSending(now)
+	if request.RemainingMs = admission.ToRemainingMs(deadline - now); s.hasNodeTime {
+		request.RemainingMs = admission.ToRemainingMs(deadline - s.batchStart)
+	}
+	batch, size := s.queue[len(s.queue)-1], request.SizeVT()
+	data := protowire.AppendVarint(protowire.AppendTag(batch.data, requestsField, protowire.BytesType), uint64(size))
+	batch.data = slices.Grow(data, size)[:len(data)+size]
+	_, _ = request.MarshalToSizedBufferVT(batch.data) // Fills the last size bytes; these messages cannot fail to encode.
+	batch.requestCount++
+	// The cap lets a burst after an idle period be batched within a few requests.
+	s.meanInterval += (min(now-s.enqueuedAt, 4*maxBatchedInterval) - s.meanInterval) / 4
+	s.enqueuedAt = now
+	return s.claimSocket(now)
 }
 
 // beginBatch gives the batch the node's time, so that the node can tell how long
 // it has waited here and in the sockets.
 func (s *sender) beginBatch(now time.Duration) {
-	batch := s.spare
-	nodeTime := s.nodeClock.Estimate(now)
+	batch, nodeTime := s.appendEmptyBatch(), s.nodeClock.Estimate(now)
 	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
-		batch = protowire.AppendVarint(protowire.AppendTag(batch, clusterTimeField, protowire.VarintType), uint64(nodeTime))
+		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, clusterTimeField, protowire.VarintType), uint64(nodeTime))
 	}
-	s.queue, s.spare = append(s.queue, batch), nil
 }
 
-func (s *sender) enqueuePing(now time.Duration) {
-	s.queue = append(s.queue, nil)
-	s.startSending(now)
+func (s *sender) appendEmptyBatch() *encodedBatch {
+	batch := encodedBatches.Get().(*encodedBatch)
+	*batch = encodedBatch{data: batch.data[:0]}
+	s.setQueue(append(s.queue, batch))
+	return batch
 }
 
-func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) {
+func (s *sender) setQueue(queue []*encodedBatch) {
+	s.queue = queue
+	s.isFull.Store(len(queue) >= maxQueuedBatchCount)
+}
+
+func (s *sender) sendPing() {
+	s.mutex.Lock()
+	s.appendEmptyBatch()
+	mustFlush := s.claimSocket(readClock())
+	s.mutex.Unlock()
+	if mustFlush {
+		s.flush()
+	}
+}
+
+// countResponses also returns the number of requests in the last batch sent since its previous call, or zero.
+func (s *sender) countResponses(batch *pb.ResponseBatch, now time.Duration) (lastBatchSize int, mustFlush bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.nodeClock.Observe(ids.Timestamp(batch.ClusterTimeMicros), now)
-	s.unansweredCount -= len(batch.Responses)
-	s.startSending(now)
+	if s.unansweredCount -= len(batch.Responses); s.unansweredCount == 0 {
+		s.writtenBytes = 0
+	}
+	lastBatchSize, s.lastBatchSize = s.lastBatchSize, 0
+	return lastBatchSize, s.claimSocket(now)
 }
 
-func (s *sender) startSending(now time.Duration) {
-	if s.isSending || !s.checkDue(now) {
-		return
+func (s *sender) claimSocket(now time.Duration) (mustFlush bool) {
+	if s.isSending {
+		return false
 	}
-	s.isSending = true
-	if s.canSendInline() && s.client.inlineSender == nil {
-		s.client.inlineSender = s
-	} else {
-		go s.sendWhileDue()
-	}
+	s.isSending = s.checkDue(now)
+	return s.isSending
 }
 
 // checkDue reports whether to send now. If the queue is worth holding back for
 // more requests, it sets the timer instead.
 func (s *sender) checkDue(now time.Duration) bool {
 	delay := s.sentAt + maxBatchDelay - now
-	if isGathering := s.unansweredCount > 0 && len(s.queue) == 1 && len(s.queue[0]) < eagerBatchBytes; !isGathering || delay <= 0 {
+	if len(s.queue) != 1 || s.unansweredCount == 0 || delay <= 0 ||
+		len(s.queue[0].data) >= eagerBatchBytes || s.meanInterval > maxBatchedInterval {
 		return len(s.queue) > 0
 	}
 	if s.timer == nil {
@@ -131,71 +174,56 @@ func (s *sender) checkDue(now time.Duration) bool {
 }
 
 func (s *sender) handleTimer() {
-	s.client.lockAsSender()
+	s.mutex.Lock()
 	wasSending := s.isSending
 	s.isTimerSet, s.isSending = false, true
-	s.client.mutex.Unlock()
+	s.mutex.Unlock()
 	if !wasSending {
 		s.sendWhileDue()
 	}
 }
 
-func (s *sender) canSendInline() bool {
-	return s.unansweredCount == 0 && len(s.queue) == 1 && len(s.queue[0]) <= maxInlineBytes
-}
-
-// sendInline saves the caller of an idle connection a goroutine's wake-up.
-func (s *sender) sendInline() {
-	if s.canSendInline() {
+// flush never blocks. It writes a small batch itself, which saves a goroutine's wake-up.
+func (s *sender) flush() {
+	s.mutex.Lock()
+	if s.writtenBytes+len(s.queue[0].data) <= maxInlineBytes {
 		s.sendBatch()
 	}
-	if s.isSending = len(s.queue) > 0 && s.checkDue(readClock()); s.isSending {
+	isDue := len(s.queue) > 0 && s.checkDue(readClock())
+	s.isSending = isDue
+	s.mutex.Unlock()
+	if isDue {
 		go s.sendWhileDue()
 	}
 }
 
 func (s *sender) sendWhileDue() {
-	s.client.lockAsSender()
-	defer s.client.mutex.Unlock()
-	s.isWriting = true
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isWriting.Store(true)
 	for s.checkDue(readClock()) {
 		s.sendBatch()
-		if socket := s.socket.Socket; socket.HasBacklog() {
-			s.client.mutex.Unlock()
-			socket.WaitForBacklog()
-			s.client.lockAsSender()
-		}
 	}
-	s.isSending, s.isWriting = false, false
+	s.isWriting.Store(false)
+	s.isSending = false
 }
 
-// sendBatch releases the client's mutex while it writes the oldest batch.
+// sendBatch releases mutex while it writes the oldest batch.
 func (s *sender) sendBatch() {
 	batch := s.queue[0]
-	s.queue = slices.Delete(s.queue, 0, 1)
-	s.unansweredCount += s.queuedCount
-	if s.queuedCount > 0 {
-		s.client.selector.RecordBatch(s.queuedCount)
+	s.setQueue(slices.Delete(s.queue, 0, 1))
+	s.unansweredCount += batch.requestCount
+	s.writtenBytes += len(batch.data)
+	if s.lastBatchSize, s.sentAt = batch.requestCount, readClock(); batch.requestCount == 0 {
+		s.pingWrittenAt.Store(int64(s.sentAt))
 	}
-	s.queuedCount, s.sentAt = 0, readClock()
-	if len(batch) == 0 {
-		s.pingWrittenAt = s.sentAt
-	}
-	s.client.mutex.Unlock()
-	// Unknown fields are encoded verbatim.
-	s.message.ProtoReflect().SetUnknown(batch)
-	if s.socket.Send(&s.message) != nil {
+	s.mutex.Unlock()
+	defer s.mutex.Lock()
+	if s.socket.Send(batch) != nil {
 		s.close() // The receiver then fails and cleans up.
 	}
-	s.client.lockAsSender()
-	s.spare = batch[:0]
-}
-
-// lockAsSender acquires the client's mutex. That is handed on in order of arrival,
-// and each connection may have a goroutine that sends, while a few receive for all.
-// If the senders all waited for it, responses would go unread, and cause more senders.
-func (c *Client) lockAsSender() {
-	c.senderMutex.Lock()
-	defer c.senderMutex.Unlock()
-	c.mutex.Lock()
+	encodedBatches.Put(batch)
+	if s.isWriting.Load() {
+		s.socket.Socket.WaitForBacklog()
+	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -51,15 +52,6 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 	}
 }
 
-// checkAttemptAfter runs the periodic checks of an attempt as if duration had
-// passed while no other goroutine of the client ran.
-func checkAttemptAfter(c *Client, attemptID uint64, duration time.Duration) {
-	call := c.inFlight.findCall(attemptID)
-	for now := call.SentAt; now < call.SentAt+duration && call.connection != nil; now += c.selector.GetCheckInterval() {
-		c.checkAttempt(call, now)
-	}
-}
-
 func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 	if !eventloop.IsSupported {
 		t.Skip("Socket.HasUnreadBytes needs Linux")
@@ -67,7 +59,7 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 	for _, isShared := range []bool{false, true} {
 		t.Run(fmt.Sprint("ShareEventLoops=", isShared), func(t *testing.T) {
 			cluster, receive := startManualMock(t)
-			c := cluster.connect(Config{ShareEventLoops: isShared})
+			c := cluster.connect(Config{ShareEventLoops: isShared, AttemptTimeout: maxWriteTimeout / 20})
 			// This callback stops the receiver, as a lack of CPU would.
 			stopped, resumed := make(chan struct{}), make(chan struct{})
 			c.Submit(newPut("a"), testTimeout, func(*pb.Response) {
@@ -76,14 +68,14 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 			})
 			receive().respond(newApplied())
 			waitForValue(t, stopped)
-			result, attempt := submitPut(c, "b"), receive()
-			attempt.respond(newApplied())
-			connection := c.connections[0]
-			waitUntilLocked(t, c, connection.socket.Socket.HasUnreadBytes)
+			result := make(chan *pb.Response, 1)
+			c.Submit(newPut("b"), time.Hour, func(response *pb.Response) { result <- response })
+			receive().respond(newApplied())
+			waitUntilLocked(t, c, c.connections[0].sender.socket.Socket.HasUnreadBytes)
 
-			c.mutex.Lock()
-			checkAttemptAfter(c, attempt.Id, 10*c.config.AttemptTimeout)
-			c.unlock()
+			for range 10 * c.config.AttemptTimeout / c.selector.GetCheckInterval() {
+				stallCalls(c)
+			}
 			close(resumed)
 			stats := c.Stats()
 			require.Equal(t, Stats{RequestCount: 2, AttemptCount: 2, WriteCount: 2, WriteAttemptCount: 2, DialCount: 1}, stats)
@@ -95,19 +87,34 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 func TestPingTimesOutOnlyAfterItIsWritten(t *testing.T) {
 	const interval = time.Second
 	for name, test := range map[string]struct {
-		connection      *connection
+		isWriting       bool
+		writtenAt       time.Duration
 		expectedTimeout time.Duration // zero for none
 	}{
-		"writer has not run":   {&connection{}, 0},
-		"socket is full":       {&connection{sender: sender{isWriting: true}}, 2 * interval},
-		"ping is written late": {&connection{sender: sender{pingWrittenAt: 5 * interval}}, 6 * interval},
+		"writer has not run":   {false, 0, 0},
+		"socket is full":       {true, 0, 2 * interval},
+		"ping is written late": {false, 5 * interval, 6 * interval},
 	} {
 		t.Run(name, func(t *testing.T) {
-			test.connection.pingedAt = interval
+			connection := &connection{pingedAt: interval}
+			connection.sender.isWriting.Store(test.isWriting)
+			connection.sender.pingWrittenAt.Store(int64(test.writtenAt))
 			for now := interval; now < 10*interval; now += interval {
-				isAlive := test.expectedTimeout == 0 || now < test.expectedTimeout
-				require.Equal(t, isAlive, test.connection.checkLiveness(now, interval), "at %v", now)
+				hasTimedOut := test.expectedTimeout != 0 && now >= test.expectedTimeout
+				require.Equal(t, hasTimedOut, connection.hasPingTimedOut(interval, now), "at %v", now)
 			}
 		})
 	}
+}
+
+func TestSilentConnectionIsDroppedAlthoughEveryCallIsCanceled(t *testing.T) {
+	cluster, _ := startManualMock(t)
+	c := cluster.connect(Config{AttemptTimeout: 200 * time.Millisecond})
+	cluster.nodes[0].paused.Store(true)
+	require.Eventually(t, func() bool {
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Millisecond, cancel)
+		_, err := c.Get(ctx, "a")
+		return err != nil && c.Stats().DialCount > 1
+	}, testTimeout, time.Millisecond)
 }
