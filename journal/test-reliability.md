@@ -15,3 +15,16 @@
 That test passed every request that it did not stall through `time.AfterFunc(0, ...)`, from hundreds of goroutines. [Go issue 78156](https://github.com/golang/go/issues/78156) reports the failed checks that the first experiment prints.
 
 **Options.** One thread for all fake-time tests removes the crash, but serializes minutes of parallel subtests. Instead, the test's stores no longer start timers that are due. The other bubbles use positive constants.
+
+## The simulation's memory
+
+**Problem.** A sweep of many seeds took 80 GB. The default seeds ended with 4.9 GB of live heap, although each cluster is closed by `t.Cleanup`.
+
+**Wrong guess.** Pooled buffers that point at stores. But five collections in a row freed nothing, and two empty a `sync.Pool`.
+
+**Cause.** `testing.T` shortens its slice of cleanup functions without clearing it, and a parent keeps its parallel subtests. So the method value `c.closeNodes` kept every finished cluster, with its simulated disks. The cleanup function now drops its reference.
+
+| Default seeds, 8 threads, one run each on a busy machine | Peak RSS | Live heap at the end |
+|---|---|---|
+| Before | 11.4 GB | 4,916 MB |
+| After | 5.0 GB | 33 MB |

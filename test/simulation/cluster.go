@@ -92,7 +92,9 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	c.Network = &Network{cluster: c, links: map[[2]*Machine]*link{}}
 	c.History = &History{cluster: c}
 	c.monitor = &monitor{cluster: c, shards: map[ids.ShardID]*observedShard{}}
-	t.Cleanup(c.closeNodes)
+	// t keeps its cleanup functions until all parallel tests have ended, so this one releases c.
+	closeNodes := c.closeNodes
+	t.Cleanup(func() { closeNodes(); closeNodes = nil })
 
 	var founders []*pb.Node
 	for range cmp.Or(options.NodeCount, 3) {
