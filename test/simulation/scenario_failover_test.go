@@ -72,16 +72,15 @@ func TestForwardedRequestWakesFollowersOfQuiescentLeader(t *testing.T) {
 	})
 }
 
-func TestCatchUpIsNotPacedOnceMajorityNeedsTheFollower(t *testing.T) {
+func TestWritesResumeSoonWhenMajorityNeedsLaggingFollower(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		// At the least rate of a paced catch-up, this backlog takes 4 s.
 		s.other.Kill()
 		for index := range 32 {
 			s.executeThrough(s.leader, NewPut(rightKey, strings.Repeat("x", 1<<20-8)+strconv.Itoa(index)))
 		}
 		s.RunFor(3 * time.Second)
 
-		// A delayed write starts the pacing.
+		// A delayed write must not slow the catch-up.
 		release := s.follower.Stall("raftlog.before-sync")
 		s.After(300*time.Millisecond, release)
 		s.executeThrough(s.leader, NewPut(leftKey, "1"))

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -11,22 +10,14 @@ import (
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
-const (
-	maxCatchUpChunks = 4
-	// Reads of the log can starve the row fetches of a slow disk. For yieldDuration
-	// after a delayed write, they take only catchUpMultiple times the rate at which
-	// the log grows, so that a follower still catches up.
-	yieldDuration            = 10 * time.Second
-	catchUpMultiple          = 3
-	minCatchUpBytesPerSecond = 8 << 20
-)
+const maxCatchUpChunks = 4
 
 // catchUpReader reads a lagging follower's entries from disk in a task of its
 // own. On the Raft queue, each such read would delay every client's write.
+// The disk's scheduler paces the reads, like all that are sequential.
 type catchUpReader struct {
-	leader       *leader
-	chunks       []*catchUpChunk // oldest first
-	nextReadTime time.Duration
+	leader *leader
+	chunks []*catchUpChunk // oldest first
 }
 
 // catchUpChunk is one message's worth of applied, and so immutable, entries.
@@ -76,12 +67,7 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 	l, chunk := c.leader, &catchUpChunk{first: first}
 	c.chunks = append(c.chunks[max(len(c.chunks)+1-maxCatchUpChunks, 0):], chunk)
 	end := l.replica.applied.Entry.Index + 1
-	// If no write can commit until a follower has caught up, pacing only lengthens the outage.
-	var delay time.Duration
-	if l.followers.canCommitWithoutCatchUp() {
-		delay = c.reserveRead()
-	}
-	l.shared.Runtime.After(delay, func() {
+	l.shared.Runtime.Go(func() {
 		// After a truncation Raft sends a snapshot, and after any other error the log stops the node.
 		entries, err := l.group.log.Entries(uint64(first), uint64(end), raftgroup.MaxMessageBytes)
 		l.replica.post(func() {
@@ -93,18 +79,6 @@ func (c *catchUpReader) startRead(first ids.Index) *catchUpChunk {
 		})
 	})
 	return chunk
-}
-
-// reserveRead returns the delay before the next read. A move is not slowed, as it may be what ends the delays.
-func (c *catchUpReader) reserveRead() time.Duration {
-	l := c.leader
-	if delayTime := l.load.lastDelayTime; delayTime == 0 || l.now-delayTime > yieldDuration || l.replica.applied.Shard.IsMoving() {
-		return 0
-	}
-	rate := max(catchUpMultiple*l.load.load.GetWriteBytesPerSecond(), minCatchUpBytesPerSecond)
-	start := max(c.nextReadTime, l.now)
-	c.nextReadTime = start + time.Duration(raftgroup.MaxMessageBytes/rate*float64(time.Second))
-	return start - l.now
 }
 
 // resumeFollowers sends an append to each follower that waits for the entry at index.

@@ -172,14 +172,6 @@ func (f *followers) hasHeardMajority(timeout time.Duration) bool {
 	})
 }
 
-// canCommitWithoutCatchUp reports whether most voters answer, and hold every committed entry.
-func (f *followers) canCommitWithoutCatchUp() bool {
-	l := f.leader
-	return f.hasMajority(func(id ids.ReplicaID) bool {
-		return l.now-f.get(id).lastHeard < isolationTimeout && f.getProgress(id).Match >= l.group.commit
-	})
-}
-
 // hasMajority reports whether the leader and the followers that meet condition are a quorum.
 func (f *followers) hasMajority(condition func(ids.ReplicaID) bool) bool {
 	return raftgroup.HasQuorum(f.leader.replica.applied.Shard, func(member *pb.Replica) bool {

@@ -52,9 +52,7 @@ type loadMonitor struct {
 	peakRate float64
 
 	// writeWait is that of the last committed entry.
-	writeWait time.Duration
-	// lastDelayTime is about when a write was last delayed, or zero.
-	lastDelayTime  time.Duration
+	writeWait      time.Duration
 	declinedReason string
 }
 
@@ -84,10 +82,7 @@ func (m *loadMonitor) countReads(class readClass, count, byteCount int) {
 // recordCommit takes the times from a write's arrival to its proposal, and from then to its commit.
 func (m *loadMonitor) recordCommit(proposalDelay, commitDuration time.Duration) {
 	// Without any backlog, a write can wait one round trip for the time, and one for the previous entry.
-	const maxWait = 20 * time.Millisecond
-	if m.writeWait = max(proposalDelay-2*commitDuration, 0); m.writeWait > maxWait {
-		m.lastDelayTime = m.leader.now
-	}
+	m.writeWait = max(proposalDelay-2*commitDuration, 0)
 	m.window.minWriteWait = min(m.window.minWriteWait, m.writeWait)
 }
 
