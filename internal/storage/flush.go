@@ -144,7 +144,7 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, rowSpan), ObservedSpans: attempt.observedSpans,
 		CreateFile: func(index int) (string, rowtable.File, error) {
 			path := s.makeTemporaryPath(strconv.Itoa(index))
-			file, err := s.engine.newTableWriter(flushFS{s.engine.fs}, path)
+			file, err := s.engine.newTableWriter(s.engine.fs, path)
 			return path, file, err
 		},
 		OnProgress: func(share float64) error {

@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 // TableWriter writes one table file, such as a seed table for Engine.Create.
@@ -72,10 +71,3 @@ func (f *tableFile) Write(data []byte) error {
 
 func (f *tableFile) Finish() error { return errors.Join(f.file.Sync(), f.file.Close()) }
 func (f *tableFile) Abort()        { _ = f.file.Close() } // the caller has an error already
-
-// flushFS gives the files that it creates the priority of a flush.
-type flushFS struct{ vfs.FS }
-
-func (f flushFS) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	return f.FS.Create(name, diskio.FlushCategory)
-}

@@ -1,9 +1,6 @@
 package diskio
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 const (
 	intervalDuration = 100 * time.Millisecond
@@ -12,30 +9,24 @@ const (
 
 	// A foreground operation is stalled if it takes minStall longer than twice the fastest recent one.
 	minStall = 8 * time.Millisecond
-	// Pacing starts after stalls in startStallCount intervals, which cover saturatedStallShare of a window.
-	startStallCount     = 3
+	// A window is saturated if stalls cover saturatedStallShare of it, and most of its intervals are contended.
 	saturatedStallShare = 0.3
-	// A stall lowers the rate to decreaseFactor of the throughput, but not below a
-	// share of the peak, which grows from minPeakShare to urgentPeakShare with the urgency.
-	decreaseFactor  = 0.93
-	minPeakShare    = 0.2
-	urgentPeakShare = 0.8
-	minRate         = 4 << 20
-	// The nth interval in a row without a stall raises the rate by n times
-	// increaseStep: by 7% in 2 s, and threefold in 8 s.
-	increaseStep = 0.00035
-	// If stalls go on for probeStallCount intervals, the peak is out of date, or
-	// they have another cause. One window without pacing then measures it again; a
-	// peak that was measured under pacing would fall with each measurement. If
-	// the stalls are hardly longer without it, it stays off for maxProbeIntervals.
-	probeStallCount   = 50
-	maxProbeIntervals = 300
-	// A disk that was once changeRatio times as fast may have been slow only for a
-	// moment. It is also probed after minRetryIntervals of pacing, and then at doubling
-	// distances. confirmingProbeCount probes that find it unchanged confirm the estimate.
-	changeRatio          = 1.4
-	minRetryIntervals    = 10
-	confirmingProbeCount = 3
+	// An interval with a stall multiplies the rate by decreaseFactor. The nth in a row without
+	// one raises it by n times increaseStep: by 8% in 0.9 s, and threefold in 3.3 s.
+	decreaseFactor = 0.92
+	increaseStep   = 0.002
+	// A shared disk has occasional stalls at any rate. Urgent work outgrows them by urgentIncrease for each interval.
+	urgentIncrease = 0.04
+	// The floor of the rate is a share of the peak, from minPeakShare to urgentPeakShare by the urgency.
+	// Stalls that continue there have another cause, so pacing ends for the urgency's share of maxRetryDelay.
+	minPeakShare    = 0.25
+	urgentPeakShare = 0.6
+	maxRetryDelay   = 15 * time.Second
+	// A throughput of reachedShare of a rate counts as reaching it.
+	reachedShare = 0.8
+	minRate      = 4 << 20
+	// An estimate slows no request before confirmationDuration, because a short slowdown may only cost latency.
+	confirmationDuration = 5 * time.Second
 	// Pacing ends after idleTimeout in which it delayed nothing. A quiet node
 	// flushes once in several minutes, and needs the estimate when a surge begins.
 	idleTimeout = time.Hour
@@ -44,29 +35,39 @@ const (
 	writeAmplification = 1.8
 )
 
-// interval is what happened on the disk in about intervalDuration.
+// interval is what happened on the disk in about intervalDuration, or the sum of several.
 type interval struct {
 	duration                         time.Duration
 	foregroundBytes, backgroundBytes int
 	stalledDuration                  time.Duration
 	// These sum the seconds of each foreground operation, and their squares.
 	latencySum, latencySquareSum float64
-	// isLimited means that background I/O had to wait, and isUrgent that some was urgent.
-	isLimited, isUrgent bool
+	// isLimited means that the pacing delayed background I/O.
+	isLimited bool
+	// contendedCount counts the intervals in which an operation stalled beside background I/O.
+	contendedCount int
 }
 
 func (i interval) getThroughput() float64 {
 	return float64(i.foregroundBytes+i.backgroundBytes) / i.duration.Seconds()
 }
 
+func (i interval) isSaturated() bool {
+	return i.contendedCount > windowIntervals/2 && i.stalledDuration.Seconds() >= saturatedStallShare*i.duration.Seconds()
+}
+
 // bandwidthEstimator finds the highest rate that does not stall foreground I/O,
 // as congestion control does for a network path. It does no I/O.
+//
+// Too high a rate costs latency for half a second, but too low a one would starve
+// flushes and so stop writes. An estimate therefore starts only from a window
+// without pacing, and is discarded, never repaired, once the disk contradicts it.
+// See journal/disk-scheduling.md.
 type bandwidthEstimator struct {
 	// rate is in bytes per second. Zero means no limit.
 	rate    float64
 	isFixed bool
-	// urgency is the storage's, and lastUrgency the one that the last interval used.
-	urgency, lastUrgency float64
+	urgency float64
 
 	current       interval
 	intervalStart time.Duration
@@ -74,29 +75,13 @@ type bandwidthEstimator struct {
 	// wait is the mean latency of the window's foreground operations, weighted by
 	// latency, because more requests arrive during a longer one.
 	wait time.Duration
-	// foregroundRate and peakRate are in bytes per second.
+	// peakRate is the highest throughput of a window since the estimate began.
 	foregroundRate, peakRate float64
-	limitedTime, stallEnd    time.Duration
-	minLatency               time.Duration
-	// stalledCount counts the intervals with a stall beside background I/O, since the last window without one.
-	stalledCount, unstalledCount int
-	// probeIntervals is how much longer the pacing is suspended.
-	probeIntervals int
-	// maxProbeWait is the wait that ends a probe after its first window.
-	maxProbeWait time.Duration
-	// bestRate is the highest peakRate, and probedRate the one that probeCount probes have found unchanged.
-	bestRate, probedRate float64
-	probeCount           int
-	// limitedCount counts the intervals, since the last probe, in which background I/O had to wait.
-	limitedCount int
-}
-
-// getLimit returns the bytes per second to admit now, or zero for no limit.
-func (e *bandwidthEstimator) getLimit() float64 {
-	if e.probeIntervals > 0 {
-		return 0
-	}
-	return e.rate
+	// startTime is when the estimate began, and failureTime when pacing last failed to end the stalls.
+	startTime, failureTime time.Duration
+	limitedTime, stallEnd  time.Duration
+	minLatency             time.Duration
+	increaseCount          int
 }
 
 func (e *bandwidthEstimator) observeOperation(start, end time.Duration) {
@@ -114,15 +99,37 @@ func (e *bandwidthEstimator) observeOperation(start, end time.Duration) {
 
 // advance ends the current interval if it is due.
 func (e *bandwidthEstimator) advance(now time.Duration) {
-	if e.current.duration = now - e.intervalStart; e.current.duration < intervalDuration {
+	last := e.current
+	if last.duration = now - e.intervalStart; last.duration < intervalDuration {
 		return
 	}
+	if last.stalledDuration > 0 && (last.backgroundBytes+e.window[0].backgroundBytes > 0 || e.isForegroundAtRate()) {
+		last.contendedCount = 1
+	}
+	if last.isLimited {
+		e.limitedTime = e.intervalStart
+	}
 	copy(e.window[1:], e.window[:])
-	e.window[0], e.current, e.intervalStart = e.current, interval{}, now
-	e.minLatency += e.minLatency / 100 // so that it follows a disk that becomes slower
-	e.minLatency = min(e.minLatency, time.Second)
+	e.window[0], e.current, e.intervalStart = last, interval{}, now
+	e.minLatency = min(e.minLatency+e.minLatency/100, time.Second) // so that it follows a disk that becomes slower
 
-	var total interval
+	total := e.sumWindow()
+	e.wait = time.Duration(total.latencySquareSum / max(total.latencySum, 1e-9) * float64(time.Second))
+	e.foregroundRate = float64(total.foregroundBytes) / total.duration.Seconds()
+	switch {
+	case e.isFixed:
+	case e.rate > 0:
+		e.peakRate = max(e.peakRate, total.getThroughput())
+		if !e.adjustRate(now, total) || now-e.limitedTime > idleTimeout {
+			e.rate, e.peakRate = 0, 0
+		}
+	case total.isSaturated() && !total.isLimited && (e.failureTime == 0 || (now-e.failureTime).Seconds() >= e.urgency*maxRetryDelay.Seconds()):
+		e.peakRate, e.startTime, e.limitedTime, e.increaseCount = total.getThroughput(), now, now, 0
+		e.rate = max(decreaseFactor*e.peakRate, minRate)
+	}
+}
+
+func (e *bandwidthEstimator) sumWindow() (total interval) {
 	for _, past := range e.window {
 		total.duration += max(past.duration, intervalDuration)
 		total.stalledDuration += past.stalledDuration
@@ -130,107 +137,50 @@ func (e *bandwidthEstimator) advance(now time.Duration) {
 		total.backgroundBytes += past.backgroundBytes
 		total.latencySum += past.latencySum
 		total.latencySquareSum += past.latencySquareSum
-		total.isUrgent = total.isUrgent || past.isUrgent
+		total.isLimited = total.isLimited || past.isLimited
+		total.contendedCount += past.contendedCount
 	}
-	e.wait = time.Duration(total.latencySquareSum / max(total.latencySum, 1e-9) * float64(time.Second))
-	e.foregroundRate = float64(total.foregroundBytes) / total.duration.Seconds()
-	e.peakRate = max(e.peakRate, total.getThroughput())
-	e.bestRate = max(e.bestRate, e.peakRate)
-	if e.window[0].isLimited {
-		e.limitedCount++
-		e.limitedTime = now - e.window[0].duration
-	}
-	if !e.isFixed {
-		e.adjustRate(now, total)
-	}
+	return total
 }
 
-func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) {
-	last, urgency := e.window[0], e.urgency
-	if total.isUrgent {
-		urgency = 1
-	}
-	isStalled := last.stalledDuration > 0 && last.backgroundBytes+e.window[1].backgroundBytes > 0
-	if isStalled {
-		e.stalledCount, e.unstalledCount = e.stalledCount+1, 0
-	} else if total.stalledDuration == 0 {
-		e.stalledCount = 0
-	}
-	isSaturated := isStalled && total.stalledDuration.Seconds() >= saturatedStallShare*total.duration.Seconds()
-	hasDemand := !slices.ContainsFunc(e.window[:], func(past interval) bool { return past.backgroundBytes == 0 })
-	isProbeMeasured := e.probeIntervals > 0 && e.probeIntervals <= maxProbeIntervals-windowIntervals+1
-	if isSaturated && hasDemand && e.stalledCount >= windowIntervals &&
-		(e.rate == 0 || isProbeMeasured || total.getThroughput() < urgentPeakShare*e.rate) {
-		e.peakRate = total.getThroughput() // only the disk has limited this window
-	}
-	if e.rate == 0 || changeRatio*e.peakRate < e.probedRate {
-		e.probedRate, e.probeCount, e.limitedCount = e.peakRate, 0, 0
-	}
-	floor := (minPeakShare + (urgentPeakShare-minPeakShare)*urgency) * e.peakRate
+// adjustRate reports whether the estimate still holds.
+func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) (isValid bool) {
+	last, throughput := e.window[0], total.getThroughput()
 	switch {
-	case e.rate == 0:
-		if !isSaturated || e.stalledCount < startStallCount {
-			return
+	case last.contendedCount > 0:
+		floor := max((minPeakShare+(urgentPeakShare-minPeakShare)*e.urgency)*e.peakRate, minRate)
+		e.rate, e.increaseCount = max(decreaseFactor*e.rate, floor), 0
+		if e.rate == floor && throughput < reachedShare*e.peakRate {
+			e.failureTime = now
+			return false
 		}
-		e.rate, e.limitedTime = decreaseFactor*e.peakRate, now
-	// A foreground that sets a new peak without a stall disproves the estimate.
-	case now-e.limitedTime > idleTimeout, total.stalledDuration == 0 && e.foregroundRate > max(e.rate, 0.97*e.peakRate):
-		e.rate = 0
-		return
-	case e.probeIntervals > 0:
-		if e.probeIntervals--; isProbeMeasured && e.wait > e.maxProbeWait {
-			e.probeIntervals, e.rate = 0, max(e.rate, floor)
+		return !total.isSaturated() || throughput >= reachedShare*min(e.rate, e.peakRate)
+	case last.isLimited || e.isForegroundAtRate():
+		e.increaseCount++
+		urgency := e.urgency
+		if e.isForegroundAtRate() {
+			urgency = 1
 		}
-		if e.maxProbeWait == 0 && e.peakRate > changeRatio*e.probedRate {
-			e.probeIntervals, e.rate, e.stalledCount = 0, 0, 0
-			return
-		}
-		e.stalledCount = min(e.stalledCount, windowIntervals)
-	case isStalled && e.stalledCount >= probeStallCount, e.hasBeenFaster() && e.limitedCount >= minRetryIntervals<<e.probeCount:
-		e.probeIntervals, e.maxProbeWait = maxProbeIntervals, 0
-		e.probedRate, e.probeCount, e.limitedCount = e.peakRate, e.probeCount+1, 0
-		// If the foreground has the disk nearly to itself, its stalls are its own.
-		if urgency >= 1 && e.stalledCount >= probeStallCount/2 && 4*total.backgroundBytes > total.foregroundBytes {
-			e.maxProbeWait = e.wait * 3 / 2
-		}
-	case isStalled:
-		// Unpaced background I/O may reach a peak that leaves the foreground no operations.
-		floor *= 1 - 0.5*float64(e.stalledCount)/probeStallCount
-		e.rate = min(e.rate, max(decreaseFactor*min(e.rate, max(last.getThroughput(), total.getThroughput())), floor))
-	case last.isLimited || e.foregroundRate > urgentPeakShare*e.rate: // leaders keep the log below the estimate
-		e.unstalledCount++
-		e.rate *= 1 + increaseStep*float64(e.unstalledCount)
+		e.rate *= 1 + increaseStep*float64(e.increaseCount) + urgentIncrease*urgency
 	}
-	if urgency > e.lastUrgency {
-		e.rate = max(e.rate, floor)
-	}
-	e.rate, e.lastUrgency = max(e.rate, minRate), urgency
+	return total.stalledDuration > 0 || e.foregroundRate <= max(e.rate, decreaseFactor*e.peakRate)
 }
 
-func (e *bandwidthEstimator) hasBeenFaster() bool {
-	if e.lastUrgency >= 1 {
-		return urgentPeakShare*e.bestRate > changeRatio*e.rate
-	}
-	return e.bestRate > changeRatio*e.peakRate
+// isForegroundAtRate reports whether the estimate may be what limits the log, which leaders keep below it.
+func (e *bandwidthEstimator) isForegroundAtRate() bool {
+	return e.rate > 0 && e.foregroundRate > reachedShare*e.rate
 }
 
-// isConfirmed reports whether the bandwidth is certain enough to slow requests or spend CPU for it.
 func (e *bandwidthEstimator) isConfirmed() bool {
-	return e.isFixed || e.rate > 0 && (e.probeCount >= confirmingProbeCount || e.rate > urgentPeakShare*e.bestRate && e.limitedCount >= minRetryIntervals)
+	return e.isFixed || e.rate > 0 && e.intervalStart-e.startTime >= confirmationDuration
 }
 
 func (e *bandwidthEstimator) getForegroundShare() float64 {
-	bandwidth := e.getBandwidth()
-	if bandwidth == 0 {
+	if e.rate == 0 {
 		return 0
 	}
-	return e.foregroundRate / bandwidth
+	return e.foregroundRate / e.getBandwidth()
 }
 
 // getBandwidth returns zero while the bandwidth is unknown.
-func (e *bandwidthEstimator) getBandwidth() float64 {
-	if e.rate == 0 || e.isFixed {
-		return e.rate
-	}
-	return max(e.rate, e.peakRate)
-}
+func (e *bandwidthEstimator) getBandwidth() float64 { return max(e.rate, e.peakRate) }

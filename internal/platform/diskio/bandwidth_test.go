@@ -1,6 +1,7 @@
 package diskio
 
 import (
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+const flushCategory = vfs.WriteCategoryUnspecified
+
 // cappedDisk grants its budget in slices of 100 ms, as Linux's block throttle
 // does. A write that finds the slice used up waits for the next.
 type cappedDisk struct {
@@ -21,8 +24,8 @@ type cappedDisk struct {
 	// minOperationBytes is the least that an operation costs, as under a cap of operations.
 	minOperationBytes int
 	// foreignStall, if set, delays every other sync, whatever the node writes.
-	foreignStall time.Duration
-	syncCount    atomic.Int64
+	foreignStall             time.Duration
+	syncCount, nextSyncDelay atomic.Int64
 
 	mu        sync.Mutex
 	sliceEnd  time.Time
@@ -73,6 +76,7 @@ func (cappedFile) Fd() uintptr                                  { return vfs.Inv
 func (f cappedFile) SyncTo(int64) (bool, error) { return true, f.SyncData() }
 
 func (f cappedFile) SyncData() error {
+	time.Sleep(time.Duration(f.disk.nextSyncDelay.Swap(0)))
 	time.Sleep(f.disk.syncDuration + f.disk.foreignStall*time.Duration(f.disk.syncCount.Add(1)%2))
 	return nil
 }
@@ -119,7 +123,9 @@ func runLoad(t *testing.T, s *Scheduler, duration time.Duration, logRate float64
 func newCappedDisk(bytesPerSecond int64, syncDuration time.Duration) (*cappedDisk, *Scheduler) {
 	disk := &cappedDisk{syncDuration: syncDuration}
 	disk.bytesPerSecond.Store(bytesPerSecond)
-	return disk, NewScheduler(disk, 0)
+	s := NewScheduler(disk, 0)
+	s.SetUrgency(1)
+	return disk, s
 }
 
 func TestUnknownCapIsFoundAndFollowed(t *testing.T) {
@@ -163,8 +169,9 @@ func TestCapOfOperationsIsFound(t *testing.T) {
 		const operationsPerSecond, logOperationsPerSecond = 800, 400
 		disk, s := newCappedDisk(operationsPerSecond*maxPieceBytes, time.Millisecond/2)
 		disk.minOperationBytes = maxPieceBytes
-		runLoad(t, s, 15*time.Second, 1e6, FlushCategory)
-		load := runLoad(t, s, 20*time.Second, 1e6, FlushCategory)
+		s.SetUrgency(0) // urgent flushes may take the log's operations
+		runLoad(t, s, 15*time.Second, 1e6, flushCategory)
+		load := runLoad(t, s, 20*time.Second, 1e6, flushCategory)
 		require.Less(t, load.stalledShare, 0.02)
 		require.Greater(t, load.rates[0], 0.7*(operationsPerSecond-logOperationsPerSecond)*(256<<10))
 	})
@@ -175,8 +182,8 @@ func TestStallsOfAnotherProgramDoNotStarveUrgentFlushes(t *testing.T) {
 		const logRate = 100e6
 		disk, s := newCappedDisk(1e12, time.Millisecond/2)
 		disk.foreignStall = 30 * time.Millisecond
-		runLoad(t, s, 3*time.Minute, logRate, FlushCategory)
-		require.InEpsilon(t, 1e9, runLoad(t, s, time.Minute, logRate, FlushCategory).rates[0], 0.1)
+		runLoad(t, s, 3*time.Minute, logRate, flushCategory)
+		require.InEpsilon(t, 1e9, runLoad(t, s, time.Minute, logRate, flushCategory).rates[0], 0.1)
 	})
 }
 
@@ -185,10 +192,10 @@ func TestFlushThatCanWaitYieldsWhenTheDiskSlows(t *testing.T) {
 		const logRate = 100e6
 		disk, s := newCappedDisk(500e6, time.Millisecond/2)
 		s.SetUrgency(0)
-		runLoad(t, s, 5*time.Second, logRate, FlushCategory)
+		runLoad(t, s, 5*time.Second, logRate, flushCategory)
 		disk.bytesPerSecond.Store(150e6)
-		runLoad(t, s, time.Second, logRate, FlushCategory)
-		require.Less(t, runLoad(t, s, 5*time.Second, logRate, FlushCategory).stalledShare, 0.01)
+		runLoad(t, s, time.Second, logRate, flushCategory)
+		require.Less(t, runLoad(t, s, 5*time.Second, logRate, flushCategory).stalledShare, 0.01)
 		require.Less(t, s.GetWait(), 10*time.Millisecond)
 	})
 }
@@ -236,7 +243,7 @@ func TestWaitShowsABatchThatHasNotEnded(t *testing.T) {
 func TestTableIsSyncedOnceOnAnyFileSystem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		disk, s := newCappedDisk(1e9, 0)
-		created, err := s.Create("table", FlushCategory)
+		created, err := s.Create("table", flushCategory)
 		require.NoError(t, err)
 		for range 8 {
 			_, err = created.Write(make([]byte, maxPieceBytes))
@@ -253,32 +260,59 @@ func TestFlushesRecoverFromASlowPeriodDespiteOccasionalStalls(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const logRate = 100e6
 		disk, s := newCappedDisk(600e6, time.Millisecond/2)
-		runLoad(t, s, 3*time.Second, logRate, FlushCategory)
+		runLoad(t, s, 3*time.Second, logRate, flushCategory)
 		disk.bytesPerSecond.Store(130e6)
-		runLoad(t, s, 3*time.Second, logRate, FlushCategory)
+		runLoad(t, s, 3*time.Second, logRate, flushCategory)
 		require.Zero(t, s.GetLogShare())
+		require.InEpsilon(t, 130e6, s.GetBandwidth(), 0.2)
 		disk.bytesPerSecond.Store(600e6)
 		var load diskLoad
 		for range 6 {
 			disk.foreignStall = 20 * time.Millisecond
-			runLoad(t, s, 100*time.Millisecond, logRate, FlushCategory)
+			runLoad(t, s, 100*time.Millisecond, logRate, flushCategory)
 			disk.foreignStall = 0
-			load = runLoad(t, s, 900*time.Millisecond, logRate, FlushCategory)
+			load = runLoad(t, s, 900*time.Millisecond, logRate, flushCategory)
 		}
 		require.Greater(t, load.rates[0], 300e6)
+		require.Less(t, s.GetLogShare(), 0.25)
 	})
 }
 
-func TestProbesOfALoweredCapBecomeRare(t *testing.T) {
+func TestLoweredCapIsFound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const logRate, bandwidth = 15e6, 30e6
 		disk, s := newCappedDisk(200e6, time.Millisecond/2)
-		runLoad(t, s, 5*time.Second, logRate, FlushCategory)
+		runLoad(t, s, 5*time.Second, logRate, flushCategory)
 		disk.bytesPerSecond.Store(bandwidth)
-		t.Log(runLoad(t, s, 30*time.Second, logRate, FlushCategory))
+		runLoad(t, s, 2*confirmationDuration, logRate, flushCategory)
 		require.Positive(t, s.GetLogShare())
-		load := runLoad(t, s, 5*time.Minute, logRate, FlushCategory)
-		require.Less(t, load.stalledShare, 0.01)
-		require.Greater(t, load.rates[0], 0.9*bandwidth-logRate)
+		for _, duration := range []time.Duration{20 * time.Second, 5 * time.Minute} {
+			load := runLoad(t, s, duration, logRate, flushCategory)
+			require.Less(t, load.stalledShare, 0.01)
+			require.Greater(t, load.rates[0], 0.9*bandwidth-logRate)
+		}
 	})
+}
+
+func TestUrgentFlushesRecoverWhateverTheRateOfForeignStalls(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for _, meanGapSeconds := range []float64{0.1, 0.2, 0.35, 0.6, 1.5} {
+		synctest.Test(t, func(t *testing.T) {
+			const logRate, bandwidth, duration = 5e6, 100e6, 20 * time.Second
+			disk, s := newCappedDisk(15e6, time.Millisecond/2)
+			runLoad(t, s, 3*time.Second, logRate, flushCategory)
+			disk.bytesPerSecond.Store(bandwidth)
+			var stalls sync.WaitGroup
+			stalls.Go(func() {
+				for start := time.Now(); time.Since(start) < duration; {
+					time.Sleep(time.Duration(random.ExpFloat64() * meanGapSeconds * float64(time.Second)))
+					disk.nextSyncDelay.Store(int64(20 * time.Millisecond))
+				}
+			})
+			runLoad(t, s, duration*3/4, logRate, flushCategory)
+			load := runLoad(t, s, duration/4, logRate, flushCategory)
+			stalls.Wait()
+			require.Greater(t, load.rates[0], 0.7*bandwidth, "a stall every %v s", meanGapSeconds)
+		})
+	}
 }

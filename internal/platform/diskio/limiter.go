@@ -23,20 +23,6 @@ const (
 	maxDebtDuration = 100 * time.Millisecond
 )
 
-// class is the priority of background I/O.
-type class struct {
-	// turnCount is how often a piece queues. Each turn pays for an equal part of it.
-	turnCount int
-	// isUrgent means that the I/O does not wait for the disk to become faster.
-	isUrgent bool
-}
-
-var (
-	urgentClass     = class{turnCount: 1, isUrgent: true}
-	flushClass      = class{turnCount: 1}
-	compactionClass = class{turnCount: 8}
-)
-
 // limiter shares the bandwidth of one direction between foreground and background I/O.
 type limiter struct {
 	start time.Time
@@ -55,7 +41,7 @@ type limiter struct {
 func newLimiter(fixedBytesPerSecond int64) *limiter {
 	return &limiter{
 		start: time.Now(), turn: make(chan struct{}, 1),
-		bandwidth: bandwidthEstimator{rate: float64(fixedBytesPerSecond), isFixed: fixedBytesPerSecond > 0, urgency: 1},
+		bandwidth: bandwidthEstimator{rate: float64(fixedBytesPerSecond), isFixed: fixedBytesPerSecond > 0},
 	}
 }
 
@@ -69,7 +55,7 @@ func (l *limiter) lockAndAdvance() time.Duration {
 
 // reserveLocked books byteCount, and returns how long the disk needs for all that is booked.
 func (l *limiter) reserveLocked(now time.Duration, byteCount int) time.Duration {
-	rate := l.bandwidth.getLimit()
+	rate := l.bandwidth.rate
 	if rate == 0 {
 		return 0
 	}
@@ -121,34 +107,35 @@ func (l *limiter) getWait() time.Duration {
 func (l *limiter) getPieceBytes() int {
 	l.lockAndAdvance()
 	defer l.mu.Unlock()
-	if rate := l.bandwidth.getLimit(); rate > 0 {
+	if rate := l.bandwidth.rate; rate > 0 {
 		return min(max(int(rate*pieceDuration.Seconds())/minPieceBytes, 1)*minPieceBytes, maxPieceBytes)
 	}
 	return maxPieceBytes
 }
 
-// admitPiece waits until byteCount may be transferred in the background.
-func (l *limiter) admitPiece(byteCount int, c class) {
-	for turnCount := c.turnCount; turnCount > 0; turnCount-- {
+// admitPiece waits until byteCount may be transferred in the background. The piece
+// queues turnCount times, and each turn pays for an equal part of it.
+func (l *limiter) admitPiece(byteCount, turnCount int) {
+	for ; turnCount > 0; turnCount-- {
 		turnBytes := byteCount / turnCount
 		byteCount -= turnBytes
 		l.turn <- struct{}{}
 		for turnBytes > 0 {
-			turnBytes -= l.bookBackground(turnBytes, c)
+			turnBytes -= l.bookBackground(turnBytes)
 		}
 		<-l.turn
 	}
 }
 
 // bookBackground books the first part of byteCount, waits for its time, and returns its size.
-func (l *limiter) bookBackground(byteCount int, c class) int {
+func (l *limiter) bookBackground(byteCount int) int {
 	now := l.lockAndAdvance()
-	if rate := l.bandwidth.getLimit(); rate > 0 {
+	if rate := l.bandwidth.rate; rate > 0 {
 		byteCount = min(byteCount, int(rate*bookingDuration.Seconds())+1)
 	}
 	delay, current := l.reserveLocked(now, byteCount), &l.bandwidth.current
 	current.backgroundBytes += byteCount
-	current.isLimited, current.isUrgent = current.isLimited || delay > 0, current.isUrgent || c.isUrgent
+	current.isLimited = current.isLimited || delay > 0
 	l.mu.Unlock()
 	time.Sleep(delay)
 	return byteCount

@@ -47,15 +47,12 @@ type backgroundWriter struct {
 	writtenBytes, sentBytes int
 }
 
-func (f *backgroundWriter) getClass() class {
-	switch f.category {
-	case FlushCategory:
-		return flushClass
-	case CompactionCategory:
-		return compactionClass
-	default:
-		return urgentClass
+// getTurnCount gives a compaction an eighth of the bandwidth of a flush beside it.
+func (f *backgroundWriter) getTurnCount() int {
+	if f.category == CompactionCategory {
+		return 8
 	}
+	return 1
 }
 
 func (f *backgroundWriter) Write(data []byte) (count int, err error) {
@@ -68,7 +65,7 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 	for count < len(data) && err == nil {
 		pieceBytes := f.limiter.getPieceBytes()
 		piece := data[count:min(count+pieceBytes, len(data))]
-		f.limiter.admitPiece(len(piece), f.getClass())
+		f.limiter.admitPiece(len(piece), f.getTurnCount())
 		var pieceCount int
 		pieceCount, err = f.File.Write(piece)
 		count += pieceCount
@@ -135,7 +132,7 @@ func (f *backgroundReader) ReadAt(buffer []byte, offset int64) (count int, err e
 			count += len(part)
 			continue
 		} else if !errors.Is(err, io.EOF) {
-			f.limiter.admitPiece(pieceBytes, urgentClass)
+			f.limiter.admitPiece(pieceBytes, 1)
 			f.lastPiece.Store(&[2]int64{start, start + int64(pieceBytes)})
 			_ = f.Prefetch(start, int64(pieceBytes)) // a hint
 		}

@@ -8,12 +8,10 @@ import (
 )
 
 // The category with which a file is created selects the priority of its writes.
-// Any other file, such as one of an incoming snapshot, is written like an urgent flush.
+// Any other file, such as one of a flush or of an incoming snapshot, ranks between these two.
 const (
 	// LogCategory marks the files of the Raft log, whose writes go first.
 	LogCategory vfs.DiskWriteCategory = "raft-log"
-	// FlushCategory marks the output of flushes.
-	FlushCategory vfs.DiskWriteCategory = "flush"
 	// CompactionCategory is Pebble's mark on the output of compactions, whose writes go last.
 	CompactionCategory vfs.DiskWriteCategory = "pebble-compaction"
 
@@ -44,9 +42,11 @@ func NewScheduler(fs vfs.FS, maxWriteBytesPerSecond int64) *Scheduler {
 // SetUrgency says how far flushes and compactions are behind, from 0 to 1, where
 // writes are about to be slowed. The lower it is, the more they yield to a stalled log.
 func (s *Scheduler) SetUrgency(urgency float64) {
-	s.writes.lockAndAdvance()
-	defer s.writes.mu.Unlock()
-	s.writes.bandwidth.urgency = urgency
+	for _, l := range []*limiter{s.reads, s.writes} {
+		l.lockAndAdvance()
+		l.bandwidth.urgency = urgency
+		l.mu.Unlock()
+	}
 }
 
 // GetUtilization returns the share of the bandwidth that the log's present rate
@@ -61,7 +61,7 @@ func (s *Scheduler) GetUtilization() float64 {
 func (s *Scheduler) GetLogShare() float64 {
 	s.writes.lockAndAdvance()
 	defer s.writes.mu.Unlock()
-	if e := &s.writes.bandwidth; e.isConfirmed() || e.bestRate <= changeRatio*e.peakRate {
+	if e := &s.writes.bandwidth; e.isConfirmed() {
 		return e.getForegroundShare()
 	}
 	return 0

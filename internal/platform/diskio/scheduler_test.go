@@ -93,7 +93,7 @@ func TestReadsReturnWhatWasWrittenWhateverIsCached(t *testing.T) {
 	source := rand.NewChaCha8([32]byte{})
 	random, content := rand.New(source), make([]byte, 3<<20+17)
 	_, _ = source.Read(content)
-	require.NoError(t, WriteFile(fs, path, slices.Clone(content), FlushCategory))
+	require.NoError(t, WriteFile(fs, path, slices.Clone(content), flushCategory))
 	for _, option := range []vfs.OpenOption{vfs.RandomReadsOption, vfs.SequentialReadsOption} {
 		// Where dd has no such flag, the file stays cached.
 		_ = exec.Command("dd", "if="+path, "iflag=nocache", "count=0").Run()
