@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,25 +23,7 @@ const (
 	joinLogInterval  = 10 * time.Second
 	describeTimeout  = time.Second
 	maxParallelCalls = 64
-	// All nodes may share their join addresses, so the calls to those back off.
-	minRetryInterval = 250 * time.Millisecond
-	maxRetryInterval = 30 * time.Second
 )
-
-// retryBackoff spaces out attempts. The first one does not wait.
-type retryBackoff struct{ interval time.Duration }
-
-// wait returns false if ctx ends first.
-func (b *retryBackoff) wait(ctx context.Context) bool {
-	delay := b.interval - rand.N(b.interval/2+1)
-	b.interval = min(max(b.interval*3/2, minRetryInterval), maxRetryInterval)
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
 
 // FollowJoinAddresses tells the directory which members are at the join addresses:
 // at once, and again while it is cut off, until ctx ends. Nodes that have all moved
@@ -75,7 +58,7 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 		if isLogged {
 			nextLog = time.Now().Add(joinLogInterval)
 		}
-		clusterID, discoveryErr := s.discoverCluster(ctx)
+		clusterID, discoveryErr := s.discoverCluster(ctx, &backoff)
 		for _, address := range addresses {
 			err := discoveryErr
 			if err == nil || s.record.Load().Founding != nil {
@@ -97,15 +80,17 @@ func (s *Service) JoinCluster(ctx context.Context) error {
 
 // discoverCluster returns the cluster that the join addresses agree on. It returns
 // "" if options.ClusterID is set, because a JoinRequest then names that itself.
-func (s *Service) discoverCluster(ctx context.Context) (string, error) {
+func (s *Service) discoverCluster(ctx context.Context, backoff *retryBackoff) (string, error) {
 	if s.options.ClusterID != "" {
 		return "", nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	pin, addresses := rpc.NewClusterPin(""), s.options.JoinAddresses
+	retryDelays := make([]time.Duration, len(addresses))
 	err := pin.Discover(ctx, addresses, func(ctx context.Context, index int) (rpc.Identity, error) {
 		description, err := identifyNode(ctx, s.options.Dial, addresses[index])
+		retryDelays[index] = time.Duration(description.GetRetryDelayMs()) * time.Millisecond
 		identity := rpc.Identity{ClusterID: description.GetRecord().GetClusterId(), NodeID: ids.NodeID(description.GetNode().GetId())}
 		if err == nil && identity.ClusterID == "" {
 			err = errors.New("the node belongs to no cluster yet")
@@ -113,6 +98,7 @@ func (s *Service) discoverCluster(ctx context.Context) (string, error) {
 		return identity, err
 	})
 	if err != nil {
+		backoff.requestedDelay = slices.Max(retryDelays)
 		return "", status.Error(codes.Unavailable, err.Error())
 	}
 	return pin.GetClusterID(), nil

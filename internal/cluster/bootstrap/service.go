@@ -20,6 +20,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -66,6 +67,7 @@ type Service struct {
 	formationpb.UnimplementedFormationServer
 	options Options
 	record  atomic.Pointer[formationpb.Record]
+	retries retrySchedule
 
 	// mu serializes every step toward membership, so that a node cannot both found and join.
 	mu       sync.Mutex
@@ -134,10 +136,14 @@ func (s *Service) Describe(_ context.Context, request *formationpb.DescribeReque
 	node := s.options.Self.CloneVT()
 	node.Id = uint64(s.options.Member.GetID())
 	record := s.record.Load()
+	description := &formationpb.Description{Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles}
 	if request.GetOmitsFounding() {
-		record = &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId}
+		description.Record = &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId}
+		if record.ClusterId == "" {
+			description.RetryDelayMs = uint32(s.retries.reserveRetry(time.Now()).Milliseconds())
+		}
 	}
-	return &formationpb.Description{Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles}, nil
+	return description, nil
 }
 
 // Found implements formationpb.FormationServer. It only stores the plan; Complete creates the replicas.

@@ -13,15 +13,11 @@ import (
 // call runs done exactly once, on the queue. Its error is a gRPC status.
 func (s *Service) call(call *directorypb.Call, timeout time.Duration, done func(*directorypb.Answer, error)) {
 	s.queue.Post(func() {
-		c := s.caller
-		c.lastID++
-		call.Id = c.lastID
-		*c.pending.getOrCreate(call.Id) = pendingCall{call: call, deadline: s.getElapsed() + timeout, done: done}
-		if s.isClosed.Load() {
-			c.failAll()
-			return
+		if s.caller.add(call, timeout, done); s.isClosed.Load() {
+			s.caller.failAll()
+		} else {
+			s.caller.send(call)
 		}
-		c.send(call)
 	})
 }
 
@@ -39,8 +35,18 @@ type pendingCall struct {
 	done      func(*directorypb.Answer, error)
 }
 
+// add gives call its ID, and waits for its answer.
+func (c *caller) add(call *directorypb.Call, timeout time.Duration, done func(*directorypb.Answer, error)) {
+	c.lastID++
+	call.Id = c.lastID
+	*c.pending.getOrCreate(call.Id) = pendingCall{call: call, deadline: c.service.getElapsed() + timeout, done: done}
+}
+
+// send repeats no command, because placement decides again instead.
 func (c *caller) send(call *directorypb.Call) {
-	c.service.sendMessage(c.service.upstream.getLeaderID(), &directorypb.Message{Call: call})
+	if call.GetCommand() == nil {
+		c.service.route(&directorypb.Message{Call: call})
+	}
 }
 
 func (c *caller) resendAll() {
@@ -53,8 +59,11 @@ func (c *caller) tick() {
 	now := c.service.getElapsed()
 	c.pending.retain(func(_ uint64, pending *pendingCall) bool {
 		if now >= pending.deadline {
-			pending.done(nil, status.Error(codes.Unavailable,
-				"the system shard's leader did not answer; the request may still take effect"))
+			shard := "system shard"
+			if pending.call.GetCommand() != nil {
+				shard = "shard"
+			}
+			pending.done(nil, status.Errorf(codes.Unavailable, "the %s's leader did not answer; the request may still take effect", shard))
 			return false
 		}
 		// The gaps double, because a leader that is only slow answers every repeat.

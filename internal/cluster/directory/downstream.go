@@ -14,13 +14,15 @@ const (
 	// sent again. A node that waits reports every tick, so answering each report
 	// with all that it lacks would multiply the traffic of a congested leader.
 	pageTimeout = 2 * time.Second
+	// A node sends at most maxPushesPerSecond pages unasked. The replies to reports carry the rest.
+	maxPushesPerSecond = 100
 )
 
 // downstream serves the nodes that report to this one, as leader or as relay.
 type downstream struct {
 	service     *Service
 	subscribers sortedMap[ids.NodeID, subscriber]
-	// A change is pushed at once, unless another was pushed less than a tick ago.
+	// A change is pushed at once, unless another was pushed just before.
 	nextPushTime time.Duration
 }
 
@@ -61,6 +63,9 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 	if route := s.cache.getSystemRoute(); route.GetShard().GetGeneration() > batch.SystemGeneration || route.GetTerm() > batch.SystemTerm {
 		update.SystemRoute = route
 	}
+	for _, report := range batch.Reports {
+		s.returnHops[ids.NodeID(report.NodeId)] = from
+	}
 	switch {
 	case len(batch.Reports) == 0:
 	case s.leader.isReady():
@@ -86,16 +91,6 @@ func (d *downstream) subscribe(id ids.NodeID) {
 	d.subscribers.getOrCreate(id).pushUntil = d.service.getElapsed() + 2*heartbeatInterval
 }
 
-// requestFullReports passes the leader's request on to those of nodeIDs that report here.
-func (d *downstream) requestFullReports(nodeIDs []uint64) {
-	s := d.service
-	for _, id := range nodeIDs {
-		if known := d.subscribers.get(ids.NodeID(id)); known != nil && s.getElapsed() < known.pushUntil {
-			s.sendMessage(ids.NodeID(id), &directorypb.Message{Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
-		}
-	}
-}
-
 func (d *downstream) tick() {
 	now := d.service.getElapsed()
 	d.subscribers.retain(func(_ ids.NodeID, s *subscriber) bool { return now-s.reportTime < 2*heartbeatInterval })
@@ -107,13 +102,15 @@ func (d *downstream) pushIfDue() {
 	if now < d.nextPushTime {
 		return
 	}
+	var budgetedGap time.Duration
 	for index, subscriber := range d.subscribers.values {
 		if now >= subscriber.pushUntil {
 			continue
 		}
 		if page := subscriber.takePage(&s.cache.feed); page != nil {
 			s.sendMessage(d.subscribers.keys[index], &directorypb.Message{Update: &directorypb.Update{Page: page}})
-			d.nextPushTime = now + tickInterval*3/4
+			budgetedGap += time.Second / maxPushesPerSecond
+			d.nextPushTime = now + max(tickInterval*3/4, budgetedGap)
 		}
 	}
 }

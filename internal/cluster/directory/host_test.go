@@ -133,8 +133,8 @@ func (n *testNode) transmit(to ids.NodeID, size int, deliver func(*Service)) {
 	address := n.record.Address
 	for isDue := true; isDue; isDue = c.draw(c.faultRate) {
 		delay := c.drawDelay()
-		if c.hasPacketCost {
-			delay += c.chargeMessage(&n.cost, &receiver.cost) - c.scheduler.Elapsed()
+		if c.hasPacketCost { // A connection keeps its order.
+			delay = c.chargeMessage(&n.cost, &receiver.cost) - c.scheduler.Elapsed()
 		}
 		c.scheduler.After(delay, func() {
 			if n.canReach(receiver) {
@@ -170,10 +170,15 @@ func (n *testNode) ExecuteSystem(request *pb.Request, done func(*pb.Response)) {
 	})
 }
 
+// ExecuteCommand charges the messages to and from the shard's leader.
 func (n *testNode) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
-	c := n.cluster
+	c, delay := n.cluster, n.cluster.drawDelay()
 	c.commandCount++
-	c.scheduler.After(c.drawDelay(), func() {
+	if s := c.shards.get(ids.ShardID(command.ShardId)); c.hasPacketCost && s != nil && s.leader != nil && s.leader != n {
+		c.chargeMessage(&n.cost, &s.leader.cost)
+		delay += c.chargeMessage(&s.leader.cost, &n.cost) - c.scheduler.Elapsed()
+	}
+	c.scheduler.After(delay, func() {
 		code := codes.Unavailable
 		if s := c.shards.get(ids.ShardID(command.ShardId)); s != nil && s.leader != nil && n.canReach(s.leader) {
 			code = s.execute(command)

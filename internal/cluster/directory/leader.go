@@ -9,7 +9,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 	"github.com/finchline/splitkv/internal/cluster/placement"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -178,20 +177,4 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 		}
 	}
 	return cluster
-}
-
-func (l *leader) execute(action placement.Action) {
-	s := l.service
-	logger := s.options.Logger.With("action", action.Kind, "shard", action.Shard,
-		"from_node", action.From, "to_node", action.To, "reason", action.Reason)
-	logger.Info("placement action started")
-	recordResult := l.events.beginAction(action)
-	s.options.Host.ExecuteCommand(action.Command(), func(result *peerpb.CommandResult) {
-		s.post(func() {
-			if recordResult(result.Message); result.Code != 0 {
-				logger.Info("placement action failed", "error", result.Message)
-				l.controller.Fail(s.getElapsed(), action)
-			}
-		})
-	})
 }

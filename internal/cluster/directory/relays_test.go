@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -66,6 +67,58 @@ func TestNoNodeIsContactedByAllOnCostlyNetwork(t *testing.T) {
 	duration = c.waitUntil("every node reports after an outage", 15*time.Second, isSynchronized)
 	t.Logf("after an outage of the system shard: %v, at most %d contacts", duration, c.getMaxContactCount())
 	require.Less(t, c.getMaxContactCount(), nodeCount/6)
+}
+
+func TestRepairOfSystemLeadersZoneContactsFewNodes(t *testing.T) {
+	nodeCount := max(*maxNodeCount, 390)
+	c := newTestCluster(t, clusterOptions{
+		nodeCount: nodeCount, shardCount: 2 * nodeCount, nodesPerMachine: 2, zoneCount: 3, sharesMemory: true, hasPacketCost: true,
+	})
+	isSynchronized := func() bool { return c.countSynchronizedNodes() == len(c.listUpNodes()) }
+	c.waitUntil("every node reports after a cold start", 15*time.Second, isSynchronized)
+	zone := c.getSystemLeader().record.Zone
+	c.kill(slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool { return n.record.Zone != zone })...)
+	c.scheduler.RunFor(2 * modelElectionTimeout)
+	c.waitUntil("every node reports to the new leader", 10*time.Second, isSynchronized)
+	minCount := nodeCount
+	duration := c.waitUntil("the shards are repaired", 5*time.Minute, func() bool {
+		minCount = min(minCount, c.countSynchronizedNodes())
+		return c.isRepaired()
+	})
+	t.Logf("repaired after %v, with at least %d of %d nodes live and at most %d contacts",
+		duration, minCount, len(c.listUpNodes()), c.getMaxContactCount())
+	require.Equal(t, len(c.listUpNodes()), minCount)
+	require.Less(t, c.getMaxContactCount(), nodeCount/6)
+
+	// Shards that grow alike all ask for a split at about the same time.
+	answerCount := 0
+	for _, n := range c.listUpNodes() {
+		n.service.AllocateSplit(2, 2, true, func(_ ids.SplitID, _ ids.ShardID, err error) {
+			require.NoError(t, err)
+			answerCount++
+		})
+	}
+	c.waitUntil("every call is answered", callTimeout, func() bool { return answerCount == minCount })
+	require.Less(t, c.getMaxContactCount(), nodeCount/6)
+}
+
+func TestInstructionsAndCallsPassTwoRelays(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 100, shardCount: 100})
+	system := c.shards.get(ids.SystemShard)
+	n := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
+		return len(n.service.upstream.selector.relays) > 2*directReporterCount && !slices.Contains(system.listVoters(), n)
+	})]
+	// Its last relay has a relay too.
+	selector := &n.service.upstream.selector
+	selector.relays = selector.relays[len(selector.relays)-1:]
+	c.scheduler.RunFor(liveTimeout)
+	system.setLeader(system.leader)
+	c.scheduler.RunFor(liveTimeout)
+	require.Equal(t, len(c.nodes), c.countSynchronizedNodes())
+	require.NotZero(t, c.getCluster(n).SystemLeaderNodeId)
+	require.NotEmpty(t, n.leaders.keys)
+	require.NoError(t, c.setNodeState(n, pb.Node_STATE_DRAINING))
+	c.waitUntil("the node leads no shard", time.Second, func() bool { return len(n.leaders.keys) == 0 })
 }
 
 func TestGroupStaysLiveWhenItsRelayFails(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-var maxNodeCount = flag.Int("max-nodes", 200, "the largest cluster of TestScaleLosingAZone, up to 5000")
+var maxNodeCount = flag.Int("max-nodes", 200, "the largest cluster of the tests that lose a zone, up to 5000")
 
 // contactWindow is how long after its last message a connection counts as open.
 const contactWindow = 10 * time.Second

@@ -9,7 +9,7 @@
 // leader, which keeps its durable records in that shard like any other client.
 //
 //	node --Report--> relay --ReportBatch--> leader --Txn--> system shard
-//	node <--Update-- relay <----Update----- leader --Command--> shard leaders
+//	node <--Update-- relay <----Update----- leader
 //
 // Reports go up. Each is a heartbeat and lists only what changed; a gap in its
 // sequence makes the leader ask for a full one. Liveness, load and leadership
@@ -24,7 +24,8 @@
 //
 // A few nodes of each group relay for the others, so the leader's connections and
 // fan-out grow only with the number of groups. The relays follow from the
-// registry, so a node needs no answer from the leader to find one.
+// registry, so a node needs no answer from the leader to find one. A node's calls
+// take the path of its reports, and the leader's commands take the reverse.
 //
 // All state belongs to one env.Queue, except where a field says otherwise.
 package directory
@@ -126,6 +127,8 @@ type Service struct {
 	downstream *downstream
 	caller     *caller
 	leader     *leader // nil unless this node leads the system shard
+	// returnHops holds the node through which each node's last report or call arrived.
+	returnHops map[ids.NodeID]ids.NodeID
 }
 
 // New returns a Service whose addresses and routes are those of options.State.
@@ -145,6 +148,7 @@ func newService(options Options, state *directorypb.State) *Service {
 	options.Config.MaxAutomaticSplits = cmp.Or(options.Config.MaxAutomaticSplits, DefaultMaxAutomaticSplits)
 	s := &Service{options: options, selfID: ids.NodeID(options.Self.Id), queue: env.NewQueue(options.Runtime)}
 	s.send = func(to ids.NodeID, message *directorypb.Message) { options.Host.Send(to, encode(message)) }
+	s.returnHops = map[ids.NodeID]ids.NodeID{}
 	s.cache = newCache(&s.options, state)
 	s.reporter = newReporter(&s.options)
 	s.upstream = newUpstream(s)
@@ -189,7 +193,7 @@ func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.li
 // LearnAddress records the address that a node gave in a connection handshake.
 func (s *Service) LearnAddress(id ids.NodeID, address string) { s.cache.addresses.learn(id, address) }
 
-// IsCutOff reports that this node has had no path to the system shard's leader for several seconds.
+// IsCutOff reports that this node has had no path to the system shard's leader for several seconds, and no relay searches for one.
 func (s *Service) IsCutOff() bool { return s.isCutOff.Load() }
 
 // IsAutomationFrozen reports the newest setting that this node knows.
@@ -214,7 +218,7 @@ func (s *Service) tick() {
 		s.leader.tick()
 	}
 	s.upstream.tick()
-	s.isCutOff.Store(s.upstream.isCutOff())
+	s.isCutOff.Store(s.upstream.isCutOff() && s.upstream.getRelayID() == 0)
 	s.downstream.tick()
 	s.caller.tick()
 	s.cache.saveIfDue()
@@ -229,31 +233,6 @@ func (s *Service) updateLeader() {
 	}
 	if s.leader == nil && term != 0 {
 		s.leader = startLeader(s, term)
-	}
-}
-
-func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
-	switch {
-	case message.Reports != nil:
-		s.downstream.handleReports(from, message.Reports)
-	case message.Update != nil:
-		s.upstream.handleUpdate(from, message.Update)
-	case message.Answer != nil:
-		s.caller.handleAnswer(message.Answer)
-	case message.Call != nil && s.leader != nil:
-		s.leader.handleCall(from, message.Call)
-	case message.Call != nil:
-		s.sendMessage(from, &directorypb.Message{Update: &directorypb.Update{SystemRoute: s.cache.getSystemRoute()}})
-	}
-}
-
-// sendMessage sends message, which is immutable afterwards, to any node.
-func (s *Service) sendMessage(to ids.NodeID, message *directorypb.Message) {
-	message.Format = format
-	if to == s.selfID {
-		s.post(func() { s.dispatch(to, message) })
-	} else if to != 0 {
-		s.send(to, message)
 	}
 }
 

@@ -112,6 +112,7 @@ func (u *upstream) changeTarget() {
 	u.unanswered, u.unaccepted = stopwatch{}, stopwatch{}
 	u.nextRetryTime = u.service.getElapsed() + relayRetryInterval
 	u.sendReport()
+	u.service.caller.resendAll()
 }
 
 func (u *upstream) sendReport() {
@@ -180,7 +181,11 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 	if hasNewLeader {
 		s.caller.resendAll()
 	}
-	s.downstream.requestFullReports(update.ResendNodeIds)
+	for _, id := range update.ResendNodeIds {
+		if ids.NodeID(id) != s.selfID {
+			s.route(&directorypb.Message{ToNodeId: id, Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
+		}
+	}
 	needsFullReport := slices.Contains(update.ResendNodeIds, uint64(s.selfID))
 	s.reporter.needsFullReport = s.reporter.needsFullReport || needsFullReport
 	if u.getRelayID() != relayID {

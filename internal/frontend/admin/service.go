@@ -19,8 +19,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/buildinfo"
-	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/cputime"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -102,36 +100,6 @@ func getCommandError(result *peerpb.CommandResult) error {
 // InitCluster implements pb.AdminServer.
 func (s *Service) InitCluster(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
 	return s.options.InitCluster(ctx, request)
-}
-
-// GetCluster implements pb.AdminServer.
-func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
-	cluster, err := awaitNode(ctx, s, func(n *node.Node, done func(*pb.GetClusterResponse, error)) {
-		n.Directory().GetCluster(done)
-	})
-	if err != nil || !request.CheckShards {
-		return cluster, err
-	}
-	shards, err := s.listRange(ctx, keys.Range{}, true)
-	if err != nil {
-		return nil, err
-	}
-	cluster = cluster.CloneVT()
-	cluster.ShardCount = uint32(len(shards))
-	for _, shard := range shards {
-		cluster.ShardStatusAgeSeconds = max(cluster.ShardStatusAgeSeconds, shard.AgeSeconds)
-		if shard.UnavailableReason != "" {
-			cluster.UnavailableShards = append(cluster.UnavailableShards, shard)
-		} else if shard.Degraded {
-			cluster.DegradedShardCount++
-		}
-	}
-	if cluster.SystemLeaderNodeId != 0 {
-		if system, err := s.getStatus(ctx, ids.SystemShard); err != nil || system.Degraded {
-			cluster.DegradedShardCount++
-		}
-	}
-	return cluster, nil
 }
 
 // GetNode implements pb.AdminServer.

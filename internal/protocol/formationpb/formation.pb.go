@@ -207,7 +207,9 @@ type Description struct {
 	// The ID is zero until the node is a member.
 	Node *v1.Node `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// The process's limit on open files; zero if unknown.
-	MaxOpenFiles  uint64 `protobuf:"varint,3,opt,name=max_open_files,json=maxOpenFiles,proto3" json:"max_open_files,omitempty"`
+	MaxOpenFiles uint64 `protobuf:"varint,3,opt,name=max_open_files,json=maxOpenFiles,proto3" json:"max_open_files,omitempty"`
+	// From a node that belongs to no cluster: how long a caller that wants to join waits before it asks again.
+	RetryDelayMs  uint32 `protobuf:"varint,4,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -259,6 +261,13 @@ func (x *Description) GetNode() *v1.Node {
 func (x *Description) GetMaxOpenFiles() uint64 {
 	if x != nil {
 		return x.MaxOpenFiles
+	}
+	return 0
+}
+
+func (x *Description) GetRetryDelayMs() uint32 {
+	if x != nil {
+		return x.RetryDelayMs
 	}
 	return 0
 }
@@ -695,11 +704,12 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\x04plan\x18\x02 \x01(\fR\x04plan\x12\x19\n" +
 	"\bdisk_ids\x18\x03 \x03(\tR\adiskIds\"8\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0eomits_founding\x18\x01 \x01(\bR\romitsFounding\"\x8f\x01\n" +
+	"\x0eomits_founding\x18\x01 \x01(\bR\romitsFounding\"\xb5\x01\n" +
 	"\vDescription\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.splitkv.formation.v1.RecordR\x06record\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12$\n" +
-	"\x0emax_open_files\x18\x03 \x01(\x04R\fmaxOpenFiles\"3\n" +
+	"\x0emax_open_files\x18\x03 \x01(\x04R\fmaxOpenFiles\x12$\n" +
+	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\"3\n" +
 	"\rFoundResponse\x12\"\n" +
 	"\ris_other_disk\x18\x01 \x01(\bR\visOtherDisk\"0\n" +
 	"\x0fCompleteRequest\x12\x1d\n" +

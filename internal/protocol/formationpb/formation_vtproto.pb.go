@@ -92,6 +92,7 @@ func (m *Description) CloneVT() *Description {
 	r := new(Description)
 	r.Record = m.Record.CloneVT()
 	r.MaxOpenFiles = m.MaxOpenFiles
+	r.RetryDelayMs = m.RetryDelayMs
 	if rhs := m.Node; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Node }); ok {
 			r.Node = vtpb.CloneVT()
@@ -381,6 +382,9 @@ func (this *Description) EqualVT(that *Description) bool {
 		return false
 	}
 	if this.MaxOpenFiles != that.MaxOpenFiles {
+		return false
+	}
+	if this.RetryDelayMs != that.RetryDelayMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -842,6 +846,11 @@ func (m *Description) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetryDelayMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetryDelayMs))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.MaxOpenFiles != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxOpenFiles))
@@ -1372,6 +1381,9 @@ func (m *Description) SizeVT() (n int) {
 	}
 	if m.MaxOpenFiles != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxOpenFiles))
+	}
+	if m.RetryDelayMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetryDelayMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2055,6 +2067,25 @@ func (m *Description) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxOpenFiles |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3454,6 +3485,25 @@ func (m *Description) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.MaxOpenFiles |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetryDelayMs", wireType)
+			}
+			m.RetryDelayMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetryDelayMs |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -10,6 +10,7 @@ package directorypb
 
 import (
 	v1 "github.com/finchline/splitkv/api/splitkv/v1"
+	peerpb "github.com/finchline/splitkv/internal/protocol/peerpb"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -564,12 +565,18 @@ func (x *State) GetAddresses() []*v1.Node {
 
 // Message passes between two nodes. One body field is set.
 type Message struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Format        uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
-	Reports       *ReportBatch           `protobuf:"bytes,2,opt,name=reports,proto3" json:"reports,omitempty"`
-	Update        *Update                `protobuf:"bytes,3,opt,name=update,proto3" json:"update,omitempty"`
-	Call          *Call                  `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
-	Answer        *Answer                `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Format  uint32                 `protobuf:"varint,1,opt,name=format,proto3" json:"format,omitempty"`
+	Reports *ReportBatch           `protobuf:"bytes,2,opt,name=reports,proto3" json:"reports,omitempty"`
+	Update  *Update                `protobuf:"bytes,3,opt,name=update,proto3" json:"update,omitempty"`
+	Call    *Call                  `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
+	Answer  *Answer                `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	// From cluster version 2, relays pass a message on toward to_node_id. If that
+	// is zero, they pass a Call or an Answer on toward the leader.
+	ToNodeId uint64 `protobuf:"varint,6,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
+	// The first sender, if that is not the last.
+	FromNodeId    uint64 `protobuf:"varint,7,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	HopCount      uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,6 +644,27 @@ func (x *Message) GetAnswer() *Answer {
 		return x.Answer
 	}
 	return nil
+}
+
+func (x *Message) GetToNodeId() uint64 {
+	if x != nil {
+		return x.ToNodeId
+	}
+	return 0
+}
+
+func (x *Message) GetFromNodeId() uint64 {
+	if x != nil {
+		return x.FromNodeId
+	}
+	return 0
+}
+
+func (x *Message) GetHopCount() uint32 {
+	if x != nil {
+		return x.HopCount
+	}
+	return 0
 }
 
 // ReportBatch travels toward the leader, which answers with an Update.
@@ -1029,7 +1057,7 @@ func (x *Update) GetLeaderTime() *LeaderTime {
 	return nil
 }
 
-// Call is a request for the leader. The caller repeats it until it is answered.
+// Call is a request for the leader, which the caller repeats until it is answered, or a command from the leader.
 type Call struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1047,6 +1075,7 @@ type Call struct {
 	//	*Call_RecordEvent
 	//	*Call_ListEvents
 	//	*Call_ReadShardReports
+	//	*Call_Command
 	Request       isCall_Request `protobuf_oneof:"request"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1204,6 +1233,15 @@ func (x *Call) GetReadShardReports() *ReadShardReports {
 	return nil
 }
 
+func (x *Call) GetCommand() *peerpb.Command {
+	if x != nil {
+		if x, ok := x.Request.(*Call_Command); ok {
+			return x.Command
+		}
+	}
+	return nil
+}
+
 type isCall_Request interface {
 	isCall_Request()
 }
@@ -1256,6 +1294,10 @@ type Call_ReadShardReports struct {
 	ReadShardReports *ReadShardReports `protobuf:"bytes,11,opt,name=read_shard_reports,json=readShardReports,proto3,oneof"`
 }
 
+type Call_Command struct {
+	Command *peerpb.Command `protobuf:"bytes,12,opt,name=command,proto3,oneof"`
+}
+
 func (*Call_Join) isCall_Request() {}
 
 func (*Call_AllocateSplit) isCall_Request() {}
@@ -1279,6 +1321,8 @@ func (*Call_RecordEvent) isCall_Request() {}
 func (*Call_ListEvents) isCall_Request() {}
 
 func (*Call_ReadShardReports) isCall_Request() {}
+
+func (*Call_Command) isCall_Request() {}
 
 type ReadShardReports struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1567,7 +1611,7 @@ var File_internal_cluster_directory_directorypb_directory_proto protoreflect.Fil
 
 const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\n" +
-	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"Y\n" +
+	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"Y\n" +
 	"\x04Plan\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.splitkv.v1.NodeR\x05nodes\x12)\n" +
 	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\xcd\x01\n" +
@@ -1602,13 +1646,18 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12.\n" +
-	"\taddresses\x18\x04 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\"\xfa\x01\n" +
+	"\taddresses\x18\x04 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\"\xd7\x02\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12;\n" +
 	"\areports\x18\x02 \x01(\v2!.splitkv.directory.v1.ReportBatchR\areports\x124\n" +
 	"\x06update\x18\x03 \x01(\v2\x1c.splitkv.directory.v1.UpdateR\x06update\x12.\n" +
 	"\x04call\x18\x04 \x01(\v2\x1a.splitkv.directory.v1.CallR\x04call\x124\n" +
-	"\x06answer\x18\x05 \x01(\v2\x1c.splitkv.directory.v1.AnswerR\x06answer\"\xcc\x01\n" +
+	"\x06answer\x18\x05 \x01(\v2\x1c.splitkv.directory.v1.AnswerR\x06answer\x12\x1c\n" +
+	"\n" +
+	"to_node_id\x18\x06 \x01(\x04R\btoNodeId\x12 \n" +
+	"\ffrom_node_id\x18\a \x01(\x04R\n" +
+	"fromNodeId\x12\x1b\n" +
+	"\thop_count\x18\b \x01(\rR\bhopCount\"\xcc\x01\n" +
 	"\vReportBatch\x126\n" +
 	"\areports\x18\x01 \x03(\v2\x1c.splitkv.directory.v1.ReportR\areports\x12\x1b\n" +
 	"\tfor_relay\x18\x02 \x01(\bR\bforRelay\x12\x1a\n" +
@@ -1647,7 +1696,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
 	"\x0fVERDICT_REFUSED\x10\x02\x12\x13\n" +
-	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\x8b\x06\n" +
+	"\x0fVERDICT_RELAYED\x10\x03J\x04\b\x04\x10\x05\"\xc1\x06\n" +
 	"\x04Call\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x120\n" +
 	"\x04join\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.JoinH\x00R\x04join\x12L\n" +
@@ -1667,7 +1716,8 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\frecord_event\x18\x14 \x01(\v2\x11.splitkv.v1.EventH\x00R\vrecordEvent\x12@\n" +
 	"\vlist_events\x18\x15 \x01(\v2\x1d.splitkv.v1.ListEventsRequestH\x00R\n" +
 	"listEvents\x12V\n" +
-	"\x12read_shard_reports\x18\v \x01(\v2&.splitkv.directory.v1.ReadShardReportsH\x00R\x10readShardReportsB\t\n" +
+	"\x12read_shard_reports\x18\v \x01(\v2&.splitkv.directory.v1.ReadShardReportsH\x00R\x10readShardReports\x124\n" +
+	"\acommand\x18\f \x01(\v2\x18.splitkv.peer.v1.CommandH\x00R\acommandB\t\n" +
 	"\arequest\"J\n" +
 	"\x10ReadShardReports\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12\x19\n" +
@@ -1738,9 +1788,10 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*v1.ListSplitsRequest)(nil),    // 28: splitkv.v1.ListSplitsRequest
 	(*v1.Event)(nil),                // 29: splitkv.v1.Event
 	(*v1.ListEventsRequest)(nil),    // 30: splitkv.v1.ListEventsRequest
-	(*v1.NodeStatus)(nil),           // 31: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 32: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 33: splitkv.v1.Split
+	(*peerpb.Command)(nil),          // 31: splitkv.peer.v1.Command
+	(*v1.NodeStatus)(nil),           // 32: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 33: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 34: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
 	19, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
@@ -1777,18 +1828,19 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	29, // 31: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
 	30, // 32: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
 	15, // 33: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	19, // 34: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	31, // 35: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	32, // 36: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	33, // 37: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	29, // 38: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	33, // 39: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	23, // 40: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	31, // 34: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	19, // 35: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	32, // 36: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	33, // 37: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	34, // 38: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	29, // 39: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	34, // 40: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	23, // 41: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -1809,6 +1861,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 		(*Call_RecordEvent)(nil),
 		(*Call_ListEvents)(nil),
 		(*Call_ReadShardReports)(nil),
+		(*Call_Command)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -8,6 +8,7 @@ import (
 	binary "encoding/binary"
 	fmt "fmt"
 	v1 "github.com/finchline/splitkv/api/splitkv/v1"
+	peerpb "github.com/finchline/splitkv/internal/protocol/peerpb"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
@@ -231,6 +232,9 @@ func (m *Message) CloneVT() *Message {
 	r.Update = m.Update.CloneVT()
 	r.Call = m.Call.CloneVT()
 	r.Answer = m.Answer.CloneVT()
+	r.ToNodeId = m.ToNodeId
+	r.FromNodeId = m.FromNodeId
+	r.HopCount = m.HopCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -565,6 +569,21 @@ func (m *Call_ReadShardReports) CloneVT() isCall_Request {
 	}
 	r := new(Call_ReadShardReports)
 	r.ReadShardReports = m.ReadShardReports.CloneVT()
+	return r
+}
+
+func (m *Call_Command) CloneVT() isCall_Request {
+	if m == nil {
+		return (*Call_Command)(nil)
+	}
+	r := new(Call_Command)
+	if rhs := m.Command; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *peerpb.Command }); ok {
+			r.Command = vtpb.CloneVT()
+		} else {
+			r.Command = proto.Clone(rhs).(*peerpb.Command)
+		}
+	}
 	return r
 }
 
@@ -1013,6 +1032,15 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.Answer.EqualVT(that.Answer) {
+		return false
+	}
+	if this.ToNodeId != that.ToNodeId {
+		return false
+	}
+	if this.FromNodeId != that.FromNodeId {
+		return false
+	}
+	if this.HopCount != that.HopCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1532,6 +1560,35 @@ func (this *Call_ReadShardReports) EqualVT(thatIface isCall_Request) bool {
 			q = &ReadShardReports{}
 		}
 		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Call_Command) EqualVT(thatIface isCall_Request) bool {
+	that, ok := thatIface.(*Call_Command)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.Command, that.Command; p != q {
+		if p == nil {
+			p = &peerpb.Command{}
+		}
+		if q == nil {
+			q = &peerpb.Command{}
+		}
+		if equal, ok := interface{}(p).(interface{ EqualVT(*peerpb.Command) bool }); ok {
+			if !equal.EqualVT(q) {
+				return false
+			}
+		} else if !proto.Equal(p, q) {
 			return false
 		}
 	}
@@ -2330,6 +2387,21 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HopCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HopCount))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.FromNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FromNodeId))
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.ToNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ToNodeId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Answer != nil {
 		size, err := m.Answer.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3082,6 +3154,37 @@ func (m *Call_ReadShardReports) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Call_Command) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Call_Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.Command != nil {
+		if vtmsg, ok := interface{}(m.Command).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Command)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x62
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Call_RecordEvent) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3753,6 +3856,15 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Answer.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ToNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ToNodeId))
+	}
+	if m.FromNodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FromNodeId))
+	}
+	if m.HopCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HopCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4082,6 +4194,24 @@ func (m *Call_ReadShardReports) SizeVT() (n int) {
 	_ = l
 	if m.ReadShardReports != nil {
 		l = m.ReadShardReports.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Call_Command) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.Command != nil {
+		if size, ok := interface{}(m.Command).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Command)
+		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5536,6 +5666,63 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToNodeId", wireType)
+			}
+			m.ToNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromNodeId", wireType)
+			}
+			m.FromNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
+			}
+			m.HopCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HopCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7039,6 +7226,63 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Request = &Call_ReadShardReports{ReadShardReports: v}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Request.(*Call_Command); ok {
+				if unmarshal, ok := interface{}(oneof.Command).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Command); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &peerpb.Command{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVT([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Request = &Call_Command{Command: v}
 			}
 			iNdEx = postIndex
 		case 20:
@@ -9190,6 +9434,63 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ToNodeId", wireType)
+			}
+			m.ToNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ToNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FromNodeId", wireType)
+			}
+			m.FromNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FromNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HopCount", wireType)
+			}
+			m.HopCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HopCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10693,6 +10994,63 @@ func (m *Call) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Request = &Call_ReadShardReports{ReadShardReports: v}
+			}
+			iNdEx = postIndex
+		case 12:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Command", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Request.(*Call_Command); ok {
+				if unmarshal, ok := interface{}(oneof.Command).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], oneof.Command); err != nil {
+						return err
+					}
+				}
+			} else {
+				v := &peerpb.Command{}
+				if unmarshal, ok := interface{}(v).(interface {
+					UnmarshalVTUnsafe([]byte) error
+				}); ok {
+					if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+						return err
+					}
+				} else {
+					if err := proto.Unmarshal(dAtA[iNdEx:postIndex], v); err != nil {
+						return err
+					}
+				}
+				m.Request = &Call_Command{Command: v}
 			}
 			iNdEx = postIndex
 		case 20:

@@ -1,0 +1,62 @@
+package directory
+
+import (
+	"cmp"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+)
+
+// maxHopCount ends the cycles that paths can have while the leader changes.
+const maxHopCount = 8
+
+func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
+	origin, to := cmp.Or(ids.NodeID(message.FromNodeId), from), ids.NodeID(message.ToNodeId)
+	// A release of cluster version 1 names no node in its answers.
+	isForLeader := to == 0 && (message.Call != nil || message.Answer != nil && s.caller.pending.get(message.Answer.Id) == nil)
+	if isForLeader {
+		s.returnHops[origin] = from
+	}
+	switch {
+	case to != 0 && to != s.selfID, isForLeader && s.leader == nil:
+		s.route(&directorypb.Message{
+			Update: message.Update, Call: message.Call, Answer: message.Answer,
+			FromNodeId: uint64(origin), ToNodeId: message.ToNodeId, HopCount: message.HopCount + 1,
+		})
+	case message.Reports != nil:
+		s.downstream.handleReports(from, message.Reports)
+	case message.Update != nil:
+		s.upstream.handleUpdate(from, message.Update)
+	case message.Answer != nil:
+		s.caller.handleAnswer(message.Answer)
+	case message.Call.GetCommand() != nil:
+		s.executeCommand(message.Call)
+	case message.Call != nil && s.leader != nil:
+		s.leader.handleCall(origin, message.Call)
+	}
+}
+
+// route sends message one hop along the path of reports, toward message.ToNodeId or else the leader.
+func (s *Service) route(message *directorypb.Message) {
+	to := ids.NodeID(message.ToNodeId)
+	hop := s.returnHops[to]
+	if to == 0 {
+		to, hop = s.upstream.getLeaderID(), s.upstream.getRelayID()
+	}
+	if to == s.selfID || s.GetClusterVersion() < ids.ClusterVersion2 {
+		hop = to
+	}
+	if message.HopCount < maxHopCount {
+		s.sendMessage(cmp.Or(hop, to), message)
+	}
+}
+
+// sendMessage sends message, which is immutable afterwards, straight to any node.
+func (s *Service) sendMessage(to ids.NodeID, message *directorypb.Message) {
+	message.Format = format
+	if to == s.selfID {
+		s.post(func() { s.dispatch(to, message) })
+	} else if to != 0 {
+		s.send(to, message)
+	}
+}
