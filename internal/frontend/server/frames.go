@@ -28,8 +28,14 @@ type frameLoops struct {
 
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
 func newFrameLoops(execute func([]*pb.Request, Responder)) frameLoops {
-	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
-	return frameLoops{eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() }), mergers}
+	pacer := &roundPacer{}
+	mergers := slices.Repeat([]requestMerger{{execute: func(requests []*pb.Request, responder Responder) {
+		pacer.countWrites(requests)
+		execute(requests, responder)
+	}}}, max(1, runtime.GOMAXPROCS(0)*3/4))
+	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })
+	group.GetRoundInterval = pacer.getInterval
+	return frameLoops{group, mergers}
 }
 
 // frameStream drives a stream in the turns of its socket.
@@ -136,7 +142,7 @@ func (f *frameStream) exchangeBatches() error {
 			f.window.connection.receiving.Add(-f.frameBytes)
 			f.window.connection.receiving.recordProgress()
 		} else if len(f.requests.undecoded) < f.frameBytes {
-			f.frames.Socket.Wake() // other sockets get a turn between the parts of a large frame
+			f.frames.Socket.Yield() // other sockets get a turn between the parts of a large frame
 			break
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -49,8 +50,40 @@ func newEchoTurn(socket *Socket, random *rand.Rand) ReadinessHandler {
 	}
 }
 
+// newPacedGroup returns a Group whose loops sleep after some rounds, and wait for events after the others.
+func newPacedGroup(loopCount int) *Group {
+	var roundCount atomic.Int64
+	group := NewGroup(loopCount, func(int) {})
+	group.GetRoundInterval = func(time.Time) time.Duration {
+		if roundCount.Add(1)%64 < 2 {
+			return 2 * minSleep
+		}
+		return 0
+	}
+	return group
+}
+
+func TestRoundIntervalDelaysWakeButNotYield(t *testing.T) {
+	measureSecondTurn := func(interval time.Duration, schedule func(*Socket)) time.Duration {
+		socket, _ := connectSockets(t)
+		group, turns, start := NewGroup(1, func(int) {}), make(chan time.Duration, 2), time.Now()
+		group.GetRoundInterval = func(time.Time) time.Duration { return interval }
+		turnCount := 0
+		require.NoError(t, group.Adopt(socket, func(int) bool {
+			schedule(socket)
+			turns <- time.Since(start)
+			turnCount++
+			return turnCount == 2
+		}))
+		<-turns
+		return <-turns
+	}
+	require.GreaterOrEqual(t, measureSecondTurn(20*time.Millisecond, (*Socket).Wake), 20*time.Millisecond-minSleep)
+	require.Less(t, measureSecondTurn(time.Minute, (*Socket).Yield), time.Minute)
+}
+
 func TestSocketsThatShareLoopsKeepTheirBytes(t *testing.T) {
-	group := NewGroup(2, func(int) {})
+	group := newPacedGroup(2)
 	var clients sync.WaitGroup
 	for seed := range uint64(16) {
 		socket, remote := connectSockets(t)
@@ -84,7 +117,7 @@ func TestEndOfStreamThatArrivedWithTheDataIsSeen(t *testing.T) {
 func TestNoWakeIsLost(t *testing.T) {
 	socket, _ := connectSockets(t)
 	commands, results := make(chan bool, 1), make(chan struct{}, 1)
-	require.NoError(t, NewGroup(1, func(int) {}).Adopt(socket, func(int) bool {
+	require.NoError(t, newPacedGroup(1).Adopt(socket, func(int) bool {
 		select {
 		case isDone := <-commands:
 			results <- struct{}{}

@@ -5,6 +5,7 @@ package eventloop
 import (
 	"errors"
 	"net"
+	"time"
 )
 
 // IsSupported says whether a Group can adopt sockets.
@@ -14,10 +15,11 @@ const IsSupported = false
 type Socket struct{ *net.TCPConn }
 
 // Group has no loops on this system.
-type Group struct{}
+type Group struct{ GetRoundInterval func(time.Time) time.Duration }
 
 func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{connection} }
 func (*Socket) Wake()                                {}
+func (*Socket) Yield()                               {}
 func (*Socket) HasBacklog() bool                     { return false }
 func (*Socket) HasUnreadBytes() bool                 { return false }
 func (*Socket) IsDrained() bool                      { return true }

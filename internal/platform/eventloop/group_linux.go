@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -16,6 +17,10 @@ const IsSupported = true
 // Group spreads sockets over a fixed number of loops. A loop runs only while it
 // has sockets, so a Group needs no closing.
 type Group struct {
+	// GetRoundInterval, if set before the first Adopt, returns the least time between the starts
+	// of two rounds of one loop. Events and Wakes gather meanwhile, and wake no thread.
+	GetRoundInterval func(now time.Time) time.Duration
+
 	afterRound func(loopIndex int)
 
 	mutex        sync.Mutex

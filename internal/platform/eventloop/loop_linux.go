@@ -14,19 +14,25 @@ const (
 	// so that finishing old work goes before taking on new work.
 	maxRoundEvents  = 64
 	readBufferBytes = 64 << 10
+	// A sleep below minSleep would cost more wake-ups than it saves.
+	minSleep = 200 * time.Microsecond
 )
 
 // loop gives turns to its sockets, one at a time.
 type loop struct {
 	group *Group
 	index int
-	// epoll is itself in the runtime's poller, so an idle loop holds no thread.
-	epoll      *os.File
+	// descriptor is the epoll instance of the sockets.
 	descriptor int
+	waiter     *waiter
 
 	// Only the loop's goroutine uses these.
-	sockets map[int32]*Socket
-	buffer  []byte
+	sockets    map[int32]*Socket
+	buffer     []byte
+	events     []unix.EpollEvent
+	spareWoken []*Socket
+	// isBehind says that the round has left events or bytes unread, so that the next must not wait.
+	isBehind bool
 
 	mutex        sync.Mutex
 	added, woken []*Socket
@@ -38,11 +44,14 @@ func startLoop(group *Group, index int) (*loop, error) {
 	if err != nil {
 		return nil, os.NewSyscallError("epoll_create1", err)
 	}
-	// os.NewFile polls only a descriptor that is marked non-blocking.
-	_ = unix.SetNonblock(descriptor, true) // Cannot fail on a valid descriptor.
+	waiter, err := newWaiter(descriptor)
+	if err != nil {
+		_ = unix.Close(descriptor)
+		return nil, err
+	}
 	l := &loop{
-		group: group, index: index, epoll: os.NewFile(uintptr(descriptor), "epoll"), descriptor: descriptor,
-		sockets: map[int32]*Socket{}, buffer: make([]byte, readBufferBytes),
+		group: group, index: index, descriptor: descriptor, waiter: waiter,
+		sockets: map[int32]*Socket{}, buffer: make([]byte, readBufferBytes), events: make([]unix.EpollEvent, 0, maxRoundEvents),
 	}
 	go l.run()
 	return l, nil
@@ -73,44 +82,57 @@ func (l *loop) schedule(socket *Socket) {
 	defer l.mutex.Unlock()
 	l.woken = append(l.woken, socket)
 	if l.isParked {
-		// A past deadline ends the wait without a system call.
 		l.isParked = false
-		_ = l.epoll.SetReadDeadline(time.Unix(1, 0))
+		l.waiter.interrupt()
 	}
 }
 
 func (l *loop) run() {
-	defer l.epoll.Close()
-	rawEpoll, _ := l.epoll.SyscallConn() // Fails only for a nil file.
-	var storage [maxRoundEvents]unix.EpollEvent
-	var events []unix.EpollEvent
-	var woken []*Socket
-	poll := func(descriptor uintptr) bool {
-		count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, descriptor,
-			uintptr(unsafe.Pointer(&storage)), maxRoundEvents, 0, 0, 0)
-		if errno == 0 {
-			events = storage[:count]
-		}
-		return len(events) > 0 || !l.park()
-	}
+	defer unix.Close(l.descriptor)
+	defer l.waiter.close()
+	hasEvents := func(uintptr) bool { return l.poll() || !l.park() }
+	var nextStart time.Time
 	for len(l.sockets) > 0 || !l.group.stopIfEmpty(l.index) {
-		if events = nil; rawEpoll.Read(poll) != nil {
-			_ = l.epoll.SetReadDeadline(time.Time{})
+		if l.events = l.events[:0]; time.Until(nextStart) < minSleep {
+			l.waiter.waitForSockets(hasEvents)
+		} else {
+			l.waiter.sleepUntil(nextStart)
+			l.poll()
 		}
-		clear(woken)
-		woken = l.takeWoken(woken[:0])
-		for _, event := range events {
-			if socket := l.sockets[event.Fd]; socket != nil {
-				socket.handleEvents(event.Events)
-			}
+		nextStart = time.Now()
+		l.runRound()
+		if l.group.GetRoundInterval != nil && !l.isBehind {
+			nextStart = nextStart.Add(l.group.GetRoundInterval(nextStart))
 		}
-		l.group.afterRound(l.index)
-		for _, socket := range woken {
-			socket.isWoken.Store(false)
-			socket.runTurn()
-		}
-		l.group.afterRound(l.index)
 	}
+}
+
+func (l *loop) runRound() {
+	woken := l.takeWoken(l.spareWoken)
+	l.isBehind = len(l.events) == maxRoundEvents
+	for _, event := range l.events {
+		if socket := l.sockets[event.Fd]; socket != nil {
+			socket.handleEvents(event.Events)
+		}
+	}
+	l.group.afterRound(l.index)
+	for _, socket := range woken {
+		socket.isWoken.Store(false)
+		socket.runTurn()
+	}
+	l.group.afterRound(l.index)
+	clear(woken)
+	l.spareWoken = woken[:0]
+}
+
+// poll sets l.events without waiting, and reports whether there are any.
+func (l *loop) poll() bool {
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(l.descriptor),
+		uintptr(unsafe.Pointer(unsafe.SliceData(l.events))), maxRoundEvents, 0, 0, 0)
+	if errno == 0 {
+		l.events = l.events[:count]
+	}
+	return len(l.events) > 0
 }
 
 // park returns false if a socket is waiting for its turn.

@@ -57,6 +57,12 @@ func (s *Socket) Wake() {
 	}
 }
 
+// Yield follows a turn that leaves work undone with another, which waits for no round interval.
+func (s *Socket) Yield() {
+	s.loop.isBehind = true
+	s.Wake()
+}
+
 // Read returns ErrWouldBlock when the turn has nothing more to read. The socket
 // then gets another turn once it has.
 func (s *Socket) Read(buffer []byte) (int, error) {
@@ -83,7 +89,7 @@ func (s *Socket) readOnce(buffer []byte) (int, error) {
 		return 0, ErrWouldBlock
 	}
 	if s.hasRead {
-		s.Wake()
+		s.Yield()
 		return 0, ErrWouldBlock
 	}
 	count, errno := s.transfer(unix.SYS_READ, buffer)
