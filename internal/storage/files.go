@@ -86,16 +86,7 @@ func (f *fileSet) scan(span keys.Span, visit func(key, value []byte) (more bool)
 			return nil
 		}
 	}
-	iterator, err := f.reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End})
-	if err != nil {
-		return err
-	}
-	for hasRow := iterator.First(); hasRow; hasRow = iterator.Next() {
-		if value, err := iterator.ValueAndErr(); err != nil || !visit(iterator.Key(), value) {
-			break
-		}
-	}
-	return iterator.Close() // returns the iterator's error
+	return scanPebble(f.reader, span, visit)
 }
 
 // release does not block. Closing a Pebble snapshot may wait for a manifest sync.
