@@ -11,6 +11,8 @@ const (
 	minChunkBytes = 512
 	maxChunkBytes = 1 << offsetBits // a larger allocation has a chunk of its own
 	maxChunkCount = 1 << (32 - offsetBits)
+	// No budget counts the unused end of the last chunk, so a chunk is a small part of its arena.
+	growthDivisor = 8
 )
 
 // arena is append-only memory with one writer. It holds no pointers for the
@@ -48,7 +50,7 @@ func (a *arena) addChunk(minBytes int) {
 	if len(chunks) == maxChunkCount {
 		panic("memtable: the table is full")
 	}
-	a.free = make([]byte, max(minBytes, int(min(max(a.byteCount, minChunkBytes), maxChunkBytes))))
+	a.free = make([]byte, max(minBytes, int(min(max(a.byteCount/growthDivisor, minChunkBytes), maxChunkBytes))))
 	a.freePosition = position(len(chunks) << offsetBits)
 	chunks = append(chunks, a.free)
 	a.chunks.Store(&chunks)
