@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"unsafe"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -50,26 +51,25 @@ func (s Samples) getTotalWeight() (weight float64) {
 func (s sample) getKey() []byte       { return s.key }
 func (s sample) getPartition() []byte { return s.partition }
 
-// groupSamples returns a unit for each distinct result of getGroup, in order of first appearance.
-func (s Samples) groupSamples(getGroup func(sample) []byte) (groups []unit) {
+// listPartitions returns a unit for each partition, in order of first appearance.
+func (s Samples) listPartitions() (partitions []unit) {
 	totalWeight, indexes := s.getTotalWeight(), make(map[string]int, len(s.list))
 	for position, next := range s.list {
-		group := getGroup(next)
-		index, isKnown := indexes[string(group)]
+		index, isKnown := indexes[string(next.partition)]
 		if !isKnown {
-			index = len(groups)
-			indexes[string(group)] = index
-			groups = append(groups, unit{first: group, last: group, oldest: position})
+			index = len(partitions)
+			indexes[string(next.partition)] = index
+			partitions = append(partitions, unit{first: next.partition, last: next.partition, oldest: position})
 		}
-		groups[index].share += next.weight / totalWeight
-		groups[index].newest = position
+		partitions[index].share += next.weight / totalWeight
+		partitions[index].newest = position
 	}
-	return groups
+	return partitions
 }
 
 // listUnits returns the units in key order.
 func (s Samples) listUnits() (units []unit) {
-	partitions := s.groupSamples(sample.getPartition)
+	partitions := s.listPartitions()
 	slices.SortFunc(partitions, func(a, b unit) int { return bytes.Compare(a.first, b.first) })
 	sequenceEnd, sequenceStartTime := 0, 0
 	for index, next := range partitions {
@@ -103,10 +103,10 @@ func (s Samples) ListHotSpots(limit int) (partitions []*pb.HotPartition, hotKeys
 		return nil, nil
 	}
 	s.list = s.list[max(len(s.list)-maxSampleCount, 0):]
-	for _, hot := range selectHottest(s.groupSamples(sample.getPartition), limit) {
+	for _, hot := range s.selectHottest(sample.getPartition, limit) {
 		partitions = append(partitions, &pb.HotPartition{Partition: hot.first, Share: hot.share})
 	}
-	for _, hot := range selectHottest(s.groupSamples(sample.getKey), limit) {
+	for _, hot := range s.selectHottest(sample.getKey, limit) {
 		if hot.share*float64(len(s.list)) >= minKeySampleCount {
 			hotKeys = append(hotKeys, &pb.HotKey{Key: hot.first, Share: hot.share})
 		}
@@ -114,10 +114,19 @@ func (s Samples) ListHotSpots(limit int) (partitions []*pb.HotPartition, hotKeys
 	return partitions, hotKeys
 }
 
-func selectHottest(units []unit, limit int) (hottest []unit) {
-	for _, next := range units {
-		if index := sort.Search(len(hottest), func(index int) bool { return hottest[index].share < next.share }); index < limit {
-			hottest = slices.Insert(hottest[:min(len(hottest), limit-1)], index, next)
+// selectHottest returns up to limit results of getGroup with their shares, busiest first.
+func (s Samples) selectHottest(getGroup func(sample) []byte, limit int) (hottest []unit) {
+	totalWeight, weights := s.getTotalWeight(), make(map[string]float64, len(s.list))
+	for _, next := range s.list {
+		group := getGroup(next)
+		weights[unsafe.String(unsafe.SliceData(group), len(group))] += next.weight // A sample's key never changes.
+	}
+	for _, next := range s.list {
+		group := getGroup(next)
+		share := weights[string(group)] / totalWeight
+		if index := sort.Search(len(hottest), func(index int) bool { return hottest[index].share < share }); share > 0 && index < limit {
+			hottest = slices.Insert(hottest[:min(len(hottest), limit-1)], index, unit{first: group, share: share})
+			delete(weights, string(group))
 		}
 	}
 	return hottest
