@@ -76,7 +76,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	usage := startUsageMonitor(config.Budget.Limits.CoreCount)
 	defer usage.stop()
 	d.transport = transport.New(transport.Options{
-		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress,
+		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress, Responses: config.Budget.Responses,
 	})
 	defer d.transport.Close()
 

@@ -114,7 +114,7 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 		if calls = calls[sentCount:]; isSearch {
 			g.searches.countCalls(shard, sentCount, now)
 		}
-		if sentCount == count {
+		if sentCount == count || !isSearch && g.forwarder.isFull(node) {
 			break
 		}
 	}

@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -11,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -33,16 +33,25 @@ var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the
 type forwarder struct {
 	gateway *Gateway
 
-	mu          sync.Mutex
-	lastID      uint64 // starts at random, so that a reply to an earlier process matches nothing
-	pending     map[uint64]*forward
-	suspects    map[ids.NodeID]time.Duration // until when
-	lastReplies map[ids.NodeID]lastReply
+	mu      sync.Mutex
+	lastID  uint64 // starts at random, so that a reply to an earlier process matches nothing
+	pending map[uint64]*forward
+	peers   map[ids.NodeID]*forwardPeer
 }
 
-type lastReply struct {
-	time  time.Duration
-	clock admission.RemoteClock
+type forwardPeer struct {
+	// unanswered is charged for the pending forwards. Those to a stalled peer
+	// would otherwise take the memory that requests to all others need.
+	unanswered              *budget.Account
+	clock                   admission.RemoteClock
+	replyTime, suspectUntil time.Duration
+}
+
+func (f *forwarder) getPeerLocked(node ids.NodeID) *forwardPeer {
+	if f.peers[node] == nil {
+		f.peers[node] = &forwardPeer{unanswered: f.gateway.Queues.NewAccount()}
+	}
+	return f.peers[node]
 }
 
 type forward struct {
@@ -51,8 +60,9 @@ type forward struct {
 	time  time.Duration
 	route *pb.Route // that calls followed
 	// calls holds nil where a call has been answered.
-	calls     []replica.Call
-	remaining int
+	calls       []replica.Call
+	remaining   int
+	memoryBytes int
 	// onResult is set for a command. It gets nil if the reply is lost.
 	onResult func(*peerpb.CommandResult)
 }
@@ -68,7 +78,8 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 	for len(calls) > 0 {
 		message := &peerpb.Forward{System: route.Shard.ShardID() == ids.SystemShard}
 		copies := make([]pb.Request, min(len(calls), maxForwardCalls))
-		for index, size := 0, 0; index < len(copies) && size < maxForwardBytes; index++ {
+		size := 0
+		for index := 0; index < len(copies) && size < maxForwardBytes; index++ {
 			request, copied := calls[index].Request(), &copies[index]
 			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
 			copied.RemainingMs = calls[index].GetDeadline().GetRemainingMs(now)
@@ -76,7 +87,9 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
 		}
 		count := len(message.Requests)
-		if !f.send(&forward{node: node, route: route, calls: calls[:count:count], remaining: count}, message) {
+		if !f.send(&forward{
+			node: node, route: route, calls: calls[:count:count], remaining: count, memoryBytes: size + count*admission.RequestOverheadBytes,
+		}, message) {
 			break
 		}
 		f.gateway.ForwardedCount.Add(int64(count))
@@ -88,11 +101,16 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 // send returns false if message was certainly not sent, and pending is the caller's again.
 func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
 	f.mu.Lock()
+	peer := f.getPeerLocked(pending.node)
+	if len(pending.calls) > 0 && !peer.unanswered.HasRoom(0) {
+		f.mu.Unlock()
+		return false
+	}
+	peer.unanswered.Add(pending.memoryBytes)
 	f.lastID++
 	pending.id, pending.time, message.Id = f.lastID, f.gateway.Runtime.Elapsed(), f.lastID
 	f.pending[pending.id] = pending
-	last := f.lastReplies[pending.node]
-	message.ClockMicros = int64(last.clock.Estimate(pending.time))
+	message.ClockMicros = int64(peer.clock.Estimate(pending.time))
 	f.mu.Unlock()
 	if f.gateway.Send(pending.node, &peerpb.Message{Forward: message}) {
 		return true
@@ -100,8 +118,15 @@ func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	_, isStillPending := f.pending[pending.id]
-	delete(f.pending, pending.id)
+	if isStillPending {
+		f.removeLocked(pending)
+	}
 	return !isStillPending
+}
+
+func (f *forwarder) removeLocked(pending *forward) {
+	delete(f.pending, pending.id)
+	f.peers[pending.node].unanswered.Add(-pending.memoryBytes)
 }
 
 func (f *forwarder) receive(reply *peerpb.ForwardReply) {
@@ -119,7 +144,7 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 		}
 	}
 	if pending.remaining == 0 {
-		delete(f.pending, reply.Id)
+		f.removeLocked(pending)
 	}
 	f.recordReplyLocked(pending.node, reply)
 	f.mu.Unlock()
@@ -132,10 +157,9 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 }
 
 func (f *forwarder) recordReplyLocked(from ids.NodeID, reply *peerpb.ForwardReply) {
-	delete(f.suspects, from)
-	last := lastReply{time: f.gateway.Runtime.Elapsed()}
-	last.clock.Observe(ids.Timestamp(reply.ClockMicros), last.time)
-	f.lastReplies[from] = last
+	peer := f.getPeerLocked(from)
+	peer.replyTime, peer.suspectUntil = f.gateway.Runtime.Elapsed(), 0
+	peer.clock.Observe(ids.Timestamp(reply.ClockMicros), peer.replyTime)
 }
 
 // relayResponses answers each call, unless its response sends it back.
@@ -173,16 +197,26 @@ func (g *Gateway) relayResponses(followed *pb.Route, calls []replica.Call, respo
 	g.waiting.add(rejected, hasLearned)
 }
 
+// isFull reports whether node must answer before it gets more requests.
+func (f *forwarder) isFull(node ids.NodeID) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return !f.getPeerLocked(node).unanswered.HasRoom(0)
+}
+
 func (f *forwarder) isSuspect(node ids.NodeID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	return f.gateway.Runtime.Elapsed() < f.suspects[node]
+	return f.gateway.Runtime.Elapsed() < f.getPeerLocked(node).suspectUntil
 }
 
 // expireIfSuspicious follows a new route, which may depose a silent node.
 func (f *forwarder) expireIfSuspicious() {
 	f.mu.Lock()
-	hasSuspects := len(f.suspects) > 0
+	hasSuspects, now := false, f.gateway.Runtime.Elapsed()
+	for _, peer := range f.peers {
+		hasSuspects = hasSuspects || now < peer.suspectUntil
+	}
 	f.mu.Unlock()
 	if hasSuspects {
 		f.expire()
@@ -191,13 +225,10 @@ func (f *forwarder) expireIfSuspicious() {
 
 func (f *forwarder) expire() {
 	now := f.gateway.Runtime.Elapsed()
-	f.mu.Lock()
-	maps.DeleteFunc(f.suspects, func(_ ids.NodeID, until time.Duration) bool { return until <= now })
-	f.mu.Unlock()
 	var silent []ids.NodeID
 	f.abandon(func(pending *forward) bool {
-		if f.isSilent(pending, now) && f.suspects[pending.node] < now+suspectDuration-silenceTimeout {
-			f.suspects[pending.node], silent = now+suspectDuration, append(silent, pending.node)
+		if peer := f.peers[pending.node]; f.isSilent(pending, now) && peer.suspectUntil < now+suspectDuration-silenceTimeout {
+			peer.suspectUntil, silent = now+suspectDuration, append(silent, pending.node)
 		}
 		return now-pending.time > forwardTimeout || f.isDeposed(pending, now)
 	})
@@ -208,7 +239,7 @@ func (f *forwarder) expire() {
 }
 
 func (f *forwarder) isSilent(pending *forward, now time.Duration) bool {
-	return now-max(pending.time, f.lastReplies[pending.node].time) > silenceTimeout
+	return now-max(pending.time, f.peers[pending.node].replyTime) > silenceTimeout
 }
 
 // isDeposed reports whether pending went to a node that has lost the shard and
@@ -234,10 +265,10 @@ func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 func (f *forwarder) abandon(isLost func(*forward) bool) {
 	var lost []*forward
 	f.mu.Lock()
-	for id, pending := range f.pending {
+	for _, pending := range f.pending {
 		if isLost(pending) {
 			lost = append(lost, pending)
-			delete(f.pending, id)
+			f.removeLocked(pending)
 		}
 	}
 	f.mu.Unlock()

@@ -46,7 +46,7 @@ type Options struct {
 	Runtime env.Runtime
 	Self    ids.NodeID
 	Routes  *routing.Table
-	// Queues is the memory for waiting requests.
+	// Queues is the memory for requests that wait here, or for another node.
 	Queues *budget.Pool
 	// GetReplica returns nil if the shard has no replica running here.
 	GetReplica func(ids.ShardID) *replica.Replica
@@ -81,8 +81,7 @@ func New(options Options) *Gateway {
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1,
-		pending: make(map[uint64]*forward), suspects: make(map[ids.NodeID]time.Duration),
-		lastReplies: make(map[ids.NodeID]lastReply),
+		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),
 	}
 	options.Relays.SendProbe = g.sendProbe
 	g.Advisor = relay.New(options.Relays)

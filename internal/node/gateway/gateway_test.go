@@ -225,6 +225,34 @@ func TestFullWaitQueueRefusesAtOnce(t *testing.T) {
 	require.Len(t, f.responses, submittedCount)
 }
 
+func TestForwardsBeyondTheLimitOfTheirPeerWaitAndDelayNoOtherPeer(t *testing.T) {
+	const requestCount = 9
+	f := newFixture(t)
+	f.Routes.Update(newRoute(3, 2, 1, 2, "", "m"))
+	f.Routes.Update(newRoute(4, 2, 2, 2, "m", ""))
+	expected := map[uint64]pb.Outcome{requestCount: pb.Outcome_OUTCOME_APPLIED}
+	for id := range uint64(requestCount) {
+		request := newPut(id, "a")
+		request.Txn.Mutations[0].Value = make([]byte, 100<<10)
+		f.submit(request)
+		expected[id] = pb.Outcome_OUTCOME_APPLIED
+	}
+	f.RunFor(5 * pollInterval)
+	unanswered := f.sent
+	f.sent = nil
+	require.Len(t, unanswered, requestCount-1)
+
+	f.submit(newPut(requestCount, "z"))
+	f.answer(f.takeMessage(2), applied)
+	for _, message := range unanswered {
+		f.answer(message.Message, applied)
+	}
+	f.answer(f.takeMessage(1), applied)
+	f.requireOutcomes(expected)
+	usedBytes, _ := f.Queues.GetUsage()
+	require.Zero(t, usedBytes)
+}
+
 func TestForwardCarriesRemainingTime(t *testing.T) {
 	f := newFixture(t)
 	f.unreachable = []ids.NodeID{1, 2, 3}

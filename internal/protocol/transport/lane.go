@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
@@ -76,6 +77,7 @@ func newPeer(transport *Transport, id ids.NodeID) *peer {
 	for kind := range laneCount {
 		p.lanes[kind] = lane{transport: transport, peer: p, kind: kind, lastUse: -redialIdleTimeout, wakeup: make(chan struct{}, 1)}
 	}
+	p.lanes[requestLane].account = transport.options.Responses.NewAccount()
 	return p
 }
 
@@ -122,6 +124,8 @@ type lane struct {
 	state      atomic.Int32
 	queue      []queuedMessage
 	queueBytes int
+	// account is charged for the queue of the request lane, and is nil in the others.
+	account *budget.Account
 	// lastUse is the time of the last Send.
 	lastUse time.Duration
 	// connections has the one in use last. It has more only after both ends have dialed.
@@ -154,15 +158,25 @@ func (l *lane) enqueue(message *peerpb.Message, size int) bool {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.useLocked() || l.queueBytes+size+messageOverheadBytes > maxQueueBytes[l.kind] {
+	if !l.useLocked() || !l.hasRoomLocked(size+messageOverheadBytes) {
 		return false
 	}
 	l.queue = append(l.queue, queuedMessage{message, size})
-	l.queueBytes += size + messageOverheadBytes
+	l.addQueueBytesLocked(size + messageOverheadBytes)
 	if len(l.queue) == 1 {
 		l.wake()
 	}
 	return true
+}
+
+func (l *lane) hasRoomLocked(byteCount int) bool {
+	return l.queueBytes+byteCount <= maxQueueBytes[l.kind] && (l.account == nil || l.account.HasRoom(0))
+}
+
+func (l *lane) addQueueBytesLocked(byteCount int) {
+	if l.queueBytes += byteCount; l.account != nil {
+		l.account.Add(byteCount)
+	}
 }
 
 // useLocked marks the lane as used, starts it if it is stopped, and reports whether it accepts messages.
@@ -206,7 +220,7 @@ func (l *lane) takeFrame(batch *peerpb.MessageBatch) (size int) {
 		size += queued.size
 	}
 	count := len(batch.Messages)
-	l.queueBytes -= size + count*messageOverheadBytes
+	l.addQueueBytesLocked(-size - count*messageOverheadBytes)
 	clear(l.queue[:count])
 	if count == len(l.queue) {
 		l.queue = l.queue[:0]
@@ -223,7 +237,8 @@ func (l *lane) markDown() bool {
 	previous := l.getState()
 	l.setState(stateDown)
 	l.transport.counters[l.kind].droppedMessages.Add(uint64(len(l.queue)))
-	l.queue, l.queueBytes = nil, 0
+	l.queue = nil
+	l.addQueueBytesLocked(-l.queueBytes)
 	return previous != stateDown
 }
 

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
@@ -50,6 +51,8 @@ type Options struct {
 	Credentials *security.NodeCredentials
 	// Address is where peers reach this node.
 	Address string
+	// Responses is the memory for the unsent forwards and replies of all peers.
+	Responses *budget.Pool
 }
 
 // timing holds the intervals of a Transport, which tests shorten.

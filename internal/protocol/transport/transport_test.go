@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/frontend/server"
@@ -45,7 +46,7 @@ func newTestNode(t testing.TB, address string, credentials *security.NodeCredent
 	logger := slog.New(slog.DiscardHandler)
 	n := &testNode{address: listener.Addr().String(), received: make(chan *peerpb.Message, 1<<16)}
 	n.onReceive = func(message *peerpb.Message) { n.received <- message }
-	n.Transport = New(Options{Logger: logger, Credentials: credentials, Address: n.address})
+	n.Transport = New(Options{Logger: logger, Credentials: credentials, Address: n.address, Responses: budget.NewPool(1 << 30)})
 	n.server = server.New(server.Options{
 		Logger: logger, Credentials: credentials, Peers: n.Transport,
 		GetIdentity: func() rpc.Identity { return rpc.Identity{} }, Budget: budget.New(budget.Limits{MemoryBytes: 8 << 30}),
@@ -234,6 +235,21 @@ func TestFullLaneDoesNotBlockOthers(t *testing.T) {
 	require.True(t, first.Send(2, newPing(1)))
 	require.NotNil(t, second.receiveMessage(t).Ping)
 	require.EqualValues(t, 1, first.Stats()[bulkLane].DroppedMessageCount)
+}
+
+func TestRepliesToAllPeersShareOnePool(t *testing.T) {
+	const limitBytes, replyBytes = 8 << 20, 1 << 20
+	first, _ := newPair(t, nil)
+	first.options.Responses = budget.NewPool(limitBytes)
+	response := &pb.Response{Records: []*pb.Record{{Value: make([]byte, replyBytes)}}}
+	reply := &peerpb.Message{ForwardReply: &peerpb.ForwardReply{Responses: []*pb.Response{response}}}
+	var queuedCounts [3]int
+	for index := range queuedCounts {
+		for first.Send(ids.NodeID(2+index), reply) {
+			queuedCounts[index]++
+		}
+	}
+	require.Equal(t, [3]int{6, 2, 1}, queuedCounts)
 }
 
 func TestIdleCloseLosesNothing(t *testing.T) {
