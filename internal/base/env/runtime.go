@@ -28,6 +28,8 @@ type Runtime interface {
 	// I/O overlaps, and returns an error of one of them once none is running.
 	// The calls must not wait for each other: a simulation runs them in turn.
 	RunParallel(count int, work func(index int) error) error
+	// NewYielder returns the Yielder for one class of work. In a simulation, it is nil.
+	NewYielder() *Yielder
 	// Uint64 returns a random number, so a Runtime is a math/rand/v2 Source.
 	Uint64() uint64
 	// HitFailpoint marks a named failpoint beside a durable step. It does nothing

@@ -46,6 +46,9 @@ func (*System) Uint64() uint64 { return rand.Uint64() }
 // HitFailpoint implements Runtime.
 func (*System) HitFailpoint(string) {}
 
+// NewYielder implements Runtime.
+func (*System) NewYielder() *Yielder { return &Yielder{} }
+
 // After implements Runtime.
 func (*System) After(delay time.Duration, task func()) func() {
 	timer := time.AfterFunc(delay, task)

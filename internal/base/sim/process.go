@@ -65,6 +65,9 @@ func (p *Process) RunParallel(count int, work func(index int) error) (err error)
 	return err
 }
 
+// NewYielder implements env.Runtime.
+func (*Process) NewYielder() *env.Yielder { return nil }
+
 // HitFailpoint implements env.Runtime.
 func (p *Process) HitFailpoint(failpoint string) {
 	if p.OnFailpoint != nil && !p.killed {

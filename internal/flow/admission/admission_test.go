@@ -156,8 +156,9 @@ type manualRuntime struct {
 	tasks []func()
 }
 
-func (r *manualRuntime) Elapsed() time.Duration { return r.now }
-func (r *manualRuntime) Go(task func())         { r.tasks = append(r.tasks, task) }
+func (r *manualRuntime) Elapsed() time.Duration   { return r.now }
+func (r *manualRuntime) Go(task func())           { r.tasks = append(r.tasks, task) }
+func (r *manualRuntime) NewYielder() *env.Yielder { return nil }
 
 func TestSchedulerSharesTimeEquallyOnBoundedWorkers(t *testing.T) {
 	runtime := &manualRuntime{}

@@ -22,12 +22,13 @@ type Flow struct {
 	usedTime time.Duration
 }
 
-// Scheduler runs the jobs of many flows on a bounded number of tasks. The Go
-// scheduler has no priorities, so that bound is what leaves cores for Raft. The next
+// Scheduler runs the jobs of many flows on a bounded number of tasks, which yield
+// to the network and to Raft. So a backlog forms in a Queue, where it can be refused. The next
 // step is always of the flow that has used the least time, which measures the rows
 // scanned and the waits for the disk alike. A Scheduler is safe for concurrent use.
 type Scheduler struct {
 	runtime        env.Runtime
+	yielder        *env.Yielder
 	maxWorkerCount int
 
 	mutex       sync.Mutex
@@ -38,7 +39,7 @@ type Scheduler struct {
 
 // NewScheduler returns a Scheduler that runs up to maxWorkerCount steps at a time.
 func NewScheduler(runtime env.Runtime, maxWorkerCount int) *Scheduler {
-	return &Scheduler{runtime: runtime, maxWorkerCount: maxWorkerCount}
+	return &Scheduler{runtime: runtime, yielder: runtime.NewYielder(), maxWorkerCount: maxWorkerCount}
 }
 
 // GetJobLimit returns how many unfinished jobs of one flow keep every worker busy.
@@ -69,18 +70,27 @@ func (s *Scheduler) insertJob(flow *Flow, index int, job Job) {
 func (s *Scheduler) runWorker() {
 	s.mutex.Lock()
 	for len(s.waiting) > 0 {
-		flow, job := s.takeJob()
+		// The job is chosen afterwards, so that none waits here behind those of a busier flow.
 		s.mutex.Unlock()
-		start := s.runtime.Elapsed()
-		isDone := job()
-		duration := s.runtime.Elapsed() - start
-		s.mutex.Lock()
-		if flow.usedTime += duration; !isDone {
-			s.insertJob(flow, 0, job)
+		s.yielder.Yield()
+		if s.mutex.Lock(); len(s.waiting) > 0 {
+			s.runStep(s.takeJob())
 		}
 	}
 	s.workerCount--
 	s.mutex.Unlock()
+}
+
+// runStep releases the mutex while job runs.
+func (s *Scheduler) runStep(flow *Flow, job Job) {
+	s.mutex.Unlock()
+	start := s.runtime.Elapsed()
+	isDone := job()
+	duration := s.runtime.Elapsed() - start
+	s.mutex.Lock()
+	if flow.usedTime += duration; !isDone {
+		s.insertJob(flow, 0, job)
+	}
 }
 
 func (s *Scheduler) takeJob() (*Flow, Job) {

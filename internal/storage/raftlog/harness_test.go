@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -29,10 +30,11 @@ type manualTask struct {
 	run func()
 }
 
-func (r *manualRuntime) Now() ids.Timestamp     { return ids.Timestamp(0).Add(r.elapsed) }
-func (r *manualRuntime) Elapsed() time.Duration { return r.elapsed }
-func (r *manualRuntime) Go(task func())         { r.After(0, task) }
-func (r *manualRuntime) HitFailpoint(string)    {}
+func (r *manualRuntime) Now() ids.Timestamp       { return ids.Timestamp(0).Add(r.elapsed) }
+func (r *manualRuntime) Elapsed() time.Duration   { return r.elapsed }
+func (r *manualRuntime) Go(task func())           { r.After(0, task) }
+func (r *manualRuntime) NewYielder() *env.Yielder { return nil }
+func (r *manualRuntime) HitFailpoint(string)      {}
 
 func (r *manualRuntime) RunParallel(int, func(int) error) error { return errors.ErrUnsupported }
 

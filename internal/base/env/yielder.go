@@ -1,0 +1,78 @@
+package env
+
+import (
+	"os"
+	"runtime/metrics"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+)
+
+// timeSlice is how long one class of work runs on busy cores before it yields.
+const timeSlice = time.Millisecond
+
+// Yielder gives one class of work, such as new requests or flushes, a lower priority than
+// all other tasks. It is safe for concurrent use, and a nil Yielder never waits.
+//
+// The Go scheduler has no priorities. While every core has work, it polls the network and
+// preempts a goroutine only every 10 to 20 ms, and seldom resumes one that returns from
+// a system call. An overloaded shard would so delay each step of every other shard's
+// requests, and its own commits. runtime.Gosched does not help, because the
+// scheduler resumes the caller before it polls. See journal/admission.md.
+type Yielder struct {
+	mutex      sync.Mutex
+	sliceStart time.Time
+}
+
+// Yield separates two steps of the work. If the time slice has ended and no core is
+// idle, it waits until a core has run out of tasks and has polled the network.
+func (y *Yielder) Yield() {
+	if y == nil {
+		return
+	}
+	// Concurrent callers wait here, so they resume one at a time, and share the next slice.
+	y.mutex.Lock()
+	defer y.mutex.Unlock()
+	if time.Since(y.sliceStart) < timeSlice {
+		return
+	}
+	if !hasIdleCore() {
+		_, _, _ = networkPolls.Do("", func() (any, error) { return nil, waitForNetworkPoll() }) // An error only skips the wait.
+	}
+	y.sliceStart = time.Now()
+}
+
+func hasIdleCore() bool {
+	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64() < samples[1].Value.Uint64()
+}
+
+var (
+	networkPolls singleflight.Group
+	// Only the current call of networkPolls uses the pipe.
+	pipeReader, pipeWriter *os.File
+)
+
+// waitForNetworkPoll parks on a pipe that it has just made readable, so the next poll resumes it.
+func waitForNetworkPoll() (err error) {
+	if pipeReader == nil {
+		if pipeReader, pipeWriter, err = os.Pipe(); err != nil {
+			return err
+		}
+	}
+	reader, _ := pipeReader.SyscallConn() // Fails only for a nil file.
+	var token [1]byte
+	isWritten := false
+	return reader.Read(func(descriptor uintptr) (isDone bool) {
+		if isWritten {
+			_, _ = syscall.Read(int(descriptor), token[:]) // The pipe holds the token.
+			return true
+		}
+		_, err := pipeWriter.Write(token[:])
+		isWritten = true
+		return err != nil
+	})
+}
