@@ -8,6 +8,7 @@ package harness
 import (
 	"cmp"
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -31,6 +32,8 @@ const (
 
 var binaryDirectory string
 
+var binaryFlag = flag.String("binary", "", "the absolute path of a splitkv binary to test in place of this tree's, such as a release")
+
 // Main runs the package's tests and deletes the binary afterwards.
 func Main(m *testing.M) {
 	var err error
@@ -42,6 +45,9 @@ func Main(m *testing.M) {
 }
 
 var buildBinary = sync.OnceValues(func() (string, error) {
+	if *binaryFlag != "" {
+		return *binaryFlag, nil
+	}
 	path := filepath.Join(binaryDirectory, "splitkv")
 	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path,
 		"github.com/finchline/splitkv/cmd/splitkv").CombinedOutput()

@@ -15,8 +15,10 @@ import (
 )
 
 const (
-	splitKey      = "p08#"
-	maxWritePause = 2 * time.Second
+	splitKey           = "p08#"
+	promisedWritePause = 2 * time.Second
+	// maxWritePause leaves half a second of promisedWritePause to real machines.
+	maxWritePause = 1500 * time.Millisecond
 )
 
 // splitRun is a split under load. Its seed is fixed, so a run that crashes at
@@ -66,7 +68,7 @@ func (r splitRun) run(t *testing.T, onFailpoint func(m *Machine, failpoint strin
 	for _, release := range releases {
 		release()
 	}
-	c.RunFor(maxWritePause + time.Second)
+	c.RunFor(promisedWritePause + time.Second)
 	cancel()
 	return c
 }
@@ -123,11 +125,11 @@ func (r splitRun) crashAt(t *testing.T, target string, occurrence int) {
 		}
 		if occurrence--; occurrence == 0 {
 			m.LosePower(false)
-			m.cluster.After(maxWritePause+time.Second, m.Start)
+			m.cluster.After(promisedWritePause+time.Second, m.Start)
 		}
 	})
 	require.LessOrEqual(t, occurrence, 0, "the failpoint was not reached")
-	c.RunFor(maxWritePause)
+	c.RunFor(promisedWritePause)
 	pause, slowest := c.History.MeasureWritePause()
 	t.Logf("longest write: %v", pause)
 	require.LessOrEqual(t, pause, maxWritePause, "slowest write: %v", slowest)

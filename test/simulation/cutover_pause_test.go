@@ -10,9 +10,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
-// maxSingleFaultPause leaves half a second of the promised pause to real machines.
-const maxSingleFaultPause = 1500 * time.Millisecond
-
 // singleFaults each affect one machine, and last until the scenario's end.
 var singleFaults = map[string]func(*scenario, *Machine){
 	"kill":          func(_ *scenario, m *Machine) { m.Kill() },
@@ -109,9 +106,9 @@ func runSingleFaults(t *testing.T, steps []string, prepareSplit func(*scenario) 
 		release()
 		s.WaitUntil("the fault is injected", func() bool { return isInjected })
 		// A split waits up to 2 s for a live replica that is not ready.
-		s.RunFor(2*time.Second + maxSingleFaultPause)
+		s.RunFor(2*time.Second + maxWritePause)
 		pause, _ := s.History.MeasureWritePause()
 		s.t.Logf("longest write: %v", pause)
-		s.requireWritePause(maxSingleFaultPause)
+		s.requireWritePause(maxWritePause)
 	})
 }

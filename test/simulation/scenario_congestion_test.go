@@ -137,7 +137,7 @@ func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
 		isStopped = true
 		s.True(slices.ContainsFunc(s.Machines, func(m *Machine) bool { return s.failpointCounts[m]["cutover.record.after"] > 0 }))
 		s.waitForChildren(split)
-		s.RunFor(maxWritePause)
+		s.RunFor(promisedWritePause)
 		s.requireWritePause(maxWritePause)
 	})
 }

@@ -48,7 +48,7 @@ func TestLeaderKilledAtEachHandoverStepLeavesOneOwner(t *testing.T) {
 		reachStep(s, split)
 		s.leader.Kill()
 		s.waitForChildren(split)
-		s.RunFor(maxWritePause)
+		s.RunFor(promisedWritePause)
 		s.requireWritePause(maxWritePause)
 	})
 }
@@ -101,7 +101,7 @@ func TestChildElectionSurvivesLostFirstVotes(t *testing.T) {
 		for _, childID := range []uint64{split.LeftId, split.RightId} {
 			s.True(slices.ContainsFunc(lost.Packets, matchShards(childID)))
 		}
-		s.RunFor(maxWritePause)
+		s.RunFor(promisedWritePause)
 		s.requireWritePause(maxWritePause)
 	})
 }

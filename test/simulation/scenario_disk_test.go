@@ -181,7 +181,7 @@ func TestFullLeaderTransfersLeadershipWithAControlEntryUnapplied(t *testing.T) {
 		s.leader.SendCommand(&peerpb.Command{ShardId: s.parentID, Action: &peerpb.Command_ChecksumId{ChecksumId: 1 << 62}},
 			func(*peerpb.CommandResult) {})
 		release := s.leader.FillDisk(0)
-		s.RunFor(maxWritePause)
+		s.RunFor(promisedWritePause)
 		s.Nil(s.getLeaderStatus(s.leader, s.parentID))
 		s.executeOnce(s.other, NewPut(leftKey, "1"))
 		release()
