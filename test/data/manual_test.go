@@ -43,16 +43,17 @@ func findCodeBlock(t *testing.T, path, text string) string {
 }
 
 func TestHelpExamples(t *testing.T) {
-	cluster := startCluster(t, 1)
-	for _, path := range []string{"put", "ttl", "incr", "txn", "shard list", "cert"} {
-		help := harness.Run(t, append(strings.Fields(path), "--help")...).RequireSuccess(t)
-		example := regexp.MustCompile(`(?s)Examples:\n(.*?)\n\n`).FindStringSubmatch(help)
-		runScript(t, cluster, "set -e; echo image >map.png\n"+example[1])
-	}
-	// A part of a hold that did not expire with it, such as a count of holds, would drift.
-	for _, record := range scanAll(t, connect(t, cluster.Endpoints()...)) {
-		isPartOfHold := strings.HasPrefix(record.Key, "seat/") && record.Key != "seat/e42/sec101#r7s12"
-		require.Equal(t, isPartOfHold, !record.ExpiresAt.IsZero(), record.Key)
+	for _, paths := range [][]string{{"txn"}, {"put", "ttl", "incr", "shard list", "cert"}} {
+		cluster := startCluster(t, 1)
+		for _, path := range paths {
+			help := harness.Run(t, append(strings.Fields(path), "--help")...).RequireSuccess(t)
+			example := regexp.MustCompile(`(?s)Examples:\n(.*?)\n\n`).FindStringSubmatch(help)
+			runScript(t, cluster, "set -e; echo image >map.png\n"+example[1])
+		}
+		// A part of a hold that did not expire with it, such as a count of holds, would drift.
+		for _, record := range scanAll(t, connect(t, cluster.Endpoints()...)) {
+			require.Equal(t, paths[0] == "txn", !record.ExpiresAt.IsZero(), "whether %s expires", record.Key)
+		}
 	}
 }
 

@@ -7,7 +7,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
@@ -64,4 +67,17 @@ func TestAcceptedRecordsSurviveEveryTransfer(t *testing.T) {
 			expected[record.Key] = record
 		}
 	}
+}
+
+func TestNoInputIsReinterpreted(t *testing.T) {
+	cluster := startCluster(t, 1)
+	runScript(t, cluster, "SPLITKV_TTL=1h splitkv put seat sold && splitkv incr count --by 010")
+	records, err := connect(t, cluster.Endpoints()...).BatchGet(t.Context(), "seat", "count")
+	require.NoError(t, err)
+	assert.Zero(t, records[0].ExpiresAt)
+	assert.Equal(t, "10", string(records[1].Value))
+	_, err = pb.NewKVClient(cluster.Admin()).Put(t.Context(), &pb.PutRequest{
+		Key: []byte("seat"), Condition: &pb.Condition{Kind: pb.Condition_KIND_PRESENT, Value: []byte("held")},
+	})
+	assert.Equal(t, codes.InvalidArgument, status.Code(err))
 }

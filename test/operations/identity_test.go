@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
@@ -32,7 +33,7 @@ func TestNoCallerFollowsAddressIntoOtherCluster(t *testing.T) {
 	store, err := client.New(ctx, client.Config{Endpoints: []string{address}})
 	require.NoError(t, err)
 	defer store.Close()
-	require.Equal(t, clusterID, store.ClusterID())
+	assert.Equal(t, clusterID, store.ClusterID())
 	_, err = store.Put(ctx, "seat", []byte("first"), client.IfAbsent())
 	require.NoError(t, err)
 	admin, err := cluster.DialNode(leaderIndex)
@@ -46,8 +47,8 @@ func TestNoCallerFollowsAddressIntoOtherCluster(t *testing.T) {
 	var header metadata.MD
 	_, err = pb.NewKVClient(channel).GetRoutes(ctx, &pb.GetRoutesRequest{}, grpc.Header(&header))
 	require.NoError(t, err)
-	require.Equal(t, []string{clusterID}, header.Get("splitkv-cluster-id"))
-	require.Equal(t, []string{formatID(leaderID)}, header.Get("splitkv-node-id"))
+	assert.Equal(t, []string{clusterID}, header.Get("splitkv-cluster-id"))
+	assert.Equal(t, []string{formatID(leaderID)}, header.Get("splitkv-node-id"))
 
 	require.NoError(t, cluster.Kill(leaderIndex))
 	other := startCluster(t, localcluster.Options{NodeCount: 1, BasePort: int(netip.MustParseAddrPort(address).Port())})

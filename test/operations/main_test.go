@@ -29,6 +29,7 @@ const (
 	exitUnavailable      = 4
 	exitConflict         = 5
 	exitNotFound         = 6
+	exitUnknown          = 7
 	exitSplitAborted     = 8
 	exitPermissionDenied = 10
 )

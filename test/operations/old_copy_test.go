@@ -53,8 +53,9 @@ func (c *manualCluster) copyDirectory(index int) string {
 
 // requireWait checks that the node recovers, and that no write succeeds through it.
 func (c *manualCluster) requireWait(index int) {
+	result := c.run(index, "put", "seat#1", "second", "--if-absent", "--command-timeout", "3s")
+	require.Contains(c.t, []int{exitUnavailable, exitUnknown}, result.ExitCode, "%s%s", result.Stdout, result.Stderr)
 	waitUntil(c.t, "the node waits for its peers", func() bool { return strings.Contains(c.run(index, "node", "status").Stdout, "confirm-disk") })
-	require.NotZero(c.t, c.run(index, "put", "seat#1", "second", "--if-absent", "--timeout", "3s").ExitCode)
 }
 
 func TestOriginalDirectoryRecoversAfterItsCopyRan(t *testing.T) {
@@ -65,8 +66,6 @@ func TestOriginalDirectoryRecoversAfterItsCopyRan(t *testing.T) {
 	c.run(0, "cluster", "init").RequireSuccess(t)
 	c.kill(1)
 	c.start(1, c.copyDirectory(1), c.addresses)
-	harness.Run(t, "node", "start", "--data-dir", c.directories[1], "--listen", findFreeAddress(t)).
-		RequireFailure(t, exitFailure, "runs the same node")
 	c.run(0, "cluster", "status", "--wait").RequireSuccess(t)
 	c.kill(2)
 	c.run(0, "put", "seat#1", "first", "--if-absent").RequireSuccess(t)
@@ -103,4 +102,14 @@ func TestOneNodeCopyWaitsForItsJoinAddressesAfterReboot(t *testing.T) {
 	c.start(1, c.directories[1], c.addresses)
 	c.start(2, c.directories[2], c.addresses)
 	require.Equal(t, "first\n", c.run(1, "get", "seat#1").RequireSuccess(t))
+}
+
+func TestSecondProcessOnCopyOfDirectoryIsRefused(t *testing.T) {
+	c := newManualCluster(t)
+	c.start(0, c.directories[0], c.addresses[:1])
+	c.run(0, "cluster", "init").RequireSuccess(t)
+	c.kill(0)
+	c.start(0, c.copyDirectory(0), c.addresses[:1])
+	harness.Run(t, "node", "start", "--data-dir", c.directories[0], "--listen", findFreeAddress(t)).
+		RequireFailure(t, exitFailure, "runs the same node")
 }

@@ -80,11 +80,12 @@ func TestConnectionEndsWithItsCertificate(t *testing.T) {
 
 	// A broken key pair must not keep the other files from taking effect.
 	require.NoError(t, os.WriteFile(certs.getPath("node.key"), nil, 0o600))
-	certs.runCert(t, "revoke", certs.getPath("client.read-write.crt")).RequireSuccess(t)
 	require.NoError(t, os.WriteFile(certs.getPath("ca.crt"), firstAuthority, 0o600))
-	for _, uses := range []map[string]func() error{revoked, untrusted, expiring} {
-		waitUntilClosed(t, uses)
-	}
+	waitUntilClosed(t, untrusted)
+	waitUntilClosed(t, expiring)
+	requireOpen(t, revoked)
+	certs.runCert(t, "revoke", certs.getPath("client.read-write.crt")).RequireSuccess(t)
+	waitUntilClosed(t, revoked)
 	requireOpen(t, valid)
 }
 

@@ -20,10 +20,10 @@ func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
 		command := s.NewSplitCommand(splitKey, cut)
 		command.GetSplit().Verify = false
 		s.leader.SendCommand(command, func(*peerpb.CommandResult) {})
-		s.waitForFailpoint(s.leader, "snapshot.install.after")
 		s.waitForParentDeletion(s.Machines...)
 		s.requireValue(leftKey, "0")
 		s.requireValue(rightKey, "0")
+		s.waitForFailpoint(s.leader, "snapshot.install.after")
 	})
 }
 
