@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -82,8 +83,12 @@ func readCertificates(path string) ([]*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
+	blocks, err := decodePEM(data, "CERTIFICATE")
+	if err != nil {
+		return nil, fmt.Errorf("parse %s: %w", path, err)
+	}
 	var chain []*x509.Certificate
-	for _, block := range decodePEM(data, "CERTIFICATE") {
+	for _, block := range blocks {
 		certificate, err := x509.ParseCertificate(block)
 		if err != nil {
 			return nil, fmt.Errorf("parse %s: %w", path, err)
@@ -96,14 +101,21 @@ func readCertificates(path string) ([]*x509.Certificate, error) {
 	return chain, nil
 }
 
-// decodePEM returns the contents of the blocks of blockType.
-func decodePEM(data []byte, blockType string) (blocks [][]byte) {
-	for block, rest := pem.Decode(data); block != nil; block, rest = pem.Decode(rest) {
-		if block.Type == blockType {
-			blocks = append(blocks, block.Bytes)
+// decodePEM returns the contents of the blocks of blockType. pem.Decode alone would skip
+// one that is damaged, or that follows a byte order mark or a file without a final newline.
+func decodePEM(data []byte, blockType string) (blocks [][]byte, err error) {
+	const blockStart = "-----BEGIN "
+	for _, text := range strings.Split(string(data), blockStart)[1:] {
+		if !strings.HasPrefix(text, blockType+"-----") {
+			continue
 		}
+		block, _ := pem.Decode([]byte(blockStart + text))
+		if block == nil {
+			return nil, fmt.Errorf("%s block %d is damaged", blockType, len(blocks)+1)
+		}
+		blocks = append(blocks, block.Bytes)
 	}
-	return blocks
+	return blocks, nil
 }
 
 // verifyChain verifies chain[0] as a caller's certificate; the rest are intermediates.

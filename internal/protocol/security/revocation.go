@@ -45,8 +45,10 @@ func readRevocationLists(path string) (lists []*x509.RevocationList, err error) 
 	} else if err != nil {
 		return nil, err
 	}
-	encodings := decodePEM(data, revocationBlockType)
-	if len(encodings) == 0 {
+	encodings, err := decodePEM(data, revocationBlockType)
+	if err != nil {
+		return nil, fmt.Errorf("parse the revocation list %s: %w", path, err)
+	} else if len(encodings) == 0 {
 		encodings = [][]byte{data}
 	}
 	for _, encoding := range encodings {

@@ -14,7 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func createNodeDirectory(t *testing.T) IssueOptions {
+func createNodeDirectory(t testing.TB) IssueOptions {
 	options := IssueOptions{Directory: filepath.Join(t.TempDir(), "certs")}
 	_, err := CreateCA(options)
 	require.NoError(t, err)
