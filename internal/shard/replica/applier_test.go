@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
@@ -30,4 +32,21 @@ func TestUnknownControlCommandIsNeverSkipped(t *testing.T) {
 	require.ErrorContains(t, decodeCommand(encodeMessage(unknownField, nil)), "Control has field 999")
 	require.ErrorContains(t, decodeCommand(encodeMessage(splitBeginField, encodeMessage(unknownField, nil))), "Split has field 999")
 	require.ErrorContains(t, decodeCommand(encodeMessage(splitBeginField, unknownCut)), "has value 99")
+}
+
+func FuzzDecodeLoggedEntry(f *testing.F) {
+	retries, err := kv.DecodeRetryTable(nil)
+	require.NoError(f, err)
+	command, err := (&statepb.Control{Command: &statepb.Control_Membership{Membership: &pb.Shard{Id: 2}}}).MarshalVT()
+	require.NoError(f, err)
+	evaluator := kv.NewEvaluator(1, kv.Base{Retries: retries})
+	evaluator.BeginEntry(1, kv.TimeBounds{})
+	f.Add(int32(raftpb.EntryNormal), evaluator.FinishEntry(command))
+	f.Add(int32(raftpb.EntryConfChangeV2), []byte{})
+	f.Fuzz(func(t *testing.T, entryType int32, data []byte) {
+		_, control, _, err := decodeLoggedEntry(&raftpb.Entry{Term: new(uint64(1)), Type: new(raftpb.EntryType(entryType)), Data: data})
+		if err == nil && control != nil {
+			require.Empty(t, control.ProtoReflect().GetUnknown())
+		}
+	})
 }

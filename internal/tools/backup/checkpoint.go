@@ -39,7 +39,8 @@ func readCheckpoint(path, clusterID string, overwrite bool) (checkpoint, error) 
 	}
 	var saved checkpoint
 	switch err := json.Unmarshal(data, &saved); {
-	case err != nil || saved.FormatVersion < 1 || saved.FormatVersion > checkpointVersion:
+	case err != nil || saved.FormatVersion < 1 || saved.FormatVersion > checkpointVersion ||
+		min(int64(saved.LineCount), saved.ByteCount, saved.ExpiredCount, saved.ConflictCount) < 0:
 		return empty, fmt.Errorf("%s is not an import checkpoint of format version 1 to %d", path, checkpointVersion)
 	case saved.ClusterID == "" || saved.ByteCount == 0:
 		return empty, nil

@@ -1,0 +1,72 @@
+package backup
+
+import (
+	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+const (
+	firstLine  = `{"key":"a","value":"1","version":1}` + "\n"
+	secondLine = `{"key":"b","value":"2","version":2}` + "\n"
+)
+
+// An import skips only lines whose checksum the checkpoint holds.
+func FuzzImportCheckpoint(f *testing.F) {
+	valid := checkpoint{FormatVersion: checkpointVersion, ClusterID: newFakeCluster().ClusterID(), Overwrite: true}
+	valid.advance([]byte(firstLine), 1)
+	seed, err := json.Marshal(valid)
+	require.NoError(f, err)
+	f.Add(seed)
+	f.Add([]byte(`{"format_version":2,"cluster_id":"cluster","overwrite":true,"byte_count":-1}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		path := filepath.Join(t.TempDir(), "checkpoint")
+		require.NoError(t, os.WriteFile(path, data, fileMode))
+		cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: path, Overwrite: true}
+		saved, _ := readCheckpoint(path, valid.ClusterID, true)
+		if _, err := Import(t.Context(), cluster, strings.NewReader(firstLine+secondLine), options, new(Progress)); err != nil {
+			return
+		}
+		var skipped checkpoint
+		skipped.advance([]byte(firstLine + secondLine)[:saved.ByteCount], 0)
+		require.True(t, skipped.CRC32 == saved.CRC32 && saved.ClusterID == valid.ClusterID)
+		require.Len(t, cluster.records, strings.Count((firstLine + secondLine)[saved.ByteCount:], lineStart))
+	})
+}
+
+// Whatever a resumed export accepts, it keeps the file's whole lines and appends the rest.
+func FuzzResumeExport(f *testing.F) {
+	marker, err := json.Marshal(unfinishedExport{FormatVersion: unfinishedExportVersion, ClusterID: newFakeCluster().ClusterID()})
+	require.NoError(f, err)
+	f.Add([]byte(firstLine+secondLine[:9]), marker)
+	f.Add([]byte(firstLine), []byte{})
+	f.Fuzz(func(t *testing.T, content, marker []byte) {
+		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export")
+		require.NoError(t, cluster.Load(t.Context(), []client.Record{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}))
+		require.NoError(t, os.WriteFile(path, content, fileMode))
+		if len(marker) > 0 {
+			require.NoError(t, os.WriteFile(path+UnfinishedExportSuffix, marker, fileMode))
+		}
+		resumeErr := ExportFile(t.Context(), cluster, keys.Range{}, path, true, new(Progress))
+		exported, err := os.ReadFile(path)
+		require.NoError(t, err)
+		if resumeErr != nil {
+			require.Equal(t, string(content), string(exported))
+			return
+		}
+		appended, isKept := bytes.CutPrefix(exported, content[:bytes.LastIndexByte(content, '\n')+1])
+		require.True(t, isKept)
+		require.Contains(t, []string{firstLine + secondLine, secondLine, ""}, string(appended))
+		if len(marker) == 0 {
+			require.Equal(t, firstLine+secondLine, string(exported))
+		}
+	})
+}
