@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"path"
 	"strings"
 	"testing"
@@ -103,6 +105,39 @@ func TestSnapshotDoesNotSpreadCorruptionThatFollowsItsStart(t *testing.T) {
 		s.Same(s.spare, s.FindLeader(splitKey), "the spare has read a corrupt table")
 		s.Equal(1, s.failpointCounts[s.spare]["snapshot.install.after"])
 	}, withNodeCount(4))
+}
+
+func TestSenderNoticesCorruptionOfRowsThatItHasYetToSend(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// The sender reads two files of 4 MiB ahead.
+		value := make([]byte, 16<<10)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		for index := range 32 {
+			mutations := make([]*pb.Mutation, 32)
+			for row := range mutations {
+				mutations[row] = &pb.Mutation{Kind: pb.Mutation_KIND_PUT, Key: fmt.Append(nil, "large", index, "#", row), Value: value}
+			}
+			s.executeThrough(s.leader, newWrite(mutations...))
+		}
+		s.RunFor(3 * time.Second)
+		pulls := s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+		s.WaitUntil("the spare pulls a chunk", func() bool { return len(pulls.Packets) > 0 })
+		directory := getFoundingStore(s.Cluster)
+		names, err := s.leader.Disk.List(directory)
+		s.NoError(err)
+		s.hasLostStore = true
+		for _, name := range names {
+			if strings.HasSuffix(name, ".sst") {
+				s.NoError(s.leader.Disk.CorruptByte(path.Join(directory, name), 10))
+			}
+		}
+		pulls.Release()
+		s.WaitUntil("the spare votes", func() bool {
+			return s.FindRoute(splitKey).Shard.FindReplicaOnNode(s.spare.ID).IsVoter()
+		})
+		s.NotSame(s.leader, s.FindLeader(splitKey), "a corrupt table was sent, and the sender did not notice")
+	}, withNodeCount(4), withNodeOptions(func(o *node.Options) { o.Storage.TableBytes = 1 << 20 }))
 }
 
 func TestMoveEndsWhenSnapshotOutlastsLogRetention(t *testing.T) {

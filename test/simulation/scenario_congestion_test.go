@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -135,9 +134,10 @@ func TestBusyShardCutsOverDespiteSlowReplication(t *testing.T) {
 		release()
 		s.RunFor(1500 * time.Millisecond)
 		isStopped = true
-		s.True(slices.ContainsFunc(s.Machines, func(m *Machine) bool { return s.failpointCounts[m]["cutover.record.after"] > 0 }))
+		s.NotZero(s.failpointCounts[s.leader]["cutover.record.after"])
 		s.waitForChildren(split)
 		s.RunFor(promisedWritePause)
-		s.requireWritePause(maxWritePause)
+		// This includes up to 1.2 s that a forwarded write takes without any pause.
+		s.requireWritePause(promisedWritePause)
 	})
 }

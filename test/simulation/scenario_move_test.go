@@ -27,7 +27,7 @@ var withSlowSnapshots = withNodeOptions(func(o *node.Options) { o.Config.Snapsho
 func TestSlowMoveCatchesUpFromTheLog(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.StartWorkload()
-		s.RunFor(20 * time.Second)
+		s.RunFor(time.Minute)
 		offers := s.recordOffers()
 		s.moveReplica(s.parentID, s.other, s.spare)
 		s.Len(offers, 1)
