@@ -66,15 +66,35 @@ func FollowAllocation(ctx context.Context) {
 	}()
 }
 
-// Reserve prepares for a known burst of allocation. It collects, lets about
-// headroomBytes of garbage accumulate between collections from then on, and
-// populates that memory now. restore returns to the previous setting.
+// Reserve prepares for a known burst of allocation. It collects, populates headroomBytes
+// beyond the live heap, and keeps the heap within that memory while two thirds of it
+// hold the live objects. restore returns to the previous setting.
 func Reserve(headroomBytes uint64) (restore func()) {
 	runtime.GC()
 	liveBytes := readUsage().liveBytes
-	previous := debug.SetGCPercent(max(int(100*headroomBytes/liveBytes), defaultGCPercent/2))
-	getHugePages().populate(0, liveBytes+getRetainedBytes(headroomBytes))
-	return func() { debug.SetGCPercent(previous) }
+	goalBytes := liveBytes + headroomBytes
+	setPercent := func() int { return debug.SetGCPercent(max(int(100*goalBytes/liveBytes)-100, defaultGCPercent/2)) }
+	previous := setPercent()
+	getHugePages().populate(0, getRetainedBytes(goalBytes))
+	stop := make(chan struct{})
+	go func() {
+		// A fixed GOGC would multiply each growth of the live heap, into pages that were never touched.
+		for ticks := time.Tick(sampleInterval); ; {
+			select {
+			case <-stop:
+				return
+			case <-ticks:
+			}
+			if current := readUsage().liveBytes; current != liveBytes {
+				liveBytes = current
+				setPercent()
+			}
+		}
+	}()
+	return func() {
+		stop <- struct{}{}
+		debug.SetGCPercent(previous)
+	}
 }
 
 // getRetainedBytes returns about how much memory the runtime keeps for a goal.
