@@ -7,7 +7,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
 	"github.com/finchline/splitkv/internal/storage/writebuffer"
@@ -104,7 +103,7 @@ func (s *Store) startFirstFlush() {
 	s.ResumeCompactions()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.ReadAmplification() < compaction.DueDepth {
+	if !s.compactions.IsTooDeep() {
 		s.startFlushLocked()
 	} else if s.isPendingLocked() && !s.buffer.IsFrozen() {
 		s.engine.options.Runtime.After(firstFlushDelay, s.startFirstFlush)

@@ -96,7 +96,6 @@ func (s *Store) newPebbleOptions(create bool) *pebble.Options {
 			} else if info.Reason != "move" {
 				for _, table := range info.Output.Tables {
 					e.compactedBytes.Add(table.Size)
-					s.compactions.CountCompaction(int64(table.Size))
 				}
 			}
 		},

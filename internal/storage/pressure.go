@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"sync"
 	"sync/atomic"
 
@@ -84,6 +85,7 @@ func (s *Store) updateFileStats() {
 		DeletedBytes: int64(metrics.Table.Garbage.PointDeletionsBytesEstimate),
 	}
 	for _, level := range metrics.Levels[1:] {
+		files.BaseLevelBytes = cmp.Or(files.BaseLevelBytes, level.TablesSize)
 		files.LargestLevelBytes = max(files.LargestLevelBytes, level.TablesSize)
 	}
 	s.compactions.SetFiles(files)

@@ -6,8 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 )
 
-// pebbleScheduler is a store's pebble.CompactionScheduler, and the
-// pebble.CompactionGrantHandle of each of its compactions.
+// pebbleScheduler is a store's pebble.CompactionScheduler.
 type pebbleScheduler struct{ *Scheduler }
 
 func (s pebbleScheduler) Register(_ int, db pebble.DBForCompaction) {
@@ -35,10 +34,23 @@ func (s pebbleScheduler) TrySchedule() (bool, pebble.CompactionGrantHandle) {
 		return false, nil
 	}
 	s.budget.runningCount++
-	return true, s
+	return true, &grant{Scheduler: s.Scheduler}
 }
 
-func (s pebbleScheduler) Done() {
+func (pebbleScheduler) UpdateGetAllowedWithoutPermission() {}
+
+// grant is the pebble.CompactionGrantHandle of one compaction.
+type grant struct {
+	*Scheduler
+	writtenBytes uint64
+}
+
+func (s *grant) CumulativeStats(stats pebble.CompactionGrantHandleStats) {
+	s.updateDemand(func(d *demand) { d.countCompaction(int64(stats.CumWriteBytes - s.writtenBytes)) })
+	s.writtenBytes = stats.CumWriteBytes
+}
+
+func (s *grant) Done() {
 	s.callDB(s.onDone)
 	s.budget.mu.Lock()
 	s.demand.excessSeekCount = 0
@@ -47,7 +59,5 @@ func (s pebbleScheduler) Done() {
 	s.budget.grant()
 }
 
-func (pebbleScheduler) UpdateGetAllowedWithoutPermission()                {}
-func (pebbleScheduler) Started()                                          {}
-func (pebbleScheduler) MeasureCPU(pebble.CompactionGoroutineKind)         {}
-func (pebbleScheduler) CumulativeStats(pebble.CompactionGrantHandleStats) {}
+func (*grant) Started()                                  {}
+func (*grant) MeasureCPU(pebble.CompactionGoroutineKind) {}

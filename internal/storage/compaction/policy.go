@@ -9,7 +9,7 @@ import "time"
 const (
 	// All key ranges deepen together, so one threshold would compact them in a
 	// wave. From pacedBacklog on, each flushed byte instead pays for bytes of
-	// compaction: none at first, and duePrice at a backlog of 1.
+	// compaction: none at first, and duePrice times its cost at a backlog of 1.
 	pacedBacklog = 0.5
 	duePrice     = 2
 	// From urgentBacklog on, Defer has no effect, and each backlogPerCompaction allows one more compaction.
@@ -47,6 +47,8 @@ const (
 	maxExcessSeekCount = 200_000
 	// maxCreditBytes bounds the credit and the debt. It is about two compactions.
 	maxCreditBytes = 512 << 20
+	// flushWeight is that of the last flush in the mean size of flushes.
+	flushWeight = 0.25
 	// idleTimeout after its last flush, a store runs every compaction that Pebble asks for.
 	idleTimeout = 5 * time.Minute
 )
@@ -58,6 +60,8 @@ type Files struct {
 	TotalBytes, LevelZeroBytes int64
 	// LargestLevelBytes is that of the largest other level. It holds each key once, so it stands for the live rows.
 	LargestLevelBytes int64
+	// BaseLevelBytes is the size of the first other level that has files.
+	BaseLevelBytes int64
 	// DeletedBytes is Pebble's estimate of the rows that deletions hide. It is half of the files if all are deleted.
 	DeletedBytes int64
 }
@@ -74,13 +78,15 @@ type nodeState struct {
 type demand struct {
 	Files
 	nodeState
-	recentFlushBytes float64
-	idleDuration     time.Duration // since the last flush
+	recentFlushBytes, meanFlushBytes float64
+	idleDuration                     time.Duration // since the last flush
 	// excessSeekCount counts the seeks, since the last compaction, that scans
 	// would not have needed at MinDepth.
 	excessSeekCount int64
 	// creditBytes is what flushes have paid for and compactions have not written.
-	creditBytes   int64
+	creditBytes int64
+	// progressBytes is what compactions have written since level 0 last shrank, or reached DueDepth.
+	progressBytes int64
 	isReclaiming  bool
 	isPaused      bool
 	isStopped     bool
@@ -94,12 +100,29 @@ func (d *demand) getSurgeBytes() int64 {
 	return max(int64(d.recentFlushBytes/max(d.surgeExcess, 1))-minSurgeBytes, 0)
 }
 
+// getCost returns the bytes that a compaction writes for each byte of level 0.
+func (f Files) getCost() float64 {
+	return 1 + float64(f.BaseLevelBytes)/float64(max(f.LevelZeroBytes, 1))
+}
+
+// getDepthBacklog averages the depth of the deepest key range and the mean depth that
+// running compactions have yet to remove. The first falls only when the last range is
+// done, so by itself it would stop writes until then, and not slow them to the pace of compaction.
+func (d *demand) getDepthBacklog() float64 {
+	remainingBytes := max(float64(d.LevelZeroBytes)-float64(d.progressBytes)/d.getCost(), 0)
+	meanDepth := float64(d.Depth)
+	if d.LevelZeroBytes > 0 {
+		meanDepth = remainingBytes / max(d.meanFlushBytes, float64(d.LevelZeroBytes)/float64(d.Depth))
+	}
+	return (float64(d.Depth) + meanDepth) / 2 / DueDepth
+}
+
 func (d *demand) getBacklog() float64 {
 	allowedBytes := maxSpaceRatio*d.LargestLevelBytes - (d.TotalBytes - d.LevelZeroBytes)
 	// Wasted space slows no write while the disk has room.
 	space := min(float64(d.LevelZeroBytes-d.getSurgeBytes())/float64(max(allowedBytes, 1)), 1)
 	// Below MinDepth, no compaction would lower the backlog.
-	return min(max(float64(d.Depth)/DueDepth, space, d.diskBacklog), float64(d.Depth)/MinDepth)
+	return min(max(d.getDepthBacklog(), space, d.diskBacklog), float64(d.Depth)/MinDepth)
 }
 
 // getLimit returns the number of running compactions, on the whole node, below
@@ -107,8 +130,7 @@ func (d *demand) getBacklog() float64 {
 // than a burst of several, so it exceeds baseLimit only as the store falls behind.
 func (d *demand) getLimit(baseLimit int) int {
 	backlog := d.getBacklog()
-	isDue := backlog >= 1 || d.creditBytes > 0 || d.idleDuration >= idleTimeout || d.isReclaiming ||
-		d.excessSeekCount >= maxExcessSeekCount
+	isDue := backlog >= 1 || d.idleDuration >= idleTimeout || d.isReclaiming || d.excessSeekCount >= maxExcessSeekCount
 	switch {
 	case d.isPaused || d.isStopped:
 		return 0
@@ -116,6 +138,8 @@ func (d *demand) getLimit(baseLimit int) int {
 		return baseLimit + 1 + int((backlog-urgentBacklog)/backlogPerCompaction)
 	case isDue && d.deferralCount == 0:
 		return baseLimit
+	case d.creditBytes > 0 && d.deferralCount == 0:
+		return 1
 	}
 	return 0
 }
@@ -128,14 +152,23 @@ func (d *demand) hasGarbage() bool {
 }
 
 func (d *demand) countFlush(byteCount int64) {
-	price := duePrice * max(d.getBacklog()-pacedBacklog, 0) / (1 - pacedBacklog)
+	price := duePrice * d.getCost() * max(d.getBacklog()-pacedBacklog, 0) / (1 - pacedBacklog)
 	d.creditBytes = min(d.creditBytes+int64(price*float64(byteCount)), maxCreditBytes)
 	d.recentFlushBytes += float64(byteCount)
+	d.meanFlushBytes += (float64(byteCount) - d.meanFlushBytes) * flushWeight
 	d.idleDuration = 0
 }
 
 func (d *demand) countCompaction(byteCount int64) {
 	d.creditBytes = max(d.creditBytes-byteCount, -maxCreditBytes)
+	d.progressBytes += byteCount
+}
+
+func (d *demand) setFiles(files Files) {
+	if files.LevelZeroBytes < d.LevelZeroBytes || d.Depth < DueDepth {
+		d.progressBytes = 0
+	}
+	d.Files = files
 }
 
 func (d *demand) countTime(elapsed time.Duration) {

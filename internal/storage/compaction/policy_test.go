@@ -69,3 +69,46 @@ func TestDeletionsOfASurgeAreGarbageOnlyAfterIt(t *testing.T) {
 	d.countTime(idleTimeout)
 	require.True(t, d.hasGarbage())
 }
+
+const smallFlushBytes = 8 << 20
+
+// addFlush deepens every key range.
+func (d *demand) addFlush() {
+	d.countFlush(smallFlushBytes)
+	files := d.Files
+	files.Depth, files.LevelZeroBytes, files.TotalBytes = d.Depth+1, d.LevelZeroBytes+smallFlushBytes, d.TotalBytes+smallFlushBytes
+	d.setFiles(files)
+}
+
+func newLargeBaseDemand() demand {
+	return demand{Files: Files{TotalBytes: 4 * liveBytes, LargestLevelBytes: 4 * liveBytes, BaseLevelBytes: 4 * liveBytes}}
+}
+
+func TestFlushesPayForALargeBaseLevelBeforeItIsDue(t *testing.T) {
+	d := newLargeBaseDemand()
+	var paidBytes int64
+	for d.Depth < DueDepth*urgentBacklog {
+		d.addFlush()
+		paidBytes, d.creditBytes = paidBytes+d.creditBytes, 0
+	}
+	require.Greater(t, paidBytes, d.TotalBytes)
+}
+
+func TestWritesContinueDuringOneLongCompaction(t *testing.T) {
+	const stepCount = 16
+	d := newLargeBaseDemand()
+	for d.getBacklog() < maxBacklog {
+		d.addFlush()
+	}
+	stepBytes := d.TotalBytes / stepCount
+	for step := range stepCount {
+		d.countCompaction(stepBytes)
+		require.Less(t, d.getBacklog(), float64(maxBacklog), "step %d", step)
+		for d.getBacklog() < maxBacklog {
+			d.addFlush()
+		}
+	}
+	d.countCompaction(1000 * liveBytes)
+	d.Depth = 2 * maxBacklog * DueDepth
+	require.GreaterOrEqual(t, d.getBacklog(), float64(maxBacklog), "progress must not allow any depth")
+}

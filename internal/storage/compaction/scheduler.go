@@ -88,7 +88,7 @@ func (b *Budget) grant() {
 		b.runningCount++
 		b.mu.Unlock()
 		started := false
-		s.callDB(func() { started = s.db.Schedule(pebbleScheduler{s}) })
+		s.callDB(func() { started = s.db.Schedule(&grant{Scheduler: s}) })
 		b.mu.Lock()
 		if started {
 			s.enqueueLocked() // Pebble does not ask again until it has refused a grant
@@ -152,6 +152,13 @@ func (s *Scheduler) GetSurgeBytes() int64 {
 	return s.demand.getSurgeBytes()
 }
 
+// IsTooDeep reports whether the depth of level 0 calls for compaction without a pause.
+func (s *Scheduler) IsTooDeep() bool {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.demand.getDepthBacklog() >= 1
+}
+
 // Inherit gives s an equal share, as one of childCount, of the surge that parent is in.
 func (s *Scheduler) Inherit(parent *Scheduler, childCount int) {
 	s.updateDemand(func(d *demand) { d.recentFlushBytes = parent.demand.recentFlushBytes / float64(childCount) })
@@ -183,7 +190,7 @@ func (s *Scheduler) Defer() (resume func()) {
 }
 
 // SetFiles reports the state of the store's files.
-func (s *Scheduler) SetFiles(files Files) { s.updateDemand(func(d *demand) { d.Files = files }) }
+func (s *Scheduler) SetFiles(files Files) { s.updateDemand(func(d *demand) { d.setFiles(files) }) }
 
 // CountFlush reports the bytes that a flush wrote. It precedes the SetFiles that shows them.
 func (s *Scheduler) CountFlush(byteCount int64) {
@@ -195,11 +202,6 @@ func (s *Scheduler) CountScan(depth int) {
 	if depth > MinDepth {
 		s.updateDemand(func(d *demand) { d.excessSeekCount += int64(depth - MinDepth) })
 	}
-}
-
-// CountCompaction reports the bytes that a compaction wrote.
-func (s *Scheduler) CountCompaction(byteCount int64) {
-	s.updateDemand(func(d *demand) { d.countCompaction(byteCount) })
 }
 
 // CountFailure reports a compaction that failed.
