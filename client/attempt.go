@@ -106,7 +106,7 @@ func (c *Client) handleResponses(connection *connection, responses []*pb.Respons
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
-			c.recordAnswer(call, response, now)
+			c.releaseRoom(call, response, now)
 			c.endAttempt(call, response, now)
 		}
 	}
@@ -117,7 +117,7 @@ func (c *Client) handleResponses(connection *connection, responses []*pb.Respons
 }
 
 func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration) {
-	c.releaseRoom(call, false, now)
+	c.releaseRoom(call, nil, now)
 	decision := call.retry.Decide(response, &c.budget, rand.Float64)
 	if !c.config.NaiveRetries {
 		decision = call.retry.FitDeadline(decision, call.getTimeout(), call.deadline-now)

@@ -170,7 +170,7 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	c.waiting.removeCall(call)
 	c.schedule.removeCall(call)
 	if call.limit != nil {
-		c.releaseRoom(call, false, readClock())
+		c.releaseRoom(call, nil, readClock())
 	}
 	if call.writeID.Sequence != 0 {
 		c.window.FinishWrite(call.writeID.Sequence)

@@ -108,7 +108,6 @@ type Client struct {
 	pendingBytes  int
 	window        retry.Window
 	budget        retry.Budget
-	throttle      retry.Throttle
 	limits        retry.InFlightLimits
 	clusterEpoch  ids.Timestamp // the cluster's time when readClock returned zero
 	wallEpoch     ids.Timestamp // the same by the local wall clock, which no node can mislead

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"math/rand/v2"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -14,6 +13,7 @@ func (c *call) getTimeout() time.Duration { return c.deadline - c.start }
 func (c *call) getFlow() retry.Flow {
 	return retry.Flow{
 		Shard: c.GetShardID(), IsWrite: c.retry.IsWrite, IsCostly: c.Request.Scan != nil || c.byteCount >= admission.MinLargeWriteBytes,
+		TimeoutClass: retry.GetTimeoutClass(c.getTimeout()),
 	}
 }
 
@@ -22,21 +22,12 @@ func (c *call) isInternal() bool { return c.byteCount == 0 }
 
 func (c *call) isWaitingForRoom() bool { return c.waitElement != nil && c.waitKey.limit != nil }
 
-// recordAnswer takes a node's response to call's current attempt.
-func (c *Client) recordAnswer(call *call, response *pb.Response, now time.Duration) {
-	isOverloaded := response.Failure.GetReason() == ReasonOverloaded
-	if c.releaseRoom(call, response.Failure == nil || isOverloaded, now); isOverloaded {
-		c.throttle.RecordRefusal(call.getFlow(), response.Failure, call.getTimeout(), now)
-	}
-}
-
 // claimRoom counts call's next attempt as in flight. If it returns false, it has queued or ended call instead.
 func (c *Client) claimRoom(call *call, now time.Duration) bool {
 	if call.isInternal() || c.config.NaiveRetries {
 		return true
 	}
-	flow := call.getFlow()
-	limit := c.limits.Get(flow, now)
+	limit := c.limits.Get(call.getFlow(), now)
 	if !limit.HasRoom(now) {
 		c.waitForRoom(call, limit, now)
 		return false
@@ -44,12 +35,6 @@ func (c *Client) claimRoom(call *call, now time.Duration) bool {
 	if call.isWaitingForRoom() && retry.IsTooLate(call.getTimeout(), call.deadline-now) {
 		c.abortCall(call, "timed out")
 		return false
-	}
-	if c.throttle.IsActive() {
-		if failure := c.throttle.CheckAttempt(flow, call.getTimeout(), now, rand.Float64); failure != nil {
-			c.refuseAttempt(call, failure, now)
-			return false
-		}
 	}
 	limit.BeginAttempt(call.byteCount)
 	call.limit = limit
@@ -76,11 +61,11 @@ func (c *Client) refuseAttempt(call *call, failure *pb.Failure, now time.Duratio
 	c.endAttempt(call, &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: failure}, now)
 }
 
-// releaseRoom does nothing unless call has claimed room.
-func (c *Client) releaseRoom(call *call, isAnswered bool, now time.Duration) {
+// releaseRoom does nothing unless call has claimed room. response is nil unless a node has answered.
+func (c *Client) releaseRoom(call *call, response *pb.Response, now time.Duration) {
 	if limit := call.limit; limit != nil {
 		call.limit = nil
-		if limit.EndAttempt(call.byteCount, isAnswered, now); len(c.waiting.queues) > 0 {
+		if limit.EndAttempt(call.byteCount, response, now); len(c.waiting.queues) > 0 {
 			c.waiting.pollQueue(waitKey{limit: limit}, now)
 		}
 	}

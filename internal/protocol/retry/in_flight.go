@@ -2,8 +2,11 @@ package retry
 
 import (
 	"maps"
+	"math/bits"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
@@ -13,12 +16,32 @@ const (
 	inFlightWindow       = time.Second
 	minInFlightBytes     = 512 << 10
 	attemptOverheadBytes = 512
+
+	// A refusal lowers the limit by its size, and servedPerRefusal served attempts
+	// raise it as much. That is their ratio in a lasting overload.
+	servedPerRefusal = 16
+	// Refusals return faster than answers, so one short stall could close the limit.
+	// It falls by at most a quarter in each reductionInterval.
+	reductionInterval = admission.RetryDelayMs * time.Millisecond
 )
 
-// InFlightLimit keeps a client's backlog for one Flow in the client. Merely receiving
-// requests takes a machine's CPU and network, and an open-loop client could otherwise
+// Flow is the requests that a shard admits or refuses together.
+type Flow struct {
+	Shard             ids.ShardID
+	IsWrite, IsCostly bool
+	TimeoutClass      uint8
+}
+
+// GetTimeoutClass is equal for timeouts within a factor of four. A node refuses short timeouts first.
+func GetTimeoutClass(timeout time.Duration) uint8 { return uint8(bits.Len64(uint64(timeout)) / 2) }
+
+// InFlightLimit keeps a client's backlog for one Flow in the client. Merely receiving and
+// refusing requests takes a machine's CPU and network, and an open-loop client could otherwise
 // leave none for serving them. A request that waits here is also never in doubt, and
 // goes to whichever node leads when its turn comes.
+//
+// Once the shard refuses attempts, the limit follows what the shard accepts. Each answer
+// then releases the next attempt, so the shard stays busy, and the client refuses the excess.
 type InFlightLimit struct {
 	// Backlog describes the requests that wait for room.
 	Backlog admission.Backlog
@@ -27,10 +50,17 @@ type InFlightLimit struct {
 	// answeredBytes decays with inFlightWindow, as of updateTime.
 	answeredBytes float64
 	updateTime    time.Duration
+
+	// acceptedBytes is the limit until overloadEnd. It stays above floorBytes until floorEnd.
+	acceptedBytes, floorBytes int
+	overloadEnd, floorEnd     time.Duration
 }
 
 // HasRoom reports whether another attempt may be sent.
 func (l *InFlightLimit) HasRoom(now time.Duration) bool {
+	if now < l.overloadEnd && l.inFlightBytes > l.acceptedBytes {
+		return false
+	}
 	if l.inFlightBytes < minInFlightBytes {
 		return true
 	}
@@ -43,12 +73,29 @@ func (l *InFlightLimit) BeginAttempt(byteCount int) {
 	l.inFlightBytes += byteCount + attemptOverheadBytes
 }
 
-// EndAttempt follows BeginAttempt. isAnswered says that a working leader has answered.
-func (l *InFlightLimit) EndAttempt(byteCount int, isAnswered bool, now time.Duration) {
-	if l.inFlightBytes -= byteCount + attemptOverheadBytes; isAnswered {
+// EndAttempt follows BeginAttempt. response is nil unless a node has answered.
+func (l *InFlightLimit) EndAttempt(byteCount int, response *pb.Response, now time.Duration) {
+	byteCount += attemptOverheadBytes
+	l.inFlightBytes -= byteCount
+	switch {
+	case response == nil:
+	case response.Failure == nil:
 		l.decay(now)
-		l.answeredBytes += float64(byteCount + attemptOverheadBytes)
+		l.answeredBytes += float64(byteCount)
+		l.acceptedBytes += byteCount / servedPerRefusal
+	case response.Failure.Reason == pb.Failure_REASON_OVERLOADED:
+		l.recordRefusal(byteCount, now)
 	}
+}
+
+func (l *InFlightLimit) recordRefusal(byteCount int, now time.Duration) {
+	if now >= l.overloadEnd {
+		l.acceptedBytes = l.inFlightBytes + byteCount
+	}
+	if now >= l.floorEnd {
+		l.floorBytes, l.floorEnd = l.acceptedBytes/4*3, now+reductionInterval
+	}
+	l.acceptedBytes, l.overloadEnd = max(l.acceptedBytes-byteCount, l.floorBytes), now+inFlightWindow
 }
 
 func (l *InFlightLimit) decay(now time.Duration) {

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
@@ -16,7 +19,7 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 	run := func(duration time.Duration, answersPerMs int) (refusedCount int) {
 		for end := now + duration; now < end; now += time.Millisecond {
 			for range min(answersPerMs, inFlightCount) {
-				limit.EndAttempt(requestBytes, true, now)
+				limit.EndAttempt(requestBytes, &pb.Response{}, now)
 				inFlightCount--
 			}
 			if limit.Backlog.Refuses(timeout, waitingCount, time.Duration(waitingCount/200)*time.Millisecond, now) {
@@ -38,4 +41,43 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 	require.Zero(t, run(timeout, 20))
 	require.InEpsilon(t, 20_000, inFlightCount, 0.05)
 	require.Positive(t, run(2*time.Second, 20))
+}
+
+func TestInFlightLimitKeepsOverloadedShardBusyWithFewRefusals(t *testing.T) {
+	const capacityPerMs, maxQueuedCount = 100, 4000
+	var limit InFlightLimit
+	now, queuedCount := time.Hour, 0
+	// The client refuses what has no room, and the shard what would wait for over 40 ms.
+	offerLoad := func(duration time.Duration, offeredPerMs, servedPerMs int) (servedCount, refusedCount int) {
+		for end := now + duration; now < end; now += time.Millisecond {
+			for count := 0; count < offeredPerMs && limit.HasRoom(now); count++ {
+				if limit.BeginAttempt(0); queuedCount < maxQueuedCount*servedPerMs/capacityPerMs {
+					queuedCount++
+				} else {
+					limit.EndAttempt(0, &pb.Response{Failure: admission.OverloadedFailure}, now)
+					refusedCount++
+				}
+			}
+			for range min(queuedCount, servedPerMs) {
+				limit.EndAttempt(0, &pb.Response{}, now)
+				queuedCount, servedCount = queuedCount-1, servedCount+1
+			}
+		}
+		return servedCount, refusedCount
+	}
+	for _, multiple := range []int{2, 10} {
+		servedCount, refusedCount := offerLoad(5*time.Second, multiple*capacityPerMs, capacityPerMs)
+		require.Equal(t, 5000*capacityPerMs, servedCount)
+		require.Less(t, refusedCount, servedCount/10)
+	}
+
+	offerLoad(200*time.Millisecond, 2*capacityPerMs, capacityPerMs/10)
+	servedCount, _ := offerLoad(time.Second, 2*capacityPerMs, capacityPerMs)
+	require.Equal(t, 1000*capacityPerMs, servedCount, "after a short slowdown")
+
+	offerLoad(2*inFlightWindow, capacityPerMs/2, capacityPerMs)
+	for range 4 * maxQueuedCount {
+		require.True(t, limit.HasRoom(now), "after the overload")
+		limit.BeginAttempt(0)
+	}
 }
