@@ -3,6 +3,8 @@ package diskio
 import (
 	"sync"
 	"time"
+
+	"github.com/finchline/splitkv/internal/base/env"
 )
 
 const (
@@ -28,6 +30,8 @@ type limiter struct {
 	start time.Time
 	// turn admits background I/O in arrival order.
 	turn chan struct{}
+	// yielder lets requests use the cores between two pieces.
+	yielder env.Yielder
 
 	mu        sync.Mutex
 	bandwidth bandwidthEstimator
@@ -116,6 +120,7 @@ func (l *limiter) getPieceBytes() int {
 // admitPiece waits until byteCount may be transferred in the background. The piece
 // queues turnCount times, and each turn pays for an equal part of it.
 func (l *limiter) admitPiece(byteCount, turnCount int) {
+	l.yielder.Yield()
 	for ; turnCount > 0; turnCount-- {
 		turnBytes := byteCount / turnCount
 		byteCount -= turnBytes

@@ -7,6 +7,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/finchline/splitkv/internal/base/env"
 )
 
 const (
@@ -92,8 +94,10 @@ func (l *loop) run() {
 	defer l.waiter.close()
 	hasEvents := func(uintptr) bool { return l.poll() || !l.park() }
 	var nextStart time.Time
+	var yielder env.Yielder
 	for len(l.sockets) > 0 || !l.group.stopIfEmpty(l.index) {
 		if l.events = l.events[:0]; time.Until(nextStart) < minSleep {
+			yielder.Yield()
 			l.waiter.waitForSockets(hasEvents)
 		} else {
 			l.waiter.sleepUntil(nextStart)

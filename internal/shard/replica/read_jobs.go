@@ -33,7 +33,7 @@ var (
 	stepCallCounts = [readClassCount]int{128, 1}
 )
 
-// ReadSchedulers run the reads of all of a node's shards.
+// ReadSchedulers run the reads of all of a node's shards. The fetches of writes count as cheap reads.
 type ReadSchedulers [readClassCount]*admission.Scheduler
 
 // NewReadSchedulers gives costly reads half of the cores; sending their responses takes

@@ -24,6 +24,7 @@ type writePipeline struct {
 	leader     *leader
 	queue      *admission.WriteQueue[Call]
 	versions   *versioncache.Namespace
+	fetches    admission.Flow
 	isTimerSet bool
 }
 
@@ -75,7 +76,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 	l, r := w.leader, w.leader.replica
 	store := r.applied.store
 	w.BeginFetch(f, size, r.applied.Entry.Index, l.now)
-	r.shared.Runtime.Go(func() {
+	r.shared.ReadSchedulers[cheapReads].Submit(&w.fetches, func() (isDone bool) {
 		snapshot, err := store.Snapshot()
 		if err == nil {
 			err = read(snapshot, snapshot.Mark().LogTime)
@@ -93,6 +94,7 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 				w.queue.Requeue(w.FinishFetch(f))
 			}
 		})
+		return true
 	})
 }
 
