@@ -60,8 +60,11 @@ func (a *admittedBatch) HasRoom(_ uint64, byteCount int) bool {
 }
 
 func (a *admittedBatch) Respond(response *pb.Response) {
-	isDelayed := a.countRefusal(response)
-	w, queued := a.window, newQueuedResponse(response)
+	a.finishRequest(newQueuedResponse(response), a.countRefusal(response))
+}
+
+func (a *admittedBatch) finishRequest(queued queuedResponse, isDelayed bool) {
+	w := a.window
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	wasFull := isDelayed && w.isFullLocked()
@@ -72,7 +75,7 @@ func (a *admittedBatch) Respond(response *pb.Response) {
 		w.durations.Observe(time.Since(a.start), a.requestCount)
 	}
 	if isDelayed {
-		w.delayRefusals(refusal{response.Id, response.Failure})
+		w.delayRefusals(refusal{queued.response.Id, queued.response.Failure})
 		// The window has more room, which the reader learns through the writer.
 		if wasFull {
 			w.wakeWriter()

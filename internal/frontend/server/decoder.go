@@ -13,21 +13,6 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
-// Field numbers of RequestBatch, Request and TxnRequest.
-const (
-	batchRequestsField    = 1
-	batchClusterTimeField = 2
-
-	requestIDField          = 1
-	requestTxnField         = 2
-	requestGenerationField  = 6
-	requestRemainingField   = 7
-	requestRelayAdviceField = 8
-
-	txnMutationsField = 2
-	txnWriteIDField   = 4
-)
-
 // maxDecodedRequests and maxDecodedBytes divide a large batch. The window then applies
 // within it, and a frame of tiny messages cannot take many times its size in memory.
 const (
@@ -63,9 +48,10 @@ type refusal struct {
 // UnmarshalVTUnsafe only keeps data for decodePart.
 func (d *batchDecoder) UnmarshalVTUnsafe(data []byte) error {
 	d.undecoded, d.sentTime = data, 0
-	for f := (field{}); len(data) > 0 && d.sentTime == 0; {
-		if f, data = cutField(data); f.number == batchClusterTimeField {
-			d.sentTime = ids.Timestamp(f.varint)
+	for field := range rpc.ListFields(data) {
+		if field.Number == rpc.BatchClusterTimeField {
+			d.sentTime = ids.Timestamp(field.Varint)
+			break
 		}
 	}
 	return nil
@@ -86,11 +72,12 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 	mayShed := d.shedWrite != nil && d.storms.hasRecentRefusal(now)
 	start, end := 0, 0 // of the requests that wait for the full decoder
 	for count := 0; err == nil && end < min(len(data), maxDecodedBytes) && count < maxDecodedRequests; count++ {
-		_, _, length := protowire.ConsumeField(data[end:])
+		var element rpc.Field
+		length := element.Parse(data[end:])
 		if length < 0 {
 			return 0, protowire.ParseError(length)
 		}
-		if mayShed && d.shedRequest(data[end:end+length], transit, now) {
+		if mayShed && d.shedRequest(element, transit, now) {
 			err, start = rpc.DecodeRequests(&d.RequestBatch, data[start:end]), end+length
 		}
 		end += length
@@ -139,37 +126,36 @@ func (d *batchDecoder) deductTransit(transit time.Duration) {
 
 // shedRequest reports whether it has refused the request in one field of a batch.
 // It leaves anything but a plain transaction to the full decoder.
-func (d *batchDecoder) shedRequest(element []byte, transit, now time.Duration) bool {
-	f, _ := cutField(element)
-	if f.number != batchRequestsField {
+func (d *batchDecoder) shedRequest(element rpc.Field, transit, now time.Duration) bool {
+	if element.Number != rpc.BatchRequestsField {
 		return false
 	}
 	var id uint64
 	var txn, mutation, writeID []byte
-	write := admission.EncodedWrite{Size: len(f.bytes), IsLate: d.isLate}
-	for request := f.bytes; len(request) > 0; {
-		switch f, request = cutField(request); {
-		case f.number == requestIDField && f.bytes == nil:
-			id = f.varint
-		case f.number == requestGenerationField && f.bytes == nil:
-			write.Generation = f.varint
-		case f.number == requestRemainingField && f.bytes == nil:
-			write.RemainingMs = uint32(f.varint)
-		case f.number == requestRelayAdviceField && f.bytes == nil:
-		case f.number == requestTxnField && f.bytes != nil && txn == nil:
-			txn = f.bytes
+	write := admission.EncodedWrite{Size: len(element.Content), IsLate: d.isLate}
+	for f := range rpc.ListFields(element.Content) {
+		switch {
+		case f.Number == rpc.RequestIDField && f.Content == nil:
+			id = f.Varint
+		case f.Number == rpc.RequestGenerationField && f.Content == nil:
+			write.Generation = f.Varint
+		case f.Number == rpc.RequestRemainingField && f.Content == nil:
+			write.RemainingMs = uint32(f.Varint)
+		case f.Number == rpc.RequestRelayAdviceField && f.Content == nil:
+		case f.Number == rpc.RequestTxnField && f.Content != nil && txn == nil:
+			txn = f.Content
 		default:
 			return false
 		}
 	}
-	for len(txn) > 0 {
-		switch f, txn = cutField(txn); {
-		case f.bytes == nil:
+	for f := range rpc.ListFields(txn) {
+		switch {
+		case f.Content == nil:
 			return false
-		case f.number == txnMutationsField && mutation == nil:
-			mutation = f.bytes
-		case f.number == txnWriteIDField:
-			writeID = f.bytes
+		case f.Number == rpc.TxnMutationsField && mutation == nil:
+			mutation = f.Content
+		case f.Number == rpc.TxnWriteIDField:
+			writeID = f.Content
 		}
 	}
 	var first pb.Mutation
@@ -187,29 +173,4 @@ func (d *batchDecoder) shedRequest(element []byte, transit, now time.Duration) b
 		d.refusals, d.lastRefused = append(d.refusals, refusal{id, failure}), getWriteIdentity(&attempt)
 	}
 	return failure != nil
-}
-
-// field is a varint if bytes is nil. The zero field is malformed, or of another wire type.
-type field struct {
-	number protowire.Number
-	varint uint64
-	bytes  []byte
-}
-
-// cutField splits the first field from a message. After a zero field, rest is empty.
-func cutField(message []byte) (f field, rest []byte) {
-	number, wireType, tagLength := protowire.ConsumeTag(message)
-	length := -1
-	switch {
-	case tagLength < 0:
-	case wireType == protowire.VarintType:
-		f.varint, length = protowire.ConsumeVarint(message[tagLength:])
-	case wireType == protowire.BytesType:
-		f.bytes, length = protowire.ConsumeBytes(message[tagLength:])
-	}
-	if length < 0 {
-		return field{}, nil
-	}
-	f.number = number
-	return f, message[tagLength+length:]
 }

@@ -173,7 +173,7 @@ func BenchmarkRefusal(b *testing.B) {
 					_ = request.Validate()
 					admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
 				}
-				batch.Responses, _, _ = w.takeResponses(batch.Responses[:0])
+				batch.Responses, _, _ = w.appendResponses(batch.Responses[:0])
 				_, _ = batch.MarshalVT()
 				w.markSent()
 			}

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // maxMergedRequests keeps a long round from delaying its first requests.
@@ -30,6 +32,14 @@ func (m mergedSenders) Respond(response *pb.Response) {
 	response.Id = sender.requestID
 	sender.responder.Respond(response)
 }
+
+// RespondApplied implements gateway.AppliedResponder.
+func (m mergedSenders) RespondApplied(index uint64, version ids.Version) {
+	m[index].responder.finishRequest(newAppliedResponse(m[index].requestID, version), false)
+}
+
+// RecycleTxn implements gateway.TxnRecycler.
+func (mergedSenders) RecycleTxn(txn *pb.TxnRequest) { rpc.RecycleTxn(txn) }
 
 // HasRoom implements gateway.BoundedResponder.
 func (m mergedSenders) HasRoom(index uint64, byteCount int) bool {

@@ -39,7 +39,7 @@ func (s refusingStream) refuseAttempt(sequence uint64, inDoubt bool) time.Durati
 		s.admit([]*pb.Request{request}, 0).Respond(
 			&pb.Response{Id: sequence, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.OverloadedFailure})
 	}
-	if responses, _, _ := s.takeResponses(nil); len(responses) > 0 {
+	if responses, _, _ := s.appendResponses(nil); len(responses) > 0 {
 		return responses[0].Failure.RetryDelay()
 	}
 	return 0
@@ -109,13 +109,13 @@ func TestRetryStormIsRefusedLate(t *testing.T) {
 		s.finish(errDraining)
 		time.Sleep((delayStepCount - 1) * delayStep)
 		synctest.Wait()
-		responses, _, err := s.takeResponses(nil)
+		responses, _, err := s.appendResponses(nil)
 		require.NoError(t, err, "the stream must not end before the delayed refusals")
 		require.Empty(t, responses)
 		time.Sleep(delayStep)
 		synctest.Wait()
 		for err == nil {
-			responses, _, err = s.takeResponses(responses)
+			responses, _, err = s.appendResponses(responses)
 		}
 		require.Len(t, responses, delayedCount)
 		for index, response := range responses {
@@ -130,7 +130,7 @@ func TestStormEndsWithTheRefusals(t *testing.T) {
 		require.Zero(t, s.refuseAttempt(1, false))
 		time.Sleep(max(stormTimeout, delayStepCount*delayStep))
 		synctest.Wait()
-		responses, _, _ := s.takeResponses(nil)
+		responses, _, _ := s.appendResponses(nil)
 		require.Len(t, responses, 1)
 		require.NotZero(t, s.refuseAttempt(2, false))
 	})

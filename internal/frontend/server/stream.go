@@ -31,9 +31,8 @@ type stream struct {
 	conn     batchConn
 	identity security.Identity
 	window   *window
-	// requests belongs to the reader, and responses to the writer.
-	requests  batchDecoder
-	responses pb.ResponseBatch
+	// requests belongs to the reader.
+	requests batchDecoder
 	// isSending lasts from a batch's Send until markSent.
 	isSending bool
 }
@@ -130,14 +129,13 @@ func newRejection(id uint64, reason pb.Failure_Reason, message string) *pb.Respo
 // has ended: io.EOF or errDraining, once every request has been answered; or
 // the connection's failure.
 func (s *stream) sendResponses() error {
-	responses, isDue, err := s.window.takeResponses(s.responses.Responses[:0])
-	if !isDue {
+	batch := responseBatches.Get().(*responseBatch)
+	defer batch.release()
+	if isDue, err := s.window.takeResponses(batch); !isDue {
 		return err
 	}
-	defer clear(responses)
-	s.isSending = true
-	s.responses.Responses, s.responses.ClusterTimeMicros = responses, int64(s.node.ClusterTime())
-	return s.conn.Send(&s.responses)
+	s.isSending, batch.ClusterTimeMicros = true, int64(s.node.ClusterTime())
+	return s.conn.Send(&batch.ResponseBatch)
 }
 
 // markSent follows sendResponses, once the process no longer holds the batch.

@@ -138,7 +138,7 @@ func TestWindowBoundsQueuedResponses(t *testing.T) {
 
 	var responses []*pb.Response
 	for len(responses) < len(requests) {
-		responses, _, _ = w.takeResponses(responses)
+		responses, _, _ = w.appendResponses(responses)
 	}
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, responses[0].Outcome)
 	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, responses[197].Outcome, "a read")

@@ -2,6 +2,7 @@ package server
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 	"io"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/histogram"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
@@ -55,14 +57,23 @@ type window struct {
 	closed bool
 }
 
+// queuedResponse has a requestID and a version in place of the response of most
+// writes, which would take four cache lines from the responder's core to the writer's.
 type queuedResponse struct {
 	response          *pb.Response
+	requestID         uint64
+	version           ids.Version
 	size, memoryBytes int
 }
 
 func newQueuedResponse(response *pb.Response) queuedResponse {
 	size := response.SizeVT()
-	return queuedResponse{response, size, size + recordOverheadBytes*len(response.Records)}
+	return queuedResponse{response: response, size: size, memoryBytes: size + recordOverheadBytes*len(response.Records)}
+}
+
+func newAppliedResponse(requestID uint64, version ids.Version) queuedResponse {
+	const maxSize = 4 + 2*binary.MaxVarintLen64
+	return queuedResponse{requestID: requestID, version: version, size: maxSize, memoryBytes: maxSize}
 }
 
 func (q queuedResponse) isSmall() bool { return q.size <= maxSmallResponseBytes }
@@ -148,22 +159,22 @@ func (w *window) requestClock() {
 	w.wakeWriter()
 }
 
-// takeResponses appends the oldest responses, up to one batch, to responses.
+// takeResponses moves the oldest responses to the empty batch, while they fit.
 // isDue says whether to send a batch, which may be empty. An error says why the
 // stream has ended.
-func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDue bool, err error) {
+func (w *window) takeResponses(batch *responseBatch) (isDue bool, err error) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	isDue = len(w.queue) > 0 || w.clockRequested
 	if w.closed = w.closed || !isDue && w.cause != nil && w.executingCount+w.delayed.count == 0; w.closed {
-		return responses, false, w.cause
+		return false, w.cause
 	}
 	count, size := 0, 0
 	for _, queued := range w.queue {
 		if count > 0 && size+queued.size > maxBatchBytes {
 			break
 		}
-		responses = append(responses, queued.response)
+		batch.addResponse(queued)
 		count, size = count+1, size+queued.size
 		w.queuedBytes -= queued.memoryBytes
 		w.sendingBytes += queued.memoryBytes
@@ -174,7 +185,7 @@ func (w *window) takeResponses(responses []*pb.Response) (_ []*pb.Response, isDu
 	if isDue && (len(w.queue) > 0 || w.cause != nil) {
 		w.wakeWriter()
 	}
-	return responses, isDue, nil
+	return isDue, nil
 }
 
 // endReading lets a client that has closed its side still get its responses.

@@ -6,8 +6,21 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
+
+// AppliedResponder is a Responder that needs no message for the response of most writes.
+type AppliedResponder interface {
+	// RespondApplied is Respond with OUTCOME_APPLIED and these fields alone.
+	RespondApplied(requestID uint64, version ids.Version)
+}
+
+// TxnRecycler is a Responder that shares the messages of its requests with nothing else.
+type TxnRecycler interface {
+	// RecycleTxn may reuse the messages of txn, but not the bytes or numbers that they point to. Any task may call it.
+	RecycleTxn(txn *pb.TxnRequest)
+}
 
 // origin is what the calls of one batch have in common.
 type origin struct {
@@ -24,7 +37,10 @@ type origin struct {
 // call implements replica.Call.
 type call struct {
 	*origin
-	request *pb.Request
+	// request lacks its Txn while a replica holds the call, if write replaces it.
+	request        *pb.Request
+	write          *kv.PreparedWrite
+	writeRequestID uint64
 	// routes and advice go out with the response.
 	routes []*pb.Route
 	advice *pb.RelayAdvice
@@ -64,14 +80,42 @@ func (c *call) hasRoom() bool {
 	return c.receiver == nil || c.receiver.HasRoom(c.request.Id, byteCount)
 }
 
-func (c *call) Request() *pb.Request { return c.request }
+func (c *call) Request() *pb.Request {
+	c.restoreTxn()
+	return c.request
+}
+
+func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
+
+func (c *call) SetWrite(write *kv.PreparedWrite) {
+	c.write, c.writeRequestID = write, c.request.Id
+	if recycler, ok := c.responder.(TxnRecycler); ok && write.IsSelfContained() {
+		recycler.RecycleTxn(c.request.Txn)
+		c.request.Txn = nil
+	}
+}
+
+func (c *call) restoreTxn() {
+	if c.write != nil && c.write.IsSelfContained() && c.request.Txn == nil {
+		c.request.Txn = c.write.BuildTxn()
+	}
+}
 
 func (c *call) Respond(response *pb.Response) {
 	response.Id, response.Routes, response.RelayAdvice = c.request.Id, c.routes, c.advice
 	c.responder.Respond(response)
 }
 
+func (c *call) RespondApplied(version ids.Version) {
+	if responder, ok := c.responder.(AppliedResponder); ok && c.routes == nil && c.advice == nil {
+		responder.RespondApplied(c.writeRequestID, version)
+	} else {
+		c.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: uint64(version)})
+	}
+}
+
 func (c *call) Reroute() {
+	c.restoreTxn()
 	// Forwarding a slow leader's backlog would send all of it through the slow node twice more.
 	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
 	c.gateway.waiting.add([]replica.Call{c}, true)

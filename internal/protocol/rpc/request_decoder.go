@@ -2,24 +2,13 @@ package rpc
 
 import (
 	"fmt"
-	"iter"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/slab"
-)
-
-// The numbers of the fields that hold the messages of a request.
-const (
-	batchRequestsField = 1
-	requestTxnField    = 2
-	requestGetField    = 3
-	requestLoadField   = 5
-	txnConditionsField = 1
-	txnMutationsField  = 2
-	txnWriteIDField    = 4
 )
 
 const (
@@ -30,16 +19,12 @@ const (
 	maxLoadFieldCount = pb.MaxRequestBytes / 2
 )
 
-// requestDecoder takes from slabs the messages for which the generated code makes seven
-// allocations a write. It only finds their bounds: that code still decodes every field.
+// requestDecoder avoids the seven allocations that the generated code makes for a write.
+// It only finds the bounds of the messages: that code still decodes every field.
 type requestDecoder struct {
-	requests       slab.Slab[pb.Request]
-	txns           slab.Slab[pb.TxnRequest]
-	gets           slab.Slab[pb.BatchGetRequest]
-	keys           slab.Slab[[]byte]
-	writeIDs       slab.Slab[pb.WriteID]
-	conditionLists listBuilder[pb.Condition]
-	mutationLists  listBuilder[pb.Mutation]
+	requests slab.Slab[pb.Request]
+	gets     slab.Slab[pb.BatchGetRequest]
+	keys     slab.Slab[[]byte]
 }
 
 var requestDecoders = sync.Pool{New: func() any { return new(requestDecoder) }}
@@ -55,7 +40,7 @@ func DecodeRequests(batch *pb.RequestBatch, data []byte) error {
 }
 
 func (d *requestDecoder) decodeBatch(batch *pb.RequestBatch, data []byte) error {
-	return decodeFields(batch, data, 1<<batchRequestsField, func(_ protowire.Number, content []byte) error {
+	return decodeFields(batch, data, 1<<BatchRequestsField, func(_ protowire.Number, content []byte) error {
 		if err := checkFieldCounts(content); err != nil {
 			return err
 		}
@@ -72,9 +57,9 @@ func checkFieldCounts(request []byte) error {
 		return nil
 	}
 	var fieldCount, loadFieldCount int
-	for number, operation := range listFields(request) {
-		for range listFields(operation) {
-			if number == requestLoadField {
+	for operation := range ListFields(request) {
+		for range ListFields(operation.Content) {
+			if operation.Number == requestLoadField {
 				loadFieldCount++
 			} else {
 				fieldCount++
@@ -87,28 +72,16 @@ func checkFieldCounts(request []byte) error {
 	return nil
 }
 
-// listFields yields the content, if any, of each field of message, up to a malformed one.
-func listFields(message []byte) iter.Seq2[protowire.Number, []byte] {
-	return func(yield func(protowire.Number, []byte) bool) {
-		for rest := message; len(rest) > 0; {
-			number, content, length := parseField(rest)
-			if length < 0 || !yield(number, content) {
-				return
-			}
-			rest = rest[length:]
-		}
-	}
-}
-
 func (d *requestDecoder) decodeRequest(request *pb.Request, data []byte) error {
-	return decodeFields(request, data, 1<<requestTxnField|1<<requestGetField, func(number protowire.Number, content []byte) error {
-		switch {
-		case number == requestTxnField && request.Txn == nil:
-			request.Txn = d.txns.New()
-			return d.decodeTxn(request.Txn, content)
-		case number == requestTxnField: // A field that occurs twice is merged.
+	return decodeFields(request, data, 1<<RequestTxnField|1<<requestGetField, func(number protowire.Number, content []byte) error {
+		if number == RequestTxnField {
+			if request.Txn == nil { // A field that occurs twice is merged.
+				request.Txn = emptyTxns.Get().(*pb.TxnRequest)
+				return decodeTxn(request.Txn, content)
+			}
 			return request.Txn.UnmarshalVTUnsafe(content)
-		case request.Get == nil:
+		}
+		if request.Get == nil {
 			request.Get = d.gets.New()
 			request.Get.Keys = d.keys.Make(1)[:0]
 		}
@@ -116,99 +89,61 @@ func (d *requestDecoder) decodeRequest(request *pb.Request, data []byte) error {
 	})
 }
 
-func (d *requestDecoder) decodeTxn(txn *pb.TxnRequest, data []byte) error {
-	const fields = 1<<txnConditionsField | 1<<txnMutationsField | 1<<txnWriteIDField
-	err := decodeFields(txn, data, fields, func(number protowire.Number, content []byte) error {
-		switch {
-		case number == txnConditionsField:
-			return d.conditionLists.addElement().UnmarshalVTUnsafe(content)
-		case number == txnMutationsField:
-			return d.mutationLists.addElement().UnmarshalVTUnsafe(content)
-		case txn.WriteId == nil:
-			txn.WriteId = d.writeIDs.New()
-		}
-		return txn.WriteId.UnmarshalVTUnsafe(content)
+// emptyTxns holds transactions with an empty WriteID, and with empty or nil elements beyond the lengths of their lists.
+var emptyTxns = sync.Pool{New: func() any {
+	block := new(struct {
+		txn        pb.TxnRequest
+		writeID    pb.WriteID
+		condition  pb.Condition
+		mutation   pb.Mutation
+		conditions [1]*pb.Condition
+		mutations  [1]*pb.Mutation
 	})
-	txn.Conditions, txn.Mutations = d.conditionLists.finishList(), d.mutationLists.finishList()
-	return err
-}
+	block.conditions[0], block.mutations[0] = &block.condition, &block.mutation
+	block.txn.Conditions, block.txn.Mutations, block.txn.WriteId = block.conditions[:0], block.mutations[:0], &block.writeID
+	return &block.txn
+}}
 
-// decodeFields passes the content of each length-delimited field whose number is
-// a bit of fieldSet to decodeContent, and merges all other fields into message.
-func decodeFields(message Message, data []byte, fieldSet uint64, decodeContent func(protowire.Number, []byte) error) error {
-	mergedBytes := 0
-	for offset := 0; offset < len(data); {
-		number, content, length := parseField(data[offset:])
-		if length < 0 {
-			return protowire.ParseError(length)
-		}
-		if content == nil || fieldSet>>number&1 == 0 {
-			offset += length
-			continue
-		}
-		if err := mergeFields(message, data[mergedBytes:offset]); err != nil {
-			return err
-		}
-		if err := decodeContent(number, content); err != nil {
-			return err
-		}
-		offset += length
-		mergedBytes = offset
+// RecycleTxn lets DecodeRequests reuse the messages of txn, which are still in the processor's cache.
+// Nothing may refer to them afterwards. Their keys and values stay valid.
+func RecycleTxn(txn *pb.TxnRequest) {
+	for _, condition := range txn.Conditions {
+		*condition = pb.Condition{}
 	}
-	return mergeFields(message, data[mergedBytes:])
+	for _, mutation := range txn.Mutations {
+		*mutation = pb.Mutation{}
+	}
+	if txn.WriteId == nil {
+		txn.WriteId = new(pb.WriteID)
+	}
+	*txn.WriteId = pb.WriteID{}
+	*txn = pb.TxnRequest{Conditions: txn.Conditions[:0], Mutations: txn.Mutations[:0], WriteId: txn.WriteId}
+	emptyTxns.Put(txn)
 }
 
-// parseField is protowire.ConsumeField, and also returns the content of a length-delimited field.
-func parseField(data []byte) (number protowire.Number, content []byte, length int) {
-	// Most fields have a tag of one byte, and a length of one or two.
-	if len(data) > 2 && data[0]&0x87 == byte(protowire.BytesType) && data[0] >= 8 && data[1]&data[2] < 0x80 {
-		start, size := 2, int(data[1])
-		if size >= 0x80 {
-			start, size = 3, size&0x7f|int(data[2])<<7
+// decodeTxn takes a txn from emptyTxns.
+func decodeTxn(txn *pb.TxnRequest, data []byte) error {
+	const fields = 1<<txnConditionsField | 1<<TxnMutationsField | 1<<TxnWriteIDField
+	writeID := txn.WriteId
+	txn.WriteId = nil
+	return decodeFields(txn, data, fields, func(number protowire.Number, content []byte) error {
+		switch number {
+		case txnConditionsField:
+			return extendList(&txn.Conditions).UnmarshalVTUnsafe(content)
+		case TxnMutationsField:
+			return extendList(&txn.Mutations).UnmarshalVTUnsafe(content)
 		}
-		if end := start + size; end <= len(data) {
-			return protowire.Number(data[0] >> 3), data[start:end], end
-		}
-	}
-	number, wireType, tagLength := protowire.ConsumeTag(data)
-	switch {
-	case tagLength < 0:
-		return 0, nil, tagLength
-	case wireType == protowire.BytesType:
-		content, length = protowire.ConsumeBytes(data[tagLength:])
-	case wireType == protowire.VarintType:
-		_, length = protowire.ConsumeVarint(data[tagLength:])
-	default:
-		length = protowire.ConsumeFieldValue(number, wireType, data[tagLength:])
-	}
-	if length < 0 {
-		return 0, nil, length
-	}
-	return number, content, tagLength + length
+		txn.WriteId = writeID
+		return writeID.UnmarshalVTUnsafe(content)
+	})
 }
 
-func mergeFields(message Message, fields []byte) error {
-	if len(fields) == 0 {
-		return nil
+// extendList returns the new last element, which is the one beyond the old length if there is any.
+func extendList[T any](list *[]*T) *T {
+	*list = slices.Grow(*list, 1)[:len(*list)+1]
+	last := &(*list)[len(*list)-1]
+	if *last == nil {
+		*last = new(T)
 	}
-	return message.UnmarshalVTUnsafe(fields)
-}
-
-// listBuilder builds one repeated field after another.
-type listBuilder[T any] struct {
-	elements slab.Slab[T]
-	lists    slab.Slab[*T]
-	current  []*T
-}
-
-func (b *listBuilder[T]) addElement() *T {
-	b.current = append(b.current, b.elements.New())
-	return b.current[len(b.current)-1]
-}
-
-func (b *listBuilder[T]) finishList() []*T {
-	list := b.lists.Clone(b.current)
-	clear(b.current)
-	b.current = b.current[:0]
-	return list
+	return *last
 }

@@ -42,14 +42,13 @@ type CachedVersions struct {
 	LogTime ids.Timestamp
 }
 
-// resolveTargets returns the targets that must be read. The others get a record without
-// its value. Only a conflict would return that value, and the condition can fail only if the
+// resolveTargets sets the operand of each target whose condition the cached version meets, to a record
+// without its value. Only a conflict would return that value, and the condition can fail only if the
 // record has expired or been replaced by then, when evaluation does not use this one.
-func (c CachedVersions) resolveTargets(targets []fetchTarget) []fetchTarget {
+func (c CachedVersions) resolveTargets(targets []fetchTarget, operands []record) {
 	if !c.Namespace.IsOpen() {
-		return targets
+		return
 	}
-	unresolved := targets[:0]
 	var cacheKeys [versioncache.BatchKeyCount]versioncache.Key
 	for batch := range slices.Chunk(targets, len(cacheKeys)) {
 		for index := range batch {
@@ -58,20 +57,16 @@ func (c CachedVersions) resolveTargets(targets []fetchTarget) []fetchTarget {
 			}
 		}
 		for index := range batch {
-			if target := &batch[index]; target.needsValue() || !c.resolveTarget(target, &cacheKeys[index]) {
-				unresolved = append(unresolved, *target)
+			if target := &batch[index]; !target.needsValue() {
+				header, found := cacheKeys[index].Get()
+				operands[index] = record{version: header.Version, expiry: header.Expiry}
+				target.isResolved = found && target.condition.isMetBy(operands[index].asOf(c.LogTime))
 			}
 		}
+		operands = operands[len(batch):]
 	}
-	return unresolved
-}
-
-func (c CachedVersions) resolveTarget(target *fetchTarget, key *versioncache.Key) bool {
-	header, found := key.Get()
-	target.row.record = record{version: header.Version, expiry: header.Expiry}
-	return found && meetsCondition(target.row.asOf(c.LogTime), target.condition)
 }
 
 func (t *fetchTarget) needsValue() bool {
-	return t.condition == nil || t.condition.Kind == pb.Condition_KIND_VALUE_EQUALS
+	return t.condition == nil || t.condition.kind == pb.Condition_KIND_VALUE_EQUALS
 }

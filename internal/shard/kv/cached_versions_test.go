@@ -37,10 +37,10 @@ func runPipelinedWrites(s *testShard, seed uint64) (responses []string, readCoun
 		default:
 			s.evaluator.Release(ids.Index(pending[0].startIndex))
 			responses = append(responses, s.evaluate(pending[0].write).String())
-			readCount, pending = readCount+pending[0].write.operandCount, pending[1:]
+			pending = pending[1:]
 		}
 	}
-	return responses, readCount
+	return responses, s.readCount
 }
 
 func TestVersionCacheSavesReadsAndChangesNoResponse(t *testing.T) {

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -61,7 +60,8 @@ type Evaluator struct {
 
 	// Scratch space.
 	storeKey []byte
-	staged   []stagedRecord
+	// staged holds the outcome of each mutation, while a later one may still conflict.
+	staged []record
 }
 
 // NewEvaluator returns an Evaluator for the leader of term.
@@ -119,8 +119,8 @@ func (e *Evaluator) Release(index ids.Index) {
 // Evaluate adds write to the entry and fills in the empty response. An error
 // means that a stored result is corrupt.
 func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
-	id := write.Request.WriteID()
-	if id != nil {
+	id := &write.id
+	if id.sequence != 0 {
 		stored, acknowledged := e.retries.find(id)
 		if stored != nil {
 			return stored.fillResponse(response)
@@ -129,35 +129,34 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 			return nil
 		}
 	}
-	switch txn := write.Request.Txn; {
-	case len(write.Request.Load.GetIdempotencyResults()) > 0:
-		e.loadIdempotencyResults(write.Request.Load.IdempotencyResults, response)
-	case txn == nil:
-		e.evaluateLoad(write, response)
-	case len(txn.IdempotencyKey) == 0:
+	switch {
+	case write.IsSelfContained():
 		e.evaluateTxn(write, response)
-	default:
+	case write.request.Txn != nil:
 		if err := e.evaluateIdempotentTxn(write, response); err != nil {
 			return err
 		}
+	case len(write.request.Load.IdempotencyResults) > 0:
+		e.loadIdempotencyResults(write.request.Load.IdempotencyResults, response)
+	default:
+		e.evaluateLoad(write, response)
 	}
 	// A write that changed nothing needs no result, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
-	if id != nil && (response.Outcome == pb.Outcome_OUTCOME_APPLIED || id.InDoubt) {
-		client := clientID{id.ClientHigh, id.ClientLow}
-		stored := storedResult{id.Sequence, ids.Timestamp(id.DeadlineMicros), newResult(response)}
-		e.retries.add(client, id.Watermark, stored)
-		e.entry.addResult(client, id.Watermark, stored)
+	if id.sequence != 0 && (response.Outcome == pb.Outcome_OUTCOME_APPLIED || id.isInDoubt) {
+		stored := storedResult{id.sequence, id.deadline, newResult(response)}
+		e.retries.add(id.client, id.watermark, stored)
+		e.entry.addResult(id.client, id.watermark, stored)
 	}
 	return nil
 }
 
-func (e *Evaluator) refuseWriteID(id *pb.WriteID, acknowledged bool, response *pb.Response) bool {
-	switch deadline := ids.Timestamp(id.DeadlineMicros); {
+func (e *Evaluator) refuseWriteID(id *writeID, acknowledged bool, response *pb.Response) bool {
+	switch deadline := id.deadline; {
 	case acknowledged:
 		response.Failure = &pb.Failure{
 			Reason:  pb.Failure_REASON_INVALID,
-			Message: fmt.Sprintf("write sequence %d is below the client's watermark", id.Sequence),
+			Message: fmt.Sprintf("write sequence %d is below the client's watermark", id.sequence),
 		}
 	case deadline < e.entry.LogTime:
 		response.Failure = &pb.Failure{
@@ -175,7 +174,7 @@ func (e *Evaluator) refuseWriteID(id *pb.WriteID, acknowledged bool, response *p
 		return false
 	}
 	response.Outcome = pb.Outcome_OUTCOME_REJECTED
-	if id.InDoubt || acknowledged {
+	if id.isInDoubt || acknowledged {
 		response.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 	}
 	return true
@@ -184,20 +183,14 @@ func (e *Evaluator) refuseWriteID(id *pb.WriteID, acknowledged bool, response *p
 // evaluateIdempotentTxn keeps the result in a row of the transaction's
 // partition, after a fingerprint of the request.
 func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) error {
-	txn := write.Request.Txn
-	content, _ := (&pb.TxnRequest{Conditions: txn.Conditions, Mutations: txn.Mutations}).MarshalVT() // cannot fail
-	digest := sha256.Sum256(content)
-	fingerprint := digest[:fingerprintBytes:fingerprintBytes]
-	storeKey := appendIdempotencyKey(nil, txn)
-	_, _, fetched := write.splitRows()
-
-	if stored := e.idempotency.get(storeKey, fetched).asOf(e.entry.LogTime); stored.isPresent() {
-		encodedResult, matches := bytes.CutPrefix(stored.value, fingerprint)
+	row := write.idempotency
+	if stored := e.idempotency.get(row.hashedKey, &row.stored).asOf(e.entry.LogTime); stored.isPresent() {
+		encodedResult, matches := bytes.CutPrefix(stored.value, row.fingerprint)
 		if !matches {
 			response.Outcome = pb.Outcome_OUTCOME_REJECTED
 			response.Failure = &pb.Failure{
 				Reason:  pb.Failure_REASON_INVALID,
-				Message: fmt.Sprintf("idempotency key %q was used for a different request", txn.IdempotencyKey),
+				Message: fmt.Sprintf("idempotency key %q was used for a different request", write.request.Txn.IdempotencyKey),
 			}
 			return nil
 		}
@@ -212,20 +205,20 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	if e.evaluateTxn(write, response); response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return nil
 	}
-	e.putIdempotencyRow(storeKey, record{
+	e.putIdempotencyRow(row.hashedKey, record{
 		version: e.assignVersion(),
 		expiry:  e.getTTLBase(write).Add(pb.IdempotencyWindow),
-		value:   newResult(response).appendTo(fingerprint),
+		value:   newResult(response).appendTo(row.fingerprint),
 	})
 	return nil
 }
 
 func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
-	load := write.Request.Load
+	load := write.request.Load
 	records, effectBytes, highestVersion := load.Records, 0, uint64(0)
 	isConditional := len(load.ConditionalRecords) > 0
 	if isConditional {
-		records = load.ConditionalRecords[:write.operandCount]
+		records = load.ConditionalRecords[:len(write.operands)]
 	}
 	for index, loaded := range records {
 		effectBytes += maxEffectOverheadBytes + len(loaded.Key) + len(loaded.Value)
@@ -243,11 +236,12 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 	e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(highestVersion))
 	version := e.assignVersion()
 	for index, loaded := range records {
-		if isConditional && e.getRecord(loaded.Key, &write.rows[index]).version != ids.Version(load.ExpectedVersions[index]) {
+		key := hashKey(loaded.Key)
+		if isConditional && e.getRecord(key, &write.operands[index]).version != ids.Version(load.ExpectedVersions[index]) {
 			response.ConflictingIndexes = append(response.ConflictingIndexes, uint32(index))
 			continue
 		}
-		e.putRecord(hashKey(loaded.Key), loaded.Key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
+		e.putRecord(key, record{version, ids.Timestamp(loaded.ExpiresAtMicros), loaded.Value})
 	}
 	response.Outcome = pb.Outcome_OUTCOME_APPLIED
 	response.Version, response.LoadedCount = uint64(version), uint32(len(records))
@@ -269,13 +263,13 @@ func (e *Evaluator) assignVersion() ids.Version {
 	return e.entry.LastVersion
 }
 
-func (e *Evaluator) putRecord(hash keyHash, userKey []byte, r record) {
-	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey)
+func (e *Evaluator) putRecord(userKey hashedKey, r record) {
+	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey.key)
 	e.entry.addEffect(e.storeKey, r)
-	e.records.put(e.index, hash, userKey, r)
+	e.records.put(e.index, userKey, r)
 }
 
-func (e *Evaluator) putIdempotencyRow(storeKey []byte, r record) {
-	e.entry.addEffect(storeKey, r)
-	e.idempotency.put(e.index, hashKey(storeKey), storeKey, r)
+func (e *Evaluator) putIdempotencyRow(storeKey hashedKey, r record) {
+	e.entry.addEffect(storeKey.key, r)
+	e.idempotency.put(e.index, storeKey, r)
 }

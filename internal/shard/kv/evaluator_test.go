@@ -41,6 +41,16 @@ func (m mapSource) Scan(span keys.Span, visit func(key, row []byte) bool) error 
 	return nil
 }
 
+type countingSource struct {
+	mapSource
+	readCount *int
+}
+
+func (c countingSource) Get(key []byte) ([]byte, error) {
+	*c.readCount++
+	return c.mapSource.Get(key)
+}
+
 // testShard is a leader's Evaluator with a log and one replica's applied state.
 type testShard struct {
 	t         require.TestingT
@@ -49,6 +59,7 @@ type testShard struct {
 	log       [][]byte
 	applied   int
 	rows      mapSource
+	readCount int
 	base      Base
 	// versions is nil unless a test sets it.
 	versions *versioncache.Namespace
@@ -85,8 +96,8 @@ func (s *testShard) applyAll() {
 }
 
 func (s *testShard) fetch(txn *pb.TxnRequest) *Write {
-	writes := []Write{{Request: &pb.Request{Txn: txn}}}
-	_, _, err := Fetch(s.rows, CachedVersions{s.versions, s.base.LogTime}, writes)
+	writes := []Write{{PreparedWrite: prepareWrite(&pb.Request{Txn: txn})}}
+	_, _, err := Fetch(countingSource{s.rows, &s.readCount}, CachedVersions{s.versions, s.base.LogTime}, writes)
 	require.NoError(s.t, err)
 	return &writes[0]
 }
@@ -165,11 +176,11 @@ func TestPipelinedCountersMatchSerialExecution(t *testing.T) {
 				position := rapid.IntRange(0, len(fetches)-1).Draw(t, "position")
 				write := fetches[position].write
 				fetches = slices.Delete(fetches, position, position+1)
-				mutation, response := write.Request.Txn.Mutations[0], s.evaluate(write)
-				if sum := expected[string(mutation.Key)] + mutation.Delta; sum < 0 {
+				mutation, response := write.mutations[0], s.evaluate(write)
+				if sum := expected[string(mutation.key)] + mutation.increment.delta; sum < 0 {
 					require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, response.Outcome)
 				} else {
-					expected[string(mutation.Key)] = sum
+					expected[string(mutation.key)] = sum
 					require.Equal(t, []int64{sum}, response.Counters)
 					require.Greater(t, response.Version, lastVersion)
 					lastVersion = response.Version
@@ -365,9 +376,9 @@ func TestClonedRetryTableIsIndependent(t *testing.T) {
 		clone.add(clientID{low: client}, 1, storedResult{sequence: 2})
 	}
 	for client := range uint64(3) {
-		first, _ := clone.find(&pb.WriteID{ClientLow: client, Sequence: 1})
+		first, _ := clone.find(&writeID{client: clientID{low: client}, sequence: 1})
 		require.Equal(t, &result{version: ids.Version(client + 1)}, first)
-		second, _ := original.find(&pb.WriteID{ClientLow: client, Sequence: 2})
+		second, _ := original.find(&writeID{client: clientID{low: client}, sequence: 2})
 		require.Nil(t, second)
 	}
 }
@@ -410,10 +421,10 @@ func TestRetryTableClonesMatchDeepCopies(t *testing.T) {
 					if !p.applied[write] || ids.Timestamp(write.DeadlineMicros) < logTime {
 						continue
 					}
-					expected, isAcknowledged := p.expected.find(write)
+					expected, isAcknowledged := p.expected.find(new(newWriteID(write)))
 					require.NotEqual(t, expected != nil, isAcknowledged)
 					for _, table := range []*RetryTable{p.table, restarted} {
-						stored, acknowledged := table.find(write)
+						stored, acknowledged := table.find(new(newWriteID(write)))
 						require.True(t, acknowledged == isAcknowledged && (acknowledged || stored.version == expected.version))
 					}
 				}

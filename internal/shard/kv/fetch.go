@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"crypto/sha256"
 	"sync"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -20,25 +21,25 @@ type RowSource interface {
 	Scan(span keys.Span, visit func(storeKey, row []byte) (more bool)) error
 }
 
-// Write is a write request with the stored rows that its evaluation reads.
+// Write is a write with the stored rows that its evaluation reads.
 type Write struct {
-	Request *pb.Request
+	*PreparedWrite
 	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
 	RequestTime ids.Timestamp
-	// rows holds one record for each condition, one for each mutation, and one
-	// for the idempotency key. Records that evaluation does not read stay zero. A
-	// load has one for each conditional record, and an unused last one.
-	rows []fetchedRow
-	// operandCount is the number of rows that were read, without the idempotency key's.
-	operandCount int
-	// isOversized says that rows is incomplete, because it passed pb.MaxStoredOperandBytes.
+	// operands holds the record of each condition, and then of each mutation that reads one.
+	// A load has that of each conditional record.
+	operands []record
+	// isOversized says that operands ends with the one that passed pb.MaxStoredOperandBytes.
 	isOversized bool
+	// idempotency is nil without an idempotency key.
+	idempotency *idempotencyRow
 }
 
-// fetchedRow is a stored record, with the hash of its key.
-type fetchedRow struct {
-	record
-	hash keyHash
+// idempotencyRow holds a transaction's result, after the fingerprint of its request.
+type idempotencyRow struct {
+	hashedKey
+	fingerprint []byte
+	stored      record
 }
 
 // Fetch reads the rows of writes from source. It is the part of evaluation
@@ -46,126 +47,119 @@ type fetchedRow struct {
 // A small request can name large rows, so Fetch may cover only a prefix of writes.
 // It returns the length of that prefix, at least 1, and the size of its rows.
 func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount, rowBytes int, err error) {
-	plan := fetchPlans.Get().(*fetchPlan)
-	defer plan.release()
-	plan.addWrites(writes)
-	targets := cached.resolveTargets(plan.targets)
-	for index := range targets {
-		plan.storeKeys = append(plan.storeKeys, targets[index].storeKey)
-	}
-	source.Prefetch(plan.storeKeys)
-	current, operandBytes := 0, 0
-	for index := range targets {
-		target := &targets[index]
-		if target.writeIndex != current {
-			if rowBytes >= maxFetchBytes {
-				return target.writeIndex, rowBytes, nil
-			}
-			current, operandBytes = target.writeIndex, 0
-		}
-		// An oversized transaction may still have a stored result to replay.
-		write := &writes[current]
-		isOperand := target.row != &write.rows[len(write.rows)-1]
-		if isOperand && write.isOversized {
-			continue
-		}
-		row, err := source.Get(target.storeKey)
-		if err == nil {
-			target.row.record, err = decodeRecord(row)
-		}
-		if err != nil {
-			return 0, 0, err
-		}
-		if rowBytes += len(row); isOperand {
-			write.operandCount++
-			operandBytes += len(target.row.value)
-			write.isOversized = operandBytes > pb.MaxStoredOperandBytes
-		}
-	}
-	return len(writes), rowBytes, nil
-}
-
-// fetchTarget is one row to read, and where it goes.
-type fetchTarget struct {
-	storeKey   []byte
-	writeIndex int
-	row        *fetchedRow
-	// condition is nil unless the row is only tested.
-	condition *pb.Condition
-}
-
-// fetchPlan is the scratch space of one fetch.
-type fetchPlan struct {
-	targets   []fetchTarget
-	storeKeys [][]byte
-	keyBuffer []byte
-}
-
-var fetchPlans = sync.Pool{New: func() any { return new(fetchPlan) }}
-
-func (p *fetchPlan) release() {
-	clear(p.targets)
-	p.targets, p.storeKeys, p.keyBuffer = p.targets[:0], p.storeKeys[:0], p.keyBuffer[:0]
-	fetchPlans.Put(p)
-}
-
-// addTarget takes p.keyBuffer with the target's key appended.
-func (p *fetchPlan) addTarget(keyBuffer []byte, writeIndex int, row *fetchedRow, condition *pb.Condition) {
-	p.targets, p.keyBuffer = append(p.targets, fetchTarget{keyBuffer[len(p.keyBuffer):], writeIndex, row, condition}), keyBuffer
-}
-
-// addWrites allocates the rows of writes, and lists those to read, in order.
-func (p *fetchPlan) addWrites(writes []Write) {
-	rowCount := 0
+	f := fetchers.Get().(*fetcher)
+	defer f.release()
 	for index := range writes {
-		rowCount += countRows(writes[index].Request)
+		f.addTargets(writes[index].PreparedWrite)
 	}
-	rows := make([]fetchedRow, rowCount)
-	for writeIndex := range writes {
-		write := &writes[writeIndex]
-		count := countRows(write.Request)
-		write.rows, rows, write.operandCount = rows[:count], rows[count:], 0
-		for index, loaded := range write.Request.Load.GetConditionalRecords() {
-			write.rows[index].hash = hashKey(loaded.Key)
-			p.addTarget(keys.AppendRecordKey(p.keyBuffer, loaded.Key), writeIndex, &write.rows[index], nil)
+	operands := make([]record, len(f.targets))
+	cached.resolveTargets(f.targets, operands)
+	for index := range f.targets {
+		if target := &f.targets[index]; !target.isResolved {
+			f.unresolvedKeys = append(f.unresolvedKeys, target.storeKey)
 		}
-		txn := write.Request.Txn
-		if txn == nil {
-			continue
+	}
+	f.source = source
+	source.Prefetch(f.unresolvedKeys)
+	for start := 0; err == nil && writeCount < len(writes) && f.rowBytes < maxFetchBytes; writeCount++ {
+		end := f.targetEnds[writeCount]
+		writes[writeCount].operands = operands[start:end]
+		start, err = end, f.readRows(&writes[writeCount], f.targets[start:end])
+	}
+	if err != nil {
+		return 0, 0, err
+	}
+	return writeCount, f.rowBytes, nil
+}
+
+// fetchTarget is one operand to read.
+type fetchTarget struct {
+	storeKey []byte
+	// condition is nil unless the row is only tested.
+	condition *condition
+	// isResolved says that the version cache has supplied the operand.
+	isResolved bool
+}
+
+// fetcher is the scratch space of one fetch.
+type fetcher struct {
+	source RowSource
+	// The keys of targets alias keyBuffer. targetEnds has, for each write, the index after its last target.
+	targets        []fetchTarget
+	targetEnds     []int
+	keyBuffer      []byte
+	unresolvedKeys [][]byte
+	rowBytes       int
+}
+
+var fetchers = sync.Pool{New: func() any { return new(fetcher) }}
+
+func (f *fetcher) release() {
+	clear(f.targets)
+	*f = fetcher{targets: f.targets[:0], targetEnds: f.targetEnds[:0], keyBuffer: f.keyBuffer[:0], unresolvedKeys: f.unresolvedKeys[:0]}
+	fetchers.Put(f)
+}
+
+func (f *fetcher) addTargets(write *PreparedWrite) {
+	for _, loaded := range write.request.GetLoad().GetConditionalRecords() {
+		f.addTarget(loaded.Key, nil)
+	}
+	for index := range write.conditions {
+		f.addTarget(write.conditions[index].key, &write.conditions[index])
+	}
+	for index := range write.mutations {
+		if m := &write.mutations[index]; m.readsRecord() {
+			f.addTarget(m.key, nil)
 		}
-		conditionRows, mutationRows, idempotencyRow := write.splitRows()
-		for index, condition := range txn.Conditions {
-			conditionRows[index].hash = hashKey(condition.Key)
-			p.addTarget(keys.AppendRecordKey(p.keyBuffer, condition.Key), writeIndex, &conditionRows[index], condition)
-		}
-		for index, mutation := range txn.Mutations {
-			if mutationRows[index].hash = hashKey(mutation.Key); readsRecord(mutation) {
-				p.addTarget(keys.AppendRecordKey(p.keyBuffer, mutation.Key), writeIndex, &mutationRows[index], nil)
+	}
+	f.targetEnds = append(f.targetEnds, len(f.targets))
+}
+
+func (f *fetcher) addTarget(userKey []byte, tested *condition) {
+	start := len(f.keyBuffer)
+	f.keyBuffer = keys.AppendRecordKey(f.keyBuffer, userKey)
+	f.targets = append(f.targets, fetchTarget{storeKey: f.keyBuffer[start:], condition: tested})
+}
+
+func (f *fetcher) readRows(write *Write, targets []fetchTarget) (err error) {
+	operandBytes := 0
+	for index := range targets {
+		if !targets[index].isResolved {
+			if write.operands[index], err = f.readRecord(targets[index].storeKey); err != nil {
+				return err
 			}
 		}
-		if len(txn.IdempotencyKey) > 0 {
-			p.addTarget(appendIdempotencyKey(p.keyBuffer, txn), writeIndex, idempotencyRow, nil)
-			idempotencyRow.hash = hashKey(p.targets[len(p.targets)-1].storeKey)
+		if operandBytes += len(write.operands[index].value); operandBytes > pb.MaxStoredOperandBytes {
+			write.operands, write.isOversized = write.operands[:index+1], true
+			break
 		}
 	}
-}
-
-func countRows(request *pb.Request) int {
-	if txn := request.Txn; txn != nil {
-		return len(txn.Conditions) + len(txn.Mutations) + 1
+	// An oversized transaction may still have a stored result to replay.
+	if txn := write.request.GetTxn(); txn != nil {
+		write.idempotency = newIdempotencyRow(txn)
+		write.idempotency.stored, err = f.readRecord(write.idempotency.key)
 	}
-	return len(request.Load.GetConditionalRecords()) + 1
+	return err
 }
 
-func (w *Write) splitRows() (conditions, mutations []fetchedRow, idempotency *fetchedRow) {
-	conditionCount, last := len(w.Request.Txn.Conditions), len(w.rows)-1
-	return w.rows[:conditionCount], w.rows[conditionCount:last], &w.rows[last]
+func (f *fetcher) readRecord(storeKey []byte) (record, error) {
+	row, err := f.source.Get(storeKey)
+	if err != nil {
+		return record{}, err
+	}
+	f.rowBytes += len(row)
+	return decodeRecord(row)
 }
 
-func readsRecord(mutation *pb.Mutation) bool {
-	return mutation.Kind == pb.Mutation_KIND_INCREMENT || mutation.Kind == pb.Mutation_KIND_SET_TTL
+func (m *mutation) readsRecord() bool {
+	return m.kind == pb.Mutation_KIND_INCREMENT || m.kind == pb.Mutation_KIND_SET_TTL
 }
 
-func appendIdempotencyKey(buffer []byte, txn *pb.TxnRequest) []byte {
-	return keys.AppendIdempotencyKey(buffer, keys.Partition(txn.Mutations[0].Key), txn.IdempotencyKey)
+func newIdempotencyRow(txn *pb.TxnRequest) *idempotencyRow {
+	content, _ := (&pb.TxnRequest{Conditions: txn.Conditions, Mutations: txn.Mutations}).MarshalVT() // cannot fail
+	digest := sha256.Sum256(content)
+	return &idempotencyRow{
+		hashedKey:   hashKey(keys.AppendIdempotencyKey(nil, keys.Partition(txn.Mutations[0].Key), txn.IdempotencyKey)),
+		fingerprint: digest[:fingerprintBytes:fingerprintBytes],
+	}
 }

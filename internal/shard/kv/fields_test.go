@@ -67,7 +67,7 @@ func TestReplayStaysMarkedWhenItsOwnAttemptIsRetried(t *testing.T) {
 func TestHighestLoadedVersionCanBeLoadedAgain(t *testing.T) {
 	s := newTestShard(t)
 	load := func(version uint64) *pb.Response {
-		return s.evaluate(&Write{Request: &pb.Request{Load: &pb.LoadRequest{Records: []*pb.Record{{Key: []byte("a"), Version: version}}}}})
+		return s.evaluate(&Write{PreparedWrite: prepareWrite(&pb.Request{Load: &pb.LoadRequest{Records: []*pb.Record{{Key: []byte("a"), Version: version}}}})})
 	}
 	version := pb.GetMaxLoadedVersion(s.now.Add(expiryGrace).Time())
 	require.Equal(t, pb.Failure_REASON_INVALID, load(version+1).Failure.GetReason())

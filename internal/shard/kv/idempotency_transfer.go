@@ -53,7 +53,7 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 	version := e.assignVersion()
 	for _, loaded := range results {
 		storeKey := keys.AppendIdempotencyKey(nil, loaded.Partition, loaded.IdempotencyKey)
-		e.putIdempotencyRow(storeKey, record{version: version, expiry: ids.Timestamp(loaded.ExpiresAtMicros), value: loaded.Result})
+		e.putIdempotencyRow(hashKey(storeKey), record{version: version, expiry: ids.Timestamp(loaded.ExpiresAtMicros), value: loaded.Result})
 	}
 	response.Outcome, response.Version, response.LoadedCount = pb.Outcome_OUTCOME_APPLIED, uint64(version), uint32(len(results))
 }

@@ -39,8 +39,8 @@ func TestNoValidTransactionExceedsMaxWriteBytes(t *testing.T) {
 		for range rapid.IntRange(0, 20).Draw(t, "conditionCount") {
 			txn.Conditions = append(txn.Conditions, &pb.Condition{Kind: pb.Condition_KIND_PRESENT, Key: drawKey()})
 		}
-		writes := []Write{{Request: &pb.Request{Txn: txn}}}
-		require.NoError(t, writes[0].Request.Validate())
+		writes := []Write{{PreparedWrite: prepareWrite(&pb.Request{Txn: txn})}}
+		require.NoError(t, writes[0].request.Validate())
 		_, rowBytes, err := Fetch(s.rows, CachedVersions{s.versions, s.base.LogTime}, writes)
 		require.NoError(t, err)
 		require.Less(t, rowBytes, pb.MaxStoredOperandBytes+2*pb.MaxValueBytes)
@@ -76,7 +76,7 @@ func TestLoadOfTinyRecordsEndsAtItsEvaluatedSize(t *testing.T) {
 	for index := range records {
 		records[index] = record
 	}
-	response := s.evaluate(&Write{Request: &pb.Request{Load: &pb.LoadRequest{Records: records}}})
+	response := s.evaluate(&Write{PreparedWrite: prepareWrite(&pb.Request{Load: &pb.LoadRequest{Records: records}})})
 	require.Positive(t, response.LoadedCount)
 	require.LessOrEqual(t, len(s.log[0]), MaxWriteBytes)
 }

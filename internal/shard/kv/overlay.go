@@ -12,10 +12,10 @@ const minOverlayCapacity = 16
 // overlaySeed affects only the chain that a key joins, never a result.
 var overlaySeed = maphash.MakeSeed()
 
-// keyHash is a key's hash in every overlay, so that a fetch can compute it.
+// keyHash is a key's hash in every overlay, so that it is computed before the ordered step.
 type keyHash uint64
 
-func hashKey(key []byte) keyHash { return keyHash(maphash.Bytes(overlaySeed, key)) }
+func hashKey(key []byte) hashedKey { return hashedKey{key, keyHash(maphash.Bytes(overlaySeed, key))} }
 
 // overlay holds the leader's own effects that a fetched row may not reflect,
 // so that writes to a hot key pipeline without waiting to be applied.
@@ -36,10 +36,9 @@ type overlay struct {
 type effectNumber uint64
 
 type overlayEffect struct {
-	hash  keyHash
+	hashedKey
 	older effectNumber // the next in its chain
 	index ids.Index
-	key   []byte
 	record
 }
 
@@ -60,10 +59,10 @@ func (o *overlay) getChain(hash keyHash) *effectNumber {
 }
 
 // findLink returns the link to key's newest effect, or nil if it has none.
-func (o *overlay) findLink(hash keyHash, key []byte) *effectNumber {
-	for link := o.getChain(hash); *link >= o.first; {
+func (o *overlay) findLink(key hashedKey) *effectNumber {
+	for link := o.getChain(key.hash); *link >= o.first; {
 		effect := o.getEffect(*link)
-		if effect.hash == hash && bytes.Equal(effect.key, key) {
+		if effect.hash == key.hash && bytes.Equal(effect.key, key.key) {
 			return link
 		}
 		link = &effect.older
@@ -73,12 +72,12 @@ func (o *overlay) findLink(hash keyHash, key []byte) *effectNumber {
 
 // put records the effect of the entry at index. key and the record's value
 // must never change, because the overlay keeps them without a copy.
-func (o *overlay) put(index ids.Index, hash keyHash, key []byte, r record) {
+func (o *overlay) put(index ids.Index, key hashedKey, r record) {
 	if int(o.end-o.first) == len(o.ring) {
 		o.resize(2 * len(o.ring))
 	}
 	effect := o.getEffect(o.end)
-	effect.hash, effect.index, effect.key, effect.record = hash, index, key, r
+	effect.hashedKey, effect.index, effect.record = key, index, r
 	o.linkEffect(o.end)
 	o.end++
 }
@@ -86,7 +85,7 @@ func (o *overlay) put(index ids.Index, hash keyHash, key []byte, r record) {
 // linkEffect unlinks the key's previous effect, so that a hot key lengthens no chain.
 func (o *overlay) linkEffect(number effectNumber) {
 	effect := o.getEffect(number)
-	if link := o.findLink(effect.hash, effect.key); link != nil {
+	if link := o.findLink(effect.hashedKey); link != nil {
 		*link = o.getEffect(*link).older
 	}
 	chain := o.getChain(effect.hash)
@@ -103,14 +102,14 @@ func (o *overlay) resize(capacity int) {
 }
 
 // get returns the newest record of key, given the one that was fetched.
-func (o *overlay) get(key []byte, fetched *fetchedRow) record {
-	if link := o.findLink(fetched.hash, key); link != nil {
+func (o *overlay) get(key hashedKey, fetched *record) record {
+	if link := o.findLink(key); link != nil {
 		return o.getEffect(*link).record
 	}
-	return fetched.record
+	return *fetched
 }
 
-func (o *overlay) has(key []byte) bool { return o.findLink(hashKey(key), key) != nil }
+func (o *overlay) has(key []byte) bool { return o.findLink(hashKey(key)) != nil }
 
 func (o *overlay) release(through ids.Index) {
 	for ; !o.isEmpty() && o.getEffect(o.first).index <= through; o.first++ {

@@ -23,14 +23,14 @@ func TestOverlayMatchesMap(t *testing.T) {
 		for index := 1; index < 100; index++ {
 			for range random.IntN(10) {
 				key := byte(random.IntN(keyCount))
-				o.put(ids.Index(index), hashKey([]byte{key}), []byte{key}, record{version: ids.Version(index)})
+				o.put(ids.Index(index), hashKey([]byte{key}), record{version: ids.Version(index)})
 				expected[key] = ids.Version(index)
 			}
 			through := max(index-random.IntN(lag)-lag/2, 0)
 			o.release(ids.Index(through))
 			maps.DeleteFunc(expected, func(_ byte, version ids.Version) bool { return version <= ids.Version(through) })
 			for key := range byte(keyCount) {
-				if actual := o.get([]byte{key}, &fetchedRow{hash: hashKey([]byte{key})}).version; actual != expected[key] {
+				if actual := o.get(hashKey([]byte{key}), &record{}).version; actual != expected[key] {
 					t.Fatalf("key %d has version %d, expected %d", key, actual, expected[key])
 				}
 			}
@@ -48,11 +48,11 @@ func BenchmarkEvaluate(b *testing.B) {
 			writes := make([]Write, 1<<16)
 			for index := range writes {
 				key := fmt.Appendf(nil, "e42/000/%04x/seat#%08x", random.IntN(4), zipf.Uint64())
-				writes[index].Request = &pb.Request{Txn: &pb.TxnRequest{
+				writes[index].PreparedWrite = prepareWrite(&pb.Request{Txn: &pb.TxnRequest{
 					Conditions: []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: key}},
 					Mutations:  []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: key, Value: make([]byte, 256)}},
 					WriteId:    &pb.WriteID{ClientLow: uint64(index % clientCount), DeadlineMicros: int64(s.now.Add(time.Minute))},
-				}}
+				}})
 			}
 			_, _, err := Fetch(s.rows, CachedVersions{s.versions, s.base.LogTime}, writes)
 			require.NoError(b, err)
@@ -64,9 +64,9 @@ func BenchmarkEvaluate(b *testing.B) {
 					s.evaluator.BeginEntry(index, TimeBounds{s.now, s.now})
 				}
 				write := &writes[count%len(writes)]
-				id := write.Request.Txn.WriteId
-				id.Sequence = uint64(count + 1)
-				id.Watermark = uint64(max(count-entryWriteCount*unappliedCount, 0))
+				id := &write.id
+				id.sequence = uint64(count + 1)
+				id.watermark = uint64(max(count-entryWriteCount*unappliedCount, 0))
 				response.Reset()
 				if err := s.evaluator.Evaluate(write, &response); err != nil {
 					b.Fatal(err)

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 const (
@@ -27,19 +26,19 @@ func (e *Evaluator) SetRetryLimit(maxBytes int) { e.maxRetryBytes = maxBytes }
 // A result costs memory until its deadline. So from half full on, the longest
 // deadline that the table accepts falls towards zero, and the writes that fill it
 // are refused before others. Clients that acknowledge their results always pass.
-func (t *RetryTable) hasRoom(id *pb.WriteID, maxBytes int) bool {
+func (t *RetryTable) hasRoom(id *writeID, maxBytes int) bool {
 	isLarge := maxBytes > 0 && t.byteCount > maxBytes/2
 	if !isLarge && t.sessionCount <= maxSessionCount/2 {
 		return true
 	}
 	var usedShare float64
-	if s, _ := t.findSession(clientID{id.ClientHigh, id.ClientLow}); s == nil {
+	if s, _ := t.findSession(id.client); s == nil {
 		usedShare = float64(t.sessionCount) / maxSessionCount
-	} else if s.byteCount < smallSessionBytes || id.Watermark > s.results[0].sequence {
+	} else if s.byteCount < smallSessionBytes || id.watermark > s.results[0].sequence {
 		return true
 	}
 	if isLarge {
 		usedShare = max(usedShare, float64(t.byteCount)/float64(maxBytes))
 	}
-	return ids.Timestamp(id.DeadlineMicros).Sub(t.logTime) < time.Duration(2*(1-usedShare)*float64(pb.MaxWriteDeadline+deadlineSlack))
+	return id.deadline.Sub(t.logTime) < time.Duration(2*(1-usedShare)*float64(pb.MaxWriteDeadline+deadlineSlack))
 }

@@ -206,15 +206,15 @@ func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult)
 
 // find returns the write's result if the table has it, and whether the client
 // has acknowledged the write.
-func (t *RetryTable) find(id *pb.WriteID) (stored *result, acknowledged bool) {
-	s, _ := t.findSession(clientID{id.ClientHigh, id.ClientLow})
+func (t *RetryTable) find(id *writeID) (stored *result, acknowledged bool) {
+	s, _ := t.findSession(id.client)
 	if s == nil {
 		return nil, false
 	}
-	if index, exists := searchSequence(s.results, id.Sequence); exists {
+	if index, exists := searchSequence(s.results, id.sequence); exists {
 		return new(s.getResult(index).result), false
 	}
-	return nil, id.Sequence < s.watermark
+	return nil, id.sequence < s.watermark
 }
 
 func (t *RetryTable) prune(logTime ids.Timestamp) {

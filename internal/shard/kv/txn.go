@@ -17,12 +17,6 @@ var oversizedOperands = &pb.Failure{
 		pb.MaxStoredOperandBytes),
 }
 
-// stagedRecord is a mutation's outcome while a later one may still conflict.
-type stagedRecord struct {
-	key []byte
-	record
-}
-
 func (e *Evaluator) getTTLBase(write *Write) ids.Timestamp {
 	return max(e.ttlBase, write.RequestTime.Add(expiryGrace))
 }
@@ -32,37 +26,37 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, oversizedOperands
 		return
 	}
-	txn := write.Request.Txn
-	conditionRows, mutationRows, _ := write.splitRows()
 	setConflict := func(key []byte, current record) {
 		response.Outcome, response.Current, response.Counters = pb.Outcome_OUTCOME_CONFLICT, current.toProto(key), nil
 	}
-	for index, condition := range txn.Conditions {
-		if current := e.getRecord(condition.Key, &conditionRows[index]); !meetsCondition(current, condition) {
-			setConflict(condition.Key, current)
+	for index := range write.conditions {
+		c := &write.conditions[index]
+		if current := e.getRecord(c.hashedKey, &write.operands[index]); !c.isMetBy(current) {
+			setConflict(c.key, current)
 			return
 		}
 	}
 
-	version, keptBytes := e.entry.LastVersion+1, 0
+	version, keptBytes, operands := e.entry.LastVersion+1, 0, write.operands[len(write.conditions):]
 	e.staged = e.staged[:0]
-	for index, mutation := range txn.Mutations {
-		next := record{version: version, value: mutation.Value}
-		if mutation.TtlMs > 0 {
-			next.expiry = e.getTTLBase(write).Add(time.Duration(mutation.TtlMs) * time.Millisecond)
+	for index := range write.mutations {
+		m := &write.mutations[index]
+		next := record{version: version, value: m.value}
+		if m.ttlMs > 0 {
+			next.expiry = e.getTTLBase(write).Add(time.Duration(m.ttlMs) * time.Millisecond)
 		}
 		switch {
-		case mutation.Kind == pb.Mutation_KIND_DELETE:
+		case m.kind == pb.Mutation_KIND_DELETE:
 			next = record{}
-		case readsRecord(mutation):
-			current := e.getRecord(mutation.Key, &mutationRows[index])
-			if !modifyRecord(e.getStaged(mutation.Key, current), mutation, &next, response) {
-				setConflict(mutation.Key, current)
+		case m.readsRecord():
+			current := e.getRecord(m.hashedKey, &operands[0])
+			if !m.modifyRecord(e.getStaged(write, m.key, current), &next, response) {
+				setConflict(m.key, current)
 				return
 			}
-			keptBytes += len(next.value)
+			keptBytes, operands = keptBytes+len(next.value), operands[1:]
 		}
-		e.staged = append(e.staged, stagedRecord{mutation.Key, next})
+		e.staged = append(e.staged, next)
 	}
 	// Fetch has not seen the values of the overlay, nor the transaction's own.
 	if keptBytes > pb.MaxStoredOperandBytes {
@@ -70,42 +64,42 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		return
 	}
 	for index := range e.staged {
-		e.putRecord(mutationRows[index].hash, e.staged[index].key, e.staged[index].record)
+		e.putRecord(write.mutations[index].hashedKey, e.staged[index])
 	}
 	response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, uint64(e.assignVersion())
 }
 
-func (e *Evaluator) getRecord(key []byte, fetched *fetchedRow) record {
+func (e *Evaluator) getRecord(key hashedKey, fetched *record) record {
 	return e.records.get(key, fetched).asOf(e.entry.LogTime)
 }
 
 // getStaged returns key's record after the transaction's earlier mutations.
-func (e *Evaluator) getStaged(key []byte, current record) record {
-	for _, staged := range slices.Backward(e.staged) {
-		if bytes.Equal(staged.key, key) {
-			return staged.record
+func (e *Evaluator) getStaged(write *Write, key []byte, current record) record {
+	for index, staged := range slices.Backward(e.staged) {
+		if bytes.Equal(write.mutations[index].key, key) {
+			return staged
 		}
 	}
 	return current
 }
 
-func meetsCondition(current record, condition *pb.Condition) bool {
-	switch condition.Kind {
+func (c *condition) isMetBy(current record) bool {
+	switch c.kind {
 	case pb.Condition_KIND_ABSENT:
 		return !current.isPresent()
 	case pb.Condition_KIND_PRESENT:
 		return current.isPresent()
 	case pb.Condition_KIND_VERSION_EQUALS:
-		return current.version == ids.Version(condition.Version)
+		return current.version == c.version
 	default:
-		return current.isPresent() && bytes.Equal(current.value, condition.Value)
+		return current.isPresent() && bytes.Equal(current.value, c.value)
 	}
 }
 
 // modifyRecord completes next for a mutation that reads current, and returns
 // false on a conflict.
-func modifyRecord(current record, mutation *pb.Mutation, next *record, response *pb.Response) bool {
-	if mutation.Kind == pb.Mutation_KIND_SET_TTL {
+func (m *mutation) modifyRecord(current record, next *record, response *pb.Response) bool {
+	if m.kind == pb.Mutation_KIND_SET_TTL {
 		next.value = current.value
 		return current.isPresent()
 	}
@@ -116,13 +110,14 @@ func modifyRecord(current record, mutation *pb.Mutation, next *record, response 
 			return false
 		}
 	}
-	sum := counter + mutation.Delta
-	overflowed := (sum < counter) != (mutation.Delta < 0)
-	if overflowed || mutation.Min != nil && sum < *mutation.Min || mutation.Max != nil && sum > *mutation.Max {
+	step := m.increment
+	sum := counter + step.delta
+	overflowed := (sum < counter) != (step.delta < 0)
+	if overflowed || step.min != nil && sum < *step.min || step.max != nil && sum > *step.max {
 		return false
 	}
 	next.value = strconv.AppendInt(nil, sum, 10)
-	if mutation.TtlMs == 0 {
+	if m.ttlMs == 0 {
 		next.expiry = current.expiry
 	}
 	response.Counters = append(response.Counters, sum)

@@ -4,6 +4,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/shard/kv"
 )
 
 // callSummary is what admission needs of a request. The submitter computes it while the
@@ -32,4 +33,19 @@ func summarizeCalls(calls []Call) []callSummary {
 		}
 	}
 	return summaries
+}
+
+// prepareWrites runs on the submitter's task for the same reason.
+func prepareWrites(calls []Call) {
+	var preparer kv.Preparer
+	for _, call := range calls {
+		if request := call.Request(); request.IsWrite() {
+			preparer.ReserveWrite(request)
+		}
+	}
+	for _, call := range calls {
+		if request := call.Request(); request.IsWrite() {
+			call.SetWrite(preparer.PrepareWrite(request))
+		}
+	}
 }

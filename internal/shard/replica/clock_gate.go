@@ -51,7 +51,7 @@ func getRequestTime(call Call) ids.Timestamp {
 	if confirmed, ok := call.(*confirmedCall); ok {
 		return confirmed.confirmedTime
 	}
-	return ids.Timestamp(call.Request().WriteID().GetSentMicros())
+	return call.GetWrite().GetSentTime()
 }
 
 // holdWrite reports whether the gate has taken call, which is a write.

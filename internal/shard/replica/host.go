@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
@@ -101,13 +102,18 @@ func (s *Shared) isDiskContended() bool {
 }
 
 // Call is one client request. A replica ends it with exactly one call of
-// Respond or Reroute, from any task.
+// Respond, RespondApplied or Reroute, from any task.
 type Call interface {
 	// Its GetSize is the EstimateSize of its request.
 	admission.Item
 	// Request is valid, and its first key is in the shard's range.
 	Request() *pb.Request
+	// SetWrite stores what GetWrite returns. Request may be slow afterwards.
+	SetWrite(*kv.PreparedWrite)
+	GetWrite() *kv.PreparedWrite
 	Respond(*pb.Response)
+	// RespondApplied is Respond for a write that applied, and whose response holds only version.
+	RespondApplied(version ids.Version)
 	// Reroute returns a request that had no effect, for the shard's current
 	// leader or its children to serve.
 	Reroute()

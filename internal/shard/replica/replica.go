@@ -155,6 +155,7 @@ func (r *Replica) postToLeader(lead func(*leader), decline func()) {
 func (r *Replica) Submit(calls []Call) {
 	if kept := r.shedWrites(calls); len(kept) > 0 {
 		summaries := summarizeCalls(kept)
+		prepareWrites(kept)
 		r.postToLeader(func(l *leader) { l.admit(kept, summaries) }, func() { reroute(kept) })
 	}
 }

@@ -62,7 +62,7 @@ func (w *writePipeline) startFetches() {
 		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
-				writes[index] = kv.Write{Request: call.Request(), RequestTime: getRequestTime(call)}
+				writes[index] = kv.Write{PreparedWrite: call.GetWrite(), RequestTime: getRequestTime(call)}
 				f.Expiry = min(f.Expiry, call.GetDeadline().GetExpiry())
 			}
 			count, rowBytes, err := kv.Fetch(source, kv.CachedVersions{Namespace: w.versions, LogTime: logTime}, writes)
@@ -152,7 +152,13 @@ func (w *writePipeline) respondCommitted() {
 
 func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counters) {
 	var appliedCount, conflictCount int64
-	for call, response := range committed.BuildResponses {
+	for index, call := range committed.Calls {
+		response := committed.Outcomes[index].Response
+		if response == nil {
+			appliedCount++
+			call.RespondApplied(committed.Outcomes[index].Version)
+			continue
+		}
 		switch response.Outcome {
 		case pb.Outcome_OUTCOME_APPLIED:
 			appliedCount++

@@ -63,8 +63,8 @@ type entrySize struct {
 // commit confirms both the leadership and the effects that they saw.
 type Proposal[C any] struct {
 	Calls []C
-	// outcomes has one element for each of Calls.
-	outcomes   []outcome
+	// Outcomes has one element for each of Calls.
+	Outcomes   []Outcome
 	EntryBytes int
 	// Arrival is when the oldest call was admitted, and Time when it was evaluated.
 	Arrival, Time time.Duration
@@ -73,26 +73,12 @@ type Proposal[C any] struct {
 	windowBytes int
 }
 
-// outcome stands for a response. Most hold only a version, and a whole one would cost
-// the ordered step three cache lines.
-type outcome struct {
-	version  uint64
-	response *pb.Response // nil if version says it all
-}
-
-// BuildResponses yields each of Calls with its response. Any task may run it.
-func (p *Proposal[C]) BuildResponses(yield func(C, *pb.Response) bool) {
-	responses := make([]pb.Response, len(p.Calls))
-	for index, call := range p.Calls {
-		response := p.outcomes[index].response
-		if response == nil {
-			response = &responses[index]
-			response.Outcome, response.Version = pb.Outcome_OUTCOME_APPLIED, p.outcomes[index].version
-		}
-		if !yield(call, response) {
-			return
-		}
-	}
+// Outcome stands for a response. Most hold only a version, and a whole one would cost
+// the ordered step four cache lines.
+type Outcome struct {
+	Version ids.Version
+	// Response is nil if the write applied and Version says it all.
+	Response *pb.Response
 }
 
 // Start begins evaluation. base must include every entry of earlier terms.
@@ -152,12 +138,12 @@ func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, no
 func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
 	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes)
 	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
-	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), outcomes: make([]outcome, callCount)}
+	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
 		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < limitBytes; count++ {
-			next.outcomes[len(next.Calls)+count], err = p.evaluateWrite(&f.Writes[count])
+			next.Outcomes[len(next.Calls)+count], err = p.evaluateWrite(&f.Writes[count])
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
 		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {
@@ -169,18 +155,18 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 	return next, err
 }
 
-func (p *Pipeline[C]) evaluateWrite(write *kv.Write) (outcome, error) {
+func (p *Pipeline[C]) evaluateWrite(write *kv.Write) (Outcome, error) {
 	if p.emptyResponse == nil {
 		p.emptyResponse = &pb.Response{}
 	}
 	response := p.emptyResponse
 	if err := p.evaluator.Evaluate(write, response); err != nil || !kv.IsOnlyVersion(response) {
 		p.emptyResponse = nil
-		return outcome{response: response}, err
+		return Outcome{Response: response}, err
 	}
 	version := response.Version
 	response.Outcome, response.Version = 0, 0
-	return outcome{version: version}, nil
+	return Outcome{Version: ids.Version(version)}, nil
 }
 
 // FinishEntry returns the entry's encoding, as kv.Evaluator.FinishEntry does.

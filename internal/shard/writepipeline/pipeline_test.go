@@ -47,7 +47,9 @@ func (l *testLeader) runFetch(requests ...*pb.Request) *Fetch[*pb.Request] {
 	f := &Fetch[*pb.Request]{Calls: requests, Arrival: l.now}
 	l.BeginFetch(f, 100*len(requests), l.applied, l.now)
 	for _, request := range requests {
-		f.Writes = append(f.Writes, kv.Write{Request: request})
+		var preparer kv.Preparer
+		preparer.ReserveWrite(request)
+		f.Writes = append(f.Writes, kv.Write{PreparedWrite: preparer.PrepareWrite(request)})
 	}
 	count, rowBytes, err := kv.Fetch(mapSource{rows: maps.Clone(l.rows)}, kv.CachedVersions{}, f.Writes)
 	require.NoError(l.t, err)
@@ -103,9 +105,9 @@ func TestEachWriteSeesAllEarlierOnesInAnyInterleaving(t *testing.T) {
 				l.proposeIfDue()
 			case step == 2 && int(l.applied) < len(l.log):
 				committed := l.applyNext()
-				for _, response := range committed.BuildResponses {
+				for _, outcome := range committed.Outcomes[:len(committed.Calls)] {
 					answeredCount++
-					require.Equal(t, []int64{answeredCount}, response.Counters)
+					require.Equal(t, []int64{answeredCount}, outcome.Response.Counters)
 				}
 			case step == 3:
 				running, submittedCount = append(running, l.runFetch(newIncrement(), newIncrement())), submittedCount+2
