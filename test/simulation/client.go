@@ -11,7 +11,6 @@ import (
 	"github.com/finchline/splitkv/internal/node/gateway"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 const (
@@ -20,17 +19,12 @@ const (
 	requestTimeout = time.Minute
 )
 
-// recyclingResponder erases transactions as a frame connection does, so that any later use of one is seen.
-type recyclingResponder struct{ gateway.ResponderFunc }
-
-func (recyclingResponder) RecycleTxn(txn *pb.TxnRequest) { rpc.RecycleTxn(txn) }
-
 // Send makes one attempt through m, with no retry and no entry in the history.
 // done is not called if the process is down or dies first.
 func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 	c, receiver, isAnswered := m.cluster, m.running, false
 	m.Call(func(n *node.Node) {
-		n.Execute([]*pb.Request{request.CloneVT()}, recyclingResponder{func(response *pb.Response) {
+		n.Execute([]*pb.Request{request.CloneVT()}, gateway.ResponderFunc(func(response *pb.Response) {
 			if receiver.isDead {
 				return
 			}
@@ -39,7 +33,7 @@ func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 			}
 			isAnswered, response = true, response.CloneVT()
 			c.After(c.DrawDuration(minLinkDelay, maxLinkDelay), func() { done(response) })
-		}})
+		}))
 	})
 }
 

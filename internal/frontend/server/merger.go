@@ -5,7 +5,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // maxMergedRequests keeps a long round from delaying its first requests.
@@ -37,9 +36,6 @@ func (m mergedSenders) Respond(response *pb.Response) {
 func (m mergedSenders) RespondApplied(index uint64, version ids.Version) {
 	m[index].responder.finishRequest(newAppliedResponse(m[index].requestID, version), false)
 }
-
-// RecycleTxn implements gateway.TxnRecycler.
-func (mergedSenders) RecycleTxn(txn *pb.TxnRequest) { rpc.RecycleTxn(txn) }
 
 // HasRoom implements gateway.BoundedResponder.
 func (m mergedSenders) HasRoom(index uint64, byteCount int) bool {

@@ -16,12 +16,6 @@ type AppliedResponder interface {
 	RespondApplied(requestID uint64, version ids.Version)
 }
 
-// TxnRecycler is a Responder that shares the messages of its requests with nothing else.
-type TxnRecycler interface {
-	// RecycleTxn may reuse the messages of txn, but not the bytes or numbers that they point to. Any task may call it.
-	RecycleTxn(txn *pb.TxnRequest)
-}
-
 // origin is what the calls of one batch have in common.
 type origin struct {
 	gateway   *Gateway
@@ -37,19 +31,18 @@ type origin struct {
 // call implements replica.Call.
 type call struct {
 	*origin
-	// request lacks its Txn while a replica holds the call, if write replaces it.
-	request        *pb.Request
-	write          *kv.PreparedWrite
-	writeRequestID uint64
+	request *pb.Request
 	// routes and advice go out with the response.
 	routes []*pb.Route
 	advice *pb.RelayAdvice
 	// rejectionCount is how often another node has sent the call back while rejectedRoute was the newest.
 	rejectionCount int
 	rejectedRoute  *pb.Route
-	// These spare the Raft queue a look at the request.
-	size        int
-	remainingMs uint32
+	// These spare later tasks a look at the request.
+	write          *kv.PreparedWrite
+	writeRequestID uint64
+	size           int
+	remainingMs    uint32
 	// isDeferred is set once a read has found no room for its response.
 	isDeferred bool
 	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.
@@ -80,26 +73,11 @@ func (c *call) hasRoom() bool {
 	return c.receiver == nil || c.receiver.HasRoom(c.request.Id, byteCount)
 }
 
-func (c *call) Request() *pb.Request {
-	c.restoreTxn()
-	return c.request
-}
+func (c *call) Request() *pb.Request { return c.request }
 
 func (c *call) GetWrite() *kv.PreparedWrite { return c.write }
 
-func (c *call) SetWrite(write *kv.PreparedWrite) {
-	c.write, c.writeRequestID = write, c.request.Id
-	if recycler, ok := c.responder.(TxnRecycler); ok && write.IsSelfContained() {
-		recycler.RecycleTxn(c.request.Txn)
-		c.request.Txn = nil
-	}
-}
-
-func (c *call) restoreTxn() {
-	if c.write != nil && c.write.IsSelfContained() && c.request.Txn == nil {
-		c.request.Txn = c.write.BuildTxn()
-	}
-}
+func (c *call) SetWrite(write *kv.PreparedWrite) { c.write, c.writeRequestID = write, c.request.Id }
 
 func (c *call) Respond(response *pb.Response) {
 	response.Id, response.Routes, response.RelayAdvice = c.request.Id, c.routes, c.advice
@@ -115,7 +93,6 @@ func (c *call) RespondApplied(version ids.Version) {
 }
 
 func (c *call) Reroute() {
-	c.restoreTxn()
 	// Forwarding a slow leader's backlog would send all of it through the slow node twice more.
 	c.mustReturn = c.request.Generation != 0 && c.gateway.IsSlow != nil && c.gateway.IsSlow()
 	c.gateway.waiting.add([]replica.Call{c}, true)

@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -19,12 +18,16 @@ const (
 	maxLoadFieldCount = pb.MaxRequestBytes / 2
 )
 
-// requestDecoder avoids the seven allocations that the generated code makes for a write.
-// It only finds the bounds of the messages: that code still decodes every field.
+// requestDecoder takes from slabs the messages for which the generated code makes seven
+// allocations a write. It only finds their bounds: that code still decodes every field.
 type requestDecoder struct {
-	requests slab.Slab[pb.Request]
-	gets     slab.Slab[pb.BatchGetRequest]
-	keys     slab.Slab[[]byte]
+	requests       slab.Slab[pb.Request]
+	txns           slab.Slab[pb.TxnRequest]
+	gets           slab.Slab[pb.BatchGetRequest]
+	keys           slab.Slab[[]byte]
+	writeIDs       slab.Slab[pb.WriteID]
+	conditionLists listBuilder[pb.Condition]
+	mutationLists  listBuilder[pb.Mutation]
 }
 
 var requestDecoders = sync.Pool{New: func() any { return new(requestDecoder) }}
@@ -74,14 +77,13 @@ func checkFieldCounts(request []byte) error {
 
 func (d *requestDecoder) decodeRequest(request *pb.Request, data []byte) error {
 	return decodeFields(request, data, 1<<RequestTxnField|1<<requestGetField, func(number protowire.Number, content []byte) error {
-		if number == RequestTxnField {
-			if request.Txn == nil { // A field that occurs twice is merged.
-				request.Txn = emptyTxns.Get().(*pb.TxnRequest)
-				return decodeTxn(request.Txn, content)
-			}
+		switch {
+		case number == RequestTxnField && request.Txn == nil:
+			request.Txn = d.txns.New()
+			return d.decodeTxn(request.Txn, content)
+		case number == RequestTxnField: // A field that occurs twice is merged.
 			return request.Txn.UnmarshalVTUnsafe(content)
-		}
-		if request.Get == nil {
+		case request.Get == nil:
 			request.Get = d.gets.New()
 			request.Get.Keys = d.keys.Make(1)[:0]
 		}
@@ -89,61 +91,38 @@ func (d *requestDecoder) decodeRequest(request *pb.Request, data []byte) error {
 	})
 }
 
-// emptyTxns holds transactions with an empty WriteID, and with empty or nil elements beyond the lengths of their lists.
-var emptyTxns = sync.Pool{New: func() any {
-	block := new(struct {
-		txn        pb.TxnRequest
-		writeID    pb.WriteID
-		condition  pb.Condition
-		mutation   pb.Mutation
-		conditions [1]*pb.Condition
-		mutations  [1]*pb.Mutation
-	})
-	block.conditions[0], block.mutations[0] = &block.condition, &block.mutation
-	block.txn.Conditions, block.txn.Mutations, block.txn.WriteId = block.conditions[:0], block.mutations[:0], &block.writeID
-	return &block.txn
-}}
-
-// RecycleTxn lets DecodeRequests reuse the messages of txn, which are still in the processor's cache.
-// Nothing may refer to them afterwards. Their keys and values stay valid.
-func RecycleTxn(txn *pb.TxnRequest) {
-	for _, condition := range txn.Conditions {
-		*condition = pb.Condition{}
-	}
-	for _, mutation := range txn.Mutations {
-		*mutation = pb.Mutation{}
-	}
-	if txn.WriteId == nil {
-		txn.WriteId = new(pb.WriteID)
-	}
-	*txn.WriteId = pb.WriteID{}
-	*txn = pb.TxnRequest{Conditions: txn.Conditions[:0], Mutations: txn.Mutations[:0], WriteId: txn.WriteId}
-	emptyTxns.Put(txn)
-}
-
-// decodeTxn takes a txn from emptyTxns.
-func decodeTxn(txn *pb.TxnRequest, data []byte) error {
+func (d *requestDecoder) decodeTxn(txn *pb.TxnRequest, data []byte) error {
 	const fields = 1<<txnConditionsField | 1<<TxnMutationsField | 1<<TxnWriteIDField
-	writeID := txn.WriteId
-	txn.WriteId = nil
-	return decodeFields(txn, data, fields, func(number protowire.Number, content []byte) error {
-		switch number {
-		case txnConditionsField:
-			return extendList(&txn.Conditions).UnmarshalVTUnsafe(content)
-		case TxnMutationsField:
-			return extendList(&txn.Mutations).UnmarshalVTUnsafe(content)
+	err := decodeFields(txn, data, fields, func(number protowire.Number, content []byte) error {
+		switch {
+		case number == txnConditionsField:
+			return d.conditionLists.addElement().UnmarshalVTUnsafe(content)
+		case number == TxnMutationsField:
+			return d.mutationLists.addElement().UnmarshalVTUnsafe(content)
+		case txn.WriteId == nil:
+			txn.WriteId = d.writeIDs.New()
 		}
-		txn.WriteId = writeID
-		return writeID.UnmarshalVTUnsafe(content)
+		return txn.WriteId.UnmarshalVTUnsafe(content)
 	})
+	txn.Conditions, txn.Mutations = d.conditionLists.finishList(), d.mutationLists.finishList()
+	return err
 }
 
-// extendList returns the new last element, which is the one beyond the old length if there is any.
-func extendList[T any](list *[]*T) *T {
-	*list = slices.Grow(*list, 1)[:len(*list)+1]
-	last := &(*list)[len(*list)-1]
-	if *last == nil {
-		*last = new(T)
-	}
-	return *last
+// listBuilder builds one repeated field after another.
+type listBuilder[T any] struct {
+	elements slab.Slab[T]
+	lists    slab.Slab[*T]
+	current  []*T
+}
+
+func (b *listBuilder[T]) addElement() *T {
+	b.current = append(b.current, b.elements.New())
+	return b.current[len(b.current)-1]
+}
+
+func (b *listBuilder[T]) finishList() []*T {
+	list := b.lists.Clone(b.current)
+	clear(b.current)
+	b.current = b.current[:0]
+	return list
 }

@@ -54,7 +54,6 @@ func TestDecodingSharesAllocations(t *testing.T) {
 		for range holdCount {
 			batch.Requests = batch.Requests[:0]
 			_ = decoder.decodeBatch(batch, data) // FuzzDecodeRequests checks the result.
-			RecycleTxn(batch.Requests[0].Txn)
 		}
 	}), holdCount/4.0)
 }

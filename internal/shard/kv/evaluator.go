@@ -130,7 +130,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		}
 	}
 	switch {
-	case write.IsSelfContained():
+	case write.request == nil:
 		e.evaluateTxn(write, response)
 	case write.request.Txn != nil:
 		if err := e.evaluateIdempotentTxn(write, response); err != nil {

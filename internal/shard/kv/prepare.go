@@ -24,7 +24,6 @@ type writeID struct {
 	client              clientID
 	sequence, watermark uint64
 	deadline, sentTime  ids.Timestamp
-	clock               ids.ClockID
 	isInDoubt           bool
 }
 
@@ -99,7 +98,7 @@ func cutFirst[T any](list *[]T, count int) (first []T) {
 func newWriteID(id *pb.WriteID) writeID {
 	return writeID{
 		client: clientID{id.ClientHigh, id.ClientLow}, sequence: id.Sequence, watermark: id.Watermark, isInDoubt: id.InDoubt,
-		deadline: ids.Timestamp(id.DeadlineMicros), sentTime: ids.Timestamp(id.SentMicros), clock: ids.ClockID(id.ClockId),
+		deadline: ids.Timestamp(id.DeadlineMicros), sentTime: ids.Timestamp(id.SentMicros),
 	}
 }
 
@@ -123,28 +122,3 @@ func (w *PreparedWrite) copyOperations(txn *pb.TxnRequest) {
 
 // GetSentTime returns the sent_micros of the write's ID, or zero.
 func (w *PreparedWrite) GetSentTime() ids.Timestamp { return w.id.sentTime }
-
-// IsSelfContained reports whether w is a transaction that refers to no message of its request.
-func (w *PreparedWrite) IsSelfContained() bool { return w.request == nil }
-
-// BuildTxn returns the transaction of a self-contained write.
-func (w *PreparedWrite) BuildTxn() *pb.TxnRequest {
-	txn := &pb.TxnRequest{}
-	for _, c := range w.conditions {
-		txn.Conditions = append(txn.Conditions, &pb.Condition{Kind: c.kind, Key: c.key, Version: uint64(c.version), Value: c.value})
-	}
-	for _, m := range w.mutations {
-		built := &pb.Mutation{Kind: m.kind, Key: m.key, Value: m.value, TtlMs: m.ttlMs}
-		if m.increment != nil {
-			built.Delta, built.Min, built.Max = m.increment.delta, m.increment.min, m.increment.max
-		}
-		txn.Mutations = append(txn.Mutations, built)
-	}
-	if id := w.id; id.sequence != 0 {
-		txn.WriteId = &pb.WriteID{
-			ClientHigh: id.client.high, ClientLow: id.client.low, Sequence: id.sequence, Watermark: id.watermark,
-			DeadlineMicros: int64(id.deadline), InDoubt: id.isInDoubt, SentMicros: int64(id.sentTime), ClockId: uint32(id.clock),
-		}
-	}
-	return txn
-}
