@@ -52,28 +52,43 @@ func (c *resultCoder) appendResult(buffer []byte, client clientID, watermark uin
 	return buffer
 }
 
-func decodeResults(compact []byte, add func(client clientID, watermark uint64, stored storedResult)) error {
-	var c resultCoder
+func (c *resultCoder) readResult(d *decoder) (client clientID, watermark uint64, stored storedResult) {
+	first := d.readBytes(1)[0]
+	slot := &c.slots[first%clientSlotCount]
+	if first&resultHasClient != 0 {
+		*slot = clientSlot{client: clientID{d.readUint64(), d.readUint64()}}
+	}
+	slot.sequence += uint64(d.readVarint())
+	watermark = slot.sequence - d.readUvarint()
+	c.deadline += ids.Timestamp(d.readVarint())
+	stored.sequence, stored.deadline = slot.sequence, c.deadline
+	if first&resultHasDetail != 0 {
+		stored.detail = bytes.Clone(d.readBytes(d.readUvarint()))
+	} else {
+		c.version += ids.Version(d.readVarint())
+		stored.version = c.version
+	}
+	return slot.client, watermark, stored
+}
+
+// addCompactResults adds results of format 2.
+func (t *RetryTable) addCompactResults(compact []byte) error {
+	var coder resultCoder
+	var clients [MaxPrefetchCount]clientID
+	var watermarks [MaxPrefetchCount]uint64
+	var results [MaxPrefetchCount]storedResult
 	for d := (decoder{data: compact}); len(d.data) > 0; {
-		first := d.readBytes(1)[0]
-		slot := &c.slots[first%clientSlotCount]
-		if first&resultHasClient != 0 {
-			*slot = clientSlot{client: clientID{d.readUint64(), d.readUint64()}}
-		}
-		slot.sequence += uint64(d.readVarint())
-		watermark := slot.sequence - d.readUvarint()
-		c.deadline += ids.Timestamp(d.readVarint())
-		stored := storedResult{sequence: slot.sequence, deadline: c.deadline}
-		if first&resultHasDetail != 0 {
-			stored.detail = bytes.Clone(d.readBytes(d.readUvarint()))
-		} else {
-			c.version += ids.Version(d.readVarint())
-			stored.version = c.version
+		count := 0
+		for ; count < MaxPrefetchCount && len(d.data) > 0; count++ {
+			clients[count], watermarks[count], results[count] = coder.readResult(&d)
 		}
 		if d.err != nil {
 			return d.err
 		}
-		add(slot.client, watermark, stored)
+		t.prefetchSessions(clients[:count])
+		for index := range count {
+			t.add(clients[index], watermarks[index], results[index])
+		}
 	}
 	return nil
 }

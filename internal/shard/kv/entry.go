@@ -90,7 +90,7 @@ func (e *Entry) ApplyResults(table *RetryTable, logTime ids.Timestamp) error {
 		return table.Apply(e.results, logTime)
 	}
 	table.prune(logTime)
-	return decodeResults(e.results, table.add)
+	return table.addCompactResults(e.results)
 }
 
 // entryBuilder encodes one entry after another, in the same buffers.

@@ -143,6 +143,9 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
 		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < limitBytes; count++ {
+			if count%kv.MaxPrefetchCount == 0 {
+				p.evaluator.Prefetch(f.Writes[count:min(count+kv.MaxPrefetchCount, len(f.Writes))])
+			}
 			next.Outcomes[len(next.Calls)+count], err = p.evaluateWrite(&f.Writes[count])
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
