@@ -32,6 +32,19 @@ var behaviours = map[string]func(*extremeClient){
 			return &pb.Request{Txn: txn}
 		})
 	},
+	"changes of TTL on large values of many shards": func(c *extremeClient) {
+		c.sendBatches(1, 12*otherShardCount, func(c *extremeClient) *pb.Request {
+			mutation := &pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL, Key: formatShardKey(c.random.Int())}
+			return &pb.Request{Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{mutation}}, RemainingMs: 1000}
+		})
+	},
+	"large reads of many shards": func(c *extremeClient) {
+		c.runCopies(16, func(c *extremeClient) {
+			c.sendBatches(10, 4*otherShardCount, func(c *extremeClient) *pb.Request {
+				return &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{formatShardKey(c.random.Int())}}}
+			})
+		})
+	},
 	"conflicts that store large results": func(c *extremeClient) {
 		c.sendBatches(2, 30, func(c *extremeClient) *pb.Request {
 			request := newPut(formatLargeKey(c.random.Int()), nil)

@@ -36,7 +36,9 @@ const (
 	ordinaryTimeout = 10 * time.Second
 
 	largeRecordCount = 40
-	seatCount        = 20_000
+	// Each of otherShardCount shards has one large record. All other keys are in one more shard.
+	otherShardCount = 48
+	seatCount       = 20_000
 )
 
 func TestMain(m *testing.M) { harness.Main(m) }
@@ -49,6 +51,8 @@ func connect(t *testing.T, cluster *localcluster.Cluster) *client.Client {
 }
 
 func formatLargeKey(index int) []byte { return fmt.Appendf(nil, "large#%02d", index%largeRecordCount) }
+
+func formatShardKey(index int) []byte { return fmt.Appendf(nil, "zone%02d", index%otherShardCount) }
 
 var largestValue = func() []byte {
 	value := make([]byte, pb.MaxValueBytes)
@@ -100,12 +104,20 @@ func getPeakRSSBytes(t *testing.T, cluster *localcluster.Cluster) (peakBytes uin
 }
 
 func TestExtremeClientsStopNoShard(t *testing.T) {
+	var splitKeys [][]byte
+	for index := range otherShardCount {
+		splitKeys = append(splitKeys, formatShardKey(index))
+	}
 	cluster := harness.StartCluster(t, localcluster.Options{
+		SplitKeys:     splitKeys,
 		Binary:        harness.WrapBinary(t, fmt.Sprint("ulimit -n ", openFileLimit)),
 		NodeArguments: []string{"--memory-limit", fmt.Sprint(memoryLimitBytes)},
 	})
 	store := connect(t, cluster)
 	loadRecords(t, store)
+	for _, key := range splitKeys {
+		require.NoError(t, store.Load(harness.NewContext(t), []client.Record{{Key: string(key), Value: largestValue}}))
+	}
 	random := rand.New(rand.NewPCG(*seed, 0))
 	var count int64
 	runRound := func(length time.Duration, names ...string) {
