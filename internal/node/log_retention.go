@@ -43,12 +43,17 @@ func (t *logTruncator) isLogIdle() bool {
 func (t *logTruncator) releaseLog() {
 	config, log := t.node.shared.Config, t.node.shared.Log
 	keepBytes, retention := config.LogRetainBytes, replica.RetainForAll
+	// Many shards with small entries fill the index before the disk. Half of it is for lagging followers.
+	indexShare := float64(log.IndexBytes()) / float64(t.node.shared.Budget.LogIndexBytes)
+	if indexShare > 0.5 {
+		keepBytes = min(keepBytes, int64(float64(log.UsedBytes())*0.5/indexShare))
+	}
 	// A longer log is worth its space only while it saves large flushes.
 	flushBytes := min(config.LogFlushBytes, max(keepBytes, 4*t.node.shared.Engine.GetMemoryTableBytes()))
 	if t.node.diskFreeBytes.Load() < 2*config.DiskReserveBytes {
 		keepBytes, retention = keepBytes/maxRetentionFactor, replica.RetainForNone
 		flushBytes = min(flushBytes, keepBytes)
-	} else if log.DiskBytes() > maxRetentionFactor*config.LogRetainBytes {
+	} else if log.DiskBytes() > maxRetentionFactor*config.LogRetainBytes || indexShare > 1 {
 		retention = replica.RetainForSnapshots
 	}
 	if t.isLogIdle() {

@@ -33,8 +33,8 @@ type Limits struct {
 	CacheBytes, TableIndexBytes int64
 }
 
-// Budget holds the shares of one node. Together they take seven tenths of its memory,
-// and are seldom all full. The rest is for splits, snapshots and garbage.
+// Budget holds the shares of one node. Together they take four fifths of its memory,
+// and are seldom all full. What they leave is for splits, snapshots and garbage.
 type Budget struct {
 	Limits Limits
 
@@ -43,6 +43,8 @@ type Budget struct {
 	VersionCacheBytes                 int64
 	// LogCacheBytes bounds the synced entries in memory, and UnsyncedLogBytes the others.
 	LogCacheBytes, UnsyncedLogBytes int64
+	// LogIndexBytes bounds the locations of the entries that are kept on disk for lagging followers.
+	LogIndexBytes int64
 
 	// Requests covers a client's requests from their first byte to their responses,
 	// and Responses covers those until they are sent.
@@ -69,6 +71,7 @@ func New(limits Limits) *Budget {
 		BlockCacheBytes:   cacheBytes / 5,
 		LogCacheBytes:     getShare(3, 64<<20),
 		UnsyncedLogBytes:  getShare(4, 256<<20),
+		LogIndexBytes:     getShare(4, 4<<30),
 		Requests:          NewPool(getShare(12, 1<<30)),
 		Responses:         NewPool(getShare(7, 512<<20)),
 		Queues:            NewPool(getShare(8, 512<<20)),

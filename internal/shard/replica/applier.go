@@ -20,6 +20,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
 // appliedReport is the apply queue's state, as the Raft queue last heard it.
@@ -83,7 +84,7 @@ func (a *applier) enqueue(committed raftgroup.Committed) {
 
 func countEntryBytes(committed raftgroup.Committed) (byteCount int) {
 	for _, entry := range committed.Entries {
-		byteCount += len(entry.Data)
+		byteCount += len(entry.Data) + raftlog.EntryMemoryBytes
 	}
 	return byteCount
 }

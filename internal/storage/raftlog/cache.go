@@ -13,13 +13,13 @@ type cachedRun struct {
 	byteCount int64
 }
 
-// cachedEntryOverheadBytes is the memory of a raftpb.Entry and its cachedRun.
-const cachedEntryOverheadBytes = 160
+// EntryMemoryBytes is what a received entry holds beside its data: its structs, and its part of a frame.
+const EntryMemoryBytes = 320
 
 func (c *entryCache) addRun(run entryRun, extents []extent) {
 	var byteCount int64
 	for _, extent := range extents {
-		byteCount += int64(extent.length) + cachedEntryOverheadBytes
+		byteCount += int64(extent.length) + EntryMemoryBytes
 	}
 	c.runs = append(c.runs, cachedRun{run, byteCount})
 	for c.usedBytes += byteCount; c.usedBytes > c.limitBytes; c.runs = c.runs[1:] {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sort"
 	"sync"
+	"unsafe"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -73,6 +74,13 @@ func (g *Group) BytesAfter(index ids.Index) int64 {
 		return 0
 	}
 	return g.endBytes - g.getSlot(index+1).bytesBefore
+}
+
+// getIndexBytes includes the quarter by which append grows an array.
+func (g *Group) getIndexBytes() int64 {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return int64(len(g.slots)) * int64(unsafe.Sizeof(slot{})) * 5 / 4
 }
 
 // The next three methods require g.mu.

@@ -287,6 +287,17 @@ func (l *Log) PendingBytes() int64 { return l.pendingBytes.Load() }
 // DiskBytes returns the size of all segment files, including those kept for reuse.
 func (l *Log) DiskBytes() int64 { return l.segments.getDiskBytes() }
 
+// UsedBytes returns the size of the batches in the live segments.
+func (l *Log) UsedBytes() int64 { return l.segments.getUsedBytes() }
+
+// IndexBytes returns the memory that locates the live entries. It follows their number, not their size.
+func (l *Log) IndexBytes() (byteCount int64) {
+	for _, group := range l.listGroups() {
+		byteCount += group.getIndexBytes()
+	}
+	return byteCount
+}
+
 // Close syncs the pending records, closes the files and calls done with the
 // log's first failure, if any. It must be called once. Later Appends are ignored.
 func (l *Log) Close(done func(error)) {

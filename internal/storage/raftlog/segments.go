@@ -260,6 +260,15 @@ func (s *segmentSet) findFirstKept(keepBytes int64) segmentNumber {
 	return s.live[0].number
 }
 
+func (s *segmentSet) getUsedBytes() (byteCount int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, segment := range s.live {
+		byteCount += segment.usedBytes
+	}
+	return byteCount
+}
+
 func (s *segmentSet) getDiskBytes() (byteCount int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
