@@ -60,9 +60,7 @@ func (q *Queue[T]) GetDelay(now time.Duration) time.Duration {
 
 // Update charges the queue's memory, and returns the threshold of the following Push calls.
 func (q *Queue[T]) Update(now time.Duration) Threshold {
-	if change := q.byteCount - q.account.GetUsedBytes(); change != 0 {
-		q.account.Add(change)
-	}
+	q.account.Set(q.byteCount)
 	q.isFull = !q.account.HasRoom(0)
 	q.threshold = q.backlog.update(q.byteCount, q.GetDelay(now), now)
 	return q.threshold
@@ -163,6 +161,6 @@ func (q *Queue[T]) RemoveAll() []T {
 		items[index] = q.entries[index].item
 	}
 	q.entries, q.byteCount = nil, 0
-	q.account.Add(-q.account.GetUsedBytes())
+	q.account.Set(0)
 	return items
 }

@@ -49,7 +49,7 @@ type Budget struct {
 	// Requests covers a client's requests from their first byte to their responses,
 	// and Responses covers those until they are sent.
 	Requests, Responses *Pool
-	// Queues covers the requests that wait for a shard. It is smaller than Requests,
+	// Queues covers the requests that wait for a shard, until they are applied. It is smaller than Requests,
 	// so a stalled shard refuses its requests before connections stop reading for all shards.
 	Queues *Pool
 	// Retries covers the replicas' retry tables. A leader holds a second copy of its own.

@@ -43,6 +43,13 @@ func (a *Account) Add(byteCount int) {
 	a.updatePool(used-int64(byteCount), used)
 }
 
+// Set replaces the charge by byteCount. Only one task at a time may change an account this way.
+func (a *Account) Set(byteCount int) {
+	if change := byteCount - a.GetUsedBytes(); change != 0 {
+		a.Add(change)
+	}
+}
+
 // Close releases all bytes. Later calls of Add have no effect.
 func (a *Account) Close() { a.updatePool(a.usedBytes.Swap(math.MinInt64/2), 0) }
 

@@ -160,7 +160,7 @@ func (a *applier) applyPending() {
 func (a *applier) report(committed raftgroup.Committed) {
 	totalBytes, ownBytes := a.retries.GetSize()
 	a.retryBytes = totalBytes
-	a.retryAccount.Add(ownBytes - a.retryAccount.GetUsedBytes())
+	a.retryAccount.Set(ownBytes)
 	report, changes := a.appliedReport, a.changes
 	a.changes = nil
 	a.replica.post(func() { a.replica.receiveApplied(report, changes, committed) })

@@ -7,6 +7,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
@@ -21,10 +22,12 @@ type fetch = writepipeline.Fetch[Call]
 // writePipeline connects a writepipeline.Pipeline to the admission queue, the store, Raft and the callers.
 type writePipeline struct {
 	writepipeline.Pipeline[Call]
-	leader     *leader
-	queue      *admission.WriteQueue[Call]
-	versions   *versioncache.Namespace
-	fetches    admission.Flow
+	leader   *leader
+	queue    *admission.WriteQueue[Call]
+	versions *versioncache.Namespace
+	fetches  admission.Flow
+	// account is charged for the Pipeline, whose own limits hold for each shard.
+	account    *budget.Account
 	isTimerSet bool
 }
 
@@ -47,13 +50,19 @@ func (w *writePipeline) advance() {
 	for l.canPropose() && w.isProposalDue() && w.proposeEntry() {
 		continue
 	}
-	w.startFetches()
 	w.ReleaseApplied(l.replica.applied.Entry.Index)
+	w.startFetches()
+	w.account.Set(w.GetMemoryBytes())
+}
+
+func (w *writePipeline) hasRoom() bool {
+	w.account.Set(w.GetMemoryBytes())
+	return w.account.HasRoom(0)
 }
 
 func (w *writePipeline) startFetches() {
 	l := w.leader
-	for w.queue.Len() > 0 && w.ShouldStartFetch(w.queue.Len(), w.queue.GetDelay(l.now)) {
+	for w.queue.Len() > 0 && w.ShouldStartFetch(w.queue.Len(), w.queue.GetDelay(l.now)) && w.hasRoom() {
 		calls, size, expired := w.queue.Pop(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
 		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) == 0 {
 			continue
@@ -205,6 +214,7 @@ func (w *writePipeline) isEmpty() bool {
 
 func (w *writePipeline) close() {
 	w.versions.Close()
+	w.account.Close()
 	w.rerouteUnevaluated()
 	respondUnknown(w.AbandonProposed(math.MaxInt64), leadershipLost)
 }
