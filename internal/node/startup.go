@@ -110,7 +110,7 @@ func (n *Node) Start() (err error) {
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,
 		GetReplica: n.replicas.get, HasSplit: n.replicas.hasSplit, WithAddresses: n.WithAddresses, Queues: options.Budget.Queues,
-		Relays: n.newRelayOptions(), CanRelay: n.canRelay, IsSlow: n.isSlow,
+		Relays: n.newRelayOptions(), CanRelay: n.canRelay, IsSlow: n.isSlow, IsPeerDown: shared.Peers.IsDown,
 	})
 	n.directory, err = directory.New(directory.Options{
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -140,7 +141,7 @@ func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, rejectionC
 	if view.Leader != 0 && view.Leader != g.Self && rejectionCount%2 == 0 {
 		return []ids.NodeID{view.Leader}
 	}
-	var nodes, suspects []ids.NodeID
+	var nodes, suspects, downNodes []ids.NodeID
 	members := route.Shard.Replicas
 	start := 0
 	for index, member := range members {
@@ -151,11 +152,13 @@ func (g *Gateway) listCandidates(route *pb.Route, view *replica.View, rejectionC
 	for offset := range members {
 		switch node := members[(start+rejectionCount/2+offset)%len(members)].NodeID(); {
 		case node == g.Self:
+		case g.IsPeerDown != nil && g.IsPeerDown(node): // A write would wait there for forwardTimeout.
+			downNodes = append(downNodes, node)
 		case g.forwarder.isSuspect(node):
 			suspects = append(suspects, node)
 		default:
 			nodes = append(nodes, node)
 		}
 	}
-	return append(nodes, suspects...)
+	return slices.Concat(nodes, suspects, downNodes)
 }

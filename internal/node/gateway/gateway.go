@@ -60,6 +60,8 @@ type Options struct {
 	CanRelay func() bool
 	// IsSlow, if set, reports whether requests should avoid this node.
 	IsSlow func() bool
+	// IsPeerDown, if set, reports whether a node is known to answer no ping.
+	IsPeerDown func(ids.NodeID) bool
 }
 
 // Gateway is safe for concurrent use.

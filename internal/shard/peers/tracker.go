@@ -135,6 +135,14 @@ func (t *Tracker) IsLive(node ids.NodeID) bool {
 	return node == t.Self || p != nil && p.isLive()
 }
 
+// IsDown reports whether node shares a shard with this one, and is not live.
+func (t *Tracker) IsDown(node ids.NodeID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return p != nil && !p.isLive()
+}
+
 // BeginDrain tells the peers, at the next Tick, that this node is about to stop.
 func (t *Tracker) BeginDrain() {
 	t.isDraining.Store(true)

@@ -51,6 +51,8 @@ type election struct {
 	elapsedTicks int
 	timeoutTicks int
 	failedCount  uint64
+	// yieldedTerm is the last term in which the replica met a candidate of a lower rank.
+	yieldedTerm ids.Term
 	// retryTicks is the timeout of the next pre-vote.
 	retryTicks int
 	// leaderNode is that of the last leader heard, until a campaign.
@@ -189,7 +191,7 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 			e.reset()
 			e.failedCount++
 		} else if message.GetType() == raftpb.MsgVote && r.group.raft.IsCandidate() {
-			e.retrySplitVote()
+			e.retrySplitVote(ids.ReplicaID(message.GetFrom()))
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:
 		term := ids.Term(message.GetTerm())
@@ -207,10 +209,15 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 
 // retrySplitVote follows another candidate's request in the candidate's own term. With a
 // voter down neither can win, and a second full timeout would pass two seconds.
-func (e *election) retrySplitVote() {
+func (e *election) retrySplitVote(rival ids.ReplicaID) {
 	g := e.replica.group
 	term, delay := g.raft.GetLatestTerm(), splitVoteDelay*time.Duration(1+e.failedCount)
-	e.campaignAfter(delay*time.Duration(1+e.getRank(0)), func() bool { return g.term == term })
+	if rank := e.getRank(0); e.getRank(rival) < rank { // The rival goes first.
+		e.yieldedTerm = term
+		e.campaignAfter(delay*time.Duration(1+rank), func() bool { return g.term == term })
+	} else {
+		e.campaignAfter(delay, func() bool { return g.term == term && e.yieldedTerm != term })
+	}
 }
 
 // retryPreVote shortens the delay after a failed pre-vote, because a node has returned.
