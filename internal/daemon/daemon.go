@@ -237,6 +237,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	go d.bootstrap.CheckAddress(ctx, d.node.Directory().ListRegisteredNodes, d.node.SetDialBackFailure)
 	select {
 	case <-ctx.Done():
 		return nil

@@ -103,6 +103,7 @@ type Node struct {
 	// preparedStores are open from Initialize or PrepareStores until Start.
 	preparedStores                map[ids.ShardID]replica.Options
 	diskFreeBytes, diskTotalBytes atomic.Int64
+	dialBackFailure               atomic.Pointer[string]
 	// isIdle means that no replica needed the last tick. Each wake-up then costs more than the work that it does.
 	isIdle atomic.Bool
 	// isStopped ends the periodic tasks.

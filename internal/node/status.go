@@ -54,6 +54,13 @@ func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
 	return raftgroup.HasQuorum(shard, func(member *pb.Replica) bool { return n.shared.Peers.IsLive(member.NodeID()) })
 }
 
+// SetDialBackFailure takes why other nodes cannot dial this one, or "" once they can.
+func (n *Node) SetDialBackFailure(failure string) {
+	if n.dialBackFailure.Swap(&failure) == nil && failure != "" {
+		n.shared.Logger.Error("other nodes cannot dial the --advertise address, so this node gets no replica", "error", failure)
+	}
+}
+
 // GetLoad returns the node's current load.
 func (n *Node) GetLoad() *pb.NodeLoad {
 	resources := n.shared.Host.GetResourceSignals()
@@ -65,10 +72,14 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		DiskTotalBytes:       uint64(n.diskTotalBytes.Load()),
 		QueueingDelaySeconds: resources.NetworkWait.Seconds(),
 		CoreUtilization:      resources.CoreUtilization,
+		CoreCount:            n.shared.Budget.Limits.CoreCount,
 		CpuWaitSeconds:       resources.RunQueueDelay.Seconds(),
 		DiskWaitSeconds:      resources.DiskWait.Seconds(),
 		StoragePressure:      resources.StoragePressure,
 		SaturatedResource:    resources.Saturated,
+	}
+	if failure := n.dialBackFailure.Load(); failure != nil && *failure != "" {
+		load.Unreachable, load.UnhealthyReason = true, "other nodes cannot dial its --advertise address "+*failure
 	}
 	for _, r := range n.replicas.list() {
 		load.ReplicaCount++

@@ -184,7 +184,11 @@ type NodeLoad struct {
 	DiskWaitSeconds float64 `protobuf:"fixed64,12,opt,name=disk_wait_seconds,json=diskWaitSeconds,proto3" json:"disk_wait_seconds,omitempty"`
 	// What the node's own work saturates: the CPU or the disk.
 	SaturatedResource Resource `protobuf:"varint,13,opt,name=saturated_resource,json=saturatedResource,proto3,enum=splitkv.v1.Resource" json:"saturated_resource,omitempty"`
-	// Why the node takes no leadership: it is slow, or its disk is full. Empty otherwise.
+	// The cores that the process may use.
+	CoreCount float64 `protobuf:"fixed64,14,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
+	// Other nodes cannot dial its advertised address, so it gets no replica. unhealthy_reason has the error.
+	Unreachable bool `protobuf:"varint,15,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// Why the node takes no leadership: it is slow or unreachable, or its disk is full. Empty otherwise.
 	UnhealthyReason string `protobuf:"bytes,20,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -302,6 +306,20 @@ func (x *NodeLoad) GetSaturatedResource() Resource {
 		return x.SaturatedResource
 	}
 	return Resource_RESOURCE_UNSPECIFIED
+}
+
+func (x *NodeLoad) GetCoreCount() float64 {
+	if x != nil {
+		return x.CoreCount
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetUnreachable() bool {
+	if x != nil {
+		return x.Unreachable
+	}
+	return false
 }
 
 func (x *NodeLoad) GetUnhealthyReason() string {
@@ -2328,7 +2346,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xca\x04\n" +
+	"\rSTATE_REMOVED\x10\x03\"\x8b\x05\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -2342,7 +2360,10 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	" \x01(\x01R\x0fcoreUtilization\x12(\n" +
 	"\x10cpu_wait_seconds\x18\v \x01(\x01R\x0ecpuWaitSeconds\x12*\n" +
 	"\x11disk_wait_seconds\x18\f \x01(\x01R\x0fdiskWaitSeconds\x12C\n" +
-	"\x12saturated_resource\x18\r \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x12)\n" +
+	"\x12saturated_resource\x18\r \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x12\x1d\n" +
+	"\n" +
+	"core_count\x18\x0e \x01(\x01R\tcoreCount\x12 \n" +
+	"\vunreachable\x18\x0f \x01(\bR\vunreachable\x12)\n" +
 	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"p\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +

@@ -61,6 +61,8 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.CpuWaitSeconds = m.CpuWaitSeconds
 	r.DiskWaitSeconds = m.DiskWaitSeconds
 	r.SaturatedResource = m.SaturatedResource
+	r.CoreCount = m.CoreCount
+	r.Unreachable = m.Unreachable
 	r.UnhealthyReason = m.UnhealthyReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -905,6 +907,12 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 		return false
 	}
 	if this.SaturatedResource != that.SaturatedResource {
+		return false
+	}
+	if this.CoreCount != that.CoreCount {
+		return false
+	}
+	if this.Unreachable != that.Unreachable {
 		return false
 	}
 	if this.UnhealthyReason != that.UnhealthyReason {
@@ -2045,6 +2053,22 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.Unreachable {
+		i--
+		if m.Unreachable {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.CoreCount != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.CoreCount))))
+		i--
+		dAtA[i] = 0x71
 	}
 	if m.SaturatedResource != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SaturatedResource))
@@ -3997,6 +4021,12 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if m.SaturatedResource != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SaturatedResource))
 	}
+	if m.CoreCount != 0 {
+		n += 9
+	}
+	if m.Unreachable {
+		n += 2
+	}
 	l = len(m.UnhealthyReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5092,6 +5122,37 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoreCount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CoreCount = float64(math.Float64frombits(v))
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unreachable = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnhealthyReason", wireType)
@@ -9558,6 +9619,37 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CoreCount", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.CoreCount = float64(math.Float64frombits(v))
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unreachable", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unreachable = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnhealthyReason", wireType)

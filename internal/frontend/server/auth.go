@@ -69,6 +69,7 @@ var accessTable = map[string]access{
 
 	// Nodes poll Describe and Join while they wait for a cluster.
 	formationpb.Formation_Describe_FullMethodName:  {role: security.RoleNode},
+	formationpb.Formation_DialBack_FullMethodName:  {role: security.RoleNode},
 	formationpb.Formation_Join_FullMethodName:      {role: security.RoleNode},
 	formationpb.Formation_Found_FullMethodName:     {role: security.RoleNode, audited: true},
 	formationpb.Formation_Broadcast_FullMethodName: {role: security.RoleNode, audited: true},

@@ -22,6 +22,103 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type DialBackRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	DiskId        string                 `protobuf:"bytes,2,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DialBackRequest) Reset() {
+	*x = DialBackRequest{}
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DialBackRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DialBackRequest) ProtoMessage() {}
+
+func (x *DialBackRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DialBackRequest.ProtoReflect.Descriptor instead.
+func (*DialBackRequest) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *DialBackRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *DialBackRequest) GetDiskId() string {
+	if x != nil {
+		return x.DiskId
+	}
+	return ""
+}
+
+type DialBackResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty on success.
+	Failure       string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DialBackResponse) Reset() {
+	*x = DialBackResponse{}
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DialBackResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DialBackResponse) ProtoMessage() {}
+
+func (x *DialBackResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DialBackResponse.ProtoReflect.Descriptor instead.
+func (*DialBackResponse) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DialBackResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
 // Record is the content of a data directory's FORMATION file.
 type Record struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -38,7 +135,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[0]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -50,7 +147,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[0]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -63,7 +160,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{0}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Record) GetFormatVersion() uint32 {
@@ -108,7 +205,7 @@ type Founding struct {
 
 func (x *Founding) Reset() {
 	*x = Founding{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[1]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -120,7 +217,7 @@ func (x *Founding) String() string {
 func (*Founding) ProtoMessage() {}
 
 func (x *Founding) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[1]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -133,7 +230,7 @@ func (x *Founding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Founding.ProtoReflect.Descriptor instead.
 func (*Founding) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Founding) GetClusterId() string {
@@ -166,7 +263,7 @@ type DescribeRequest struct {
 
 func (x *DescribeRequest) Reset() {
 	*x = DescribeRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[2]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -178,7 +275,7 @@ func (x *DescribeRequest) String() string {
 func (*DescribeRequest) ProtoMessage() {}
 
 func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[2]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -191,7 +288,7 @@ func (x *DescribeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DescribeRequest) GetOmitsFounding() bool {
@@ -216,7 +313,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[3]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -228,7 +325,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[3]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -241,7 +338,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Description) GetRecord() *Record {
@@ -282,7 +379,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[4]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -294,7 +391,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[4]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -307,7 +404,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *FoundResponse) GetIsOtherDisk() bool {
@@ -326,7 +423,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -338,7 +435,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -351,7 +448,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompleteRequest) GetClusterId() string {
@@ -369,7 +466,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +478,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +491,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{8}
 }
 
 type BroadcastRequest struct {
@@ -412,7 +509,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +521,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +534,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BroadcastRequest) GetAddresses() []string {
@@ -513,7 +610,7 @@ type BroadcastResponse struct {
 
 func (x *BroadcastResponse) Reset() {
 	*x = BroadcastResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -525,7 +622,7 @@ func (x *BroadcastResponse) String() string {
 func (*BroadcastResponse) ProtoMessage() {}
 
 func (x *BroadcastResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -538,7 +635,7 @@ func (x *BroadcastResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastResponse.ProtoReflect.Descriptor instead.
 func (*BroadcastResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BroadcastResponse) GetDescriptions() []*Description {
@@ -562,7 +659,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +671,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +684,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -631,7 +728,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +740,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +753,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinResponse) GetFounding() *Founding {
@@ -691,7 +788,12 @@ var File_internal_protocol_formationpb_formation_proto protoreflect.FileDescript
 
 const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\n" +
-	"-internal/protocol/formationpb/formation.proto\x12\x14splitkv.formation.v1\x1a\x1aapi/splitkv/v1/admin.proto\"\xa3\x01\n" +
+	"-internal/protocol/formationpb/formation.proto\x12\x14splitkv.formation.v1\x1a\x1aapi/splitkv/v1/admin.proto\"D\n" +
+	"\x0fDialBackRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
+	"\adisk_id\x18\x02 \x01(\tR\x06diskId\",\n" +
+	"\x10DialBackResponse\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"\xa3\x01\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x1d\n" +
@@ -735,13 +837,14 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12'\n" +
-	"\x0fdirectory_state\x18\x04 \x01(\fR\x0edirectoryState2\xb7\x03\n" +
+	"\x0fdirectory_state\x18\x04 \x01(\fR\x0edirectoryState2\x92\x04\n" +
 	"\tFormation\x12T\n" +
 	"\bDescribe\x12%.splitkv.formation.v1.DescribeRequest\x1a!.splitkv.formation.v1.Description\x12L\n" +
 	"\x05Found\x12\x1e.splitkv.formation.v1.Founding\x1a#.splitkv.formation.v1.FoundResponse\x12Y\n" +
 	"\bComplete\x12%.splitkv.formation.v1.CompleteRequest\x1a&.splitkv.formation.v1.CompleteResponse\x12M\n" +
 	"\x04Join\x12!.splitkv.formation.v1.JoinRequest\x1a\".splitkv.formation.v1.JoinResponse\x12\\\n" +
-	"\tBroadcast\x12&.splitkv.formation.v1.BroadcastRequest\x1a'.splitkv.formation.v1.BroadcastResponseB<Z:github.com/finchline/splitkv/internal/protocol/formationpbb\x06proto3"
+	"\tBroadcast\x12&.splitkv.formation.v1.BroadcastRequest\x1a'.splitkv.formation.v1.BroadcastResponse\x12Y\n" +
+	"\bDialBack\x12%.splitkv.formation.v1.DialBackRequest\x1a&.splitkv.formation.v1.DialBackResponseB<Z:github.com/finchline/splitkv/internal/protocol/formationpbb\x06proto3"
 
 var (
 	file_internal_protocol_formationpb_formation_proto_rawDescOnce sync.Once
@@ -755,43 +858,47 @@ func file_internal_protocol_formationpb_formation_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_formationpb_formation_proto_rawDescData
 }
 
-var file_internal_protocol_formationpb_formation_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_protocol_formationpb_formation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_protocol_formationpb_formation_proto_goTypes = []any{
-	(*Record)(nil),            // 0: splitkv.formation.v1.Record
-	(*Founding)(nil),          // 1: splitkv.formation.v1.Founding
-	(*DescribeRequest)(nil),   // 2: splitkv.formation.v1.DescribeRequest
-	(*Description)(nil),       // 3: splitkv.formation.v1.Description
-	(*FoundResponse)(nil),     // 4: splitkv.formation.v1.FoundResponse
-	(*CompleteRequest)(nil),   // 5: splitkv.formation.v1.CompleteRequest
-	(*CompleteResponse)(nil),  // 6: splitkv.formation.v1.CompleteResponse
-	(*BroadcastRequest)(nil),  // 7: splitkv.formation.v1.BroadcastRequest
-	(*BroadcastResponse)(nil), // 8: splitkv.formation.v1.BroadcastResponse
-	(*JoinRequest)(nil),       // 9: splitkv.formation.v1.JoinRequest
-	(*JoinResponse)(nil),      // 10: splitkv.formation.v1.JoinResponse
-	(*v1.Node)(nil),           // 11: splitkv.v1.Node
+	(*DialBackRequest)(nil),   // 0: splitkv.formation.v1.DialBackRequest
+	(*DialBackResponse)(nil),  // 1: splitkv.formation.v1.DialBackResponse
+	(*Record)(nil),            // 2: splitkv.formation.v1.Record
+	(*Founding)(nil),          // 3: splitkv.formation.v1.Founding
+	(*DescribeRequest)(nil),   // 4: splitkv.formation.v1.DescribeRequest
+	(*Description)(nil),       // 5: splitkv.formation.v1.Description
+	(*FoundResponse)(nil),     // 6: splitkv.formation.v1.FoundResponse
+	(*CompleteRequest)(nil),   // 7: splitkv.formation.v1.CompleteRequest
+	(*CompleteResponse)(nil),  // 8: splitkv.formation.v1.CompleteResponse
+	(*BroadcastRequest)(nil),  // 9: splitkv.formation.v1.BroadcastRequest
+	(*BroadcastResponse)(nil), // 10: splitkv.formation.v1.BroadcastResponse
+	(*JoinRequest)(nil),       // 11: splitkv.formation.v1.JoinRequest
+	(*JoinResponse)(nil),      // 12: splitkv.formation.v1.JoinResponse
+	(*v1.Node)(nil),           // 13: splitkv.v1.Node
 }
 var file_internal_protocol_formationpb_formation_proto_depIdxs = []int32{
-	1,  // 0: splitkv.formation.v1.Record.founding:type_name -> splitkv.formation.v1.Founding
-	0,  // 1: splitkv.formation.v1.Description.record:type_name -> splitkv.formation.v1.Record
-	11, // 2: splitkv.formation.v1.Description.node:type_name -> splitkv.v1.Node
-	2,  // 3: splitkv.formation.v1.BroadcastRequest.describe:type_name -> splitkv.formation.v1.DescribeRequest
-	1,  // 4: splitkv.formation.v1.BroadcastRequest.found:type_name -> splitkv.formation.v1.Founding
-	5,  // 5: splitkv.formation.v1.BroadcastRequest.complete:type_name -> splitkv.formation.v1.CompleteRequest
-	3,  // 6: splitkv.formation.v1.BroadcastResponse.descriptions:type_name -> splitkv.formation.v1.Description
-	11, // 7: splitkv.formation.v1.JoinRequest.node:type_name -> splitkv.v1.Node
-	1,  // 8: splitkv.formation.v1.JoinResponse.founding:type_name -> splitkv.formation.v1.Founding
-	2,  // 9: splitkv.formation.v1.Formation.Describe:input_type -> splitkv.formation.v1.DescribeRequest
-	1,  // 10: splitkv.formation.v1.Formation.Found:input_type -> splitkv.formation.v1.Founding
-	5,  // 11: splitkv.formation.v1.Formation.Complete:input_type -> splitkv.formation.v1.CompleteRequest
-	9,  // 12: splitkv.formation.v1.Formation.Join:input_type -> splitkv.formation.v1.JoinRequest
-	7,  // 13: splitkv.formation.v1.Formation.Broadcast:input_type -> splitkv.formation.v1.BroadcastRequest
-	3,  // 14: splitkv.formation.v1.Formation.Describe:output_type -> splitkv.formation.v1.Description
-	4,  // 15: splitkv.formation.v1.Formation.Found:output_type -> splitkv.formation.v1.FoundResponse
-	6,  // 16: splitkv.formation.v1.Formation.Complete:output_type -> splitkv.formation.v1.CompleteResponse
-	10, // 17: splitkv.formation.v1.Formation.Join:output_type -> splitkv.formation.v1.JoinResponse
-	8,  // 18: splitkv.formation.v1.Formation.Broadcast:output_type -> splitkv.formation.v1.BroadcastResponse
-	14, // [14:19] is the sub-list for method output_type
-	9,  // [9:14] is the sub-list for method input_type
+	3,  // 0: splitkv.formation.v1.Record.founding:type_name -> splitkv.formation.v1.Founding
+	2,  // 1: splitkv.formation.v1.Description.record:type_name -> splitkv.formation.v1.Record
+	13, // 2: splitkv.formation.v1.Description.node:type_name -> splitkv.v1.Node
+	4,  // 3: splitkv.formation.v1.BroadcastRequest.describe:type_name -> splitkv.formation.v1.DescribeRequest
+	3,  // 4: splitkv.formation.v1.BroadcastRequest.found:type_name -> splitkv.formation.v1.Founding
+	7,  // 5: splitkv.formation.v1.BroadcastRequest.complete:type_name -> splitkv.formation.v1.CompleteRequest
+	5,  // 6: splitkv.formation.v1.BroadcastResponse.descriptions:type_name -> splitkv.formation.v1.Description
+	13, // 7: splitkv.formation.v1.JoinRequest.node:type_name -> splitkv.v1.Node
+	3,  // 8: splitkv.formation.v1.JoinResponse.founding:type_name -> splitkv.formation.v1.Founding
+	4,  // 9: splitkv.formation.v1.Formation.Describe:input_type -> splitkv.formation.v1.DescribeRequest
+	3,  // 10: splitkv.formation.v1.Formation.Found:input_type -> splitkv.formation.v1.Founding
+	7,  // 11: splitkv.formation.v1.Formation.Complete:input_type -> splitkv.formation.v1.CompleteRequest
+	11, // 12: splitkv.formation.v1.Formation.Join:input_type -> splitkv.formation.v1.JoinRequest
+	9,  // 13: splitkv.formation.v1.Formation.Broadcast:input_type -> splitkv.formation.v1.BroadcastRequest
+	0,  // 14: splitkv.formation.v1.Formation.DialBack:input_type -> splitkv.formation.v1.DialBackRequest
+	5,  // 15: splitkv.formation.v1.Formation.Describe:output_type -> splitkv.formation.v1.Description
+	6,  // 16: splitkv.formation.v1.Formation.Found:output_type -> splitkv.formation.v1.FoundResponse
+	8,  // 17: splitkv.formation.v1.Formation.Complete:output_type -> splitkv.formation.v1.CompleteResponse
+	12, // 18: splitkv.formation.v1.Formation.Join:output_type -> splitkv.formation.v1.JoinResponse
+	10, // 19: splitkv.formation.v1.Formation.Broadcast:output_type -> splitkv.formation.v1.BroadcastResponse
+	1,  // 20: splitkv.formation.v1.Formation.DialBack:output_type -> splitkv.formation.v1.DialBackResponse
+	15, // [15:21] is the sub-list for method output_type
+	9,  // [9:15] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -802,7 +909,7 @@ func file_internal_protocol_formationpb_formation_proto_init() {
 	if File_internal_protocol_formationpb_formation_proto != nil {
 		return
 	}
-	file_internal_protocol_formationpb_formation_proto_msgTypes[7].OneofWrappers = []any{
+	file_internal_protocol_formationpb_formation_proto_msgTypes[9].OneofWrappers = []any{
 		(*BroadcastRequest_Describe)(nil),
 		(*BroadcastRequest_Found)(nil),
 		(*BroadcastRequest_Complete)(nil),
@@ -813,7 +920,7 @@ func file_internal_protocol_formationpb_formation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_formationpb_formation_proto_rawDesc), len(file_internal_protocol_formationpb_formation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

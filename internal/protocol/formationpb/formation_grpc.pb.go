@@ -24,6 +24,7 @@ const (
 	Formation_Complete_FullMethodName  = "/splitkv.formation.v1.Formation/Complete"
 	Formation_Join_FullMethodName      = "/splitkv.formation.v1.Formation/Join"
 	Formation_Broadcast_FullMethodName = "/splitkv.formation.v1.Formation/Broadcast"
+	Formation_DialBack_FullMethodName  = "/splitkv.formation.v1.Formation/DialBack"
 )
 
 // FormationClient is the client API for Formation service.
@@ -41,6 +42,8 @@ type FormationClient interface {
 	Join(ctx context.Context, in *JoinRequest, opts ...grpc.CallOption) (*JoinResponse, error)
 	// Broadcast makes one of the first three calls on many nodes, through a tree of them.
 	Broadcast(ctx context.Context, in *BroadcastRequest, opts ...grpc.CallOption) (*BroadcastResponse, error)
+	// DialBack makes the receiver check that it reaches the caller at the caller's advertised address.
+	DialBack(ctx context.Context, in *DialBackRequest, opts ...grpc.CallOption) (*DialBackResponse, error)
 }
 
 type formationClient struct {
@@ -101,6 +104,16 @@ func (c *formationClient) Broadcast(ctx context.Context, in *BroadcastRequest, o
 	return out, nil
 }
 
+func (c *formationClient) DialBack(ctx context.Context, in *DialBackRequest, opts ...grpc.CallOption) (*DialBackResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DialBackResponse)
+	err := c.cc.Invoke(ctx, Formation_DialBack_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // FormationServer is the server API for Formation service.
 // All implementations must embed UnimplementedFormationServer
 // for forward compatibility.
@@ -116,6 +129,8 @@ type FormationServer interface {
 	Join(context.Context, *JoinRequest) (*JoinResponse, error)
 	// Broadcast makes one of the first three calls on many nodes, through a tree of them.
 	Broadcast(context.Context, *BroadcastRequest) (*BroadcastResponse, error)
+	// DialBack makes the receiver check that it reaches the caller at the caller's advertised address.
+	DialBack(context.Context, *DialBackRequest) (*DialBackResponse, error)
 	mustEmbedUnimplementedFormationServer()
 }
 
@@ -140,6 +155,9 @@ func (UnimplementedFormationServer) Join(context.Context, *JoinRequest) (*JoinRe
 }
 func (UnimplementedFormationServer) Broadcast(context.Context, *BroadcastRequest) (*BroadcastResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Broadcast not implemented")
+}
+func (UnimplementedFormationServer) DialBack(context.Context, *DialBackRequest) (*DialBackResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DialBack not implemented")
 }
 func (UnimplementedFormationServer) mustEmbedUnimplementedFormationServer() {}
 func (UnimplementedFormationServer) testEmbeddedByValue()                   {}
@@ -252,6 +270,24 @@ func _Formation_Broadcast_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Formation_DialBack_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DialBackRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(FormationServer).DialBack(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Formation_DialBack_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(FormationServer).DialBack(ctx, req.(*DialBackRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Formation_ServiceDesc is the grpc.ServiceDesc for Formation service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -278,6 +314,10 @@ var Formation_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Broadcast",
 			Handler:    _Formation_Broadcast_Handler,
+		},
+		{
+			MethodName: "DialBack",
+			Handler:    _Formation_DialBack_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},
