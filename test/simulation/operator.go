@@ -174,6 +174,12 @@ func (c *Cluster) startOperator(maxInterval time.Duration) {
 			}
 			command.Action = &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: member, ToNodeId: uint64(other)}}
 			gateway.SendCommand(command, ignoreResult)
+			if second := drawElement(c, c.Machines).ID; second != 0 && c.drawChance(0.5) {
+				gateway.SendCommand(&peerpb.Command{ShardId: route.Shard.Id, Action: &peerpb.Command_Move{Move: &peerpb.Move{
+					FromNodeId: drawElement(c, route.Shard.Replicas).NodeId, SourceNodeId: drawElement(c, route.Shard.Replicas).NodeId,
+					ToNodeId: uint64(second), ConcurrentNodeIds: []uint64{uint64(other)},
+				}}}, ignoreResult)
+			}
 		case 10:
 			command.Action = &peerpb.Command_Move{Move: &peerpb.Move{Cancel: true}}
 			gateway.SendCommand(command, ignoreResult)

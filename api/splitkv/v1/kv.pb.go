@@ -2082,8 +2082,10 @@ type Replica struct {
 	Role      Replica_Role           `protobuf:"varint,3,opt,name=role,proto3,enum=splitkv.v1.Replica_Role" json:"role,omitempty"`
 	// For a learner: the voter that leaves once the learner has caught up.
 	ReplacesReplicaId uint64 `protobuf:"varint,4,opt,name=replaces_replica_id,json=replacesReplicaId,proto3" json:"replaces_replica_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// For a learner: the voter that sends its first snapshot. Zero below cluster version 2.
+	SourceReplicaId uint64 `protobuf:"varint,5,opt,name=source_replica_id,json=sourceReplicaId,proto3" json:"source_replica_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Replica) Reset() {
@@ -2140,6 +2142,13 @@ func (x *Replica) GetRole() Replica_Role {
 func (x *Replica) GetReplacesReplicaId() uint64 {
 	if x != nil {
 		return x.ReplacesReplicaId
+	}
+	return 0
+}
+
+func (x *Replica) GetSourceReplicaId() uint64 {
+	if x != nil {
+		return x.SourceReplicaId
 	}
 	return 0
 }
@@ -2585,13 +2594,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"s\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\x85\x02\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xb1\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
 	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x04role\x18\x03 \x01(\x0e2\x18.splitkv.v1.Replica.RoleR\x04role\x12.\n" +
-	"\x13replaces_replica_id\x18\x04 \x01(\x04R\x11replacesReplicaId\"d\n" +
+	"\x13replaces_replica_id\x18\x04 \x01(\x04R\x11replacesReplicaId\x12*\n" +
+	"\x11source_replica_id\x18\x05 \x01(\x04R\x0fsourceReplicaId\"d\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

@@ -713,6 +713,7 @@ func (m *Replica) CloneVT() *Replica {
 	r.NodeId = m.NodeId
 	r.Role = m.Role
 	r.ReplacesReplicaId = m.ReplacesReplicaId
+	r.SourceReplicaId = m.SourceReplicaId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1742,6 +1743,9 @@ func (this *Replica) EqualVT(that *Replica) bool {
 		return false
 	}
 	if this.ReplacesReplicaId != that.ReplacesReplicaId {
+		return false
+	}
+	if this.SourceReplicaId != that.SourceReplicaId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3548,6 +3552,11 @@ func (m *Replica) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceReplicaId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceReplicaId))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ReplacesReplicaId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReplacesReplicaId))
 		i--
@@ -4472,6 +4481,9 @@ func (m *Replica) SizeVT() (n int) {
 	}
 	if m.ReplacesReplicaId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReplacesReplicaId))
+	}
+	if m.SourceReplicaId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceReplicaId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8929,6 +8941,25 @@ func (m *Replica) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplacesReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceReplicaId", wireType)
+			}
+			m.SourceReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceReplicaId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -13858,6 +13889,25 @@ func (m *Replica) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReplacesReplicaId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceReplicaId", wireType)
+			}
+			m.SourceReplicaId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceReplicaId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -136,7 +136,7 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27, 0}
 }
 
 // Message is one-way. Besides disk_epoch and carried_ping, exactly one field is set.
@@ -343,7 +343,6 @@ type ReplicaMessage struct {
 	RecoveryQuery *RecoveryQuery         `protobuf:"bytes,6,opt,name=recovery_query,json=recoveryQuery,proto3" json:"recovery_query,omitempty"`
 	RecoveryReply *RecoveryReply         `protobuf:"bytes,7,opt,name=recovery_reply,json=recoveryReply,proto3" json:"recovery_reply,omitempty"`
 	Absence       *Absence               `protobuf:"bytes,8,opt,name=absence,proto3" json:"absence,omitempty"`
-	SeedRequest   *SeedRequest           `protobuf:"bytes,14,opt,name=seed_request,json=seedRequest,proto3" json:"seed_request,omitempty"`
 	SeedReport    *SeedReport            `protobuf:"bytes,15,opt,name=seed_report,json=seedReport,proto3" json:"seed_report,omitempty"`
 	Wake          *Wake                  `protobuf:"bytes,12,opt,name=wake,proto3" json:"wake,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -432,13 +431,6 @@ func (x *ReplicaMessage) GetRecoveryReply() *RecoveryReply {
 func (x *ReplicaMessage) GetAbsence() *Absence {
 	if x != nil {
 		return x.Absence
-	}
-	return nil
-}
-
-func (x *ReplicaMessage) GetSeedRequest() *SeedRequest {
-	if x != nil {
-		return x.SeedRequest
 	}
 	return nil
 }
@@ -1835,12 +1827,16 @@ type Move struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	FromNodeId uint64                 `protobuf:"varint,1,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
 	ToNodeId   uint64                 `protobuf:"varint,2,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
-	// Gives up a move that has not reached joint consensus. No other field is set.
+	// Gives up every move, unless one has reached joint consensus. No other field is set.
 	Cancel bool `protobuf:"varint,3,opt,name=cancel,proto3" json:"cancel,omitempty"`
 	// If not zero, the move starts only on this generation of the shard.
-	Generation    uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Generation uint64 `protobuf:"varint,4,opt,name=generation,proto3" json:"generation,omitempty"`
+	// The voter that sends the snapshot. If zero, the leader chooses.
+	SourceNodeId uint64 `protobuf:"varint,5,opt,name=source_node_id,json=sourceNodeId,proto3" json:"source_node_id,omitempty"`
+	// The targets of the moves beside which this one may run. Any other running move refuses it.
+	ConcurrentNodeIds []uint64 `protobuf:"varint,6,rep,packed,name=concurrent_node_ids,json=concurrentNodeIds,proto3" json:"concurrent_node_ids,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Move) Reset() {
@@ -1899,6 +1895,20 @@ func (x *Move) GetGeneration() uint64 {
 		return x.Generation
 	}
 	return 0
+}
+
+func (x *Move) GetSourceNodeId() uint64 {
+	if x != nil {
+		return x.SourceNodeId
+	}
+	return 0
+}
+
+func (x *Move) GetConcurrentNodeIds() []uint64 {
+	if x != nil {
+		return x.ConcurrentNodeIds
+	}
+	return nil
 }
 
 type CommandResult struct {
@@ -2189,65 +2199,23 @@ func (x *SnapshotOffer) GetEstimatedBytes() uint64 {
 	return 0
 }
 
-// SeedRequest asks a follower to send a learner its snapshot, or to go on doing so.
-type SeedRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LearnerId     uint64                 `protobuf:"varint,1,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *SeedRequest) Reset() {
-	*x = SeedRequest{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *SeedRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*SeedRequest) ProtoMessage() {}
-
-func (x *SeedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use SeedRequest.ProtoReflect.Descriptor instead.
-func (*SeedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
-}
-
-func (x *SeedRequest) GetLearnerId() uint64 {
-	if x != nil {
-		return x.LearnerId
-	}
-	return 0
-}
-
+// SeedReport tells a leader how far the source of a learner has sent its first snapshot.
 type SeedReport struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	LearnerId  uint64                 `protobuf:"varint,1,opt,name=learner_id,json=learnerId,proto3" json:"learner_id,omitempty"`
 	ByteCount  uint64                 `protobuf:"varint,2,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	TotalBytes uint64                 `protobuf:"varint,3,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
 	// The transfer has succeeded or failed.
-	HasEnded      bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	HasEnded bool `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// The snapshot is at or after this log index.
+	MinIndex      uint64 `protobuf:"varint,5,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2227,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2240,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2303,6 +2271,13 @@ func (x *SeedReport) GetHasEnded() bool {
 	return false
 }
 
+func (x *SeedReport) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
 type SnapshotFile struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2313,7 +2288,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2325,7 +2300,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2338,7 +2313,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2367,7 +2342,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2379,7 +2354,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2367,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2426,7 +2401,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2438,7 +2413,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2451,7 +2426,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2482,7 +2457,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2494,7 +2469,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2482,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2587,7 +2562,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
-	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xcf\x04\n" +
+	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\x8e\x04\n" +
 	"\x0eReplicaMessage\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12&\n" +
 	"\x0ffrom_replica_id\x18\x02 \x01(\x04R\rfromReplicaId\x12\"\n" +
@@ -2596,8 +2571,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\fsplit_report\x18\x05 \x01(\v2\x1c.splitkv.peer.v1.SplitReportR\vsplitReport\x12E\n" +
 	"\x0erecovery_query\x18\x06 \x01(\v2\x1e.splitkv.peer.v1.RecoveryQueryR\rrecoveryQuery\x12E\n" +
 	"\x0erecovery_reply\x18\a \x01(\v2\x1e.splitkv.peer.v1.RecoveryReplyR\rrecoveryReply\x122\n" +
-	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\x12?\n" +
-	"\fseed_request\x18\x0e \x01(\v2\x1c.splitkv.peer.v1.SeedRequestR\vseedRequest\x12<\n" +
+	"\aabsence\x18\b \x01(\v2\x18.splitkv.peer.v1.AbsenceR\aabsence\x12<\n" +
 	"\vseed_report\x18\x0f \x01(\v2\x1b.splitkv.peer.v1.SeedReportR\n" +
 	"seedReport\x12)\n" +
 	"\x04wake\x18\f \x01(\v2\x15.splitkv.peer.v1.WakeR\x04wake\"\xc5\x03\n" +
@@ -2727,7 +2701,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x1aautomatic_split_part_count\x18\x0f \x01(\rH\x00R\x17automaticSplitPartCount\x12D\n" +
 	"\rset_copy_rate\x18\f \x01(\v2\x1e.splitkv.v1.SetCopyRateRequestH\x00R\vsetCopyRateB\b\n" +
 	"\x06action\"\v\n" +
-	"\tGetStatus\"~\n" +
+	"\tGetStatus\"\xd4\x01\n" +
 	"\x04Move\x12 \n" +
 	"\ffrom_node_id\x18\x01 \x01(\x04R\n" +
 	"fromNodeId\x12\x1c\n" +
@@ -2736,7 +2710,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x06cancel\x18\x03 \x01(\bR\x06cancel\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x04 \x01(\x04R\n" +
-	"generation\"\xa4\x01\n" +
+	"generation\x12$\n" +
+	"\x0esource_node_id\x18\x05 \x01(\x04R\fsourceNodeId\x12.\n" +
+	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\"\xa4\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
@@ -2762,10 +2738,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05round\x18\a \x01(\rR\x05round\x12%\n" +
 	"\x0eis_provisional\x18\b \x01(\bR\risProvisional\x12%\n" +
 	"\x0eobsolete_names\x18\t \x03(\tR\robsoleteNames\x12'\n" +
-	"\x0festimated_bytes\x18\x0f \x01(\x04R\x0eestimatedBytes\",\n" +
-	"\vSeedRequest\x12\x1d\n" +
-	"\n" +
-	"learner_id\x18\x01 \x01(\x04R\tlearnerId\"\x88\x01\n" +
+	"\x0festimated_bytes\x18\x0f \x01(\x04R\x0eestimatedBytes\"\xa5\x01\n" +
 	"\n" +
 	"SeedReport\x12\x1d\n" +
 	"\n" +
@@ -2774,7 +2747,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"byte_count\x18\x02 \x01(\x04R\tbyteCount\x12\x1f\n" +
 	"\vtotal_bytes\x18\x03 \x01(\x04R\n" +
 	"totalBytes\x12\x1b\n" +
-	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"6\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12\x1b\n" +
+	"\tmin_index\x18\x05 \x01(\x04R\bminIndex\"6\n" +
 	"\fSnapshotFile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"U\n" +
@@ -2817,7 +2791,7 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
@@ -2844,20 +2818,19 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*CommandResult)(nil),         // 22: splitkv.peer.v1.CommandResult
 	(*SnapshotMessage)(nil),       // 23: splitkv.peer.v1.SnapshotMessage
 	(*SnapshotOffer)(nil),         // 24: splitkv.peer.v1.SnapshotOffer
-	(*SeedRequest)(nil),           // 25: splitkv.peer.v1.SeedRequest
-	(*SeedReport)(nil),            // 26: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 27: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 28: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 29: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 30: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 31: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 32: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 33: splitkv.v1.Request
-	(*v1.Response)(nil),           // 34: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 35: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 36: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 37: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 38: splitkv.v1.SplitShardResponse
+	(*SeedReport)(nil),            // 25: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 26: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 27: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 28: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 29: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 30: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 31: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 32: splitkv.v1.Request
+	(*v1.Response)(nil),           // 33: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 34: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 35: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 36: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 37: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
@@ -2865,7 +2838,7 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	13, // 2: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
 	10, // 3: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
 	10, // 4: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	30, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	29, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
 	16, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
 	17, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
 	23, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
@@ -2875,42 +2848,41 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	8,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
 	9,  // 13: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
 	12, // 14: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	25, // 15: splitkv.peer.v1.ReplicaMessage.seed_request:type_name -> splitkv.peer.v1.SeedRequest
-	26, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	11, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	6,  // 18: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	31, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	32, // 20: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	32, // 21: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	32, // 22: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 23: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	14, // 24: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	15, // 25: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	33, // 26: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	19, // 27: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	18, // 28: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	34, // 29: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	22, // 30: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	18, // 31: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	20, // 32: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	35, // 33: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	21, // 34: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	36, // 35: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	37, // 36: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	38, // 37: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	24, // 38: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	28, // 39: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	28, // 40: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	29, // 41: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	32, // 42: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	27, // 43: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 44: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	37, // 45: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	25, // 15: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	11, // 16: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	6,  // 17: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	30, // 18: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	31, // 19: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	31, // 20: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	31, // 21: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 22: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	14, // 23: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	15, // 24: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	32, // 25: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	19, // 26: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	18, // 27: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	33, // 28: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	22, // 29: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	18, // 30: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	20, // 31: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	34, // 32: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	21, // 33: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	35, // 34: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	36, // 35: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	37, // 36: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	24, // 37: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	27, // 38: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	27, // 39: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	28, // 40: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	31, // 41: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	26, // 42: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 43: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	36, // 44: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2934,7 +2906,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -27,6 +27,10 @@ func FindRole(shard *pb.Shard, role pb.Replica_Role) *pb.Replica {
 	return nil
 }
 
+func listLearners(shard *pb.Shard) []*pb.Replica {
+	return slices.DeleteFunc(slices.Clone(shard.Replicas), (*pb.Replica).IsVoter)
+}
+
 func newChange(shard *pb.Shard) *Change {
 	next := shard.CloneVT()
 	next.Generation++
@@ -37,14 +41,12 @@ func (c *Change) addStep(changeType raftpb.ConfChangeType, member *pb.Replica) {
 	c.Raft.Changes = append(c.Raft.Changes, &raftpb.ConfChangeSingle{Type: &changeType, NodeId: new(member.ReplicaId)})
 }
 
-func (c *Change) removeRole(role pb.Replica_Role) {
-	c.Next.Replicas = slices.DeleteFunc(c.Next.Replicas, func(member *pb.Replica) bool { return member.Role == role })
-}
-
-func addLearner(shard *pb.Shard, node ids.NodeID, replaced *pb.Replica) *Change {
+// addLearner takes the IDs of the voter that the learner replaces, and of its source. Either may be zero.
+func addLearner(shard *pb.Shard, node ids.NodeID, replaced, source ids.ReplicaID) *Change {
 	change := newChange(shard)
 	learner := &pb.Replica{
-		ReplicaId: shard.NextReplicaId, NodeId: uint64(node), Role: pb.Replica_ROLE_LEARNER, ReplacesReplicaId: replaced.GetReplicaId(),
+		ReplicaId: shard.NextReplicaId, NodeId: uint64(node), Role: pb.Replica_ROLE_LEARNER,
+		ReplacesReplicaId: uint64(replaced), SourceReplicaId: uint64(source),
 	}
 	change.Next.Replicas = append(change.Next.Replicas, learner)
 	change.Next.NextReplicaId++
@@ -52,12 +54,20 @@ func addLearner(shard *pb.Shard, node ids.NodeID, replaced *pb.Replica) *Change 
 	return change
 }
 
-// RemoveLearner returns the change that cancels the move of shard, which must have a learner.
-func RemoveLearner(shard *pb.Shard) *Change {
+func removeLearner(shard *pb.Shard, learner *pb.Replica) *Change {
 	change := newChange(shard)
-	change.removeRole(pb.Replica_ROLE_LEARNER)
-	change.addStep(raftpb.ConfChangeRemoveNode, FindRole(shard, pb.Replica_ROLE_LEARNER))
+	change.Next.Replicas = slices.DeleteFunc(change.Next.Replicas, func(member *pb.Replica) bool { return member.ReplicaId == learner.ReplicaId })
+	change.addStep(raftpb.ConfChangeRemoveNode, learner)
 	return change
+}
+
+// RemoveLearners returns the successive changes that cancel the moves of shard, which must not be in joint consensus.
+func RemoveLearners(shard *pb.Shard) (changes []*Change) {
+	for _, learner := range listLearners(shard) {
+		change := removeLearner(shard, learner)
+		changes, shard = append(changes, change), change.Next
+	}
+	return changes
 }
 
 // enterJoint promotes incoming and demotes outgoing; either may be nil. It
@@ -67,7 +77,7 @@ func enterJoint(view View, incoming, outgoing *pb.Replica) *Change {
 	change.Raft.Transition = raftpb.ConfChangeTransitionJointExplicit.Enum()
 	if incoming != nil {
 		member := change.Next.FindReplica(incoming.ReplicaID())
-		member.Role, member.ReplacesReplicaId = pb.Replica_ROLE_INCOMING, 0
+		member.Role, member.ReplacesReplicaId, member.SourceReplicaId = pb.Replica_ROLE_INCOMING, 0, 0
 		change.addStep(raftpb.ConfChangeAddNode, incoming)
 	}
 	if outgoing != nil {
@@ -86,9 +96,9 @@ func enterJoint(view View, incoming, outgoing *pb.Replica) *Change {
 
 func leaveJoint(shard *pb.Shard) *Change {
 	change := newChange(shard)
-	change.removeRole(pb.Replica_ROLE_OUTGOING)
-	for _, member := range change.Next.Replicas {
-		member.Role = pb.Replica_ROLE_VOTER
+	change.Next.Replicas = slices.DeleteFunc(change.Next.Replicas, func(member *pb.Replica) bool { return member.Role == pb.Replica_ROLE_OUTGOING })
+	if incoming := FindRole(change.Next, pb.Replica_ROLE_INCOMING); incoming != nil {
+		incoming.Role = pb.Replica_ROLE_VOTER
 	}
 	return change
 }

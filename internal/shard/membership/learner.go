@@ -22,7 +22,6 @@ const (
 
 // learnerTracker tells a slow learner from one that will never catch up.
 type learnerTracker struct {
-	id                     ids.ReplicaID
 	hasContact             bool
 	liveTime, progressTime time.Duration
 	snapshotBytes          uint64
@@ -30,11 +29,12 @@ type learnerTracker struct {
 	minLag                 ids.Index
 }
 
+func newLearnerTracker(now time.Duration) *learnerTracker {
+	return &learnerTracker{liveTime: now, progressTime: now, minLag: math.MaxUint64}
+}
+
 // findFailure returns why the move must be given up, or "".
 func (t *learnerTracker) findFailure(learner *pb.Replica, progress Progress, now time.Duration) string {
-	if t.id != learner.ReplicaID() {
-		*t = learnerTracker{id: learner.ReplicaID(), liveTime: now, progressTime: now, minLag: math.MaxUint64}
-	}
 	t.recordProgress(progress, now)
 	switch {
 	case !t.hasContact && now-t.progressTime >= contactTimeout:

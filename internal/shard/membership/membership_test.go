@@ -22,16 +22,25 @@ type fixture struct {
 
 // startMove begins to replace the replica on node from with one on node 4.
 func startMove(t *testing.T, from uint64) *fixture {
-	f := &fixture{View: View{Shard: &pb.Shard{Id: 2, NextReplicaId: 4}, Self: 1}, progressByNode: map[uint64]Progress{}}
+	f := &fixture{
+		View:           View{Shard: &pb.Shard{Id: 2, NextReplicaId: 4}, Self: 1, ClusterVersion: ids.ClusterVersion2},
+		progressByNode: map[uint64]Progress{},
+	}
 	f.GetProgress = func(member *pb.Replica) Progress { return f.progressByNode[member.NodeId] }
 	for id := uint64(1); id <= 3; id++ {
 		f.Shard.Replicas = append(f.Shard.Replicas, &pb.Replica{ReplicaId: id, NodeId: id, Role: pb.Replica_ROLE_VOTER})
 		f.progressByNode[id] = currentProgress
 	}
-	change, err := StartMove(f.View, &peerpb.Move{FromNodeId: from, ToNodeId: 4})
-	require.NoError(t, err)
-	f.Shard = change.Next
+	require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: from, ToNodeId: 4}))
 	return f
+}
+
+func (f *fixture) applyMove(move *peerpb.Move) error {
+	changes, err := StartMove(f.View, move)
+	for _, change := range changes {
+		f.Shard = change.Next
+	}
+	return err
 }
 
 func TestMoveSwapsVotersOnceTheLearnerIsCurrent(t *testing.T) {
@@ -80,16 +89,50 @@ func TestOnlyRepairDoesNotYieldToSplit(t *testing.T) {
 	require.False(t, CanYield(f.View))
 }
 
-func TestBusyLeaderLeavesSnapshotToCurrentFollower(t *testing.T) {
+func TestLearnerNamesItsSource(t *testing.T) {
 	f := startMove(t, 3)
-	require.EqualValues(t, 1, ChooseSnapshotSource(f.View))
-	f.progressByNode = map[uint64]Progress{1: {CPUUtilization: 0.9}, 2: {}, 3: {IsCurrent: true, CPUUtilization: 0.3}, 4: currentProgress}
-	require.EqualValues(t, 3, ChooseSnapshotSource(f.View))
+	restartMove := func(sourceNode uint64) (sourceID uint64) {
+		require.NoError(t, f.applyMove(&peerpb.Move{Cancel: true}))
+		require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 3, ToNodeId: 4, SourceNodeId: sourceNode}))
+		return f.Shard.FindReplicaOnNode(4).SourceReplicaId
+	}
+	require.EqualValues(t, 1, restartMove(0))
+	f.progressByNode = map[uint64]Progress{1: {CPUUtilization: 0.9}, 2: {}, 3: {IsCurrent: true, CPUUtilization: 0.3}}
+	require.EqualValues(t, 3, restartMove(0), "a busy leader chooses a current follower")
+	require.EqualValues(t, 2, restartMove(2))
+	f.ClusterVersion = ids.ClusterVersion1
+	require.Zero(t, restartMove(2), "release 1 does not know the field")
+}
+
+func TestLearnersCatchUpSideBySideAndSwapOneAtATime(t *testing.T) {
+	f := startMove(t, 2)
+	for name, move := range map[string]*peerpb.Move{
+		"the first move is unknown":   {FromNodeId: 3, ToNodeId: 5},
+		"the voter is being replaced": {FromNodeId: 2, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}},
+		"it replaces a learner":       {FromNodeId: 4, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}},
+		"it only removes a voter":     {FromNodeId: 3, ConcurrentNodeIds: []uint64{4}},
+	} {
+		require.ErrorContains(t, f.applyMove(move), "already moving", name)
+	}
+	require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 3, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}}))
+	require.False(t, RemoveLearners(f.Shard)[1].Next.IsMoving())
+
+	for _, node := range []uint64{5, 4} {
+		require.Zero(t, f.Decide(f.View, 0))
+		f.progressByNode[node] = currentProgress
+		f.Shard = f.Decide(f.View, 0).Change.Next
+		require.Equal(t, node, FindRole(f.Shard, pb.Replica_ROLE_INCOMING).NodeId)
+		require.False(t, CanYield(f.View))
+		require.Error(t, f.applyMove(&peerpb.Move{FromNodeId: 1, ToNodeId: 6, ConcurrentNodeIds: []uint64{4, 5}}))
+		f.Shard = f.Decide(f.View, 0).Change.Next
+	}
+	require.False(t, f.Shard.IsMoving())
+	require.Len(t, f.Shard.Replicas, 3)
 }
 
 func TestMoveOnAnotherGenerationIsRefused(t *testing.T) {
 	f := startMove(t, 3)
-	f.Shard = RemoveLearner(f.Shard).Next
+	require.NoError(t, f.applyMove(&peerpb.Move{Cancel: true}))
 	_, err := StartMove(f.View, &peerpb.Move{FromNodeId: 3, ToNodeId: 4, Generation: f.Shard.Generation - 1})
 	require.ErrorContains(t, err, "changed while the move was starting")
 }

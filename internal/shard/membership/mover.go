@@ -4,10 +4,15 @@
 // consensus, and leaves joint consensus. The descriptor alone says which step is
 // next, so a new leader continues the move. Until joint consensus, removing the
 // learner cancels it.
+//
+// Several learners may catch up side by side. Each names its source, which sends
+// the snapshot whoever leads meanwhile. They are swapped one at a time.
 package membership
 
 import (
+	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -22,6 +27,7 @@ type View struct {
 	Self  ids.ReplicaID
 	// RunningSplitID is zero unless the shard is splitting.
 	RunningSplitID ids.SplitID
+	ClusterVersion ids.ClusterVersion
 	GetProgress    func(member *pb.Replica) Progress
 }
 
@@ -41,51 +47,58 @@ type Progress struct {
 	CPUUtilization float64
 }
 
-// StartMove returns the first change of move. Both results are nil if the shard is already as move asks.
-func StartMove(view View, move *peerpb.Move) (*Change, error) {
+// StartMove returns the successive changes that begin or cancel move. There is none if the shard is already as move asks.
+func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 	shard := view.Shard
 	from, to := shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)), ids.NodeID(move.ToNodeId)
-	switch learner := FindRole(shard, pb.Replica_ROLE_LEARNER); {
-	case move.Cancel && learner != nil:
-		return RemoveLearner(shard), nil
+	isObstacle := func(learner *pb.Replica) bool {
+		return to == 0 || view.ClusterVersion < ids.ClusterVersion2 || learner.ReplacesReplicaId == from.GetReplicaId() ||
+			learner == from || !slices.Contains(move.ConcurrentNodeIds, learner.NodeId)
+	}
+	switch target := shard.FindReplicaOnNode(to); {
 	case move.Cancel && raftgroup.IsJoint(shard):
 		return nil, fmt.Errorf("shard %d is in joint consensus, so its move can only complete", shard.Id)
-	case move.Cancel, learner != nil && learner.NodeID() == to && learner.ReplacesReplicaId == from.GetReplicaId():
+	case move.Cancel:
+		return RemoveLearners(shard), nil
+	case target.GetRole() == pb.Replica_ROLE_LEARNER && target.ReplacesReplicaId == from.GetReplicaId():
 		return nil, nil
 	case view.RunningSplitID != 0:
 		return nil, fmt.Errorf("shard %d is in split %d", shard.Id, view.RunningSplitID)
-	case shard.IsMoving():
+	case raftgroup.IsJoint(shard) || slices.ContainsFunc(listLearners(shard), isObstacle):
 		return nil, fmt.Errorf("shard %d is already moving a replica", shard.Id)
 	case move.Generation != 0 && move.Generation != shard.Generation:
 		return nil, fmt.Errorf("shard %d changed while the move was starting", shard.Id)
 	case from == nil && (move.FromNodeId != 0 || to == 0):
 		return nil, fmt.Errorf("shard %d has no replica on node %d", shard.Id, move.FromNodeId)
-	case shard.FindReplicaOnNode(to) != nil:
+	case target != nil:
 		return nil, fmt.Errorf("shard %d already has a replica on node %d", shard.Id, to)
 	case to != 0:
-		return addLearner(shard, to, from), nil
+		return []*Change{addLearner(shard, to, from.ReplicaID(), chooseSource(view, ids.NodeID(move.SourceNodeId)))}, nil
 	}
 	if change := enterJoint(view, nil, from); change != nil {
-		return change, nil
+		return []*Change{change}, nil
 	}
 	return nil, fmt.Errorf("shard %d would have no live majority without its replica on node %d", shard.Id, move.FromNodeId)
 }
 
-// CanYield reports whether a split may cancel the shard's move. A repair, which
+// CanYield reports whether a split may cancel the shard's moves. A repair, which
 // adds a voter or runs while one is down, comes first.
 func CanYield(view View) bool {
-	for _, member := range view.Shard.Replicas {
-		if member.IsVoter() && !view.GetProgress(member).IsLive {
-			return false
-		}
-	}
-	return FindRole(view.Shard, pb.Replica_ROLE_LEARNER).GetReplacesReplicaId() != 0
+	return view.Shard.IsMoving() && !raftgroup.IsJoint(view.Shard) && !slices.ContainsFunc(view.Shard.Replicas, func(member *pb.Replica) bool {
+		return member.IsVoter() && !view.GetProgress(member).IsLive || !member.IsVoter() && member.ReplacesReplicaId == 0
+	})
 }
 
-// ChooseSnapshotSource returns the voter that should send a learner its store.
-// A snapshot costs its sender CPU, so a leader leaves it to a follower that has clearly more.
-func ChooseSnapshotSource(view View) ids.ReplicaID {
+// chooseSource returns the voter that sends a learner its store: the one on requestedNode, if any.
+// A snapshot costs its sender CPU, so a leader otherwise leaves it to a follower that has clearly more.
+func chooseSource(view View, requestedNode ids.NodeID) ids.ReplicaID {
 	const minCPUAdvantage = 0.2
+	if view.ClusterVersion < ids.ClusterVersion2 {
+		return 0
+	}
+	if requested := view.Shard.FindReplicaOnNode(requestedNode); requested.IsVoter() {
+		return requested.ReplicaID()
+	}
 	source, limit := view.Self, view.GetProgress(view.Shard.FindReplica(view.Self)).CPUUtilization-minCPUAdvantage
 	for _, member := range view.Shard.Replicas {
 		if progress := view.GetProgress(member); member.IsVoter() && progress.IsCurrent && progress.CPUUtilization < limit {
@@ -96,7 +109,9 @@ func ChooseSnapshotSource(view View) ids.ReplicaID {
 }
 
 // Mover continues the moves of one leader. Its zero value is ready for use.
-type Mover struct{ learner learnerTracker }
+type Mover struct {
+	learners map[ids.ReplicaID]*learnerTracker
+}
 
 // Decision is the next step of a move. Its zero value means waiting.
 type Decision struct {
@@ -110,21 +125,34 @@ type Decision struct {
 // Decide takes the monotonic time now.
 func (m *Mover) Decide(view View, now time.Duration) Decision {
 	shard := view.Shard
-	learner := FindRole(shard, pb.Replica_ROLE_LEARNER)
 	switch {
-	case !shard.IsMoving():
-		return Decision{}
-	case learner == nil && shard.FindReplica(view.Self).GetRole() == pb.Replica_ROLE_OUTGOING:
+	case shard.FindReplica(view.Self).GetRole() == pb.Replica_ROLE_OUTGOING:
 		return Decision{MustTransferLeadership: true}
-	case learner == nil:
+	case raftgroup.IsJoint(shard):
 		return Decision{Change: leaveJoint(shard)}
 	}
-	progress := view.GetProgress(learner)
-	if reason := m.learner.findFailure(learner, progress, now); reason != "" {
-		return Decision{Change: RemoveLearner(shard), FailureReason: reason}
+	learners := listLearners(shard)
+	m.trackLearners(learners, now)
+	for _, learner := range learners {
+		progress := view.GetProgress(learner)
+		if reason := m.learners[learner.ReplicaID()].findFailure(learner, progress, now); reason != "" {
+			return Decision{Change: removeLearner(shard, learner), FailureReason: reason}
+		}
+		if !progress.IsCurrent {
+			continue
+		}
+		if change := enterJoint(view, learner, shard.FindReplica(ids.ReplicaID(learner.ReplacesReplicaId))); change != nil {
+			return Decision{Change: change}
+		}
 	}
-	if !progress.IsCurrent {
-		return Decision{}
+	return Decision{}
+}
+
+// trackLearners keeps a tracker for each of learners, and no other.
+func (m *Mover) trackLearners(learners []*pb.Replica, now time.Duration) {
+	trackers := make(map[ids.ReplicaID]*learnerTracker, len(learners))
+	for _, learner := range learners {
+		trackers[learner.ReplicaID()] = cmp.Or(m.learners[learner.ReplicaID()], newLearnerTracker(now))
 	}
-	return Decision{Change: enterJoint(view, learner, shard.FindReplica(ids.ReplicaID(learner.ReplacesReplicaId)))}
+	m.learners = trackers
 }

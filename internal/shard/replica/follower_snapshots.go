@@ -6,7 +6,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/shard/membership"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
@@ -23,14 +22,14 @@ type followerSnapshot struct {
 	seed     *delegatedSnapshot
 	// minIndex bounds the last snapshot's index from below. It is zero once the member has caught up.
 	minIndex ids.Index
+	// nextTime is zero until a snapshot has ended.
 	nextTime time.Duration
 }
 
-// delegatedSnapshot is a snapshot that the follower source sends.
+// delegatedSnapshot is a snapshot that the seeder of a learner's source sends.
 type delegatedSnapshot struct {
-	source                  ids.ReplicaID
-	report                  *peerpb.SeedReport
-	requestTime, reportTime time.Duration
+	report     *peerpb.SeedReport
+	reportTime time.Duration
 }
 
 func (s *followerSnapshot) isRunning() bool { return s.transfer != nil || s.seed != nil }
@@ -62,27 +61,16 @@ func (f *followers) observeMissing(id ids.ReplicaID) {
 func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 	l := f.leader
 	r := l.replica
+	f.expectSeeds()
 	state, member := &f.get(id).snapshot, r.applied.Shard.FindReplica(id)
 	if state.isRunning() || member == nil || l.now < state.nextTime {
 		return state.isRunning()
 	}
 	f.snapshotTargets = append(f.snapshotTargets, id)
-	// A follower's snapshot can only create a replica, and gets one attempt.
-	if !member.IsVoter() && f.get(id).missingSince != 0 && state.nextTime == 0 && l.shared.Host.GetClusterVersion() >= ids.ClusterVersion2 {
-		if source := membership.ChooseSnapshotSource(l.mover.getView()); source != r.id {
-			state.minIndex, state.seed = f.getApplied(source), &delegatedSnapshot{source: source, reportTime: l.now}
-			f.requestSeed(id)
-			return true
-		}
-	}
 	state.minIndex = r.applied.Entry.Index
 	state.transfer = r.sendSnapshot(member, l.term, func(err error) {
-		if sentBytes, totalBytes := state.transfer.GetProgress(); sentBytes > 0 {
-			r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes, "total_bytes", totalBytes, "error", err)
-		}
 		index := state.transfer.GetIndex()
 		if err != nil {
-			r.logger.Debug("snapshot failed", "node", member.NodeId, "error", err)
 			index = 0
 		}
 		f.endSnapshot(id, index)
@@ -100,37 +88,42 @@ func (f *followers) endSnapshot(id ids.ReplicaID, index ids.Index) {
 	}
 }
 
-func (f *followers) requestSeed(id ids.ReplicaID) {
-	seed := f.get(id).snapshot.seed
-	seed.requestTime = f.leader.now
-	f.leader.group.send(seed.source, &peerpb.ReplicaMessage{SeedRequest: &peerpb.SeedRequest{LearnerId: uint64(id)}})
-}
-
-// receiveSeedReport leaves it to the learner's own responses to say what it has installed.
-func (f *followers) receiveSeedReport(sender ids.ReplicaID, report *peerpb.SeedReport) {
-	id := ids.ReplicaID(report.LearnerId)
-	switch seed := f.get(id).snapshot.seed; {
-	case seed == nil || seed.source != sender:
-	case report.HasEnded:
-		f.endSnapshot(id, 0)
-	default:
-		seed.report, seed.reportTime = report, f.leader.now
+// expectSeeds takes each learner's first snapshot of this term to be running on its source.
+func (f *followers) expectSeeds() {
+	l := f.leader
+	for _, member := range l.replica.applied.Shard.Replicas {
+		if member.SourceReplicaId == 0 {
+			continue
+		}
+		if state := &f.get(member.ReplicaID()).snapshot; !state.isRunning() && state.nextTime == 0 {
+			first, _ := l.group.log.FirstIndex()
+			state.minIndex, state.seed = ids.Index(first-1), &delegatedSnapshot{reportTime: l.shared.Runtime.Elapsed()}
+			f.snapshotTargets = append(f.snapshotTargets, member.ReplicaID())
+		}
 	}
 }
 
-// tickSnapshots cancels those of removed members, and renews the delegated ones.
+// receiveSeedReport leaves it to the learner's own responses to say what it has installed.
+func (f *followers) receiveSeedReport(report *peerpb.SeedReport) {
+	id := ids.ReplicaID(report.LearnerId)
+	if state := &f.get(id).snapshot; state.seed != nil {
+		state.minIndex, state.seed = ids.Index(report.MinIndex), &delegatedSnapshot{report, f.leader.now}
+		if report.HasEnded {
+			f.endSnapshot(id, 0)
+		}
+	}
+}
+
+// tickSnapshots ends those of removed members, and those whose source is silent.
 func (f *followers) tickSnapshots() {
 	l := f.leader
+	f.expectSeeds()
 	for _, id := range slices.Clone(f.snapshotTargets) {
 		state, isMember := &f.get(id).snapshot, l.replica.applied.Shard.FindReplica(id) != nil
-		switch {
-		case state.seed == nil && !isMember:
+		if state.seed == nil && !isMember {
 			state.transfer.Cancel()
-		case state.seed == nil:
-		case !isMember || l.now-state.seed.reportTime > seedTimeout:
+		} else if state.seed != nil && (!isMember || l.now-state.seed.reportTime > seedTimeout) {
 			f.endSnapshot(id, 0)
-		case l.now-state.seed.requestTime >= seedRequestInterval:
-			f.requestSeed(id)
 		}
 	}
 }

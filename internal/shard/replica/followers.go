@@ -23,7 +23,9 @@ const (
 	// and by at most currentLagBytes of log or the latency of replication.
 	currentLagBytes = 2 << 20
 	currentLagTicks = 10
-	lagAverageTicks = 8
+	// On a saturated link that latency can reach maxReplicationTicks, and the move that relieves it must still end.
+	maxReplicationTicks = 40
+	lagAverageTicks     = 8
 	// A leader refuses as unavailable once a majority has been silent for isolationTimeout.
 	// It steps down after maxIsolatedTicks more, which a pause of its own does not count.
 	isolationTimeout = 200 * time.Millisecond
@@ -39,7 +41,7 @@ type followers struct {
 	// snapshotTargets lists the members, or former ones, whose snapshot is running.
 	snapshotTargets []ids.ReplicaID
 	// recentTicks holds the log's indexes at each recent tick, newest first.
-	recentTicks   [currentLagTicks]logIndexes
+	recentTicks   [maxReplicationTicks]logIndexes
 	isolatedTicks int
 }
 

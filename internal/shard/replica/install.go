@@ -56,7 +56,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 	state := installation.State
 	r.logger.Info("installing snapshot", "index", state.Entry.Index)
 	oldDirectory := r.shared.Layout.Store(r.shared.Catalog.Get(r.shardID).Directory)
-	r.seeder.cancelTransfer()
+	r.seeder.cancelTransfers()
 	var stepCount atomic.Int32
 	removeOldStore := func() {
 		if stepCount.Add(1) == 2 {

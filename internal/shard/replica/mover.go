@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -16,13 +18,17 @@ import (
 type mover struct {
 	leader *leader
 	steps  membership.Mover
+	// proposed is the descriptor after the last change that is not applied yet, or nil.
+	proposed *pb.Shard
 	// failureReason says why the last move was given up.
 	failureReason string
 }
 
 func (m *mover) getView() membership.View {
 	r := m.leader.replica
-	view := membership.View{Shard: r.applied.Shard, Self: r.id, GetProgress: m.getProgress}
+	view := membership.View{
+		Shard: cmp.Or(m.proposed, r.applied.Shard), Self: r.id, ClusterVersion: r.shared.Host.GetClusterVersion(), GetProgress: m.getProgress,
+	}
 	if reshard.IsRunning(r.applied.Split) {
 		view.RunningSplitID = ids.SplitID(r.applied.Split.Id)
 	}
@@ -45,31 +51,38 @@ func (m *mover) getProgress(member *pb.Replica) membership.Progress {
 }
 
 func (m *mover) start(move *peerpb.Move, done func(error)) {
-	switch change, err := membership.StartMove(m.getView(), move); {
+	switch changes, err := membership.StartMove(m.getView(), move); {
 	case err != nil:
 		done(status.Error(codes.FailedPrecondition, err.Error()))
-	case change == nil:
+	case len(changes) == 0:
 		done(nil)
 	case move.Cancel:
-		m.propose(change, "the move was cancelled", done)
+		m.propose("the move was cancelled", done, changes...)
 	default:
-		m.propose(change, "", done)
+		m.propose("", done, changes...)
 	}
+}
+
+// listYieldingChanges returns the changes that cancel the moves that have begun, unless a split must wait for those.
+func (m *mover) listYieldingChanges() []*membership.Change {
+	if view := m.getView(); m.leader.replica.applied.Shard.IsMoving() && membership.CanYield(view) {
+		return membership.RemoveLearners(view.Shard)
+	}
+	return nil
 }
 
 // getYieldedShard returns the descriptor that yieldToSplit leaves.
 func (m *mover) getYieldedShard() *pb.Shard {
-	view := m.getView()
-	if membership.CanYield(view) {
-		return membership.RemoveLearner(view.Shard).Next
+	if changes := m.listYieldingChanges(); len(changes) > 0 {
+		return changes[len(changes)-1].Next
 	}
-	return view.Shard
+	return m.leader.replica.applied.Shard
 }
 
-// yieldToSplit cancels a move that a split need not wait for. Control entries are logged in order.
+// yieldToSplit precedes a split's begin entry. Control entries are logged in order.
 func (m *mover) yieldToSplit() {
-	if view := m.getView(); membership.CanYield(view) {
-		m.propose(membership.RemoveLearner(view.Shard), "the move yielded to a split", func(error) {})
+	if changes := m.listYieldingChanges(); len(changes) > 0 {
+		m.propose("the move yielded to a split", func(error) {}, changes...)
 	}
 }
 
@@ -82,17 +95,28 @@ func (m *mover) tick() {
 	case decision.MustTransferLeadership:
 		l.transfer.handOver()
 	case decision.Change != nil:
-		m.propose(decision.Change, decision.FailureReason, func(error) {})
+		m.propose(decision.FailureReason, func(error) {}, decision.Change)
 	}
 }
 
-// propose takes a failureReason if change gives the move up.
-func (m *mover) propose(change *membership.Change, failureReason string, done func(error)) {
-	r, next := m.leader.replica, change.Next
+// propose takes a failureReason if changes give a move up. done gets the result of the last change.
+func (m *mover) propose(failureReason string, done func(error), changes ...*membership.Change) {
 	if m.failureReason = failureReason; failureReason != "" {
-		r.logger.Info("giving up a move", "reason", failureReason)
+		m.leader.replica.logger.Info("giving up a move", "reason", failureReason)
 	}
+	for _, change := range changes[:len(changes)-1] {
+		m.submitChange(change, func(error) {})
+	}
+	m.submitChange(changes[len(changes)-1], done)
+}
+
+func (m *mover) submitChange(change *membership.Change, done func(error)) {
+	r, next := m.leader.replica, change.Next
+	m.proposed = next
 	m.leader.submitControl(&statepb.Control{Command: &statepb.Control_Membership{Membership: next}}, change.Raft, func(applied bool) {
+		if m.proposed == next {
+			m.proposed = nil
+		}
 		switch {
 		case r.applied.Shard.EqualVT(next):
 			r.logger.Info("changed members", "generation", next.Generation, "replicas", next.Replicas)

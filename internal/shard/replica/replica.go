@@ -172,10 +172,8 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:
 			r.reporter.receive(sender, message.SplitReport)
-		case message.SeedRequest.GetLearnerId() != 0:
-			r.seeder.handleRequest(sender, message.SeedRequest)
 		case message.SeedReport != nil && r.leader != nil:
-			r.leader.followers.receiveSeedReport(sender, message.SeedReport)
+			r.leader.followers.receiveSeedReport(message.SeedReport)
 		case message.RecoveryQuery != nil:
 			r.recovery.answer(sender, message.RecoveryQuery)
 		case message.RecoveryReply != nil:
@@ -337,7 +335,7 @@ func (r *Replica) Close(discard bool, done func()) {
 			r.leader.close()
 			r.leader = nil
 		}
-		r.seeder.cancelTransfer()
+		r.seeder.cancelTransfers()
 		r.applier.close(discard, done)
 	})
 }

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
@@ -11,25 +13,33 @@ import (
 const (
 	// seedDelay lets an election or a late cutover make seeding unnecessary.
 	seedDelay = 2 * time.Second
-	// A leader repeats its SeedRequest each seedRequestInterval. Either side gives up after seedTimeout of silence.
-	seedRequestInterval = 250 * time.Millisecond
-	seedTimeout         = 3 * time.Second
+	// A source reports each seedReportInterval. After seedTimeout of silence, the leader sends a snapshot itself.
+	seedReportInterval = 250 * time.Millisecond
+	seedTimeout        = 3 * time.Second
 )
 
-// seeder lets a follower give a store to a member that has none. Applied state
-// is committed, so any member may send it. It does so in two cases:
+// seeder gives a store to a member that has none. Applied state is committed, so
+// any member may send it, and no change of leader interrupts that. It does so in two cases:
 //
-//   - The leader asks it to, for a learner.
+//   - The descriptor names the replica as a learner's source.
 //   - The shard has no leader. Only a replica with a store votes, so a shard with one
 //     voter that missed its creation and one that lost its store would never elect one.
 type seeder struct {
 	replica *Replica
-	// leaderlessTicks counts from the last leader or the last transfer.
+	// leaderlessTicks counts from the last leader or the last voterTransfer.
 	leaderlessTicks int
-	transfer        *snapshot.Transfer
-	// report describes the last transfer that a leader requested.
-	report      *peerpb.SeedReport
-	requestTime time.Duration
+	voterTransfer   *snapshot.Transfer
+	// seeds holds the one attempt for each learner, until that is no longer a learner.
+	seeds []*seed
+}
+
+// seed is a learner's first snapshot.
+type seed struct {
+	learnerID      ids.ReplicaID
+	minIndex       ids.Index
+	transfer       *snapshot.Transfer
+	hasEnded       bool
+	nextReportTime time.Duration
 }
 
 func (s *seeder) tick() {
@@ -37,9 +47,40 @@ func (s *seeder) tick() {
 	if s.leaderlessTicks++; r.group.leaderID != 0 {
 		s.leaderlessTicks = 0
 	}
-	if s.report != nil && !s.report.HasEnded &&
-		(r.applied.Shard.FindReplica(ids.ReplicaID(s.report.LearnerId)) == nil || r.shared.Runtime.Elapsed()-s.requestTime > seedTimeout) {
-		s.cancelTransfer()
+	s.seeds = slices.DeleteFunc(s.seeds, func(next *seed) bool {
+		isObsolete := r.applied.Shard.FindReplica(next.learnerID).GetRole() != pb.Replica_ROLE_LEARNER
+		if isObsolete {
+			next.transfer.Cancel()
+		} else if r.shared.Runtime.Elapsed() >= next.nextReportTime {
+			s.sendReport(next)
+		}
+		return isObsolete
+	})
+	for _, member := range r.applied.Shard.Replicas {
+		if ids.ReplicaID(member.SourceReplicaId) == r.id &&
+			!slices.ContainsFunc(s.seeds, func(next *seed) bool { return next.learnerID == member.ReplicaID() }) {
+			s.startSeed(member)
+		}
+	}
+}
+
+func (s *seeder) startSeed(learner *pb.Replica) {
+	started := &seed{learnerID: learner.ReplicaID(), minIndex: s.replica.applied.Entry.Index}
+	s.seeds = append(s.seeds, started)
+	started.transfer = s.replica.sendSnapshot(learner, 0, func(error) {
+		started.hasEnded = true
+		s.sendReport(started)
+	})
+}
+
+func (s *seeder) sendReport(reported *seed) {
+	r := s.replica
+	reported.nextReportTime = r.shared.Runtime.Elapsed() + seedReportInterval
+	report := &peerpb.SeedReport{LearnerId: uint64(reported.learnerID), MinIndex: uint64(reported.minIndex), HasEnded: reported.hasEnded}
+	if report.ByteCount, report.TotalBytes = reported.transfer.GetProgress(); r.leader != nil {
+		r.leader.followers.receiveSeedReport(report)
+	} else if r.group.leaderID != 0 {
+		r.group.send(r.group.leaderID, &peerpb.ReplicaMessage{SeedReport: report})
 	}
 }
 
@@ -47,41 +88,19 @@ func (s *seeder) tick() {
 func (s *seeder) observeMissing(id ids.ReplicaID) {
 	r := s.replica
 	member := r.applied.Shard.FindReplica(id)
-	if s.transfer != nil || !member.IsVoter() || s.leaderlessTicks < int(seedDelay/TickInterval) {
+	if s.voterTransfer != nil || !member.IsVoter() || s.leaderlessTicks < int(seedDelay/TickInterval) {
 		return
 	}
 	r.logger.Info("sending a snapshot to a missing voter, because the shard has no leader", "node", member.NodeId)
-	s.transfer = r.sendSnapshot(member, 0, func(error) { s.transfer, s.leaderlessTicks = nil, 0 })
+	s.voterTransfer = r.sendSnapshot(member, 0, func(error) { s.voterTransfer, s.leaderlessTicks = nil, 0 })
 }
 
-// handleRequest does not answer until the replica has applied the learner's addition.
-func (s *seeder) handleRequest(leader ids.ReplicaID, request *peerpb.SeedRequest) {
-	r := s.replica
-	sendReport := func() {
-		if !s.report.HasEnded {
-			s.report.ByteCount, s.report.TotalBytes = s.transfer.GetProgress()
-		}
-		r.group.send(leader, &peerpb.ReplicaMessage{SeedReport: s.report.CloneVT()})
+// cancelTransfers must precede the end of the store, whose Close waits for the transfers.
+func (s *seeder) cancelTransfers() {
+	if s.voterTransfer != nil {
+		s.voterTransfer.Cancel()
 	}
-	if s.report.GetLearnerId() != request.LearnerId {
-		learner := r.applied.Shard.FindReplica(ids.ReplicaID(request.LearnerId))
-		if learner == nil || s.transfer != nil {
-			return
-		}
-		r.logger.Info("sending a snapshot to a learner, for the leader", "node", learner.NodeId)
-		s.report = &peerpb.SeedReport{LearnerId: request.LearnerId}
-		s.transfer = r.sendSnapshot(learner, 0, func(error) {
-			s.transfer, s.report.HasEnded = nil, true
-			sendReport()
-		})
-	}
-	s.requestTime = r.shared.Runtime.Elapsed()
-	sendReport()
-}
-
-// cancelTransfer must precede the end of the store, whose Close waits for the transfer.
-func (s *seeder) cancelTransfer() {
-	if s.transfer != nil {
-		s.transfer.Cancel()
+	for _, next := range s.seeds {
+		next.transfer.Cancel()
 	}
 }

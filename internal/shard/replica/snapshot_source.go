@@ -31,10 +31,17 @@ func (r *Replica) sendSnapshot(member *pb.Replica, leaderTerm ids.Term, done fun
 			}
 		})
 	}
-	return r.shared.Snapshots.Send(member.NodeID(), offer, openStream, func(err error) {
+	var transfer *snapshot.Transfer
+	transfer = r.shared.Snapshots.Send(member.NodeID(), offer, openStream, func(err error) {
 		r.post(func() {
+			if sentBytes, totalBytes := transfer.GetProgress(); sentBytes > 0 {
+				r.logger.Info("snapshot ended", "node", member.NodeId, "sent_bytes", sentBytes, "total_bytes", totalBytes, "error", err)
+			} else {
+				r.logger.Debug("snapshot failed", "node", member.NodeId, "error", err)
+			}
 			r.handleStoreError(err)
 			done(err)
 		})
 	})
+	return transfer
 }

@@ -108,7 +108,7 @@ type Source func(opened func(Stream, error))
 // Send offers a snapshot to a node. done runs once, from a task.
 func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source, done func(error)) *Transfer {
 	t := m.newTransfer(m.options.Runtime.Uint64()|1, to, offer)
-	t.end = &sender{Transfer: t, openStream: source, done: done}
+	t.end = &sender{Transfer: t, openStream: source, done: done, startTime: m.options.Runtime.Elapsed()}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if m.onIdle != nil {

@@ -3,6 +3,7 @@ package snapshot
 import (
 	"errors"
 	"hash/crc32"
+	"time"
 
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/storage"
@@ -12,6 +13,7 @@ type sender struct {
 	*Transfer
 	openStream Source
 	done       func(error)
+	startTime  time.Duration
 
 	isAccepted bool
 	// stream is nil before it has opened, and after its last file.
@@ -71,14 +73,14 @@ func (s *sender) continueStream() {
 	var files []storage.StreamedFile
 	var isLast bool
 	s.runStep(func(done func(error)) {
-		s.manager.steps.submit(func() (hasMore bool) {
+		s.manager.steps.submit(job{s.startTime, func() (hasMore bool) {
 			var err error
 			files, isLast, err = s.stream.WriteStep()
 			if hasMore = len(files) == 0 && err == nil; !hasMore {
 				done(err)
 			}
 			return hasMore
-		})
+		}})
 	}, func() error {
 		s.offerFiles(files, isLast)
 		s.continueStream()

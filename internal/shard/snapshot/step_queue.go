@@ -1,6 +1,8 @@
 package snapshot
 
 import (
+	"cmp"
+	"slices"
 	"sync"
 	"time"
 
@@ -8,7 +10,8 @@ import (
 )
 
 // stepQueue runs the steps of all of a node's streams one at a time, so that
-// sending snapshots never takes more than one core from requests.
+// sending snapshots never takes more than one core from requests. The oldest stream
+// goes first: each finished move relieves the node, and equal shares would all end late.
 type stepQueue struct {
 	runtime env.Runtime
 	// getCoreShare is Options.GetCoreShare.
@@ -19,8 +22,11 @@ type stepQueue struct {
 	jobs []job
 }
 
-// job does one step, and reports whether it has another.
-type job func() (hasMore bool)
+// job builds one file of the stream that was offered at startTime.
+type job struct {
+	startTime time.Duration
+	runStep   func() (hasMore bool)
+}
 
 // maxStepDuration bounds what a step is charged. A longer one has waited for the disk or for a core.
 const maxStepDuration = 5 * time.Millisecond
@@ -41,7 +47,7 @@ func (q *stepQueue) startJob(next job) {
 		start, share := q.runtime.Elapsed(), min(q.getCoreShare(), 1)
 		pause, hasMore := postTime-start, true
 		for isDue := true; isDue; isDue = hasMore && pause < 0 && share < 1 {
-			hasMore = next()
+			hasMore = next.runStep()
 			end := q.runtime.Elapsed()
 			pause, start = pause+time.Duration(float64(min(end-start, maxStepDuration))*(1/share-1)), end
 		}
@@ -59,6 +65,7 @@ func (q *stepQueue) startNextJob(isUnfinished bool) {
 	defer q.mu.Unlock()
 	if !isUnfinished {
 		q.jobs = q.jobs[1:]
+		slices.SortStableFunc(q.jobs, func(a, b job) int { return cmp.Compare(a.startTime, b.startTime) })
 	}
 	if len(q.jobs) > 0 {
 		q.startJob(q.jobs[0])

@@ -1,0 +1,79 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// replaceVoters begins to replace each of voters with a spare node, to which that voter
+// sends the snapshot. It returns once all pull their first chunks, which the filter holds.
+func (s *scenario) replaceVoters(voters ...*Machine) (targets []*Machine, pulls *Filter) {
+	pulls = s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
+	shard := s.FindRoute(splitKey).Shard
+	targets = slices.DeleteFunc(slices.Clone(s.Machines), func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) != nil })[:len(voters)]
+	var targetIDs []uint64
+	for index, voter := range voters {
+		command := s.newMove(s.parentID, voter, targets[index])
+		command.GetMove().SourceNodeId, command.GetMove().ConcurrentNodeIds = uint64(voter.ID), targetIDs
+		s.leader.SendCommand(command, func(result *peerpb.CommandResult) { s.Zero(result.Code, result.Message) })
+		targetIDs = append(targetIDs, uint64(targets[index].ID))
+		s.RunFor(time.Millisecond)
+	}
+	for _, target := range targets {
+		s.WaitUntil("the learner pulls a chunk", func() bool {
+			return slices.ContainsFunc(pulls.Packets, func(p *Packet) bool { return p.From == target })
+		})
+	}
+	return targets, pulls
+}
+
+func (s *scenario) waitForVoters(expected ...*Machine) {
+	s.WaitUntil("the shard has the expected voters", func() bool {
+		shard := s.FindRoute(splitKey).GetShard()
+		return len(shard.GetReplicas()) == len(expected) && !shard.IsMoving() &&
+			!slices.ContainsFunc(expected, func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) == nil })
+	})
+}
+
+func TestEachVoterSeedsItsReplacementAcrossAChangeOfLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		offers := s.recordOffers()
+		targets, pulls := s.replaceVoters(s.leader, s.follower, s.other)
+		s.transferLeader(s.parentID, s.follower)
+		s.RunFor(4 * time.Second)
+		pulls.Release()
+		s.waitForVoters(targets...)
+		var senders []ids.NodeID
+		for _, offer := range offers {
+			senders = append(senders, offer.Shard.FindReplica(ids.ReplicaID(offer.FromReplicaId)).NodeID())
+		}
+		s.ElementsMatch([]ids.NodeID{s.leader.ID, s.follower.ID, s.other.ID}, senders)
+	}, withNodeCount(6))
+}
+
+func TestLearnerWithoutAStoreGetsNoVoteFromAnotherSwap(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		targets, pulls := s.replaceVoters(s.follower, s.other)
+		slowPulls := s.Network.Drop(func(p *Packet) bool { return p.To == targets[1] && p.Message.Snapshot.GetChunk() != nil })
+		pulls.Release()
+		s.WaitUntil("the first move ends", func() bool { return s.FindRoute(splitKey).Shard.FindReplicaOnNode(s.follower.ID) == nil })
+		s.False(s.FindRoute(splitKey).Shard.FindReplicaOnNode(targets[1].ID).IsVoter())
+		slowPulls.Release()
+		s.waitForVoters(s.leader, targets[0], targets[1])
+	}, withNodeCount(5))
+}
+
+func TestSplitCancelsEveryLearner(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		_, pulls := s.replaceVoters(s.follower, s.other)
+		s.completeSplit()
+		pulls.Release()
+		s.waitForVoters(s.leader, s.follower, s.other)
+	}, withNodeCount(5))
+}
