@@ -1438,7 +1438,9 @@ type Split_Child struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The child's first key. It ends where the next child starts.
-	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	Start []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	// Its fraction of the parent's load when the split began, or zero if the parent was idle.
+	LoadShare     float64 `protobuf:"fixed64,3,opt,name=load_share,json=loadShare,proto3" json:"load_share,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1487,12 +1489,19 @@ func (x *Split_Child) GetStart() []byte {
 	return nil
 }
 
+func (x *Split_Child) GetLoadShare() float64 {
+	if x != nil {
+		return x.LoadShare
+	}
+	return 0
+}
+
 var File_api_splitkv_v1_shard_proto protoreflect.FileDescriptor
 
 const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/shard.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xdf\x06\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xfe\x06\n" +
 	"\x05Split\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x04R\bparentId\x12+\n" +
@@ -1519,10 +1528,12 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
-	"generation\x1a-\n" +
+	"generation\x1aL\n" +
 	"\x05Child\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
-	"\x05start\x18\x02 \x01(\fR\x05start\"Y\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x1d\n" +
+	"\n" +
+	"load_share\x18\x03 \x01(\x01R\tloadShare\"Y\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rSTATE_RUNNING\x10\x01\x12\x13\n" +

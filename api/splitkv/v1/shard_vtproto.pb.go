@@ -46,6 +46,7 @@ func (m *Split_Child) CloneVT() *Split_Child {
 	}
 	r := new(Split_Child)
 	r.Id = m.Id
+	r.LoadShare = m.LoadShare
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -439,6 +440,9 @@ func (this *Split_Child) EqualVT(that *Split_Child) bool {
 		return false
 	}
 	if string(this.Start) != string(that.Start) {
+		return false
+	}
+	if this.LoadShare != that.LoadShare {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1065,6 +1069,12 @@ func (m *Split_Child) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LoadShare != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.LoadShare))))
+		i--
+		dAtA[i] = 0x19
 	}
 	if len(m.Start) > 0 {
 		i -= len(m.Start)
@@ -2091,6 +2101,9 @@ func (m *Split_Child) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LoadShare != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2681,6 +2694,17 @@ func (m *Split_Child) UnmarshalVT(dAtA []byte) error {
 				m.Start = []byte{}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LoadShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5425,6 +5449,17 @@ func (m *Split_Child) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Start = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LoadShare", wireType)
+			}
+			var v uint64
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+			m.LoadShare = float64(math.Float64frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3,6 +3,7 @@ package directory
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -20,28 +21,48 @@ func (l *leader) recordShardEvents(previous, current *pb.ShardStatus) {
 		}
 		l.events.endAction(transfer, doneOutcome)
 	}
-	if shard.Generation == previous.Route.Shard.Generation || shard.IsMoving() {
-		return
+	l.recordMoveEvents(previous.Route.Shard, current)
+}
+
+// recordMoveEvents records the moves that have ended since the descriptor previous.
+func (l *leader) recordMoveEvents(previous *pb.Shard, current *pb.ShardStatus) {
+	shard := current.Route.Shard
+	endMove := func(from, to *pb.Replica, outcome string) {
+		l.events.endAction(placement.Action{Kind: placement.MoveReplica, Shard: shard.ShardID(), From: from.NodeID(), To: to.NodeID()}, outcome)
 	}
-	move, outcome := placement.Action{Kind: placement.MoveReplica, Shard: shard.ShardID()}, doneOutcome
-	for _, replica := range shard.Replicas {
-		if previous.Route.Shard.FindReplica(replica.ReplicaID()).GetRole() != pb.Replica_ROLE_VOTER {
-			move.To = replica.NodeID()
-		}
-	}
-	for _, replica := range previous.Route.Shard.Replicas {
+	var removedVoters []*pb.Replica
+	for _, replica := range previous.Replicas {
 		switch {
 		case shard.FindReplica(replica.ReplicaID()) != nil:
 		case replica.IsVoter():
-			move.From = replica.NodeID()
+			removedVoters = append(removedVoters, replica)
 		default:
-			move.From, move.To = shard.FindReplica(ids.ReplicaID(replica.ReplacesReplicaId)).NodeID(), replica.NodeID()
-			outcome = "failed: " + cmp.Or(current.MoveFailureReason, "the move was given up")
+			endMove(previous.FindReplica(ids.ReplicaID(replica.ReplacesReplicaId)), replica,
+				"failed: "+cmp.Or(current.MoveFailureReason, "the move was given up"))
 		}
 	}
-	if move.From != move.To {
-		l.events.endAction(move, outcome)
+	for _, added := range listNewVoters(previous, shard) {
+		var replaced *pb.Replica
+		if replacedID := previous.FindReplica(added.ReplicaID()).GetReplacesReplicaId(); len(removedVoters) > 0 {
+			// Only a learner names the voter that it replaces.
+			index := max(slices.IndexFunc(removedVoters, func(voter *pb.Replica) bool {
+				return voter.ReplicaId == replacedID || replacedID == 0 && voter.Role == pb.Replica_ROLE_OUTGOING
+			}), 0)
+			replaced = removedVoters[index]
+			removedVoters = slices.Delete(removedVoters, index, index+1)
+		}
+		endMove(replaced, added, doneOutcome)
 	}
+	for _, removed := range removedVoters {
+		endMove(removed, nil, doneOutcome)
+	}
+}
+
+// listNewVoters returns the members of shard whose moves have completed since the descriptor previous.
+func listNewVoters(previous, shard *pb.Shard) []*pb.Replica {
+	return slices.DeleteFunc(slices.Clone(shard.Replicas), func(replica *pb.Replica) bool {
+		return replica.Role != pb.Replica_ROLE_VOTER || previous.FindReplica(replica.ReplicaID()).GetRole() == pb.Replica_ROLE_VOTER
+	})
 }
 
 func (l *leader) recordSplitEvent(split *pb.Split) {

@@ -47,7 +47,7 @@ type eventLog struct {
 	// events ascend by ID.
 	events []*pb.Event
 	// running holds placement's actions whose outcomes no report has shown yet.
-	running map[ids.ShardID]*runningAction
+	running map[ids.ShardID][]*runningAction
 }
 
 type runningAction struct {
@@ -109,38 +109,52 @@ func (e *eventLog) beginAction(action placement.Action) (recordResult func(refus
 		BeginTimeMicros: int64(e.store.service.options.Runtime.Now()), Actor: placementActor, ShardId: uint64(action.Shard),
 		Action: action.Describe(), Reason: string(action.Reason),
 	}}
-	if previous := e.running[action.Shard]; previous != nil && previous.event.Id != 0 {
-		e.setOutcome(previous.event, "superseded")
+	for _, previous := range slices.Clone(e.running[action.Shard]) {
+		if previous.To != 0 && slices.Contains(action.ConcurrentTargets[:], previous.To) {
+			continue
+		}
+		if e.removeAction(previous); previous.event.Id != 0 {
+			e.setOutcome(previous.event, "superseded")
+		}
 	}
-	e.running[action.Shard] = started
+	e.running[action.Shard] = append(e.running[action.Shard], started)
 	return func(refusal string) {
 		switch {
-		case e.running[action.Shard] != started: // A report has overtaken the result.
+		case !slices.Contains(e.running[action.Shard], started): // A report has overtaken the result.
 		case refusal == "":
 			e.setOutcome(started.event, runningOutcome)
 		default:
-			delete(e.running, action.Shard)
+			e.removeAction(started)
 			e.addUnlessRepeated(started.event, "refused: "+refusal)
 		}
 	}
 }
 
+func (e *eventLog) removeAction(action *runningAction) {
+	remaining := slices.DeleteFunc(e.running[action.Shard], func(other *runningAction) bool { return other == action })
+	if e.running[action.Shard] = remaining; len(remaining) == 0 {
+		delete(e.running, action.Shard)
+	}
+}
+
 // endAction records a change that a report has shown.
 func (e *eventLog) endAction(action placement.Action, outcome string) {
-	event := &pb.Event{Actor: shardActor, ShardId: uint64(action.Shard), Action: action.Describe(), Reason: string(action.Reason)}
-	switch started := e.running[action.Shard]; {
-	case started == nil:
-	case started.Kind == action.Kind && started.To == action.To:
-		event = started.event
-		event.Action = action.Describe()
-		delete(e.running, action.Shard)
-	case started.Kind == placement.CancelMove && action.Kind == placement.MoveReplica:
-		event, outcome = started.event, doneOutcome
-		delete(e.running, action.Shard)
-	case action.Kind == placement.TransferLeader && started.From == action.From:
-		return // It is a step of the move.
+	for _, started := range e.running[action.Shard] {
+		switch {
+		case started.Kind == action.Kind && started.To == action.To:
+			started.event.Action = action.Describe()
+		case started.Kind == placement.CancelMove && action.Kind == placement.MoveReplica:
+			outcome = doneOutcome
+		case action.Kind == placement.TransferLeader && started.From == action.From:
+			return // It is a step of the move.
+		default:
+			continue
+		}
+		e.removeAction(started)
+		e.setOutcome(started.event, outcome)
+		return
 	}
-	e.setOutcome(event, outcome)
+	e.setOutcome(&pb.Event{Actor: shardActor, ShardId: uint64(action.Shard), Action: action.Describe(), Reason: string(action.Reason)}, outcome)
 }
 
 func (e *eventLog) list(request *pb.ListEventsRequest) (selected []*pb.Event) {

@@ -44,7 +44,7 @@ func startLeader(service *Service, term ids.Term) *leader {
 		service:    service,
 		store:      store,
 		registry:   registry{store: store, deadNodeTimeout: service.options.Config.DeadNodeTimeout},
-		events:     eventLog{store: store, running: map[ids.ShardID]*runningAction{}},
+		events:     eventLog{store: store, running: map[ids.ShardID][]*runningAction{}},
 		settings:   &directorypb.Settings{},
 		controller: placement.NewController(),
 	}
@@ -174,6 +174,8 @@ func (l *leader) buildCluster(now time.Duration) *placement.Cluster {
 			Leader:    l.getLeaderID(record, now),
 			Load:      status.Load,
 			Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING,
+			LastSplit: status.Split,
+			Progress:  status.Replicas,
 		}
 	}
 	return cluster

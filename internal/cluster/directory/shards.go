@@ -83,7 +83,7 @@ func (x *shardIndex) recordStatus(report *directorypb.Report, status *pb.ShardSt
 		}
 		// Only the end of a move is published, and no change of leader: the old
 		// route still names a member, and forwarding corrects the rest.
-		if shard.Generation > known.Shard.Generation && !shard.IsMoving() {
+		if shard.Generation > known.Shard.Generation && (!shard.IsMoving() || len(listNewVoters(known.Shard, shard)) > 0) {
 			x.store.publish(&directorypb.Entry{Route: route})
 		}
 	}

@@ -195,7 +195,7 @@ func AssignNodes(nodes []*pb.Node, shardCount int) [][]ids.NodeID {
 		s := &shard{Shard: &Shard{}}
 		for range min(ReplicationFactor, len(nodes)) {
 			to, _ := p.targets.find(s, nil, 0)
-			p.project(s, MoveReplica, nil, to)
+			p.project(s, Action{Kind: MoveReplica, To: to.getID()})
 		}
 		slices.SortStableFunc(s.voters, compareLeaderCounts)
 		s.voters[0].addLeader(s, 1)

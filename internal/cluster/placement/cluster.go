@@ -64,16 +64,24 @@ type Node struct {
 	// The Controller fills in the rest.
 
 	// saturatedResource also covers the shards that the node leads.
-	saturatedResource pb.Resource
+	saturatedResource  pb.Resource
+	saturatedDimension dimension
 	// needsRelief means that the node is saturated, and not merely slow.
 	needsRelief bool
 	overload    *overload
 	// isAvoided means that a recent move to the node failed.
 	isAvoided bool
+	// isLagging means that it has long been behind in every busy shard that it follows.
+	isLagging bool
 }
 
 // isAvailable reports whether n may take replicas and leaders.
 func (n *Node) isAvailable() bool { return n.Health == Live && n.State == pb.Node_STATE_ACTIVE }
+
+// acceptsReplicas excludes a node to which a move would probably fail.
+func (n *Node) acceptsReplicas() bool {
+	return n.isAvailable() && !n.isAvoided && !n.Load.GetUnreachable()
+}
 
 func (n *Node) isHealthy() bool { return n.Load.GetUnhealthyReason() == "" }
 
@@ -84,10 +92,16 @@ type Shard struct {
 	Leader    ids.NodeID
 	Load      *pb.ShardLoad
 	Splitting bool
+	// LastSplit may be the one that created the shard.
+	LastSplit *pb.Split
+	Progress  []*pb.ReplicaStatus
 
 	// The Controller fills in the rest.
 
-	inFlight *Action
+	// inFlight holds one action, or several moves for relief.
+	inFlight []Action
+	// awaitsSiblings means that its split's other children, and so its nodes' work, are not all known yet.
+	awaitsSiblings bool
 	// backingOff means that the last action failed recently.
 	backingOff bool
 	// mayHaveSlowLeader means that it is too early to blame the shard's load for its backlog.
@@ -100,6 +114,10 @@ type Shard struct {
 	pinned bool
 	// vacated lists nodes to which relief and balance must not return the shard yet.
 	vacated []ids.NodeID
+}
+
+func (s *Shard) hasInFlight(kind Kind) bool {
+	return slices.ContainsFunc(s.inFlight, func(action Action) bool { return action.Kind == kind })
 }
 
 // Kind is the type of an Action.
@@ -142,6 +160,10 @@ type Action struct {
 	Reason   Reason
 	// PartCount is the number of children of a split.
 	PartCount int
+	// Source sends a move's snapshot. If it is zero, the leader chooses.
+	Source ids.NodeID
+	// ConcurrentTargets holds To of the shard's other moves, and then zeros.
+	ConcurrentTargets [ReplicationFactor - 1]ids.NodeID
 }
 
 // Describe says what the action does to its shard.
@@ -167,7 +189,13 @@ func (a Action) Command() *peerpb.Command {
 	command := &peerpb.Command{ShardId: uint64(a.Shard)}
 	switch a.Kind {
 	case MoveReplica:
-		command.Action = &peerpb.Command_Move{Move: &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To)}}
+		move := &peerpb.Move{FromNodeId: uint64(a.From), ToNodeId: uint64(a.To), SourceNodeId: uint64(a.Source)}
+		for _, target := range a.ConcurrentTargets {
+			if target != 0 {
+				move.ConcurrentNodeIds = append(move.ConcurrentNodeIds, uint64(target))
+			}
+		}
+		command.Action = &peerpb.Command_Move{Move: move}
 	case SplitShard:
 		command.Action = &peerpb.Command_AutomaticSplitPartCount{AutomaticSplitPartCount: uint32(a.PartCount)}
 	case CancelMove:

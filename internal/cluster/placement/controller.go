@@ -8,6 +8,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -15,7 +16,9 @@ const (
 	PinDuration = 10 * time.Minute
 	// startTimeout is how long an action may take to show in a report.
 	startTimeout = 5 * time.Second
-	// settleDuration is how long load readings take to reflect a finished action.
+	// A new leader has measured and reported its shard's load after measurementDuration.
+	measurementDuration = signals.LoadWindow + signals.SampleInterval
+	// settleDuration is how long a node's signals take to reflect a finished action.
 	settleDuration = 2 * time.Second
 	// returnDelay keeps a shard from returning to a node when its load fluctuates.
 	returnDelay = 30 * time.Second
@@ -34,6 +37,7 @@ type Controller struct {
 	shards    map[ids.ShardID]*shardHistory
 	nodes     map[ids.NodeID]nodeHistory
 	overloads map[ids.NodeID]*overload
+	lagStarts map[ids.NodeID]time.Duration
 	splits    splitHistory
 	budget    commandBudget
 	scatters  []keys.Range
@@ -66,8 +70,13 @@ func (c *Controller) HasPressure() bool { return len(c.overloads) > 0 }
 
 // Fail records that the command of action was refused or timed out.
 func (c *Controller) Fail(now time.Duration, action Action) {
-	if history := c.shards[action.Shard]; history != nil && history.action != nil && *history.action == action {
-		history.fail(now)
+	if history := c.shards[action.Shard]; history != nil {
+		history.actions = slices.DeleteFunc(history.actions, func(running *runningAction) bool {
+			if running.Action == action {
+				history.recordFailure(now, action)
+			}
+			return running.Action == action
+		})
 	}
 }
 
@@ -130,9 +139,12 @@ func (c *Controller) continueScatter(now time.Duration, cluster *Cluster, scope 
 func (c *Controller) begin(now time.Duration, cluster *Cluster, actions []Action) []Action {
 	for _, action := range actions {
 		s, history := cluster.findShard(action.Shard), c.getHistory(action.Shard)
-		history.action, history.startTime, history.generation, history.load = &action, now, s.Generation, s.Load
-		s.inFlight = history.action
-		c.recordActivity(now, s, history)
+		if action.ConcurrentTargets[0] == 0 {
+			history.actions, s.inFlight = nil, nil
+		}
+		history.actions = append(history.actions, &runningAction{Action: action, startTime: now, generation: s.Generation})
+		history.leader, history.load, s.inFlight = s.Leader, s.Load, append(s.inFlight, action)
+		c.recordActivity(now, s, action)
 		if c.budget.spentCount++; action.Kind == SplitShard {
 			c.recordSplit(now, s)
 		}

@@ -179,7 +179,7 @@ func (m *model) finishMove(action Action) {
 	}
 	s.Shard = s.CloneVT()
 	s.Generation++
-	s.Replicas = slices.DeleteFunc(s.Replicas, func(r *pb.Replica) bool { return r.NodeID() == action.From || !r.IsVoter() })
+	s.Replicas = slices.DeleteFunc(s.Replicas, func(r *pb.Replica) bool { return r.NodeID() == action.From || r.NodeID() == action.To })
 	if action.To != 0 {
 		s.Replicas = append(s.Replicas, &pb.Replica{NodeId: uint64(action.To), Role: pb.Replica_ROLE_VOTER})
 	}

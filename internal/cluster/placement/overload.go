@@ -57,14 +57,15 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 	minWork.addMultiple(mean, getMinSkew(cluster))
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
-		// A snapshot keeps its receiver busy only for a while.
-		if n.needsRelief && n.isAvailable() && now >= c.getNodeHistory(n).receivingUntil {
+		// A snapshot keeps its two ends busy only for a while.
+		current := c.overloads[ids.NodeID(n.Id)]
+		if n.needsRelief && n.isAvailable() && (now >= c.getNodeHistory(n).snapshotUntil || current != nil && !current.isInferred) {
 			c.recordSaturation(now, n, served[index], minWork)
 		}
 	}
 	for index := 0; index < len(cluster.Shards) && len(c.overloads) > 0; index++ {
 		if s := &cluster.Shards[index]; signals.GetLeaderCost(s.Load) >= signals.MinSaturatingCost {
-			c.inferOverloads(now, s)
+			c.inferOverloads(now, cluster, s)
 		}
 	}
 	for id, o := range c.overloads { // The iterations are independent, so map order has no effect.
@@ -113,6 +114,9 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 		}
 		if resource := s.Load.SaturatedResource; IsOverloaded(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
 			leader.saturatedResource, leader.needsRelief = resource, leader.needsRelief || !s.mayHaveSlowLeader
+			if leader.saturatedDimension = getDimension(resource); s.Load.ReadBytesPerSecond > s.Load.WriteBytesPerSecond {
+				leader.saturatedDimension = requestCost
+			}
 		}
 		for _, replica := range s.Replicas {
 			if replica.NodeID() == s.Leader {
@@ -128,7 +132,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 		n := &cluster.Nodes[index]
 		if IsUnderPressure(n.Load) {
 			// A slow disk is no reason to split.
-			n.saturatedResource = n.Load.SaturatedResource
+			n.saturatedResource, n.saturatedDimension = n.Load.SaturatedResource, getDimension(n.Load.SaturatedResource)
 			n.needsRelief = n.needsRelief || n.isHealthy() || n.saturatedResource == pb.Resource_RESOURCE_CPU
 		}
 		if n.isAvailable() {
@@ -157,12 +161,9 @@ func getMinSkew(cluster *Cluster) float64 {
 }
 
 func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWork work) {
-	next := overload{resource: n.saturatedResource, capacity: served[requestCost], saturatedTime: now}
-	if n.Load.GetSaturatedResource() == pb.Resource_RESOURCE_DISK {
-		// The log goes first, so for a while a disk serves more than it can sustain.
-		next.dimension, next.capacity = writtenBytes, served[writtenBytes]/max(n.Load.DiskUtilization, 1)
-	} else if next.resource == pb.Resource_RESOURCE_NETWORK {
-		next.dimension, next.capacity = leaderCost, served[leaderCost]
+	next := overload{resource: n.saturatedResource, dimension: n.saturatedDimension, capacity: served[n.saturatedDimension], saturatedTime: now}
+	if next.dimension == writtenBytes {
+		next.capacity /= max(n.Load.GetDiskUtilization(), 1) // The log goes first, so for a while a disk serves more than it can sustain.
 	}
 	current := c.overloads[ids.NodeID(n.Id)]
 	next.isSkewed = served[next.dimension] >= minWork[next.dimension]
@@ -174,7 +175,7 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWor
 	}
 	// The signal lags behind the work that an action has taken away, and a new leader
 	// reports none at first. So only a measured utilization lowers the capacity quickly.
-	if current != nil && current.dimension == next.dimension && (next.dimension != writtenBytes || n.Load.DiskUtilization <= 1) {
+	if current != nil && current.dimension == next.dimension && (next.dimension != writtenBytes || n.Load.GetDiskUtilization() <= 1) {
 		age := max(now-max(current.saturatedTime, current.actionTime+settleDuration), 0)
 		next.capacity = max(next.capacity, current.capacity*math.Exp2(-float64(age)/float64(capacityHalfLife)))
 	}
@@ -183,16 +184,17 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWor
 
 // inferOverloads gives the capacity of a saturated voter of s to the others. A
 // split gives them as much work, and their own signals would follow seconds later.
-func (c *Controller) inferOverloads(now time.Duration, s *Shard) {
+func (c *Controller) inferOverloads(now time.Duration, cluster *Cluster, s *Shard) {
 	for _, replica := range s.Replicas {
 		measured := c.overloads[replica.NodeID()]
 		if measured == nil || measured.isInferred || !measured.isSkewed || measured.saturatedTime != now {
 			continue
 		}
 		for _, peer := range s.Replicas {
-			if current := c.overloads[peer.NodeID()]; current == nil || current.isInferred {
+			if current := c.overloads[peer.NodeID()]; (current == nil || current.isInferred) && cluster.findNode(peer.NodeID()) != nil {
 				inferred := *measured
 				inferred.isInferred = true
+				inferred.capacity *= getSizeRatio(measured.resource, cluster.findNode(peer.NodeID()), cluster.findNode(replica.NodeID()))
 				c.overloads[peer.NodeID()] = &inferred
 			}
 		}

@@ -86,14 +86,14 @@ func (s *shard) hasCapacity(kind Kind, to *node) bool {
 }
 
 // takeSlots charges the snapshot of s to its sender and its receiver.
-func (p *planner) takeSlots(s *shard, to *node) {
+func (p *planner) takeSlots(s *shard, source, to *node) {
 	slots := 1
 	if s.Load.GetDiskBytes() >= largeShardBytes {
 		slots = largeShardSlots
 	}
-	if s.leader != nil {
-		s.leader.sendSlots += slots
-		s.leader.machine.sendSlots += slots
+	if source != nil {
+		source.sendSlots += slots
+		source.machine.sendSlots += slots
 	}
 	to.receiveSlots += slots
 	to.machine.receiveSlots += slots

@@ -127,7 +127,7 @@ func TestRepairSkipsNodeWithoutDiskSpace(t *testing.T) {
 	m.addShard(0, 1, 2, 3)
 	m.Nodes[2].Health = Dead
 	m.Nodes[3].Load = &pb.NodeLoad{DiskTotalBytes: 100 << 30, DiskFreeBytes: 5<<30 + 1<<20}
-	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode, 0}}, m.decide())
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 5, Reason: ReasonDeadNode}}, m.decide())
 }
 
 func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
@@ -137,14 +137,14 @@ func TestRepairWaitsRatherThanGivesOneMachineAMajority(t *testing.T) {
 	m.Nodes[2].Health, m.Nodes[4].Health = Dead, Dead
 	require.Empty(t, m.run(t, time.Minute))
 	m.Nodes[4].Health = Live
-	require.Equal(t, []Action{{MoveReplica, 2, 3, 5, ReasonDeadNode, 0}}, m.decide())
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 3, To: 5, Reason: ReasonDeadNode}}, m.decide())
 }
 
 func TestFullDiskShedsReplicas(t *testing.T) {
 	m := newModel(4)
 	m.addShard(0, 1, 2, 3)
 	m.Nodes[1].Load = &pb.NodeLoad{DiskTotalBytes: 100 << 30, DiskFreeBytes: 1 << 30}
-	require.Equal(t, []Action{{MoveReplica, 2, 2, 4, ReasonDiskSpace, 0}}, m.run(t, time.Minute))
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 2, From: 2, To: 4, Reason: ReasonDiskSpace}}, m.run(t, time.Minute))
 }
 
 func TestMoveIsCancelledOnlyIfItsTargetIsUnavailable(t *testing.T) {

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -30,8 +31,8 @@ type node struct {
 	scopedReplicaCount, scopedLeaderCount int
 	// work is what the replicas' requests demand, whether or not they are served.
 	work work
-	// reportedCost is the cost that produced Load.CpuUtilization.
-	reportedCost float64
+	// reportedWork is the work before any action, which produced Load.
+	reportedWork work
 	// dataBytes counts the replicas of at least minDataBytes.
 	dataBytes     int64
 	incomingBytes uint64
@@ -48,6 +49,8 @@ type shard struct {
 	leader                   *node
 	leaderWork, followerWork work
 	inScope                  bool
+	// running holds the actions of earlier rounds.
+	running []Action
 	// busy means that the shard can take no further action in this round.
 	busy         bool
 	hasNewAction bool
@@ -92,11 +95,11 @@ func newPlanner(cluster *Cluster) *planner {
 		p.addShard(s)
 	}
 	for _, n := range p.nodes {
-		n.reportedCost = n.work[requestCost]
+		n.reportedWork = n.work
 	}
 	for _, s := range p.shards {
-		if action := s.getRunningAction(); action.Kind != "" {
-			p.project(s, action.Kind, p.findNode(action.From), p.findNode(action.To))
+		for _, action := range s.running {
+			p.project(s, action)
 		}
 	}
 	return p
@@ -109,14 +112,14 @@ func (p *planner) addShard(s *shard) {
 		s.leaderWork.addMultiple(leaderWork, signals.GetDemandRatio(s.Load))
 		s.followerWork.addMultiple(followerWork, signals.GetDemandRatio(s.Load))
 	}
-	incoming := s.getRunningAction()
+	s.running = s.listRunningActions()
 	for _, replica := range s.Replicas {
 		n := p.findNode(replica.NodeID())
 		if n == nil {
 			s.busy = true
 			continue
 		}
-		if incoming.Kind == MoveReplica && incoming.To == replica.NodeID() {
+		if s.isMovingTo(n) {
 			continue
 		}
 		s.voters = append(s.voters, n)
@@ -129,29 +132,41 @@ func (p *planner) addShard(s *shard) {
 			n.addLeader(s, 1)
 		}
 	}
-	s.busy = s.busy || s.leader == nil || s.Splitting || s.backingOff || s.IsMoving()
+	s.busy = s.busy || s.leader == nil || s.Splitting || s.backingOff || s.awaitsSiblings || s.IsMoving()
 }
 
-// getRunningAction returns the Controller's action on s, or else what the
-// descriptor reveals of a move that an operator or an earlier Controller began.
-func (s *Shard) getRunningAction() Action {
-	if s.inFlight != nil {
-		return *s.inFlight
+// listRunningActions returns the Controller's actions on s, and what the descriptor
+// reveals of moves that an operator or an earlier Controller began.
+func (s *Shard) listRunningActions() []Action {
+	actions := slices.Clip(s.inFlight)
+	addMove := func(move Action) {
+		if !slices.ContainsFunc(s.inFlight, func(known Action) bool {
+			return known.Kind == CancelMove || known.Kind == SplitShard || known.To == move.To
+		}) {
+			actions = append(actions, move)
+		}
 	}
-	var action Action
+	getNodeID := func(replicaID uint64) ids.NodeID { return s.FindReplica(ids.ReplicaID(replicaID)).NodeID() }
+	var swap Action
 	for _, replica := range s.Replicas {
 		switch replica.Role {
-		case pb.Replica_ROLE_LEARNER, pb.Replica_ROLE_INCOMING:
-			action.Kind, action.To = MoveReplica, replica.NodeID()
-			if replaced := s.FindReplica(ids.ReplicaID(replica.ReplacesReplicaId)); replaced != nil {
-				action.From = replaced.NodeID()
-			}
+		case pb.Replica_ROLE_LEARNER:
+			addMove(Action{Kind: MoveReplica, From: getNodeID(replica.ReplacesReplicaId), To: replica.NodeID(), Source: getNodeID(replica.SourceReplicaId)})
+		case pb.Replica_ROLE_INCOMING:
+			swap.Kind, swap.To = MoveReplica, replica.NodeID()
 		case pb.Replica_ROLE_OUTGOING:
-			action.Kind, action.From = MoveReplica, replica.NodeID()
+			swap.Kind, swap.From = MoveReplica, replica.NodeID()
 		default:
 		}
 	}
-	return action
+	if swap.Kind != "" {
+		addMove(swap)
+	}
+	return actions
+}
+
+func (s *shard) isMovingTo(n *node) bool {
+	return slices.ContainsFunc(s.running, func(action Action) bool { return action.Kind == MoveReplica && action.To == n.getID() })
 }
 
 func (p *planner) findNode(id ids.NodeID) *node {
@@ -168,7 +183,6 @@ func (p *planner) start(s *shard, kind Kind, from, to *node, reason Reason) bool
 		return false
 	}
 	p.addAction(s, Action{Kind: kind, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Reason: reason})
-	p.project(s, kind, from, to)
 	return true
 }
 
@@ -176,13 +190,15 @@ func (p *planner) hasBudget() bool { return p.unpaced || len(p.actions) < p.comm
 
 func (p *planner) addAction(s *shard, action Action) {
 	p.actions, s.hasNewAction = append(p.actions, action), true
+	p.project(s, action)
 }
 
 // project updates the layout as if the action had finished.
-func (p *planner) project(s *shard, kind Kind, from, to *node) {
+func (p *planner) project(s *shard, action Action) {
+	kind, from, to := action.Kind, p.findNode(action.From), p.findNode(action.To)
 	s.busy = true
 	if kind == MoveReplica && to != nil {
-		p.takeSlots(s, to)
+		p.takeSlots(s, cmp.Or(p.findNode(action.Source), s.leader), to)
 	}
 	p.targets.remove(from, to)
 	defer p.targets.insert(from, to)
@@ -248,8 +264,10 @@ func (n *node) getID() ids.NodeID {
 
 // isIdle reports whether s is free for an optional action: nothing runs on it
 // and every voter is available.
-func (s *shard) isIdle() bool {
-	return !s.busy && !slices.ContainsFunc(s.voters, func(n *node) bool { return !n.isAvailable() })
+func (s *shard) isIdle() bool { return !s.busy && s.hasAvailableVoters() }
+
+func (s *shard) hasAvailableVoters() bool {
+	return !slices.ContainsFunc(s.voters, func(n *node) bool { return !n.isAvailable() })
 }
 
 // findLeaderTarget returns the available, healthy follower that compare ranks first, or nil.

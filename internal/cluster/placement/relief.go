@@ -44,32 +44,38 @@ type reliefRound struct {
 // nearly free, come next, because a shard takes one action at a time.
 func (p *planner) relieve() {
 	p.splitStepBoundShards()
-	var sources []*node
+	var overloaded []*node
 	for _, n := range p.nodes {
 		if n.isAvailable() && n.overload != nil {
-			sources = append(sources, n)
+			overloaded = append(overloaded, n)
 		}
 	}
-	if len(sources) == 0 {
+	if len(overloaded) == 0 {
 		return
 	}
 	r := p.newReliefRound()
-	sources = slices.DeleteFunc(sources, func(n *node) bool { return r.getExcess(n) <= 1 })
-	for _, n := range sources {
+	overloaded = slices.DeleteFunc(overloaded, func(n *node) bool { return r.getExcess(n) <= 1 })
+	for _, n := range overloaded {
 		if !n.overload.isInferred { // A split cannot be undone.
 			r.splitHotShards(n)
 		}
 	}
-	sources = slices.DeleteFunc(sources, (*node).awaitsSplit)
-	for _, n := range sources {
+	overloaded = slices.DeleteFunc(overloaded, (*node).awaitsSplit)
+	for _, n := range overloaded {
 		r.shedLeaders(n)
 		slices.SortStableFunc(n.shards, func(a, b *shard) int { return cmp.Compare(n.getDensity(b), n.getDensity(a)) })
 	}
-	// The sources share their shards, so they take turns, the most overloaded first.
-	for len(sources) > 0 && p.hasBudget() {
-		from := slices.MaxFunc(sources, func(a, b *node) int { return cmp.Compare(r.getExcess(a), r.getExcess(b)) })
-		if r.getExcess(from) <= 1 || !r.shedReplica(from) {
-			sources = slices.DeleteFunc(sources, func(n *node) bool { return n == from })
+	// The replica that leads takes the most work with it, and each shard has only one.
+	r.shedReplicas(slices.Clone(overloaded), true)
+	r.shedReplicas(overloaded, false)
+}
+
+// shedReplicas lets nodes take turns, the most overloaded first, because they share their shards.
+func (r *reliefRound) shedReplicas(nodes []*node, onlyLeaders bool) {
+	for len(nodes) > 0 && r.hasBudget() {
+		from := slices.MaxFunc(nodes, func(a, b *node) int { return cmp.Compare(r.getExcess(a), r.getExcess(b)) })
+		if r.getExcess(from) <= 1 || !r.shedReplica(from, onlyLeaders) {
+			nodes = slices.DeleteFunc(nodes, func(n *node) bool { return n == from })
 		}
 	}
 }
@@ -83,7 +89,7 @@ func (p *planner) newReliefRound() *reliefRound {
 			availableCount, machines[n.machine] = availableCount+1, true
 			total.addMultiple(n.work, 1)
 		}
-		if n.canTakeWork() && !n.isAvoided {
+		if n.canTakeWork() && n.acceptsReplicas() {
 			r.candidates = append(r.candidates, n)
 		}
 	}
@@ -97,17 +103,14 @@ func (p *planner) newReliefRound() *reliefRound {
 // getExcess returns the overloaded node's projected work, as a multiple of what it should keep.
 func (r *reliefRound) getExcess(n *node) float64 {
 	o := n.overload
-	if o.isInferred && o.resource == pb.Resource_RESOURCE_CPU && n.Load.GetCoreUtilization() < targetUtilization {
-		return 0 // It is larger than its peer, or has not got its share yet.
-	}
 	return n.work[o.dimension] / max(targetUtilization*o.capacity, toleratedSkew*r.mean[o.dimension])
 }
 
-// canTakeWork also excludes a node whose cores other processes, such as other nodes, keep busy.
+// canTakeWork also excludes a node that still has the work that it is shedding, and one whose cores other processes keep busy.
 func (n *node) canTakeWork() bool {
 	const maxForeignUtilization = 0.8
 	return n.isAvailable() && n.isHealthy() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
-		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
+		(n.leavingCount == 0 || !n.isOverloaded()) && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
 }
 
 // compareTargets ranks nodes by the work of their machines, whose cores and disk they share.
@@ -132,32 +135,75 @@ func (r *reliefRound) shedLeaders(from *node) {
 
 // getDensity returns the work that moving s takes off the overloaded node n, for each byte copied.
 func (n *node) getDensity(s *shard) float64 {
-	shifted := s.getWorkOn(n)[n.overload.dimension]
-	if s.leader == n && n.overload.dimension == writtenBytes {
-		shifted *= 2 // Only the leader's backlog of flushes slows a shard's writes.
-	}
-	return shifted / float64(s.Load.GetDiskBytes()+moveOverheadBytes)
+	return s.getWorkOn(n)[n.overload.dimension] / float64(s.Load.GetDiskBytes()+moveOverheadBytes)
 }
 
 // shedReplica starts the densest move that helps, and reports whether there was one.
-func (r *reliefRound) shedReplica(from *node) bool {
-	// A shard that another node is moving will be free long before a far larger one has moved.
+func (r *reliefRound) shedReplica(from *node, onlyLeaders bool) bool {
+	// A shard that is busy will be free long before a far larger one has moved.
 	const maxDensityRatio = 8
 	var minDensity float64
 	for _, s := range from.shards {
-		switch {
-		case s.pinned || !slices.Contains(s.voters, from) || s.ShardID() == ids.SystemShard:
-		case from.getDensity(s) < minDensity:
+		if s.pinned || !slices.Contains(s.voters, from) || s.ShardID() == ids.SystemShard {
+			continue
+		}
+		if from.getDensity(s) < minDensity {
 			return false
-		case !s.isIdle() || !s.leader.hasSendSlot():
+		}
+		if source := s.findSource(from); source == nil || !s.canMove(from) || onlyLeaders && s.leader != from {
 			minDensity = max(minDensity, from.getDensity(s)/maxDensityRatio)
-		default:
-			if to := r.findTarget(s, from); to != nil {
-				return r.start(s, MoveReplica, from, to, reliefReasons[from.overload.resource])
+		} else if to := r.findTarget(s, from); to != nil {
+			move := Action{
+				Kind: MoveReplica, Shard: s.ShardID(), From: from.getID(), To: to.getID(), Source: source.getID(),
+				Reason: reliefReasons[from.overload.resource],
 			}
+			for index, other := range s.running {
+				move.ConcurrentTargets[index] = other.To
+			}
+			r.addAction(s, move)
+			return true
 		}
 	}
 	return false
+}
+
+// canMove allows a move off from beside others for relief, unless from is their source.
+func (s *shard) canMove(from *node) bool {
+	if len(s.running) == 0 {
+		return s.isIdle()
+	}
+	return len(s.running) < ReplicationFactor && s.leader != nil && !s.hasNewAction && !s.backingOff && s.hasAvailableVoters() &&
+		len(s.running) == len(s.inFlight) && !slices.ContainsFunc(s.running, func(other Action) bool {
+		return other.Source == 0 || other.Source == from.getID() || s.FindReplicaOnNode(other.To).IsVoter()
+	})
+}
+
+// findSource returns the voter that can best afford the snapshot for a move off from, or nil.
+// Once one replica has left the overloaded nodes, that one sends the others'. An overloaded
+// node sends a second learner's only if it sends nothing else, so that no first one waits.
+func (s *shard) findSource(from *node) (best *node) {
+	getRank := func(n *node) int {
+		switch {
+		case !n.isOverloaded():
+			return n.sendSlots - 2*machineMoveSlots
+		case n == from: // The other voters stay free to move.
+			return -1
+		default:
+			return n.sendSlots
+		}
+	}
+	for _, n := range s.voters {
+		if !s.isMovingTo(n) && !n.isLagging && n.hasSendSlot() && (len(s.running) == 0 || n.sendSlots == 0 || !n.isOverloaded()) &&
+			(best == nil || getRank(n) < getRank(best)) {
+			best = n
+		}
+	}
+	return best
+}
+
+// isOverloaded describes n as it is, before any action has finished.
+func (n *node) isOverloaded() bool {
+	return n.overload != nil && n.reportedWork[n.overload.dimension] > targetUtilization*n.overload.capacity
 }
 
 func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
@@ -168,11 +214,19 @@ func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
 		isFull := to.isFull || d == writtenBytes && to.receiveSlots >= largeShardSlots
 		if !isFull && isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
-			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated {
+			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated && !r.conflictsWithLeaving(s, from, to) {
 			best = to
 		}
 	}
 	return best
+}
+
+// conflictsWithLeaving keeps the voters of s apart in whichever order its moves end or fail.
+func (r *reliefRound) conflictsWithLeaving(s *shard, from, to *node) bool {
+	return slices.ContainsFunc(s.running, func(other Action) bool {
+		leaving := r.findNode(other.From)
+		return leaving == to || scoreConflict(to.Node.Node, leaving.Node.Node) > scoreConflict(from.Node.Node, leaving.Node.Node)
+	})
 }
 
 // relievesMachine allows a move within one machine only if there is no other. Its nodes may have their own cores and disks.
@@ -190,8 +244,8 @@ func (m *machine) getMeanWork(d dimension) float64 { return m.work[d] / float64(
 // than from was. That lowers the sum of squares of work, so the reverse action
 // cannot also pass.
 func isRelief(from, to *node, shifted float64) bool {
-	d := from.overload.dimension
-	return shifted >= minReliefShare*from.work[d] && to.work[d]+shifted <= maxTargetShare*from.work[d]
+	d, sizeRatio := from.overload.dimension, min(getSizeRatio(from.overload.resource, to.Node, from.Node), 1)
+	return shifted >= minReliefShare*from.work[d] && to.work[d]+shifted <= maxTargetShare*sizeRatio*from.work[d]
 }
 
 // freeDiskSpace moves the largest followers off nodes that are short of it, one at a time.

@@ -136,6 +136,88 @@ func TestChildrenDoNotSplitWhileTheirReliefFails(t *testing.T) {
 	}
 }
 
+func TestFollowerThatLagsCountsAsSlow(t *testing.T) {
+	m := newModel(7)
+	m.addShard(2000, 1, 2, 3)
+	m.Shards[0].Progress = []*pb.ReplicaStatus{{NodeId: 2}, {NodeId: 3, Current: true}}
+	m.run(t, maxLagDuration)
+	m.Shards[0].Load.WritesPerSecond = 150_000
+	require.Equal(t, ReplicationFactor, m.decide()[0].PartCount)
+}
+
+func TestSplitThatHasNotHelpedIsHardlyRepeated(t *testing.T) {
+	m := newModel(9)
+	m.addShard(60_000, 1, 2, 3)
+	var splitTimes []time.Duration
+	for m.now < 5*time.Minute {
+		// Whatever placement does, the newest shard has the load, and its node is saturated.
+		for index := range m.Shards {
+			m.Shards[index].Load = &pb.ShardLoad{}
+		}
+		m.Shards[len(m.Shards)-1].Load = &pb.ShardLoad{WritesPerSecond: 60_000, SaturatedResource: pb.Resource_RESOURCE_CPU}
+		if countActions(m.run(t, roundInterval), SplitShard) > 0 {
+			splitTimes = append(splitTimes, m.now)
+		}
+	}
+	require.LessOrEqual(t, len(splitTimes), 4)
+	require.GreaterOrEqual(t, splitTimes[1]-splitTimes[0], unprovenSplitDelay)
+}
+
+func TestChildrenMoveWithTheirLeadersBeforeTheirLoadsAreMeasured(t *testing.T) {
+	m := newModel(9)
+	m.addShard(150_000, 1, 2, 3)
+	m.run(t, roundInterval)
+	record := &pb.Split{ParentId: 2}
+	for index, s := range m.Shards {
+		record.Children = append(record.Children, &pb.Split_Child{Id: s.Id, LoadShare: 1 / float64(len(m.Shards))})
+		m.Shards[index].LastSplit, m.Shards[index].Load = record, &pb.ShardLoad{}
+	}
+	actions := m.decide()
+	require.GreaterOrEqual(t, len(actions), ReplicationFactor)
+	for _, action := range actions {
+		require.Equal(t, MoveReplica, action.Kind)
+		require.Equal(t, m.findShard(action.Shard).Leader, action.From)
+	}
+}
+
+func TestDenseShardLeavesAllItsNodesSideBySideWithinItsZones(t *testing.T) {
+	m := newModel(15)
+	for index, n := range m.Nodes {
+		n.Zone = fmt.Sprint(index % ReplicationFactor)
+	}
+	m.diskBytesPerSecond, m.snapshotBytesPerSecond = 256*30_000, 1<<20
+	m.addShard(15_000, 1, 2, 3)
+	m.Shards[0].Load.DiskBytes = 8 << 20
+	for range 5 {
+		m.addShard(3000, 1, 2, 3)
+	}
+	actions := m.run(t, time.Second)
+	require.Len(t, actions, ReplicationFactor)
+	for index, action := range actions {
+		require.EqualValues(t, 2, action.Shard)
+		require.Equal(t, action.From, action.Source)
+		require.Equal(t, m.Nodes[action.From-1].Zone, m.Nodes[action.To-1].Zone)
+		require.Len(t, action.Command().GetMove().ConcurrentNodeIds, index)
+	}
+}
+
+func TestVoterThatIsNotOverloadedSendsTheSnapshot(t *testing.T) {
+	m := newModel(8)
+	m.addShard(40_000, 1, 2, 4)
+	m.addShard(40_000, 1, 2, 5)
+	m.addShard(40_000, 2, 1, 6)
+	m.addShard(40_000, 2, 1, 7)
+	m.diskBytesPerSecond = 256 * 90_000
+	for _, s := range m.Shards {
+		s.Load.DiskBytes = childBytes
+	}
+	actions := m.decide()
+	require.NotEmpty(t, actions)
+	for _, action := range actions {
+		require.Greater(t, action.Source, ids.NodeID(2), action)
+	}
+}
+
 func TestOrderedStepSplitsWithoutSaturatedNode(t *testing.T) {
 	m := newModel(3)
 	m.addShard(30_000, 1, 2, 3)

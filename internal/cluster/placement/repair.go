@@ -47,7 +47,7 @@ func (l *labelSet) add(label string) {
 }
 
 func (p *planner) cancelStuckMove(s *shard) {
-	if s.leader == nil || s.backingOff || s.inFlight != nil && s.inFlight.Kind == CancelMove {
+	if s.leader == nil || s.backingOff || s.hasInFlight(CancelMove) {
 		return
 	}
 	for _, replica := range s.Replicas {

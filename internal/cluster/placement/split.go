@@ -3,12 +3,8 @@ package placement
 import (
 	"math"
 	"slices"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -25,82 +21,15 @@ const (
 	childBytes    = 128 << 20
 	// Only a split can relieve a node that has soleShardShare of its work in one shard.
 	soleShardShare = 0.8
-
-	// The children of a split may split minSplitDelay after it, when their loads are
-	// known. If they need to within lastingReliefDuration more, the next delay doubles.
-	// So load that no split helps causes ever fewer.
-	minSplitDelay         = 1500 * time.Millisecond
-	maxSplitDelay         = time.Hour
-	lastingReliefDuration = 5 * time.Second
 )
-
-// splitRecord is a recent automatic split.
-type splitRecord struct {
-	parent   ids.ShardID
-	keyRange keys.Range
-	// endTime is the last time at which the split was running.
-	endTime, delay time.Duration
-}
-
-// splitHistory is ordered by start, so that a shard's nearest ancestor is the last one that overlaps it.
-type splitHistory []splitRecord
-
-func (h splitHistory) findAncestor(s *Shard) *splitRecord {
-	for index := len(h) - 1; index >= 0; index-- {
-		if h[index].keyRange.Overlaps(s.Range()) {
-			return &h[index]
-		}
-	}
-	return nil
-}
-
-func (c *Controller) recordSplit(now time.Duration, s *Shard) {
-	record := splitRecord{parent: s.ShardID(), keyRange: s.Range(), endTime: now, delay: minSplitDelay}
-	if ancestor := c.splits.findAncestor(s); ancestor != nil && ancestor.parent == s.ShardID() {
-		ancestor.endTime = now // The leader declined the last attempt, or the split aborted.
-		return
-	} else if ancestor != nil {
-		record.delay = min(2*ancestor.delay, maxSplitDelay)
-	}
-	c.splits = append(c.splits, record)
-}
-
-// updateSplits sets maySplit and isNewChild of each shard.
-func (c *Controller) updateSplits(now time.Duration, cluster *Cluster) {
-	for index, record := range c.splits {
-		if parent := cluster.findShard(record.parent); parent != nil && (parent.Splitting || parent.Leader == 0) {
-			c.splits[index].endTime = now
-		}
-	}
-	// A split has not had its effect while the transfers or moves of its children fail.
-	for index := 0; index < len(cluster.Shards) && len(c.splits) > 0; index++ {
-		if s := &cluster.Shards[index]; s.backingOff {
-			if ancestor := c.splits.findAncestor(s); ancestor != nil {
-				ancestor.endTime = now
-			}
-		}
-	}
-	c.splits = slices.DeleteFunc(c.splits, func(record splitRecord) bool { return now > record.endTime+record.delay+lastingReliefDuration })
-	for index := range cluster.Shards {
-		if s := &cluster.Shards[index]; signals.GetLeaderCost(s.Load) >= signals.MinSaturatingCost && s.ShardID() != ids.SystemShard {
-			ancestor := c.splits.findAncestor(s)
-			// After an action, the first readings include the requests that waited for it.
-			history := c.shards[s.ShardID()]
-			s.isNewChild = ancestor != nil
-			s.maySplit = (ancestor == nil || now >= ancestor.endTime+ancestor.delay) && (history == nil || now >= history.settledTime)
-		}
-	}
-}
 
 // canSplit holds during a move for balance, which the leader then cancels.
 func (s *shard) canSplit() bool {
 	return s.maySplit && s.leader != nil && !s.isSplitting() && !s.hasNewAction &&
-		(s.inFlight == nil && !s.IsMoving() || s.inFlight != nil && s.inFlight.Reason == ReasonBalance)
+		!slices.ContainsFunc(s.running, func(action Action) bool { return action.Reason != ReasonBalance })
 }
 
-func (s *shard) isSplitting() bool {
-	return s.Splitting || s.inFlight != nil && s.inFlight.Kind == SplitShard
-}
+func (s *shard) isSplitting() bool { return s.Splitting || s.hasInFlight(SplitShard) }
 
 // awaitsSplit reports whether a running split is about to change much of the overloaded node's work.
 func (n *node) awaitsSplit() bool {
@@ -149,10 +78,10 @@ func (r *reliefRound) splitHotShards(from *node) {
 
 // isSheddingChild reports whether s, the child of a recent split, is being taken off n.
 func (n *node) isSheddingChild(s *shard) bool {
-	return s.isNewChild && s.inFlight != nil && s.inFlight.From == n.getID() && s.inFlight.Reason != ReasonBalance
+	return s.isNewChild && slices.ContainsFunc(s.inFlight, func(action Action) bool { return action.From == n.getID() && action.Reason != ReasonBalance })
 }
 
-func (n *node) isBehind() bool { return !n.isAvailable() || !n.isHealthy() }
+func (n *node) isBehind() bool { return !n.isAvailable() || !n.isHealthy() || n.isLagging }
 
 // choosePartCount returns a multiple of the number of voters, so that they lead
 // equal shares at once. Each child costs batching, so there are at most two for each spare node.
@@ -164,6 +93,6 @@ func choosePartCount(utilization float64, byteCount uint64, spareCount int) int 
 func (p *planner) startSplit(s *shard, partCount int, reason Reason) {
 	if p.hasBudget() {
 		p.addAction(s, Action{Kind: SplitShard, Shard: s.ShardID(), Reason: reason, PartCount: partCount})
-		s.Splitting, s.busy = true, true
+		s.Splitting = true
 	}
 }

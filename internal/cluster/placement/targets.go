@@ -32,7 +32,7 @@ type targetIndex struct {
 func (p *planner) indexTargets(rank func(a, b *node) int, accept func(*node) bool) {
 	t := &targetIndex{zoneIndex: map[string]int{}, rank: rank, unpaced: p.unpaced}
 	t.accept = func(n *node) bool {
-		return n != nil && n.isAvailable() && !n.isAvoided && n.hasDiskSpace(0) && accept(n)
+		return n != nil && n.acceptsReplicas() && n.hasDiskSpace(0) && accept(n)
 	}
 	for _, n := range p.nodes {
 		if t.accept(n) {

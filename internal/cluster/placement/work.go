@@ -18,6 +18,25 @@ const (
 	dimensionCount
 )
 
+func getDimension(resource pb.Resource) dimension {
+	switch resource {
+	case pb.Resource_RESOURCE_DISK:
+		return writtenBytes
+	case pb.Resource_RESOURCE_NETWORK:
+		return leaderCost
+	default:
+		return requestCost
+	}
+}
+
+// getSizeRatio returns how much of resource n has, relative to other. Only their cores are known.
+func getSizeRatio(resource pb.Resource, n, other *Node) float64 {
+	if resource != pb.Resource_RESOURCE_CPU || n.Load.GetCoreCount() == 0 || other.Load.GetCoreCount() == 0 {
+		return 1
+	}
+	return n.Load.CoreCount / other.Load.CoreCount
+}
+
 // work is what a replica, or all of a node's, takes in each dimension.
 type work [dimensionCount]float64
 
@@ -53,6 +72,6 @@ func (s *shard) getLeadershipCost() float64 {
 
 // predictCPU estimates the utilization of to after it takes cost, at the price that from pays for it.
 func predictCPU(from, to *node, cost float64) float64 {
-	addedCost := to.work[requestCost] - to.reportedCost + cost
-	return to.Load.GetCpuUtilization() + addedCost*from.Load.GetCpuUtilization()/max(from.reportedCost, cost)
+	addedCost := to.work[requestCost] - to.reportedWork[requestCost] + cost
+	return to.Load.GetCpuUtilization() + addedCost*from.Load.GetCpuUtilization()/max(from.reportedWork[requestCost], cost)
 }

@@ -10,6 +10,9 @@ import (
 // SampleInterval is the period at which the detectors take readings.
 const SampleInterval = 250 * time.Millisecond
 
+// LoadWindow is the time over which a leader averages a busy shard's rates.
+const LoadWindow = time.Second
+
 const (
 	// MaxWait is the longest acceptable wait for one resource. A request waits for about six in turn.
 	MaxWait = 4 * time.Millisecond
@@ -17,6 +20,8 @@ const (
 	// the node's own work is not what makes it slow.
 	fullUtilization   = 0.9
 	minOwnUtilization = 0.35
+	// Below minContendedUtilization, tasks wait for the kernel or the hypervisor beside idle cores.
+	minContendedUtilization = 0.75
 	// maxStoragePressure is where a backlog of flushes or compactions starts to slow writes noticeably.
 	maxStoragePressure = 0.25
 	// MinSaturatingCost is the least cost a second, about 1,000 small writes, that a
@@ -44,7 +49,7 @@ type NodeDetector struct{ cpu, disk history }
 // AddSample returns the resource that has been saturated for about a second, if any.
 func (d *NodeDetector) AddSample(r Resources) pb.Resource {
 	isCPUBound := d.cpu.addSample(r.CPUUtilization >= minOwnUtilization &&
-		(r.RunQueueDelay >= MaxWait || r.CoreUtilization >= fullUtilization), samplesPerSecond)
+		r.CoreUtilization >= minContendedUtilization && r.RunQueueDelay >= MaxWait, samplesPerSecond)
 	// Flushes also fall behind for lack of CPU.
 	isDiskBehind := r.StoragePressure >= maxStoragePressure && r.CoreUtilization < fullUtilization
 	switch {

@@ -14,12 +14,13 @@ func TestNodeIsSaturatedOnlyByItsOwnLastingWork(t *testing.T) {
 		Resources
 		expected pb.Resource
 	}{
-		"busy without waits": {Resources: Resources{CPUUtilization: 0.8, CoreUtilization: 0.85, DiskUtilization: 0.8}},
-		"starved by others":  {Resources: Resources{CPUUtilization: 0.1, CoreUtilization: 1, RunQueueDelay: time.Second}},
-		"slow disk":          {Resources: Resources{DiskWait: time.Second}},
-		"waits for cores":    {Resources{CPUUtilization: 0.6, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
-		"flushes lack CPU":   {Resources{StoragePressure: 0.5, CPUUtilization: 0.5, CoreUtilization: 1}, pb.Resource_RESOURCE_CPU},
-		"flushes are behind": {Resources{StoragePressure: 0.5}, pb.Resource_RESOURCE_DISK},
+		"busy without waits":      {Resources: Resources{CPUUtilization: 0.8, CoreUtilization: 0.95, DiskUtilization: 0.8}},
+		"starved by others":       {Resources: Resources{CPUUtilization: 0.1, CoreUtilization: 1, RunQueueDelay: time.Second}},
+		"slow disk":               {Resources: Resources{DiskWait: time.Second}},
+		"waits for cores":         {Resources{CPUUtilization: 0.6, CoreUtilization: 0.8, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
+		"waits beside idle cores": {Resources: Resources{CPUUtilization: 0.45, CoreUtilization: 0.6, RunQueueDelay: 2 * MaxWait}},
+		"flushes lack CPU":        {Resources{StoragePressure: 0.5, CPUUtilization: 0.5, CoreUtilization: 1, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
+		"flushes are behind":      {Resources{StoragePressure: 0.5}, pb.Resource_RESOURCE_DISK},
 	} {
 		var detector NodeDetector
 		for range samplesPerSecond - 1 {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -17,6 +18,7 @@ const (
 	// A window of fewer than minWindowRequests lasts maxLoadWindow, to steady its rates.
 	minWindowRequests = 100
 	maxLoadWindow     = 2 * signals.SampleInterval
+	recentWindowCount = int(signals.LoadWindow / signals.SampleInterval)
 	hotSpotCount      = 5
 	// peakRateHalfLife spans several windows.
 	peakRateHalfLife = time.Second
@@ -27,6 +29,7 @@ const (
 // loadWindow accumulates one sample of a leader's load.
 type loadWindow struct {
 	start                                        time.Duration
+	seconds                                      float64 // set at its end
 	writeCount, writeBytes, readCount, readBytes int
 	scanCount, scanBytes                         int
 	// arrivalCount includes the requests that are refused, and observedCost only those that the sampler saw.
@@ -46,7 +49,8 @@ type loadMonitor struct {
 	detector signals.ShardDetector
 
 	window        loadWindow
-	load          *pb.ShardLoad // of the last window
+	recentWindows []loadWindow
+	load          *pb.ShardLoad // of recentWindows
 	meanScanBytes int
 	// peakRate is the decaying maximum of the admitted requests a second. One window can fall between bursts.
 	peakRate float64
@@ -86,23 +90,22 @@ func (m *loadMonitor) recordCommit(proposalDelay, commitDuration time.Duration) 
 	m.window.minWriteWait = min(m.window.minWriteWait, m.writeWait)
 }
 
-// smoothRates averages the rates of load with the previous ones, unless they differ by
-// more than chance explains. Placement would otherwise act on that noise.
-func smoothRates(load, previous *pb.ShardLoad, seconds float64) {
-	const weight, minJumpShare, minJumpDeviations = 0.25, 0.15, 3
-	hasJumped := func(rate, previousRate float64) bool {
-		return math.Abs(rate-previousRate) > minJumpShare*previousRate+minJumpDeviations*math.Sqrt(previousRate/seconds)
+// getMeanLoad returns the rates over windows. A starved node serves in bursts, so one window says little.
+func getMeanLoad(windows []loadWindow) *pb.ShardLoad {
+	var seconds float64
+	for _, w := range windows {
+		seconds += w.seconds
 	}
-	if previous == nil || load.ArrivalsPerSecond == 0 || hasJumped(load.ArrivalsPerSecond, previous.ArrivalsPerSecond) ||
-		hasJumped(load.WritesPerSecond, previous.WritesPerSecond) || hasJumped(load.ReadsPerSecond, previous.ReadsPerSecond) {
-		return
+	load := &pb.ShardLoad{}
+	for _, w := range windows {
+		load.WritesPerSecond += float64(w.writeCount) / seconds
+		load.WriteBytesPerSecond += float64(w.writeBytes) / seconds
+		load.ReadsPerSecond += float64(w.readCount) / seconds
+		load.ReadBytesPerSecond += float64(w.readBytes) / seconds
+		load.RejectionsPerSecond += float64(w.rejectionCount) / seconds
+		load.ArrivalsPerSecond += float64(w.arrivalCount) / seconds
 	}
-	smoothRate := func(rate *float64, previousRate float64) { *rate = previousRate + weight*(*rate-previousRate) }
-	smoothRate(&load.ArrivalsPerSecond, previous.ArrivalsPerSecond)
-	smoothRate(&load.WritesPerSecond, previous.WritesPerSecond)
-	smoothRate(&load.WriteBytesPerSecond, previous.WriteBytesPerSecond)
-	smoothRate(&load.ReadsPerSecond, previous.ReadsPerSecond)
-	smoothRate(&load.ReadBytesPerSecond, previous.ReadBytesPerSecond)
+	return load
 }
 
 // recordStepWait takes the wait of a tick for the Raft queue.
@@ -122,22 +125,16 @@ func (m *loadMonitor) tick() {
 }
 
 func (m *loadMonitor) endWindow(seconds float64) {
-	l, w, previous := m.leader, m.window, m.load
+	l, w := m.leader, m.window
 	m.window = newLoadWindow(l.now)
 	if w.scanCount > 0 {
 		m.meanScanBytes = w.scanBytes / w.scanCount
 	}
 	m.sampler.Adjust(float64(w.observedCost)/seconds, l.now)
-	m.load = &pb.ShardLoad{
-		WritesPerSecond:        float64(w.writeCount) / seconds,
-		WriteBytesPerSecond:    float64(w.writeBytes) / seconds,
-		ReadsPerSecond:         float64(w.readCount) / seconds,
-		ReadBytesPerSecond:     float64(w.readBytes) / seconds,
-		RejectionsPerSecond:    float64(w.rejectionCount) / seconds,
-		ArrivalsPerSecond:      float64(w.arrivalCount) / seconds,
-		OrderedStepWaitSeconds: w.totalStepWait.Seconds() / float64(max(w.tickCount, 1)),
-	}
-	smoothRates(m.load, previous, seconds)
+	w.seconds = seconds
+	m.recentWindows = append(slices.Delete(m.recentWindows, 0, max(len(m.recentWindows)+1-recentWindowCount, 0)), w)
+	m.load = getMeanLoad(m.recentWindows)
+	m.load.OrderedStepWaitSeconds = w.totalStepWait.Seconds() / float64(max(w.tickCount, 1))
 	m.peakRate = max(m.load.AdmittedPerSecond(), m.peakRate*math.Exp2(-seconds/peakRateHalfLife.Seconds()))
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
@@ -152,7 +149,7 @@ func (m *loadMonitor) endWindow(seconds float64) {
 
 // reset clears the load of a group that is about to quiesce.
 func (m *loadMonitor) reset() {
-	m.load, m.peakRate, m.detector = nil, 0, signals.ShardDetector{}
+	m.load, m.recentWindows, m.peakRate, m.detector = nil, nil, 0, signals.ShardDetector{}
 	m.leader.replica.publishStatus()
 }
 

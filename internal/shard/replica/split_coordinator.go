@@ -52,7 +52,7 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 		record.Cut, record.CopyBytesPerSecond = cmp.Or(request.Cut, pb.Cut_CUT_LINK), request.CopyBytesPerSecond
 		record.Verify, record.Automatic = request.Verify, automatic
 		response := &pb.SplitShardResponse{Split: record, LoadShares: c.getLoadShares(splitKeys)}
-		if response.LoadShares != nil {
+		if reshard.SetLoadShares(record, response.LoadShares); response.LoadShares != nil {
 			response.LeftLoadShare = &response.LoadShares[0]
 		}
 		response.EstimatedSeconds = split.EstimateSeconds(record, l.replica.applied.store.DiskBytes(), l.shared.Host.GetResourceSignals())

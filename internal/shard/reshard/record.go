@@ -154,6 +154,13 @@ func NewRecord(parent *pb.Shard, splitKeys [][]byte, version ids.ClusterVersion)
 	return record
 }
 
+// SetLoadShares takes each child's fraction of the parent's load, or nil.
+func SetLoadShares(record *pb.Split, shares []float64) {
+	for index := range min(len(record.Children), len(shares)) {
+		record.Children[index].LoadShare = shares[index]
+	}
+}
+
 // AssignIDs completes a record of NewRecord. The children's IDs are consecutive.
 func AssignIDs(record *pb.Split, id ids.SplitID, firstChild ids.ShardID) {
 	record.Id, record.LeftId, record.RightId = uint64(id), uint64(firstChild), uint64(firstChild+1)
