@@ -48,6 +48,7 @@ expect_violation NO_ATOMIC_ACTIVATION no_half_built_child
 expect_violation NO_RETRY_TABLE no_repeated_write
 expect_violation RECREATE_CHILD no_lost_write
 expect_violation EARLY_DELETE 'no_half_built_child|split_ends'
+expect_violation DELETE_AFTER_TWO_CHILDREN 'no_half_built_child|split_ends'
 expect_violation NO_CHILD_SNAPSHOT split_ends
 
 verify_model lineage.pml

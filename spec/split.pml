@@ -1,10 +1,10 @@
 /*
  * One split of a shard with three replicas: begin, commit or abort, handover to
- * two children, and deletion of the parent. README.md lists the abstractions.
+ * CHILD_COUNT children, and deletion of the parent. README.md lists the abstractions.
  *
  * Each of these macros removes one safeguard, and must cause a violation:
  * NO_FENCE, NO_ATOMIC_ACTIVATION, NO_RETRY_TABLE, RECREATE_CHILD, EARLY_DELETE,
- * NO_CHILD_SNAPSHOT.
+ * DELETE_AFTER_TWO_CHILDREN, NO_CHILD_SNAPSHOT.
  */
 
 #define NODE_COUNT 3
@@ -14,25 +14,36 @@
 #ifndef MAX_PARENT_ATTEMPTS
 #define MAX_PARENT_ATTEMPTS 1 /* the client may also retry at the child */
 #endif
-#define LEFT 0
-#define RIGHT 1
+#ifndef CHILD_COUNT
+#define CHILD_COUNT 3
+#endif
 
 mtype = {
 	/* Entries of the parent's log. */
 	WRITE, BEGIN, COMMIT, ABORT,
 	/* Phases of the parent's state machine. */
 	SERVING, SPLITTING, COMMITTED, ABORTED,
-	/* States of a replica in a node's catalog. 0 is a live parent or an absent child. */
-	FROZEN, DELETED, PENDING, DURABLE,
+	/* States of the parent in a node's catalog. 0 is a live one. */
+	FROZEN, DELETED,
 	/* Records of a node's shared log. */
-	ACTIVATE, FREEZE_PARENT, CREATE_CHILD, MARK_DURABLE, CHILD_ENTRY, DELETE_PARENT
+	ACTIVATE, FREEZE_PARENT, CREATE_CHILDREN, MARK_DURABLE, CHILD_ENTRY, DELETE_PARENT
 };
 
-/* The rows: one counter in the left child's range, and the retry table of one increment. */
+/* The rows: one counter in the first child's range, and the retry table of one increment. */
 typedef Store { byte counter; bit hasResult };
 
+/*
+ * A set of children is a bit mask. Those other than FIRST_CHILD hold no row and
+ * are interchangeable, so a step that could take any of them takes the lowest.
+ */
+#define FIRST_CHILD 1
+#define ALL_CHILDREN ((1 << CHILD_COUNT) - 1)
+#define getFirst(children) ((children) & FIRST_CHILD)
+#define getLowestOther(children) ((children) & ~FIRST_CHILD & -((children) & ~FIRST_CHILD))
+
 /* The result of replaying a node's shared log. */
-typedef Catalog { mtype parent; mtype child[2]; bit hasChildEntry };
+typedef Catalog { mtype parent; byte pending; byte durable; bit hasChildEntry };
+#define getAbsent(catalog) (ALL_CHILDREN & ~(catalog.pending | catalog.durable))
 
 typedef Node {
 	Catalog view;      /* includes unsynced records */
@@ -40,12 +51,12 @@ typedef Node {
 	byte appliedCount; /* of the parent's entries */
 	mtype phase;
 	Store parentStore;
-	Store leftStore;   /* as of the cutover */
-	bit isBuilt[2]     /* the child has a store */
+	Store firstStore;  /* as of the cutover */
+	byte built         /* the children that have a store */
 };
 
 Node nodes[NODE_COUNT];
-chan unsynced[NODE_COUNT] = [9] of { mtype, bit };
+chan unsynced[NODE_COUNT] = [2 * CHILD_COUNT + 5] of { mtype, byte };
 
 mtype parentLog[MAX_PARENT_ATTEMPTS + 3]; /* committed entries */
 byte parentLogLength;
@@ -54,7 +65,7 @@ bit isBeginProposed, isCommitProposed, isAbortProposed, isChildWriteProposed;
 
 /* History, for the properties only. */
 bit isAcknowledged;
-bit isChildWritable;  /* some replica of the left child has had a store */
+bit isChildWritable;  /* some replica of the first child has had a store */
 byte handoverLength;  /* parentLogLength at that moment */
 mtype outcome;        /* COMMITTED or ABORTED, once any replica has decided */
 byte cutoverCounter;  /* the parent's counter at the commit entry */
@@ -62,9 +73,9 @@ byte cutoverCounter;  /* the parent's counter at the commit entry */
 #define self nodes[id]
 #define isMajority(test) (test(0) + test(1) + test(2) >= 2)
 #define hasDurableEntry(n) nodes[n].disk.hasChildEntry
-#define hasCreatedChildren(n) (nodes[n].disk.child[LEFT] != 0 && nodes[n].disk.child[RIGHT] != 0)
+#define hasCreatedChildren(n) (getAbsent(nodes[n].disk) == 0)
 #define hasParentLog(n) (nodes[n].disk.parent != DELETED)
-#define hasDurableChildren(catalog) (catalog.child[LEFT] == DURABLE && catalog.child[RIGHT] == DURABLE)
+#define hasDurableChildren(catalog) (catalog.durable == ALL_CHILDREN)
 #define canLeadParent (self.view.parent == 0 && isMajority(hasParentLog))
 #define isParentLogAvailable (hasParentLog((id + 1) % NODE_COUNT) || hasParentLog((id + 2) % NODE_COUNT))
 
@@ -72,39 +83,37 @@ byte cutoverCounter;  /* the parent's counter at the commit entry */
 #define check(property, condition) if :: !(condition) -> assert(property) :: else fi
 bit one_writable_owner, no_lost_write, no_repeated_write, no_half_built_child, one_outcome, split_ends;
 
-inline createChild(catalog, side) {
-	if
+inline createChildren(catalog, created) {
 #ifdef RECREATE_CHILD
-	:: catalog.child[side] = PENDING; catalog.hasChildEntry = catalog.hasChildEntry && side == RIGHT
-#else
-	:: catalog.child[side] == 0 -> catalog.child[side] = PENDING
-	:: else
+	catalog.durable = 0; catalog.hasChildEntry = false;
 #endif
-	fi
+	catalog.pending = catalog.pending | created & ~catalog.durable
 }
 
-inline applyRecord(catalog, kind, side) {
+inline applyRecord(catalog, kind, children) {
 	if
-	:: kind == ACTIVATE -> catalog.parent = FROZEN; createChild(catalog, LEFT); createChild(catalog, RIGHT)
+	:: kind == ACTIVATE -> catalog.parent = FROZEN; createChildren(catalog, ALL_CHILDREN)
 	:: kind == FREEZE_PARENT -> catalog.parent = FROZEN
-	:: kind == CREATE_CHILD -> createChild(catalog, side)
-	:: kind == MARK_DURABLE -> catalog.child[side] = DURABLE
+	:: kind == CREATE_CHILDREN -> createChildren(catalog, children)
+	:: kind == MARK_DURABLE -> catalog.durable = catalog.durable | children; catalog.pending = catalog.pending & ~children
 	:: kind == CHILD_ENTRY -> catalog.hasChildEntry = true
 	:: kind == DELETE_PARENT -> catalog.parent = DELETED
 	fi
 }
 
 inline syncRecord() {
-	unsynced[id] ? recordKind, recordSide;
+	unsynced[id] ? recordKind, recordChildren;
 	wasCommitted = isMajority(hasDurableEntry);
-	applyRecord(self.disk, recordKind, recordSide);
+	applyRecord(self.disk, recordKind, recordChildren);
 	check(no_lost_write, !wasCommitted || isMajority(hasDurableEntry));
-	recordKind = 0; recordSide = 0; wasCommitted = 0
+	recordKind = 0; recordChildren = 0; wasCommitted = 0
 }
 
-inline appendRecord(newKind, newSide) {
-	applyRecord(self.view, newKind, newSide);
-	unsynced[id] ! newKind, newSide;
+inline appendRecord(newKind, newChildren) {
+	recordChildren = newChildren;
+	applyRecord(self.view, newKind, recordChildren);
+	unsynced[id] ! newKind, recordChildren;
+	recordChildren = 0;
 	if
 	:: id >= CRASHING_NODE_COUNT -> syncRecord()
 	:: else
@@ -128,12 +137,12 @@ inline applyWrite() {
 	self.parentStore.hasResult = true
 }
 
-inline buildLeftStore(source) {
-	self.leftStore.counter = source.counter;
+inline buildFirstStore(source) {
+	self.firstStore.counter = source.counter;
 #ifndef NO_RETRY_TABLE
-	self.leftStore.hasResult = source.hasResult;
+	self.firstStore.hasResult = source.hasResult;
 #endif
-	check(no_half_built_child, self.leftStore.counter == cutoverCounter);
+	check(no_half_built_child, self.firstStore.counter == cutoverCounter);
 	if
 	:: !isChildWritable -> isChildWritable = true; handoverLength = parentLogLength
 	:: else
@@ -150,17 +159,17 @@ inline applyCommit() {
 	if
 	:: self.view.parent == 0 ->
 #ifdef NO_ATOMIC_ACTIVATION
-		appendRecord(FREEZE_PARENT, 0); appendRecord(CREATE_CHILD, LEFT); appendRecord(CREATE_CHILD, RIGHT)
+		appendRecord(FREEZE_PARENT, 0); appendRecord(CREATE_CHILDREN, FIRST_CHILD); appendRecord(CREATE_CHILDREN, ALL_CHILDREN)
 #else
 		appendRecord(ACTIVATE, 0)
 #endif
 	:: else
 	fi;
 	if
-	:: self.view.child[LEFT] == PENDING -> buildLeftStore(self.parentStore); self.isBuilt[LEFT] = true
+	:: getFirst(self.view.pending) -> buildFirstStore(self.parentStore)
 	:: else
 	fi;
-	self.isBuilt[RIGHT] = self.view.child[RIGHT] != 0
+	self.built = self.built | self.view.pending
 }
 
 #ifdef NO_FENCE
@@ -192,49 +201,54 @@ inline crashAndRestart() {
 	:: empty(unsynced[id]) -> break
 	od;
 	self.view.parent = self.disk.parent;
-	self.view.child[LEFT] = self.disk.child[LEFT];
-	self.view.child[RIGHT] = self.disk.child[RIGHT];
+	self.view.pending = self.disk.pending;
+	self.view.durable = self.disk.durable;
 	self.view.hasChildEntry = self.disk.hasChildEntry;
-	self.isBuilt[LEFT] = self.disk.child[LEFT] == DURABLE;
-	self.isBuilt[RIGHT] = self.disk.child[RIGHT] == DURABLE;
-	self.leftStore.counter = self.leftStore.counter * self.isBuilt[LEFT];
-	self.leftStore.hasResult = self.leftStore.hasResult && self.isBuilt[LEFT];
+	self.built = self.disk.durable;
+	self.firstStore.counter = self.firstStore.counter * getFirst(self.built);
+	self.firstStore.hasResult = self.firstStore.hasResult && getFirst(self.built);
 	resetParent();
 	check(no_half_built_child,
-		self.disk.parent == 0 && self.disk.child[LEFT] != PENDING && self.disk.child[RIGHT] != PENDING ||
+		self.disk.parent == 0 && self.disk.pending == 0 ||
 		self.disk.parent == FROZEN && hasCreatedChildren(id) ||
 		self.disk.parent == DELETED && hasDurableChildren(self.disk))
 }
 
 /* A peer that has deleted the parent sends a snapshot of a child to a replica that is behind. */
 #ifdef NO_CHILD_SNAPSHOT
-#define canInstallSnapshot(peer, side) false
+#define canInstallSnapshot(peer, child) false
 #else
-#define canInstallSnapshot(peer, side) (self.view.child[side] == 0 && !hasParentLog(peer))
+#define canInstallSnapshot(peer, child) (child != 0 && !hasParentLog(peer))
 #endif
 
-inline installSnapshot(peer, side) {
+inline installSnapshot(peer, child) {
 	if
-	:: side == LEFT -> buildLeftStore(nodes[peer].leftStore)
+	:: child == FIRST_CHILD -> buildFirstStore(nodes[peer].firstStore)
 	:: else
 	fi;
-	self.isBuilt[side] = true;
-	appendRecord(MARK_DURABLE, side)
+	self.built = self.built | child;
+	appendRecord(MARK_DURABLE, child)
 }
 
 #ifdef EARLY_DELETE
 #define areLocalChildrenSafe (self.view.parent == FROZEN)
+#elif defined(DELETE_AFTER_TWO_CHILDREN)
+#define areLocalChildrenSafe ((self.view.durable & 3) == 3)
 #else
 #define areLocalChildrenSafe hasDurableChildren(self.view)
 #endif
 
 #define hasHandedOver(n) (nodes[n].disk.parent == DELETED && hasDurableChildren(nodes[n].disk))
-#define hasAborted(n) (nodes[n].phase == ABORTED && nodes[n].disk.parent == 0 && nodes[n].disk.child[LEFT] == 0 && nodes[n].disk.child[RIGHT] == 0)
+#define hasAborted(n) (nodes[n].phase == ABORTED && nodes[n].disk.parent == 0 && getAbsent(nodes[n].disk) == ALL_CHILDREN)
 #define isUnanimous(test) (test(0) && test(1) && test(2))
+
+#define flushChild(child) d_step { child != 0 -> appendRecord(MARK_DURABLE, child) }
+#define receiveChild(peer, child) d_step { canInstallSnapshot(peer, child) -> installSnapshot(peer, child) }
 
 proctype RunNode(byte id; byte nextPeer; byte previousPeer) {
 	mtype recordKind;
-	bit recordSide, wasCommitted;
+	byte recordChildren;
+	bit wasCommitted;
 	do
 	/* Any replica may be the leader, and it proposes from its own applied state, however stale. */
 	:: d_step { canLeadParent && !isAcknowledged && attemptCount < MAX_PARENT_ATTEMPTS -> attemptCount++; proposeEntry(WRITE) }
@@ -248,21 +262,21 @@ proctype RunNode(byte id; byte nextPeer; byte previousPeer) {
 		check(no_lost_write, outcome != COMMITTED || cutoverCounter == 1);
 		isAcknowledged = true }
 
-	/* The client retries at the left child, whose entry shares the node's log. */
-	:: d_step { self.isBuilt[LEFT] && !self.view.hasChildEntry && (!isAcknowledged || isChildWriteProposed) ->
+	/* The client retries at the first child, whose entry shares the node's log. */
+	:: d_step { getFirst(self.built) && !self.view.hasChildEntry && (!isAcknowledged || isChildWriteProposed) ->
 		isChildWriteProposed = true;
-		appendRecord(CHILD_ENTRY, LEFT) }
-	:: d_step { self.isBuilt[LEFT] && self.view.hasChildEntry && isMajority(hasDurableEntry) && !isAcknowledged ->
-		check(no_lost_write, self.leftStore.counter + !self.leftStore.hasResult >= 1);
-		check(no_repeated_write, self.leftStore.counter + !self.leftStore.hasResult <= 1);
+		appendRecord(CHILD_ENTRY, 0) }
+	:: d_step { getFirst(self.built) && self.view.hasChildEntry && isMajority(hasDurableEntry) && !isAcknowledged ->
+		check(no_lost_write, self.firstStore.counter + !self.firstStore.hasResult >= 1);
+		check(no_repeated_write, self.firstStore.counter + !self.firstStore.hasResult <= 1);
 		isAcknowledged = true }
 
-	:: d_step { self.isBuilt[LEFT] && self.view.child[LEFT] == PENDING -> appendRecord(MARK_DURABLE, LEFT) }
-	:: d_step { self.isBuilt[RIGHT] && self.view.child[RIGHT] == PENDING -> appendRecord(MARK_DURABLE, RIGHT) }
-	:: d_step { canInstallSnapshot(nextPeer, LEFT) -> installSnapshot(nextPeer, LEFT) }
-	:: d_step { canInstallSnapshot(nextPeer, RIGHT) -> installSnapshot(nextPeer, RIGHT) }
-	:: d_step { canInstallSnapshot(previousPeer, LEFT) -> installSnapshot(previousPeer, LEFT) }
-	:: d_step { canInstallSnapshot(previousPeer, RIGHT) -> installSnapshot(previousPeer, RIGHT) }
+	:: flushChild(getFirst(self.built & self.view.pending))
+	:: flushChild(getLowestOther(self.built & self.view.pending))
+	:: receiveChild(nextPeer, getFirst(getAbsent(self.view)))
+	:: receiveChild(nextPeer, getLowestOther(getAbsent(self.view)))
+	:: receiveChild(previousPeer, getFirst(getAbsent(self.view)))
+	:: receiveChild(previousPeer, getLowestOther(getAbsent(self.view)))
 	:: d_step { self.view.parent != DELETED && areLocalChildrenSafe && isMajority(hasCreatedChildren) ->
 		appendRecord(DELETE_PARENT, 0);
 		resetParent() }
