@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -31,6 +32,10 @@ rows have a TTL of --duration plus an hour. Exits with 9 on a violation.`,
 				return newUsageError("--rate is %v and --duration is %v; expected 1 to %.0f writes/s and a positive duration",
 					load.Rate, load.Duration, maxRate)
 			}
+			if isValid := load.SurgeRate >= 1 && load.SurgeRate <= maxRate && load.SurgeTime >= 0 && load.SurgeDuration > 0; !isValid && load.SurgeRate != 0 {
+				return newUsageError("--surge-rate is %v, --surge-at is %v and --surge-duration is %v; expected 1 to %.0f writes/s, no negative time and a positive duration",
+					load.SurgeRate, load.SurgeTime, load.SurgeDuration, maxRate)
+			}
 			ctx := command.Context()
 			listing, err := pb.NewKVClient(admin).GetRoutes(ctx, &pb.GetRoutesRequest{})
 			if err != nil {
@@ -39,10 +44,10 @@ rows have a TTL of --duration plus an hour. Exits with 9 on a violation.`,
 			load.Timeout = options.commandTimeout
 			return options.withClient(ctx, client.Config{}, func(store *client.Client) error {
 				result, err := spread.Run(ctx, store, listing.Routes, load)
-				if err != nil {
+				if result == nil {
 					return err
 				}
-				err = options.printResult(command, result, func(output io.Writer) { printSpreadResult(output, result) })
+				err = errors.Join(err, options.printResult(command, result, func(output io.Writer) { printSpreadResult(output, result) }))
 				if result.ViolationCount > 0 {
 					return withExitCode(exitViolation, fmt.Errorf("the checker found %d violations", result.ViolationCount))
 				}
@@ -52,6 +57,9 @@ rows have a TTL of --duration plus an hour. Exits with 9 on a violation.`,
 	}
 	command.Flags().Float64Var(&load.Rate, "rate", 2000, "writes a second over all shards")
 	command.Flags().DurationVar(&load.Duration, "duration", 30*time.Second, "how long to offer load")
+	command.Flags().Float64Var(&load.SurgeRate, "surge-rate", 0, "writes a second during a surge (default: no surge)")
+	command.Flags().DurationVar(&load.SurgeTime, "surge-at", 10*time.Second, "when the surge begins")
+	command.Flags().DurationVar(&load.SurgeDuration, "surge-duration", 10*time.Second, "how long the surge lasts")
 	return command
 }
 

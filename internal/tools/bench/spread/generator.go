@@ -39,9 +39,10 @@ type generator struct {
 
 	registers []*register
 	// idle holds, for each shard, the registers that may be written. One with an unknown write never returns.
-	idle       [][]*register
-	inFlight   map[*workload.Operation]*register
-	violations []string
+	idle            [][]*register
+	inFlight        map[*workload.Operation]*register
+	violations      []string
+	checkedKeyCount int
 }
 
 func newGenerator(index int, prefixes []string, ttl time.Duration, seed uint64) *generator {

@@ -4,6 +4,7 @@
 package spread
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	maxInFlight = 1 << 16
+	maxInFlight = 1 << 19
 	// checkTimeout bounds the final reads. No row expires before it ends.
 	checkTimeout = time.Hour
 	// checkBatchSize keys are read at a time by each generator.
@@ -31,6 +32,9 @@ type Options struct {
 	// Rate is the number of writes a second over all shards.
 	Rate              float64
 	Duration, Timeout time.Duration
+	// SurgeRate, if set, replaces Rate for SurgeDuration from SurgeTime.
+	SurgeRate                float64
+	SurgeTime, SurgeDuration time.Duration
 	// Seed also names the run's keys, so concurrent runs need different ones.
 	Seed uint64
 }
@@ -63,6 +67,7 @@ type Store interface {
 }
 
 // Run writes just after the first key of each of routes, and then reads every key that it wrote.
+// If only those reads fail, it returns a Result with the error.
 func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) (*Result, error) {
 	prefixes := make([]string, len(routes))
 	for index, route := range routes {
@@ -70,7 +75,9 @@ func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) 
 	}
 	start, stop := time.Now(), make(chan struct{})
 	load := driver.Options{
-		Clients: []driver.Client{store}, SurgeRate: options.Rate, Timeout: options.Timeout, MaxInFlight: maxInFlight,
+		BaseRate: options.Rate, SurgeRate: cmp.Or(options.SurgeRate, options.Rate),
+		SurgeTime: options.SurgeTime, SurgeEnd: options.SurgeTime + options.SurgeDuration,
+		Clients: []driver.Client{store}, Timeout: options.Timeout, MaxInFlight: maxInFlight,
 		Seed: options.Seed, GetTime: func() time.Duration { return time.Since(start) },
 		Recorder: driver.NewRecorder(options.Timeout),
 	}
@@ -89,9 +96,7 @@ func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) 
 	for _, g := range generators {
 		group.Go(func() error { return checkFinalState(ctx, store, g) })
 	}
-	if err := group.Wait(); err != nil {
-		return nil, fmt.Errorf("read the final state: %w", err)
-	}
+	readErr := group.Wait()
 
 	result := &Result{
 		Seed: options.Seed, ShardCount: len(routes), Failures: load.Recorder.ListFailures(),
@@ -101,12 +106,12 @@ func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) 
 		result.Seconds = append(result.Seconds, newInterval(load.Recorder.Summarize(second, second+time.Second)))
 	}
 	for _, g := range generators {
-		result.CheckedKeyCount += len(g.registers)
+		result.CheckedKeyCount += g.checkedKeyCount
 		result.Violations = append(result.Violations, g.violations...)
 	}
 	result.ViolationCount = len(result.Violations)
 	result.Violations = result.Violations[:min(result.ViolationCount, maxListedViolations)]
-	return result, nil
+	return result, readErr
 }
 
 func checkFinalState(ctx context.Context, store Store, g *generator) error {
@@ -118,8 +123,9 @@ func checkFinalState(ctx context.Context, store Store, g *generator) error {
 		}
 		records, err := store.BatchGet(ctx, keys...)
 		if err != nil {
-			return err
+			return fmt.Errorf("read the final state: %w", err)
 		}
+		g.checkedKeyCount += len(batch)
 		for index, r := range batch {
 			g.checkFinalRecord(r, records[index])
 		}
