@@ -69,8 +69,6 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 	return c.feed.revision > revision
 }
 
-func (c *cache) isSelf(id ids.NodeID) bool { return id == ids.NodeID(c.options.Self.Id) }
-
 func (c *cache) getSystemRoute() *pb.Route { return c.options.Routes.Get(ids.SystemShard) }
 
 func (c *cache) getVersion() cacheVersion {

@@ -13,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/cluster/placement"
+	"github.com/finchline/splitkv/internal/cluster/reportpath"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -60,7 +61,7 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 	require.NoError(t, err)
 
 	state, encodedState := newInitialState(plan), EncodeInitialState(plan)
-	sharedRoutes := map[relayGroup]*routing.Table{}
+	sharedRoutes := map[reportpath.Group]*routing.Table{}
 	for _, record := range plan.Nodes {
 		n := &testNode{cluster: c, record: record, state: encodedState}
 		c.nodes = append(c.nodes, n)
@@ -68,7 +69,7 @@ func newTestCluster(t testing.TB, options clusterOptions) *testCluster {
 			c.start(n)
 			continue
 		}
-		group := getRelayGroup(record)
+		group := reportpath.GetGroup(record)
 		sharedRoutes[group] = cmp.Or(sharedRoutes[group], routing.NewTable())
 		n.service = newService(n.newOptions(sharedRoutes[group]), state)
 		n.service.send = n.sendShared

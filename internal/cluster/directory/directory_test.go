@@ -15,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/reportpath"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -332,7 +333,7 @@ func TestScatterSpreadsARangeWhileFrozen(t *testing.T) {
 }
 
 func TestRelayThatBecomesLeaderGetsFullReports(t *testing.T) {
-	c := newTestCluster(t, clusterOptions{nodeCount: directReporterCount + 8, shardCount: 4})
+	c := newTestCluster(t, clusterOptions{nodeCount: reportpath.DirectReporterCount + 8, shardCount: 4})
 	c.setFrozen(true)
 	system := c.shards.get(ids.SystemShard)
 	relay := c.getNode(c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
@@ -344,7 +345,7 @@ func TestRelayThatBecomesLeaderGetsFullReports(t *testing.T) {
 	c.scheduler.RunFor(liveTimeout)
 	require.Len(t, slices.DeleteFunc(c.listUpNodes(), func(n *testNode) bool {
 		return n.service.upstream.getRelayID() != 0
-	}), directReporterCount, "no further node reports directly")
+	}), reportpath.DirectReporterCount, "no further node reports directly")
 	for _, m := range relay.service.leader.registry.members {
 		require.True(t, m.isSynchronized)
 	}
@@ -376,7 +377,7 @@ func TestSeedReplays(t *testing.T) {
 func runRandomFaults(t *testing.T, seed uint64) (traceHash uint64) {
 	// Every fourth cluster is large enough for relays.
 	c := newTestCluster(t, clusterOptions{
-		seed: seed, nodeCount: []int{3, 5, 9, directReporterCount + 4}[seed%4], shardCount: 8, zoneCount: int(seed % 3 * 2),
+		seed: seed, nodeCount: []int{3, 5, 9, reportpath.DirectReporterCount + 4}[seed%4], shardCount: 8, zoneCount: int(seed % 3 * 2),
 	})
 	c.faultRate = 0.05
 	random := c.scheduler.Rand()

@@ -76,7 +76,7 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 		}
 	case batch.ForRelay:
 		update.Verdict, update.LeaderTime = directorypb.Update_VERDICT_RELAYED, s.upstream.leaderTime
-		if s.upstream.isCutOff() {
+		if s.upstream.path.IsCutOff(s.getElapsed()) {
 			update.Verdict = directorypb.Update_VERDICT_REFUSED
 		}
 		s.upstream.relayReports(batch.Reports)

@@ -9,6 +9,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/reportpath"
 )
 
 // packetCost models machines that handle 4,000 packets a second, on a network
@@ -106,11 +107,11 @@ func TestInstructionsAndCallsPassTwoRelays(t *testing.T) {
 	c := newTestCluster(t, clusterOptions{nodeCount: 100, shardCount: 100})
 	system := c.shards.get(ids.SystemShard)
 	n := c.nodes[slices.IndexFunc(c.nodes, func(n *testNode) bool {
-		return len(n.service.upstream.selector.relays) > 2*directReporterCount && !slices.Contains(system.listVoters(), n)
+		return len(n.service.upstream.relays) > 2*reportpath.DirectReporterCount && !slices.Contains(system.listVoters(), n)
 	})]
 	// Its last relay has a relay too.
-	selector := &n.service.upstream.selector
-	selector.relays = selector.relays[len(selector.relays)-1:]
+	upstream := n.service.upstream
+	upstream.relays = upstream.relays[len(upstream.relays)-1:]
 	c.scheduler.RunFor(liveTimeout)
 	system.setLeader(system.leader)
 	c.scheduler.RunFor(liveTimeout)
@@ -134,16 +135,7 @@ func TestGroupStaysLiveWhenItsRelayFails(t *testing.T) {
 		}
 	}
 	c.start(relay)
-	c.waitUntil("every node is back at its first relay", 2*relayRetryInterval, func() bool {
-		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.service.upstream.selector.getSkippedCount() > 0 })
+	c.waitUntil("every node is back at its first relay", 2*reportpath.RetryInterval, func() bool {
+		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.service.upstream.path.GetSkippedCount() > 0 })
 	})
-}
-
-func TestSelectorSkipsEverySilentRelayButFewRefusingOnes(t *testing.T) {
-	s := relaySelector{relays: []ids.NodeID{1, 2, 3, 4}, states: map[ids.NodeID]relayState{1: relayRefusing, 2: relaySilent}}
-	require.EqualValues(t, 3, s.getSelected())
-	s.states[3], s.states[4] = relayRefusing, relayRefusing
-	require.EqualValues(t, 4, s.getSelected())
-	s.states[4] = relaySilent
-	require.Zero(t, s.getSelected())
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/reportpath"
 )
 
 var maxNodeCount = flag.Int("max-nodes", 200, "the largest cluster of the tests that lose a zone, up to 5000")
@@ -44,7 +45,7 @@ func TestScaleLosingAZone(t *testing.T) {
 			t.Logf("repaired in %v, of which %v is the dead-node timeout, with %d moves and %d commands",
 				repairDuration, DefaultDeadNodeTimeout, c.moveCount, c.commandCount)
 			require.LessOrEqual(t, c.moveCount, len(c.shards.keys)*11/10, "about one move for each lost replica")
-			require.LessOrEqual(t, max(steady.leaderPeerCount, repair.leaderPeerCount), max(directReporterCount, nodeCount/10))
+			require.LessOrEqual(t, max(steady.leaderPeerCount, repair.leaderPeerCount), max(reportpath.DirectReporterCount, nodeCount/10))
 			for _, s := range c.shards.values {
 				machines := map[string]bool{}
 				for _, n := range s.listVoters() {

@@ -22,10 +22,9 @@
 // the repair of a gap, or a full copy, and any node can answer it. Revisions
 // are durable, so a new leader resends nothing.
 //
-// A few nodes of each group relay for the others, so the leader's connections and
-// fan-out grow only with the number of groups. The relays follow from the
-// registry, so a node needs no answer from the leader to find one. A node's calls
-// take the path of its reports, and the leader's commands take the reverse.
+// A few nodes relay for the others (package reportpath). A node's calls take the
+// path of its reports, and the leader's commands take the reverse, so no node
+// contacts all others.
 //
 // All state belongs to one env.Queue, except where a field says otherwise.
 package directory
@@ -151,7 +150,7 @@ func newService(options Options, state *directorypb.State) *Service {
 	s.returnHops = map[ids.NodeID]ids.NodeID{}
 	s.cache = newCache(&s.options, state)
 	s.reporter = newReporter(&s.options)
-	s.upstream = newUpstream(s)
+	s.upstream = &upstream{service: s}
 	s.downstream = &downstream{service: s}
 	s.caller = &caller{service: s, lastID: options.Runtime.Uint64() >> 1}
 	return s
@@ -218,7 +217,7 @@ func (s *Service) tick() {
 		s.leader.tick()
 	}
 	s.upstream.tick()
-	s.isCutOff.Store(s.upstream.isCutOff() && s.upstream.getRelayID() == 0)
+	s.isCutOff.Store(s.upstream.path.IsCutOff(s.getElapsed()) && s.upstream.getRelayID() == 0)
 	s.downstream.tick()
 	s.caller.tick()
 	s.cache.saveIfDue()

@@ -2,11 +2,11 @@ package directory
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
+	"github.com/finchline/splitkv/internal/cluster/reportpath"
 )
 
 const (
@@ -15,12 +15,6 @@ const (
 	// A node under pressure, or with an unanswered report, sends one every tick, unless
 	// all nodes together would then exceed urgentReportsPerSecond.
 	urgentReportsPerSecond = 1000
-	// replyTimeout is how long a report may go unanswered before the node looks elsewhere.
-	// It doubles with each silent relay, up to maxReplyTimeout, as the network is then the likelier cause.
-	replyTimeout    = 750 * time.Millisecond
-	maxReplyTimeout = 3 * time.Second
-	// relayRetryInterval spaces out the copies of a report that test a skipped relay.
-	relayRetryInterval = 5 * time.Second
 	// maxRelayedBytes keeps a batch of reports within the payload limit of Host.Send.
 	maxRelayedBytes = 1 << 20
 )
@@ -29,11 +23,10 @@ const (
 type upstream struct {
 	service *Service
 
-	selector relaySelector
-	// selectorVersion is the version of the address book from which the relays were listed.
-	selectorVersion uint64
-	nextRetryTime   time.Duration
-	search          leaderSearch
+	path reportpath.Path
+	// relays is as of registryVersion.
+	relays          []ids.NodeID
+	registryVersion uint64
 
 	// relayed holds the reports of other nodes that wait for the next batch.
 	relayed      []*directorypb.Report
@@ -42,41 +35,18 @@ type upstream struct {
 	// leaderTime is the latest reading of the leader's clock that has arrived.
 	leaderTime *directorypb.LeaderTime
 	reportTime time.Duration
-	// unanswered and unaccepted run from the first report that has had no such reply.
-	unanswered, unaccepted stopwatch
-	timeout                time.Duration
-}
-
-// stopwatch measures the time since its first start. Its zero value is stopped.
-type stopwatch struct {
-	isRunning bool
-	startTime time.Duration
-}
-
-func (w *stopwatch) start(now time.Duration) {
-	if !w.isRunning {
-		*w = stopwatch{isRunning: true, startTime: now}
-	}
-}
-
-func (w *stopwatch) hasReached(limit, now time.Duration) bool {
-	return w.isRunning && now-w.startTime >= limit
-}
-
-func newUpstream(service *Service) *upstream {
-	return &upstream{service: service, selector: relaySelector{states: map[ids.NodeID]relayState{}}, timeout: replyTimeout}
 }
 
 // getRelayID returns zero if reports go straight to the leader.
 func (u *upstream) getRelayID() ids.NodeID {
 	s := u.service
-	if version := s.cache.addresses.registryVersion.Load(); version != u.selectorVersion {
-		u.selector.relays, u.selectorVersion = listRelays(s.cache.addresses.listNodes(), s.options.Self), version
+	if version := s.cache.addresses.registryVersion.Load(); version != u.registryVersion {
+		u.relays, u.registryVersion = reportpath.ListRelays(s.cache.addresses.listNodes(), s.options.Self), version
 	}
-	if s.leader != nil {
-		return 0
+	if u.path.Relays = u.relays; s.leader != nil {
+		u.path.Relays = nil
 	}
-	return u.selector.getSelected()
+	return u.path.GetRelayID()
 }
 
 // getLeaderID returns the node that is believed to lead the system shard, or zero.
@@ -89,28 +59,23 @@ func (u *upstream) getLeaderID() ids.NodeID {
 
 func (u *upstream) tick() {
 	s, now := u.service, u.service.getElapsed()
-	switch relayID := u.getRelayID(); {
-	case relayID != 0 && u.unanswered.hasReached(u.timeout, now):
-		u.selector.states[relayID], u.timeout = relaySilent, min(2*u.timeout, maxReplyTimeout)
-		u.changeTarget()
-	case relayID == 0 && u.unaccepted.hasReached(replyTimeout, now):
-		for _, id := range u.search.takeTargets(s.cache, now) {
-			s.sendMessage(id, &directorypb.Message{Reports: u.newBatch()})
-		}
+	if u.path.SkipSilentRelay(now) {
+		u.resendAll()
+	}
+	for _, id := range u.path.TakeSearchTargets(s.selfID, s.cache.getSystemRoute().GetShard(), s.cache.addresses.listKnownIDs, now) {
+		s.sendMessage(id, &directorypb.Message{Reports: u.newBatch()})
 	}
 	// Half a tick early, so that timer jitter does not delay a report by a tick.
 	sinceReport := now - u.reportTime + tickInterval/2
 	urgentInterval := time.Duration(s.cache.addresses.countNodes()) * time.Second / urgentReportsPerSecond
 	if len(u.relayed) > 0 || sinceReport >= heartbeatInterval ||
-		sinceReport >= max(tickInterval, urgentInterval) && (u.unaccepted.isRunning || s.reporter.isUrgent()) {
+		sinceReport >= max(tickInterval, urgentInterval) && (u.path.IsWaiting() || s.reporter.isUrgent()) {
 		u.sendReport()
 	}
 }
 
-// changeTarget reports to a newly selected relay, or to the leader.
-func (u *upstream) changeTarget() {
-	u.unanswered, u.unaccepted = stopwatch{}, stopwatch{}
-	u.nextRetryTime = u.service.getElapsed() + relayRetryInterval
+// resendAll follows a change of the relay or of the leader.
+func (u *upstream) resendAll() {
 	u.sendReport()
 	u.service.caller.resendAll()
 }
@@ -121,13 +86,8 @@ func (u *upstream) sendReport() {
 	report.MadeAfter = u.leaderTime
 	u.sendReports(relayID, append(u.relayed, report))
 	u.relayed, u.relayedBytes, u.reportTime = nil, 0, now
-	u.unanswered.start(now)
-	u.unaccepted.start(now)
-	if now >= u.nextRetryTime {
-		u.nextRetryTime = now + relayRetryInterval
-		if skippedID := u.selector.takeRetry(); skippedID != 0 {
-			u.sendReports(skippedID, []*directorypb.Report{report})
-		}
+	if skippedID := u.path.RecordReport(now); skippedID != 0 {
+		u.sendReports(skippedID, []*directorypb.Report{report})
 	}
 }
 
@@ -146,11 +106,6 @@ func (u *upstream) newBatch() *directorypb.ReportBatch {
 		batch.SystemTerm = route.Term
 	}
 	return batch
-}
-
-// isCutOff reports that no path from this node to the leader has worked for longer than an election.
-func (u *upstream) isCutOff() bool {
-	return u.unaccepted.hasReached(liveTimeout, u.service.getElapsed())
 }
 
 func (u *upstream) relayReports(reports []*directorypb.Report) {
@@ -172,41 +127,22 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 			s.sendMessage(from, &directorypb.Message{Reports: u.newBatch()})
 		}
 	}
-	u.search.recordReply(s.cache, from)
-	if update.Verdict != directorypb.Update_VERDICT_UNSPECIFIED {
-		u.recordVerdict(from, relayID, update)
+	if from != s.selfID {
+		u.path.RecordReply(from, s.cache.getSystemRoute().GetShard())
 	}
-
-	hasNewLeader := u.getLeaderID() != leaderID
-	if hasNewLeader {
-		s.caller.resendAll()
+	if update.Verdict != directorypb.Update_VERDICT_UNSPECIFIED && u.path.RecordVerdict(from, update.Verdict, s.getElapsed()) {
+		u.leaderTime = update.LeaderTime
 	}
 	for _, id := range update.ResendNodeIds {
-		if ids.NodeID(id) != s.selfID {
+		if ids.NodeID(id) == s.selfID {
+			s.reporter.needsFullReport = true
+		} else {
 			s.route(&directorypb.Message{ToNodeId: id, Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
 		}
 	}
-	needsFullReport := slices.Contains(update.ResendNodeIds, uint64(s.selfID))
-	s.reporter.needsFullReport = s.reporter.needsFullReport || needsFullReport
-	if u.getRelayID() != relayID {
-		u.changeTarget()
-	} else if needsFullReport || hasNewLeader {
+	if u.getLeaderID() != leaderID || u.getRelayID() != relayID {
+		u.resendAll()
+	} else if s.reporter.needsFullReport {
 		u.sendReport()
-	}
-}
-
-// recordVerdict takes a reply to reports while relayID is selected.
-func (u *upstream) recordVerdict(from, relayID ids.NodeID, update *directorypb.Update) {
-	isRefused := update.Verdict == directorypb.Update_VERDICT_REFUSED
-	if isRefused && slices.Contains(u.selector.relays, from) {
-		u.selector.states[from] = relayRefusing
-	} else {
-		delete(u.selector.states, from)
-	}
-	if from == relayID || relayID == 0 && update.Verdict == directorypb.Update_VERDICT_ACCEPTED {
-		u.unanswered, u.timeout = stopwatch{}, replyTimeout
-		if !isRefused {
-			u.unaccepted, u.search, u.leaderTime = stopwatch{}, leaderSearch{}, update.LeaderTime
-		}
 	}
 }
