@@ -7,6 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/recovery"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
@@ -49,7 +50,7 @@ func (n *Node) checkSoleVoters(opened []replica.Options) {
 	}
 	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 		for _, options := range opened {
-			if record := batch.Get(options.State.Shard.ShardID()); replica.IsSoleVoter(record.Shard, ids.ReplicaID(record.ReplicaId)) {
+			if record := batch.Get(options.State.Shard.ShardID()); recovery.IsSoleVoter(record.Shard, ids.ReplicaID(record.ReplicaId)) {
 				batch.Edit(record.Shard.ShardID(), func(record *statepb.Catalog) { record.Recovering = true })
 			}
 		}

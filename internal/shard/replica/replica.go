@@ -58,7 +58,7 @@ type Replica struct {
 	deposal     leadership.Deposal
 	election    election
 	expiredRows expiredRows
-	recovery    recovery
+	recovery    recoveryDriver
 	reporter    splitReporter
 	seeder      seeder
 	leader      *leader // nil unless leading
