@@ -7,28 +7,14 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/election"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
-// TickInterval is the period of Replica.Tick. Timeouts count ticks, so a
-// paused process does not find them all expired when it resumes.
+// TickInterval is the period of Replica.Tick.
 const TickInterval = 50 * time.Millisecond
 
 const (
-	// After leaderLeaseTicks of silence, a follower grants votes to others.
-	leaderLeaseTicks = 10
-	// The first follower campaigns after electionTicks of silence, and each
-	// other one rankTicks later. A replica that has heard no leader has no rank,
-	// and adds up to electionJitterTicks.
-	electionTicks       = 12
-	rankTicks           = 2
-	electionJitterTicks = 7
-	// A pre-vote disturbs nobody, so one that fails is repeated after
-	// preVoteRetryTicks. The delay doubles up to electionTicks.
-	preVoteRetryTicks = 3
-	// A campaign that outlasts its timeout widens the next one's jitter, up to
-	// maxElectionBackoff times, so that slow disks still finish an election.
-	maxElectionBackoff = 8
 	// candidateStagger separates candidates that would all campaign at once.
 	candidateStagger = 30 * time.Millisecond
 	// appointmentTimeout lets a child's named leader start late. An election
@@ -37,35 +23,22 @@ const (
 	// splitVoteDelay lets a third voter decide between two candidates. It grows
 	// with each failed campaign, so that slow disks still finish an election.
 	splitVoteDelay = 75 * time.Millisecond
-	// foundingTicks lets the planned leaders of a new cluster win.
-	foundingTicks = 40
 )
 
-// election decides when a replica that does not lead campaigns.
-//
-// Raft would draw the timeout from a global random source, so its followers
-// are never ticked. That keeps a simulation repeatable, and lets a broken
-// connection or a cutover start an election without a timeout.
-type election struct {
-	replica      *Replica
-	elapsedTicks int
-	timeoutTicks int
-	failedCount  uint64
+// electionDriver campaigns when its election.Timer says so, or an event makes the wait needless.
+type electionDriver struct {
+	replica *Replica
+	timer   election.Timer
 	// yieldedTerm is the last term in which the replica met a candidate of a lower rank.
 	yieldedTerm ids.Term
-	// retryTicks is the timeout of the next pre-vote.
-	retryTicks int
 	// leaderNode is that of the last leader heard, until a campaign.
 	leaderNode ids.NodeID
-	// isLeaderSuspended means that the leader sends nothing unless it is woken.
-	isLeaderSuspended bool
-	// awakeTicks is the part of elapsedTicks in which the replica was not quiescent.
-	awakeTicks int
 }
 
-func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
+func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
 	r := e.replica
-	e.reset()
+	e.timer.Random = r.shared.Runtime
+	e.timer.Reset()
 	switch {
 	case isAppointed:
 	case firstLeader == r.id && !r.recovery.isActive():
@@ -75,14 +48,14 @@ func (e *election) start(firstLeader ids.ReplicaID, isAppointed bool) {
 			e.campaign()
 		}
 	case r.applied.Split == nil:
-		e.timeoutTicks += foundingTicks
+		e.timer.ExtendForFounding()
 	default:
 		e.awaitFirstLeader(firstLeader)
 	}
 }
 
 // awaitFirstLeader takes over from a child's named leader if it stays silent.
-func (e *election) awaitFirstLeader(firstLeader ids.ReplicaID) {
+func (e *electionDriver) awaitFirstLeader(firstLeader ids.ReplicaID) {
 	r := e.replica
 	term, delay := r.group.term, candidateStagger*time.Duration(1+e.getRank(firstLeader))
 	if node := r.group.findNode(firstLeader); r.shared.Peers.IsLive(node) {
@@ -91,33 +64,11 @@ func (e *election) awaitFirstLeader(firstLeader ids.ReplicaID) {
 	e.campaignAfter(delay, func() bool { return r.group.term == term })
 }
 
-func (e *election) reset() {
-	jitter := electionJitterTicks * min(1+e.failedCount, maxElectionBackoff)
-	e.setTimeout(electionTicks + int(e.replica.shared.Runtime.Uint64()%jitter))
+func (e *electionDriver) getRank(excluded ids.ReplicaID) int {
+	return election.GetRank(e.replica.applied.Shard, e.replica.id, excluded)
 }
 
-func (e *election) setTimeout(ticks int) {
-	e.elapsedTicks, e.awakeTicks, e.timeoutTicks, e.retryTicks = 0, 0, ticks, preVoteRetryTicks
-}
-
-// getRank orders the voters other than excluded. The order differs between
-// shards, so that a dead node's leaderships spread.
-func (e *election) getRank(excluded ids.ReplicaID) int {
-	r := e.replica
-	members, rank := r.applied.Shard.Replicas, 0
-	for offset := range members {
-		member := members[(offset+int(r.shardID))%len(members)]
-		if member.ReplicaID() == r.id {
-			break
-		}
-		if member.IsVoter() && member.ReplicaID() != excluded {
-			rank++
-		}
-	}
-	return rank
-}
-
-func (e *election) campaignAfter(delay time.Duration, isNeeded func() bool) {
+func (e *electionDriver) campaignAfter(delay time.Duration, isNeeded func() bool) {
 	r := e.replica
 	r.shared.Runtime.After(delay, func() {
 		r.post(func() {
@@ -128,7 +79,7 @@ func (e *election) campaignAfter(delay time.Duration, isNeeded func() bool) {
 	})
 }
 
-func (e *election) campaign() {
+func (e *electionDriver) campaign() {
 	r := e.replica
 	e.scheduleRetry()
 	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() {
@@ -137,27 +88,22 @@ func (e *election) campaign() {
 	}
 }
 
-func (e *election) scheduleRetry() {
-	e.elapsedTicks, e.timeoutTicks = 0, e.retryTicks+int(e.replica.shared.Runtime.Uint64()%uint64(e.retryTicks))
-	e.retryTicks, e.leaderNode = min(2*e.retryTicks, electionTicks), 0
+func (e *electionDriver) scheduleRetry() {
+	e.timer.ScheduleRetry()
+	e.leaderNode = 0
 }
 
-func (e *election) tick() {
+func (e *electionDriver) tick() {
 	r := e.replica
-	e.awakeTicks++
-	if e.elapsedTicks++; e.elapsedTicks < wakeDelayTicks {
-		return
-	}
-	extension := countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode))
-	if e.isLeaderSuspended && (e.awakeTicks >= wakeDelayTicks+extension/2 || e.elapsedTicks >= suspicionTicks+extension) {
-		e.isLeaderSuspended = false
+	decision := e.timer.Tick(func() int { return countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode)) })
+	if decision.MustWakeMembers {
 		r.sendWakes(&peerpb.Wake{})
 	}
-	if e.elapsedTicks >= leaderLeaseTicks+extension && r.group.leaderID != 0 {
+	if decision.MustForgetLeader && r.group.leaderID != 0 {
 		r.group.raft.ForgetLeader()
 	}
 	switch {
-	case e.elapsedTicks < e.timeoutTicks+extension:
+	case !decision.HasTimedOut:
 	case !r.group.raft.IsPreCandidate() || r.shared.Peers.AllowRepeatedCampaign():
 		e.campaign()
 	default:
@@ -166,7 +112,7 @@ func (e *election) tick() {
 }
 
 // observe follows Raft's handling of message.
-func (e *election) observe(message *raftpb.Message, quiesce bool) {
+func (e *electionDriver) observe(message *raftpb.Message, quiesce bool) {
 	r := e.replica
 	// r.group.term is as of the last Ready, so a leader's new term counts too.
 	if ids.Term(message.GetTerm()) < r.group.term {
@@ -175,21 +121,19 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 	}
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
-		e.failedCount, e.leaderNode, e.isLeaderSuspended = 0, r.group.findNode(ids.ReplicaID(message.GetFrom())), quiesce
+		e.leaderNode = r.group.findNode(ids.ReplicaID(message.GetFrom()))
 		if len(message.Entries)+len(message.Context) > 0 {
 			r.watchTicks.Store(quiesceTicks)
 		}
-		e.setTimeout(electionTicks + rankTicks*e.getRank(ids.ReplicaID(message.GetFrom())))
+		e.timer.RecordLeader(e.getRank(ids.ReplicaID(message.GetFrom())), quiesce)
 		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex
 		if quiesce && isCurrent && !r.recovery.isActive() && !reshard.IsRunning(r.applied.Split) && !r.applied.isFrozen() {
 			r.quiescent.Store(true)
 			return
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVoteResp:
-		// A real election is starting: give it a full timeout, and a longer one than the last.
 		if r.leader == nil && r.group.raft.GetLatestTerm() > r.group.term {
-			e.reset()
-			e.failedCount++
+			e.timer.RecordElection()
 		} else if message.GetType() == raftpb.MsgVote && r.group.raft.IsCandidate() {
 			e.retrySplitVote(ids.ReplicaID(message.GetFrom()))
 		}
@@ -209,9 +153,9 @@ func (e *election) observe(message *raftpb.Message, quiesce bool) {
 
 // retrySplitVote follows another candidate's request in the candidate's own term. With a
 // voter down neither can win, and a second full timeout would pass two seconds.
-func (e *election) retrySplitVote(rival ids.ReplicaID) {
+func (e *electionDriver) retrySplitVote(rival ids.ReplicaID) {
 	g := e.replica.group
-	term, delay := g.raft.GetLatestTerm(), splitVoteDelay*time.Duration(1+e.failedCount)
+	term, delay := g.raft.GetLatestTerm(), splitVoteDelay*time.Duration(1+e.timer.FailedCount)
 	if rank := e.getRank(0); e.getRank(rival) < rank { // The rival goes first.
 		e.yieldedTerm = term
 		e.campaignAfter(delay*time.Duration(1+rank), func() bool { return g.term == term })
@@ -221,17 +165,17 @@ func (e *election) retrySplitVote(rival ids.ReplicaID) {
 }
 
 // retryPreVote shortens the delay after a failed pre-vote, because a node has returned.
-func (e *election) retryPreVote() {
+func (e *electionDriver) retryPreVote() {
 	isPreCandidate := e.replica.group.raft.IsPreCandidate
 	if isPreCandidate() {
-		e.retryTicks = preVoteRetryTicks
+		e.timer.ResetRetries()
 		e.campaignAfter(candidateStagger*time.Duration(1+e.getRank(0)), isPreCandidate)
 	}
 }
 
 // suspectLeader acts on a change in the liveness of the leader's node. A pre-vote does no harm if
 // the leader is in fact alive: the other voters ignore it.
-func (e *election) suspectLeader(isLive bool) {
+func (e *electionDriver) suspectLeader(isLive bool) {
 	r := e.replica
 	r.wake()
 	if isLive {

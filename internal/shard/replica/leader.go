@@ -71,7 +71,7 @@ func newLeader(r *Replica) *leader {
 	r.shared.Counters.TermsLed.Add(1)
 	r.logger.Debug("leading", "term", l.term)
 	r.quiescent.Store(false)
-	r.election.failedCount = 0
+	r.election.timer.FailedCount = 0
 	r.prepareTime()
 
 	a := r.applier
@@ -221,7 +221,7 @@ func (l *leader) close() {
 	l.closed = true
 	l.replica.shedder.policy.Store(nil)
 	l.replica.quiescent.Store(l.replica.closed)
-	l.replica.election.reset()
+	l.replica.election.timer.Reset()
 	l.announceResignation()
 	l.clockGate.rerouteAll()
 	l.writes.close()

@@ -5,17 +5,12 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/election"
 	"github.com/finchline/splitkv/internal/shard/peers"
 )
 
-const (
-	// A quiescent follower restarts its election timer once its leader's node has been silent for suspicionTicks.
-	suspicionTicks = 8
-	// A follower that was woken wakes the other members unless it hears its leader in wakeDelayTicks.
-	wakeDelayTicks = 2
-	// A leader whose Raft queue is stuck wakes its followers each stuckTicks.
-	stuckTicks = 3
-)
+// A leader whose Raft queue is stuck wakes its followers each stuckTicks.
+const stuckTicks = 3
 
 // Tick advances the replica's timers by TickInterval. It posts no task for a quiescent replica.
 func (r *Replica) Tick() {
@@ -47,7 +42,7 @@ func (r *Replica) watchLeader() {
 	switch silence := r.shared.Peers.Watch(view.Leader); {
 	case silence < peers.WatchedPingInterval: // A watch does not end while a ping is unanswered.
 		r.watchTicks.Add(-1)
-	case silence >= suspicionTicks*TickInterval+r.shared.Peers.GetTimeoutExtension(view.Leader):
+	case silence >= election.SuspicionTicks*TickInterval+r.shared.Peers.GetTimeoutExtension(view.Leader):
 		r.post(r.wake)
 	}
 }
@@ -58,7 +53,7 @@ func (r *Replica) wake() {
 	if r.leader != nil {
 		r.leader.idleTicks, r.leader.heartbeats.isSuspended = 0, false
 	} else if node := r.View().Leader; wasQuiescent && node != 0 && r.watchTicks.Load() > 0 {
-		r.election.elapsedTicks = countTicks(r.shared.Peers.Watch(node))
+		r.election.timer.Resume(countTicks(r.shared.Peers.Watch(node)))
 	}
 }
 

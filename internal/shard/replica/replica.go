@@ -56,7 +56,7 @@ type Replica struct {
 	waiters     []appliedWaiter
 	group       *group
 	deposal     leadership.Deposal
-	election    election
+	election    electionDriver
 	expiredRows expiredRows
 	recovery    recoveryDriver
 	reporter    splitReporter
