@@ -330,12 +330,14 @@ func (x *NodeLoad) GetUnhealthyReason() string {
 }
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Live          bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
-	Load          *NodeLoad              `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *Node                  `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Live  bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
+	Load  *NodeLoad              `protobuf:"bytes,3,opt,name=load,proto3" json:"load,omitempty"`
+	// The node may run although live is false: the system shard's leader did not answer, or is too new to have a report.
+	LivenessUnknown bool `protobuf:"varint,4,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -387,6 +389,13 @@ func (x *NodeStatus) GetLoad() *NodeLoad {
 		return x.Load
 	}
 	return nil
+}
+
+func (x *NodeStatus) GetLivenessUnknown() bool {
+	if x != nil {
+		return x.LivenessUnknown
+	}
+	return false
 }
 
 type InitClusterRequest struct {
@@ -2364,12 +2373,13 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"core_count\x18\x0e \x01(\x01R\tcoreCount\x12 \n" +
 	"\vunreachable\x18\x0f \x01(\bR\vunreachable\x12)\n" +
-	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"p\n" +
+	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12(\n" +
-	"\x04load\x18\x03 \x01(\v2\x14.splitkv.v1.NodeLoadR\x04load\"Q\n" +
+	"\x04load\x18\x03 \x01(\v2\x14.splitkv.v1.NodeLoadR\x04load\x12)\n" +
+	"\x10liveness_unknown\x18\x04 \x01(\bR\x0flivenessUnknown\"Q\n" +
 	"\x12InitClusterRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +

@@ -179,6 +179,7 @@ func (l *leader) describeNodes(now time.Duration) []*pb.NodeStatus {
 	statuses := make([]*pb.NodeStatus, len(l.registry.members))
 	for index, m := range l.registry.members {
 		status := &pb.NodeStatus{Node: m.Node, Live: m.isLive(now), Load: &pb.NodeLoad{}}
+		status.LivenessUnknown = !m.hasReported && now-m.startTime < liveTimeout
 		if status.Live && m.load != nil {
 			status.Load = m.load.CloneVT()
 			status.Load.ReplicaCount, status.Load.LeaderCount = 0, 0

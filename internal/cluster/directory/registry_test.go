@@ -75,3 +75,19 @@ func TestShortestSilenceDecidesAndNeverExtendsTheTimeout(t *testing.T) {
 	require.Equal(t, placement.Suspect, getHealthAfter(100, start))
 	require.Equal(t, placement.Dead, getHealthAfter(0, start+DefaultDeadNodeTimeout))
 }
+
+func TestNewLeaderCallsNoRunningNodeDown(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 60, shardCount: 1})
+	dead := c.getSystemLeader()
+	c.kill(dead)
+	c.waitUntil("the system shard has a leader", time.Minute, func() bool { return c.getSystemLeader() != nil })
+	var statuses []*pb.NodeStatus
+	for range 1 + liveTimeout/tickInterval {
+		statuses = c.getCluster(c.getSystemLeader()).Nodes
+		for _, status := range statuses {
+			require.True(t, status.Live != status.LivenessUnknown || status.Node.Id == dead.record.Id)
+		}
+		c.scheduler.RunFor(tickInterval)
+	}
+	require.False(t, statuses[dead.getID()-1].Live || statuses[dead.getID()-1].LivenessUnknown)
+}

@@ -90,7 +90,8 @@ func (s *Service) GetCluster(done func(*pb.GetClusterResponse, error)) {
 			ShardCount:       uint32(len(s.options.Routes.List(keys.Range{}))),
 		}
 		for _, node := range s.cache.addresses.listNodes() {
-			response.Nodes = append(response.Nodes, &pb.NodeStatus{Node: node, Live: node.Id == s.options.Self.Id})
+			isSelf := node.Id == s.options.Self.Id
+			response.Nodes = append(response.Nodes, &pb.NodeStatus{Node: node, Live: isSelf, LivenessUnknown: !isSelf})
 		}
 		done(response, nil)
 	})

@@ -22,6 +22,8 @@ func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest)
 			return err
 		})
 		go func() {
+			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+			defer cancel()
 			system, err := s.getStatus(ctx, ids.SystemShard)
 			isSystemDegraded <- err != nil || system.Degraded
 		}()

@@ -40,7 +40,7 @@ func (s *Service) MoveShard(ctx context.Context, request *pb.MoveShardRequest) (
 	case target.Node.State != pb.Node_STATE_ACTIVE:
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d is draining or removed and takes no replica",
 			request.ToNodeId)
-	case !target.Live && cluster.SystemLeaderNodeId != 0:
+	case !target.Live && !target.LivenessUnknown:
 		return nil, status.Errorf(codes.FailedPrecondition, "node %d is not live", request.ToNodeId)
 	}
 	move := &peerpb.Move{FromNodeId: request.FromNodeId, ToNodeId: request.ToNodeId}

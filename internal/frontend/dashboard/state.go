@@ -131,7 +131,9 @@ func newNode(status *pb.NodeStatus) node {
 		ReplicaCount: status.Load.GetReplicaCount(), LeaderCount: status.Load.GetLeaderCount(),
 		SaturatedResource: formatResource(status.Load.GetSaturatedResource()),
 	}
-	if !status.Live {
+	if status.LivenessUnknown {
+		n.State = "unknown"
+	} else if !status.Live {
 		n.State = "down"
 	}
 	return n

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -86,7 +87,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 		automation = "frozen"
 	}
 	printRow(output, "Cluster:", cluster.ClusterId)
-	printRow(output, "Shards:", fmt.Sprintf("%d, of which %d do not serve", cluster.ShardCount, len(cluster.UnavailableShards)))
+	printRow(output, "Shards:", formatShardCounts(cluster))
 	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is down or catching up", cluster.DegradedShardCount))
 	if cluster.ShardStatusAgeSeconds > 0 {
 		printRow(output, "Reports:", fmt.Sprintf("at most %.1f s old", cluster.ShardStatusAgeSeconds))
@@ -104,7 +105,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 		node, load := status.Node, status.Load
 		cells := []any{node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), formatEnum(node.State)}
 		switch {
-		case cluster.SystemLeaderNodeId == 0:
+		case cluster.SystemLeaderNodeId == 0 || status.LivenessUnknown:
 			cells = append(cells, "unknown", "-", "-", "-", "-", "-")
 		case !status.Live:
 			cells = append(cells, "no", load.GetReplicaCount(), load.GetLeaderCount(), "-", "-", "-")
@@ -116,6 +117,20 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	}
 	printUnhealthyNodes(output, cluster.Nodes)
 	printUnavailable(output, cluster.UnavailableShards)
+}
+
+func formatShardCounts(cluster *pb.GetClusterResponse) string {
+	unknownCount := 0
+	for _, shard := range cluster.UnavailableShards {
+		if strings.HasPrefix(shard.UnavailableReason, "unknown:") {
+			unknownCount++
+		}
+	}
+	text := fmt.Sprintf("%d, of which %d do not serve", cluster.ShardCount, len(cluster.UnavailableShards)-unknownCount)
+	if unknownCount > 0 {
+		text += fmt.Sprintf(" and %d are unknown", unknownCount)
+	}
+	return text
 }
 
 func printUnhealthyNodes(output io.Writer, nodes []*pb.NodeStatus) {

@@ -55,7 +55,7 @@ function renderTotals(nodes, shards) {
     ["Reads/s", formatCount(sumField(shards, "readRate"))],
     ["Data, one replica", formatBytes(sumField(shards, "diskBytes"))],
     ["Shards serving", formatRatio(shards.filter((shard) => !shard.unavailable).length, shards.length)],
-    ["Nodes live", formatRatio(nodes.filter((node) => node.state !== "down").length, nodes.length)],
+    ["Nodes live", formatRatio(nodes.filter((node) => !["down", "unknown"].includes(node.state)).length, nodes.length)],
   ];
   setContent("totals", ...totals.map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
