@@ -81,6 +81,7 @@ func (c *connection) receive() {
 		case len(batch.Messages) > 0:
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))
 			if !t.inboundBlocked.Load() {
+				copySmallEntries(batch.Messages)
 				t.handler.Receive(c.peer.id, batch.Messages)
 			}
 		case batch.IsAcknowledgement || c.isDialed && !c.isDuplex:
