@@ -260,10 +260,10 @@ func (a *applier) flush() {
 	}
 }
 
-// flushThrough is flush, unless an earlier seal covers index. One seal for each
-// request would fill the store with small tables while its flushes are behind.
+// flushThrough is flush, unless an earlier seal covers index or is not durable. While flushes
+// are behind, a seal for each request would fill memory with small tables and their copies of the state.
 func (a *applier) flushThrough(index ids.Index) {
-	if a.sealedIndex < index {
+	if a.sealedIndex < index && a.sealedIndex <= a.store.DurableIndex() {
 		a.flush()
 	}
 }

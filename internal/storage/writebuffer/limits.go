@@ -30,10 +30,13 @@ const (
 func (b *Buffer[_]) NeedsSeal(now time.Duration) bool {
 	budget := b.budget
 	byteCount := min(b.activeBytes, b.byteCount.Load()) // zero once frozen
+	// Only a buffer with a sealed table can be backlogged.
+	isNodeShort := budget.getShare(budget.activeBytes.Load(), byteCount) > maxActiveShare ||
+		budget.isExhausted() && 16*byteCount*budget.bufferCount.Load() >= budget.MemoryBytes
+	// Behind a waiting flush, another small table would free nothing, and would cost a flush and a copy of the state.
+	hasSealedRows := b.byteCount.Load() > b.activeBytes
 	return byteCount > 0 && (byteCount >= budget.TableBytes || b.active.GetRunCount() > maxRunCount ||
-		budget.getShare(budget.activeBytes.Load(), byteCount) > maxActiveShare || b.surge.hasBegun(b.totalBytes, now) ||
-		// Only a buffer with a sealed table can be backlogged.
-		budget.isExhausted() && 16*byteCount*budget.bufferCount.Load() >= budget.MemoryBytes)
+		isNodeShort && !hasSealedRows || b.surge.hasBegun(b.totalBytes, now))
 }
 
 func (b *Budget) isExhausted() bool { return b.GetUsedBytes() >= b.MemoryBytes }
