@@ -73,7 +73,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	}
 	runtime := env.NewSystem()
 	defer runtime.Close()
-	usage := startUsageMonitor(config.Budget.Limits.CoreCount)
+	usage := startUsageMonitor(config.Budget)
 	defer usage.stop()
 	d.transport = transport.New(transport.Options{
 		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress, Responses: config.Budget.Responses,

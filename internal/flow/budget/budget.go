@@ -103,12 +103,24 @@ func (b *Budget) Validate() error {
 }
 
 func (b *Budget) getUncachedBytes() int64 {
-	return b.MemoryTableBytes + b.LogCacheBytes + b.UnsyncedLogBytes + b.Requests.limitBytes + b.Responses.limitBytes
+	return b.MemoryTableBytes + b.LogCacheBytes + b.UnsyncedLogBytes + b.Requests.shareBytes + b.Responses.shareBytes
 }
 
 // GetHeapLimitBytes returns the memory within which the garbage collector keeps the
 // process. The rest is for its code, and for the kernel's socket buffers and dirty pages.
 func (b *Budget) GetHeapLimitBytes() int64 { return b.Limits.MemoryBytes / 5 * 4 }
+
+// SetLiveHeapBytes shrinks the pools of waiting work while the live heap is near its limit.
+// Their charges are estimates: requests share frames and allocations, so one
+// that waits for a stalled shard keeps in memory many that have been answered.
+func (b *Budget) SetLiveHeapBytes(liveBytes int64) {
+	const startShare, endShare, minScale = 0.7, 0.9, 1.0 / 16
+	liveShare := float64(liveBytes) / float64(b.GetHeapLimitBytes())
+	scale := min(max((endShare-liveShare)/(endShare-startShare), minScale), 1)
+	for _, pool := range []*Pool{b.Queues, b.UnappliedEntries} {
+		pool.limitBytes.Store(int64(scale * float64(pool.shareBytes)))
+	}
+}
 
 // GetTableFileLimit returns how many table files may be open.
 func (b *Budget) GetTableFileLimit() int { return b.getOpenFileLimit() / 4 }

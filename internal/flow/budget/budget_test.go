@@ -63,3 +63,14 @@ func TestPoolHoldsExactlyTheUnitsOfItsOpenAccounts(t *testing.T) {
 		}
 	})
 }
+
+func TestQueuesShrinkOnlyWhileTheHeapIsNearlyFull(t *testing.T) {
+	b := New(Limits{MemoryBytes: 1 << 30})
+	stalled, busy := b.Queues.NewAccount(), b.Queues.NewAccount()
+	stalled.Set(40 << 20)
+	b.SetLiveHeapBytes(b.GetHeapLimitBytes())
+	require.False(t, stalled.HasRoom(0))
+	require.True(t, busy.HasRoom(1<<10))
+	b.SetLiveHeapBytes(b.GetHeapLimitBytes() / 3 * 2)
+	require.True(t, stalled.HasRoom(20<<20))
+}

@@ -16,15 +16,22 @@ const (
 
 // Pool is a share of memory that many Accounts use. It is safe for concurrent use.
 type Pool struct {
-	limitBytes int64
-	usedBytes  atomic.Int64
+	// limitBytes is shareBytes, unless the heap is nearly full.
+	shareBytes            int64
+	limitBytes, usedBytes atomic.Int64
 }
 
 // NewPool returns an empty Pool.
-func NewPool(limitBytes int64) *Pool { return &Pool{limitBytes: limitBytes} }
+func NewPool(shareBytes int64) *Pool {
+	p := &Pool{shareBytes: shareBytes}
+	p.limitBytes.Store(shareBytes)
+	return p
+}
 
 // GetUsage returns the bytes that Accounts hold, and the limit.
-func (p *Pool) GetUsage() (usedBytes, limitBytes int64) { return p.usedBytes.Load(), p.limitBytes }
+func (p *Pool) GetUsage() (usedBytes, limitBytes int64) {
+	return p.usedBytes.Load(), p.limitBytes.Load()
+}
 
 // NewAccount returns an empty Account.
 func (p *Pool) NewAccount() *Account { return &Account{pool: p} }
@@ -64,7 +71,7 @@ func (a *Account) GetUsedBytes() int { return int(max(a.usedBytes.Load(), 0)) }
 
 // GetLimitBytes returns the account's fair part of the pool, given what the others hold.
 func (a *Account) GetLimitBytes() int {
-	availableBytes := a.pool.limitBytes - a.pool.usedBytes.Load() + int64(a.GetUsedBytes())
+	availableBytes := a.pool.limitBytes.Load() - a.pool.usedBytes.Load() + int64(a.GetUsedBytes())
 	return int(max(availableBytes/(freeMultiple+1)*freeMultiple, allowanceBytes))
 }
 
@@ -78,12 +85,12 @@ func (a *Account) HasRoom(byteCount int) bool {
 	if used+int64(byteCount) < allowanceBytes {
 		return used >= 0
 	}
-	freeBytes := a.pool.limitBytes - a.pool.usedBytes.Load()
+	freeBytes := a.pool.limitBytes.Load() - a.pool.usedBytes.Load()
 	return int64(byteCount) <= freeBytes && used <= freeMultiple*freeBytes
 }
 
 // CanKeep reports whether the pool can hold byteCount more bytes at all. It is for
 // the result of work that began after HasRoom.
 func (a *Account) CanKeep(byteCount int) bool {
-	return a.usedBytes.Load()+int64(byteCount) < allowanceBytes || a.pool.usedBytes.Load() < a.pool.limitBytes
+	return a.usedBytes.Load()+int64(byteCount) < allowanceBytes || a.pool.usedBytes.Load() < a.pool.limitBytes.Load()
 }

@@ -13,6 +13,9 @@ const limitStepBytes = 16 << 20
 // GOMEMLIMIT if that is lower. Call it before FollowAllocation.
 func SetLimit(limitBytes int64) { debug.SetMemoryLimit(min(limitBytes, debug.SetMemoryLimit(-1))) }
 
+// GetLiveBytes returns the size of the heap that the last collection kept.
+func GetLiveBytes() int64 { return int64(readUsage().liveBytes) }
+
 // deductForeignMemory lowers the runtime's limit by the memory that it does not know
 // of. In a build with cgo, Pebble allocates from the C heap, which keeps what it frees.
 func (u usage) deductForeignMemory(limitBytes uint64) {
