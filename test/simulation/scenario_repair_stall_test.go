@@ -13,7 +13,7 @@ func TestWritesResumeAfterStallDuringRepair(t *testing.T) {
 		"leader during the snapshot": {true, false}, "leader in joint consensus": {true, true},
 		"follower during the snapshot": {false, false}, "follower in joint consensus": {false, true},
 	}, func(s *scenario, v variant) {
-		const stallDuration = 1100 * time.Millisecond
+		const stallDuration = 1250 * time.Millisecond
 		s.other.LosePower(false)
 		s.RunFor(5 * time.Second)
 		s.StartWorkloadThrough([]*Machine{s.follower})
@@ -29,6 +29,9 @@ func TestWritesResumeAfterStallDuringRepair(t *testing.T) {
 			stalled = s.leader
 		}
 		s.After(stallDuration, stalled.Pause())
+		if v.isLeader { // This write finds the follower without a leader.
+			s.After(time.Second, func() { s.sendOnce(s.follower, NewPut(leftKey, "1")) })
+		}
 		s.RunFor(stallDuration + promisedWritePause)
 		s.requireWritePause(maxWritePause)
 	}, withNodeCount(4))
