@@ -152,6 +152,21 @@ The cost: with one clock fast and another voter over 0.6 s away, a write without
 fast one. With that voter nearer, each such write waits for it. A shard's first write after 3 s without requests
 takes one more round trip.
 
+## A writer that was frozen with the leader
+
+The manual listed "the leader was suspended, and the writer's clock is behind as well" as two faults. With the
+client on the leader's virtual machine it is one, and its clock agrees exactly with the stale bounds.
+
+| Option | Verdict |
+|---|---|
+| The acknowledgements that commit the write vouch for its time | They come after the commit. The entry could stay provisional until a later one confirms it, but a new leader cannot tell whether the last ones were, and would have to extend acknowledged holds by the failover's length |
+| Ping before every write with a TTL | Needs no assumption about writers, but costs every hold a round trip |
+| Distrust connections from a local address | Misses containers, and a local writer that goes through a relay |
+| Each write names its clock, by a hash of the kernel's boot ID | Built, at 5 bytes a write. The leader's own ID, or none, costs the round trip |
+
+If a majority of the voters has the leader's ID, as in a local cluster, pings could show no freeze, so they are skipped.
+What remains takes two machines with wrong clocks, and is now among the assumptions.
+
 ## Expiry does no work
 
 An index of expiries would add a row to every hold and a burst of deletions to

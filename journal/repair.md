@@ -76,6 +76,37 @@ Each figure is one run, and the two paced columns differ by less than the noise.
 
 Pings do not wait for the disk, so this does not slow a repair that only a shared disk limits.
 
+## Why a repair paused writes
+
+A zone's repair on 30 saturated machines paused one shard for 2.5 s. That run's logs are gone, so what follows
+is a mechanism that gives such a pause, not proof that it gave that one.
+
+**Wrong guess: the moves themselves.** In the simulation, six machines lost a zone and repaired 17 shards with their cores
+stopped 80% of the time, 100 ms syncs, or 50 ms links. In 16 runs no write took longer than at the loss itself, 1.0 s.
+
+**The trigger is a stall of one process.** 54 real nodes on 9 cores, with 600 shards and 60,000 writes/s, lost a zone.
+The longest gap between a shard's writes in the repair was 0.55 s on 7744f2b, and 1.09 and 0.57 s on 7cfb11d. In the first
+of those, one process logged nothing for 0.7 s while the five others on its core ran. In the second, each of the eight longest gaps
+overlapped a garbage collection on one of the shard's nodes, of 0.3 to 0.9 s, although a process collected for only 2% of the time.
+Three voters hide such a stall. Two cannot.
+
+**The protocol then multiplied it.** The simulation stalled one of the two voters at a random point of a repair:
+
+| Stall | Longest write beyond the stall: 7744f2b, 16 seeds | b748b3a, 16 seeds | e3ae200, 40 seeds |
+|---|---|---|---|
+| Leader, 1 s | 16 ms | 31 ms | 31 ms |
+| Leader, 1.3 s | 1,737 ms | 1,731 ms | 109 ms |
+| Follower, 1.3 s | 572 ms | 81 ms | 120 ms |
+| Follower, 1.7 s | 1,017 ms | 638 ms | 174 ms |
+
+- A gateway tries a silent leader last. The next member was the *dead* voter, which it had not tried lately and so did not
+  suspect. Writes waited there until their client timed out, because the leader came back in the same term, and no
+  new route ended the forwards. Nodes that answer no ping now come last of all. This alone is the leader's row.
+- In joint consensus, a returning voter granted two queued pre-votes at once. The repeat after the split vote waited for the
+  ranks of all voters, the dead one's too. Now the first of the actual candidates repeats at once.
+
+A stall of one of two voters still pauses the shard for its own length.
+
 ## A new system leader restarted every timeout
 
 | Option | Verdict |
