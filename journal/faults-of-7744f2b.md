@@ -41,7 +41,7 @@ changed, and the lines dropped that set a field which it lacks. The unknown writ
 
 ## What the run found
 
-Seven tests at first failed for another reason than their fault. They now check the wrong answer before
+Six tests at first failed for another reason than their fault. They now check the wrong answer before
 the new behaviour. Two of them, those of old disks, gave `put` a flag that never existed and accepted any
 exit code but 0, so their check that no write succeeds was empty.
 

@@ -103,7 +103,7 @@ Three voters hide such a stall. Two cannot.
   suspect. Writes waited there until their client timed out, because the leader came back in the same term, and no
   new route ended the forwards. Nodes that answer no ping now come last of all. This alone is the leader's row.
 - In joint consensus, a returning voter granted two queued pre-votes at once. The repeat after the split vote waited for the
-  ranks of all voters, the dead one's too. Now the first of the actual candidates repeats at once.
+  ranks of all voters, the dead one's too. Now the first of the actual candidates waits for no rank.
 
 A stall of one of two voters still pauses the shard for its own length.
 

@@ -60,12 +60,14 @@ type audit struct {
 	artifactDirectory string
 }
 
-func startAudit(t *testing.T) *audit { return startAuditOfBinary(t, harness.GetBinary(t)) }
+func startAudit(t *testing.T) *audit {
+	if *usesRelays {
+		return startAuditOfBinary(t, harness.GetBinary(t), eagerRelaysFlag)
+	}
+	return startAuditOfBinary(t, harness.GetBinary(t))
+}
 
 func startAuditOfBinary(t *testing.T, binary string, nodeArguments ...string) *audit {
-	if *usesRelays {
-		nodeArguments = append(nodeArguments, eagerRelaysFlag)
-	}
 	a := &audit{t: t, history: newHistory()}
 	a.logs = &logWatcher{t: t, history: a.history}
 	var err error

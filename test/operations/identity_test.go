@@ -60,7 +60,7 @@ func TestNoCallerFollowsAddressIntoOtherCluster(t *testing.T) {
 	require.ErrorContains(t, err, "but reached cluster")
 	_, err = pb.NewKVClient(channel).Put(metadata.AppendToOutgoingContext(ctx, "splitkv-cluster-id", clusterID),
 		&pb.PutRequest{Key: []byte("seat")}, grpc.WaitForReady(true))
-	require.Equal(t, codes.Unavailable, status.Code(err))
+	assert.Equal(t, codes.Unavailable, status.Code(err))
 
 	// A new caller has only its endpoints, the first of which is now foreign.
 	endpoints := strings.Join(append([]string{address}, slices.Delete(cluster.Endpoints(), leaderIndex, leaderIndex+1)...), ",")
