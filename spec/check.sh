@@ -25,21 +25,22 @@ exit_with_report() {
 
 # Usage: expect_violation MACRO PROPERTY_PATTERN
 expect_violation() {
-	run_verifier -O1 "$1"
+	run_verifier -O1 "$1" "${parameters[@]}"
 	local violation
 	violation=$(grep -oE "violated ($2)" report) || exit_with_report "expected $1 to violate $2"
 	echo "spec: $1 $violation, as expected"
 }
 
-# Usage: verify_model FILE. Later calls of expect_violation use the same model.
+# Usage: verify_model FILE [NAME=VALUE...]. Later calls of expect_violation use the same model and parameters.
 verify_model() {
 	model=$model_directory/$1
-	run_verifier -O2
+	parameters=("${@:2}")
+	run_verifier -O2 "${parameters[@]}"
 	grep -q 'errors: 0$' report || exit_with_report "the model violates a property"
 	if grep -qE 'Search not completed|max search depth too small' report; then
 		exit_with_report "the search was incomplete"
 	fi
-	echo "spec: $1: all properties hold in $(awk '/states, stored/ { print $1 }' report) states"
+	echo "spec: $*: all properties hold in $(awk '/states, stored/ { print $1 }' report) states"
 }
 
 verify_model split.pml
@@ -48,8 +49,10 @@ expect_violation NO_ATOMIC_ACTIVATION no_half_built_child
 expect_violation NO_RETRY_TABLE no_repeated_write
 expect_violation RECREATE_CHILD no_lost_write
 expect_violation EARLY_DELETE 'no_half_built_child|split_ends'
-expect_violation DELETE_AFTER_TWO_CHILDREN 'no_half_built_child|split_ends'
 expect_violation NO_CHILD_SNAPSHOT split_ends
+
+verify_model split.pml CHILD_COUNT=5 MAX_PARENT_ATTEMPTS=0
+expect_violation DELETE_AFTER_TWO_CHILDREN 'no_half_built_child|split_ends'
 
 verify_model lineage.pml
 expect_violation FREEZING_IS_DURABILITY no_lost_replica

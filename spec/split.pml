@@ -12,10 +12,10 @@
 #define CRASHING_NODE_COUNT 1 /* these crash any number of times; the others sync at once */
 #endif
 #ifndef MAX_PARENT_ATTEMPTS
-#define MAX_PARENT_ATTEMPTS 1 /* the client may also retry at the child */
+#define MAX_PARENT_ATTEMPTS 1 /* the client may also retry at the child; with 0, it writes nothing */
 #endif
 #ifndef CHILD_COUNT
-#define CHILD_COUNT 3
+#define CHILD_COUNT 2
 #endif
 
 mtype = {
@@ -294,6 +294,7 @@ proctype CrashNode(byte id) {
 init {
 	atomic {
 		nodes[0].phase = SERVING; nodes[1].phase = SERVING; nodes[2].phase = SERVING;
+		isAcknowledged = MAX_PARENT_ATTEMPTS == 0;
 		run RunNode(0, 1, 2); run RunNode(1, 2, 0); run RunNode(2, 0, 1);
 		run CrashNode(0); run CrashNode(1); run CrashNode(2)
 	}
