@@ -38,13 +38,14 @@ func (y *Yielder) Yield() {
 	if time.Since(y.sliceStart) < timeSlice {
 		return
 	}
-	if !hasIdleCore() {
+	if !HasIdleCore() {
 		_, _, _ = networkPolls.Do("", func() (any, error) { return nil, waitForNetworkPoll() }) // An error only skips the wait.
 	}
 	y.sliceStart = time.Now()
 }
 
-func hasIdleCore() bool {
+// HasIdleCore reports whether the process could run another goroutine now.
+func HasIdleCore() bool {
 	samples := []metrics.Sample{{Name: "/sched/goroutines/running:goroutines"}, {Name: "/sched/gomaxprocs:threads"}}
 	metrics.Read(samples)
 	return samples[0].Value.Uint64() < samples[1].Value.Uint64()

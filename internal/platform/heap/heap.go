@@ -17,6 +17,8 @@ import (
 	"runtime/metrics"
 	"sync"
 	"time"
+
+	"github.com/finchline/splitkv/internal/base/env"
 )
 
 const (
@@ -58,7 +60,8 @@ func FollowAllocation(ctx context.Context) {
 				pages.withdraw()
 				current.deductForeignMemory(limitBytes)
 			}
-			if bytesPerSecond >= minBusyBytesPerSecond {
+			// Without an idle core, the margin would come out of the first seconds of an overload.
+			if bytesPerSecond >= minBusyBytesPerSecond && env.HasIdleCore() {
 				marginBytes := min(bytesPerSecond*uint64(marginDuration/time.Second), maxMarginBytes)
 				pages.populate(current.mappedBytes, min(current.mappedBytes+marginBytes, getRetainedBytes(goalBytes)))
 			}
