@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxUnconfirmedRounds is the number of ReadIndex requests in flight.
+	// Beyond maxUnconfirmedRounds in flight, a ReadIndex request starts only with an entry, whose frames it shares.
 	maxUnconfirmedRounds = 2
 	maxRoundCalls        = 4096
 	maxRoundBytes        = 4 << 20
@@ -114,7 +114,7 @@ func (p *readPipeline) hasRoomForRound() bool {
 			unconfirmedCount++
 		}
 	}
-	return unconfirmedCount < maxUnconfirmedRounds && callCount < maxRoundCalls
+	return (unconfirmedCount < maxUnconfirmedRounds || p.leader.writes.HasProposedAt(p.leader.now)) && callCount < maxRoundCalls
 }
 
 func (p *readPipeline) startRound() {

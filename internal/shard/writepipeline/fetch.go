@@ -13,7 +13,7 @@ const (
 	// MaxFetchCalls bounds the writes of one fetch.
 	MaxFetchCalls = 128
 	// MaxFetchBytes bounds their estimated size.
-	MaxFetchBytes = eagerEntryBytes
+	MaxFetchBytes = 128 << 10
 
 	// A second fetch starts only for minParallelFetchCalls, so that light load
 	// shares one, or after slowFetchDuration, so that a slow one delays no other write.

@@ -20,11 +20,9 @@ import (
 const (
 	// An entry ends with the write that takes its evaluated size to maxEntryBytes.
 	maxEntryBytes = 512 << 10
-	// While minPipelineDepth entries await commit, writes gather into the next
-	// one, until it has eagerEntryBytes.
-	minPipelineDepth = 2
-	maxPipelineDepth = 24
-	eagerEntryBytes  = 128 << 10
+	// An entry needs entryGrowthBytes for each one, beyond the first, that awaits commit. So the
+	// size of entries and their number in flight both grow as the square root of the load.
+	entryGrowthBytes = 2 << 10
 	// Compression outlasts the contention of the disk, which it may itself have ended.
 	compressionDuration = 30 * time.Second
 	// maxUnappliedBytes bounds the evaluator's overlay, and the wait of a read.
@@ -110,8 +108,7 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 			hasWork, size = true, size+f.size
 		}
 	}
-	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 ||
-		len(p.proposals) >= maxPipelineDepth || len(p.proposals) >= minPipelineDepth && size < eagerEntryBytes {
+	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 || size < (len(p.proposals)-1)*entryGrowthBytes {
 		return false, 0
 	}
 	if due := p.pacer.getDueTime(size); now < due {
@@ -230,6 +227,9 @@ func (p *Pipeline[C]) Trim() {
 func (p *Pipeline[C]) GetReadDelay(now time.Duration) time.Duration {
 	return p.pacer.getRoundDelay(now)
 }
+
+// HasProposedAt reports whether the last entry was proposed at now.
+func (p *Pipeline[C]) HasProposedAt(now time.Duration) bool { return p.pacer.entryTime == now }
 
 // IsFlowing reports whether the last entry is as recent as those of a busy leader.
 func (p *Pipeline[C]) IsFlowing(now time.Duration) bool { return p.pacer.isFlowing(now) }
