@@ -126,12 +126,26 @@ func TestEachWriteSeesAllEarlierOnesInAnyInterleaving(t *testing.T) {
 
 func TestSmallWritesGatherWhileEntriesAwaitCommit(t *testing.T) {
 	l := newTestLeader(t)
-	for depth := range minPipelineDepth + 3 {
+	for depth := range 5 {
 		l.FinishFetch(l.runFetch(newIncrement()))
-		require.Equal(t, depth < minPipelineDepth, l.proposeIfDue() != nil)
+		require.Equal(t, depth < 2, l.proposeIfDue() != nil)
 	}
 	l.applyNext()
 	require.Len(t, l.proposeIfDue().Calls, 3)
+}
+
+func TestEntriesInFlightGrowAsSquareRootOfWrites(t *testing.T) {
+	l := newTestLeader(t)
+	submitWrites := func(count int) (entryCount int) {
+		for range count {
+			l.FinishFetch(l.runFetch(newIncrement()))
+			l.proposeIfDue()
+		}
+		return len(l.log)
+	}
+	entryCount := submitWrites(1000)
+	require.InDelta(t, 2*entryCount, submitWrites(3000), 2)
+	require.Greater(t, entryCount, 5)
 }
 
 func TestLargeStoredValuesEndFetchesAndEntriesEarly(t *testing.T) {
