@@ -23,6 +23,8 @@ const (
 	// An entry needs entryGrowthBytes for each one, beyond the first, that awaits commit. So the
 	// size of entries and their number in flight both grow as the square root of the load.
 	entryGrowthBytes = 2 << 10
+	// maxPipelineDepth bounds the writes that a leader which is cut off leaves in doubt.
+	maxPipelineDepth = 48
 	// Compression outlasts the contention of the disk, which it may itself have ended.
 	compressionDuration = 30 * time.Second
 	// maxUnappliedBytes bounds the evaluator's overlay, and the wait of a read.
@@ -108,7 +110,8 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 			hasWork, size = true, size+f.size
 		}
 	}
-	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 || size < (len(p.proposals)-1)*entryGrowthBytes {
+	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 ||
+		len(p.proposals) >= maxPipelineDepth || size < (len(p.proposals)-1)*entryGrowthBytes {
 		return false, 0
 	}
 	if due := p.pacer.getDueTime(size); now < due {
