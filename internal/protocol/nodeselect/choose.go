@@ -76,9 +76,8 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 	}
 
 	var preferred, substitute *Node
-	spread := leaderDialSpread
 	if call.relayed = s.relays.find(shard, now); call.relayed != nil {
-		preferred, spread = s.pickRelay(call.relayed, shard, now), relayDialSpread
+		preferred = s.pickRelay(call.relayed, shard, now)
 	} else {
 		preferred = s.getLeader(call.route)
 	}
@@ -90,10 +89,7 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 		substitute = s.findAnyUsable(shard, now)
 	}
 	if substitute != nil {
-		if call.relayed != nil && substitute == s.getLeader(call.route) {
-			spread /= 2
-		}
-		s.dialLater(preferred, spread, now)
+		s.dialLater(preferred, s.getDialSpread(call, substitute), now)
 		return substitute
 	}
 	if awaited := s.dials.awaitDial(append([]*Node{preferred}, candidates...), now); awaited != nil {
@@ -107,6 +103,23 @@ func (s *Selector) Choose(call *Call, now time.Duration) *Node {
 		candidates = s.listForwarders(now)
 	}
 	return findLeastAvoided(candidates, shard)
+}
+
+// getDialSpread returns the time within which to dial the node that call prefers to substitute.
+func (s *Selector) getDialSpread(call *Call, substitute *Node) time.Duration {
+	if call.relayed == nil {
+		return leaderDialSpread
+	} else if substitute == s.getLeader(call.route) {
+		return relayDialSpread
+	}
+	// Clients connect to random endpoints, so the relays among those share the load meanwhile.
+	spread := relayDialSpread
+	for _, ranked := range call.relayed.ranking {
+		if node := s.getNode(ranked.id); ranked.isRelay && node != nil && node.Index < s.dials.endpointCount {
+			spread += relayDialSpread
+		}
+	}
+	return spread
 }
 
 func (s *Selector) chooseWithoutRoute(call *Call, now time.Duration) *Node {

@@ -15,7 +15,7 @@ const (
 	// random moment within leaderDialSpread, or once it has sent maxForwardedCount
 	// requests elsewhere. A relay is more urgent, because the leader is near its limit.
 	leaderDialSpread  = 2 * time.Second
-	relayDialSpread   = 500 * time.Millisecond
+	relayDialSpread   = 250 * time.Millisecond
 	maxForwardedCount = 32
 
 	// At most maxRecentDialCount dials run that began within recentDialDuration. So fast

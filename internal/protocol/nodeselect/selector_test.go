@@ -105,7 +105,7 @@ func TestClientsSpreadOverRelaysByWeightAndOverTime(t *testing.T) {
 		f.serve(f.send("a"), spareAdvice)
 		for index := range dialCounts {
 			require.NotNil(t, f.send("a").Node, "no request waits for a relay")
-			dialCounts[index] += f.completeDials(relayDialSpread / 2 / 10)
+			dialCounts[index] += f.completeDials(relayDialSpread / 10)
 		}
 		clientCounts[parseID(f.send("a").Node)]++
 	}
@@ -127,6 +127,20 @@ func TestMostClientsLeaveLeaderBeforeTheyDial(t *testing.T) {
 		}
 	}
 	require.Less(t, leaderCount, 250)
+}
+
+func TestDialsSpreadFurtherIfSeveralRelaysAreEndpoints(t *testing.T) {
+	dialCounts := make([]int, 3)
+	for seed := range uint64(1000) {
+		f := newFixture(seed, 4, 5)
+		f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
+		f.serve(f.send("a"), spareAdvice)
+		f.send("a")
+		for index := range dialCounts {
+			dialCounts[index] += f.completeDials(relayDialSpread)
+		}
+	}
+	require.InEpsilonSlice(t, []int{167, 167, 167}, dialCounts, 0.2, "half of the clients prefer node 6")
 }
 
 func TestAdviceCancelsPlannedDialOfLeader(t *testing.T) {
