@@ -237,13 +237,21 @@ func (d *daemon) serve(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	go d.bootstrap.CheckAddress(ctx, d.node.Directory().ListRegisteredNodes, d.node.SetDialBackFailure)
+	go d.bootstrap.CheckAddress(ctx, d.listMembers, d.node.SetDialBackFailure)
 	select {
 	case <-ctx.Done():
 		return nil
 	case err := <-failures:
 		return fmt.Errorf("serve %s: %w", config.ListenAddress, err)
 	}
+}
+
+// listMembers returns nil until the node has started, which can follow the return of JoinCluster.
+func (d *daemon) listMembers() []*pb.Node {
+	if started, err := d.admin.GetStartedNode(); err == nil {
+		return started.Directory().ListRegisteredNodes()
+	}
+	return nil
 }
 
 // start starts the parts that need the node's identity.
