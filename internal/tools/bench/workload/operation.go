@@ -38,7 +38,11 @@ type operationStorage struct {
 
 // ReleaseOperation lets a later request reuse the memory of an operation that has ended.
 func (g *Generator) ReleaseOperation(operation *Operation) {
-	g.released = append(g.released, operation)
+	// The operations of one backlog would lengthen every later garbage collection.
+	const maxReleasedCount = 2048
+	if len(g.released) < maxReleasedCount {
+		g.released = append(g.released, operation)
+	}
 }
 
 func (g *Generator) newOperation(t table, index int) *Operation {
