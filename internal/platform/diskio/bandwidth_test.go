@@ -316,3 +316,21 @@ func TestUrgentFlushesRecoverWhateverTheRateOfForeignStalls(t *testing.T) {
 		})
 	}
 }
+
+func TestNoPieceStartsWhileTheLogIsSlow(t *testing.T) {
+	for _, test := range []struct {
+		urgency       float64
+		slowDuration  time.Duration
+		expectedPause time.Duration
+	}{{0, 200 * time.Millisecond, 200 * time.Millisecond}, {0.75, time.Second, maxYieldDuration / 4}, {1, time.Second, 0}} {
+		synctest.Test(t, func(t *testing.T) {
+			const duration = time.Second
+			disk, s := newCappedDisk(1e12, time.Millisecond/2)
+			s.SetUrgency(test.urgency)
+			runLoad(t, s, intervalDuration, 1e5)
+			disk.nextSyncDelay.Store(int64(test.slowDuration))
+			load := runLoad(t, s, duration, 1e5, flushCategory)
+			require.InEpsilon(t, 1e9*(duration-test.expectedPause).Seconds(), load.rates[0], 0.03, "%+v", test)
+		})
+	}
+}

@@ -23,6 +23,11 @@ const (
 	foregroundReserve = 10 * time.Millisecond
 	// maxDebtDuration bounds how long a piece waits for foreground I/O.
 	maxDebtDuration = 100 * time.Millisecond
+
+	// No piece starts while foreground operations take minSlowdown longer than twice the fastest.
+	// That ends maxYieldDuration after the last fast one, or sooner by the urgency's share of it.
+	minSlowdown      = minStall / 2
+	maxYieldDuration = 2 * time.Second
 )
 
 // limiter shares the bandwidth of one direction between foreground and background I/O.
@@ -40,6 +45,9 @@ type limiter struct {
 	// runningCount foreground operations have made no progress since progressTime.
 	runningCount int
 	progressTime time.Duration
+	// wasSlow describes the last foreground operation, and fastTime is the end of the last that was not.
+	wasSlow  bool
+	fastTime time.Duration
 }
 
 func newLimiter(fixedBytesPerSecond int64) *limiter {
@@ -97,6 +105,28 @@ func (l *limiter) endForeground(start time.Duration) {
 	l.runningCount--
 	l.progressTime = now
 	l.bandwidth.observeOperation(start, now)
+	if l.wasSlow = l.isSlowLocked(now - start); !l.wasSlow {
+		l.fastTime = now
+	}
+}
+
+func (l *limiter) isSlowLocked(latency time.Duration) bool {
+	return latency > 2*l.bandwidth.minLatency+minSlowdown
+}
+
+// shouldYield reports whether the disk is too slow, at this moment, for foreground I/O and a piece.
+// The bandwidth estimate takes half a second to follow such a change.
+func (l *limiter) shouldYield() bool {
+	now := l.lockAndAdvance()
+	defer l.mu.Unlock()
+	switch {
+	case l.fastTime == 0 || (now-l.fastTime).Seconds() >= (1-l.bandwidth.urgency)*maxYieldDuration.Seconds():
+		return false
+	case l.isSlowLocked(now - l.progressTime):
+		return l.runningCount > 0
+	default:
+		return l.wasSlow
+	}
 }
 
 func (l *limiter) getWait() time.Duration {
@@ -120,6 +150,9 @@ func (l *limiter) getPieceBytes() int {
 // admitPiece waits until byteCount may be transferred in the background. The piece
 // queues turnCount times, and each turn pays for an equal part of it.
 func (l *limiter) admitPiece(byteCount, turnCount int) {
+	for l.shouldYield() {
+		time.Sleep(bookingDuration)
+	}
 	l.yielder.Yield()
 	for ; turnCount > 0; turnCount-- {
 		turnBytes := byteCount / turnCount

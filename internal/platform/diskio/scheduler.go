@@ -22,9 +22,9 @@ const (
 //
 // Requests wait for the log's writes, and for random reads that miss the page
 // cache. Those go straight to the disk, as do small writes of metadata. All else
-// proceeds in pieces, with one piece of each file at the disk at a time. That
-// suffices for a disk that is merely slow. A disk with a cap lets the pieces spend
-// each period's budget at once, so when requests stall, the pieces are also
+// proceeds in pieces, with one piece of each file at the disk at a time, and none
+// while requests find the disk slow. A disk with a cap lets the pieces spend each
+// period's budget before that, so when requests keep stalling, the pieces are also
 // paced. Reads and writes are paced apart, because they may have separate caps.
 //
 // Pieces wait in real time, so a simulation must not use a Scheduler.
