@@ -56,10 +56,8 @@ const (
 	defaultTableIndexBytes = 2 << 30 // covers about 200 GB of tables
 	defaultMemoryBytes     = 1 << 30
 	defaultOpenFileCount   = 1 << 16
-	// One store may hold 3.5 tables. Beyond maxTableBytes, a larger table saves
-	// little compaction, and lengthens a restart.
+	// One store may hold 3.5 tables.
 	tablesPerNode = 5
-	maxTableBytes = 512 << 20
 )
 
 // Engine holds the caches and budgets that a node's stores share.
@@ -85,7 +83,7 @@ type Engine struct {
 func NewEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
-	options.TableBytes = cmp.Or(options.TableBytes, min(options.MemoryBytes/tablesPerNode, maxTableBytes))
+	options.TableBytes = cmp.Or(options.TableBytes, options.MemoryBytes/tablesPerNode)
 	// Pebble and the table index each open their own.
 	openFileCount := cmp.Or(options.MaxOpenFileCount, defaultOpenFileCount) / 2
 	indexBytes := cmp.Or(options.TableIndexBytes, defaultTableIndexBytes)
