@@ -8,8 +8,8 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
-	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
@@ -28,7 +28,7 @@ func (s *replicaSet) MarkCorrupt(r *replica.Replica, err error) {
 	}
 	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
 	s.announceCorruption(s.shared.Catalog.Get(r.ShardID()))
-	if path := storage.FindCorruptFile(err); path != "" {
+	if path := health.FindCorruptFile(err); path != "" {
 		for _, other := range s.list() {
 			other.VerifyLink(path)
 		}

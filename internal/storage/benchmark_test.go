@@ -21,6 +21,7 @@ import (
 	"github.com/finchline/splitkv/internal/platform/heap"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
 var (
@@ -161,7 +162,7 @@ func openPlainPebble(b *testing.B, workload *storagetest.Workload) *pebble.DB {
 	adviseHugePages()
 	engine, directory := storage.NewEngine(storage.Options{FS: vfs.Default}), b.TempDir()
 	defer engine.Close()
-	options := storage.NewTuningOptions()
+	options := tablefile.NewPebbleOptions()
 	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 64<<20, 3, 36
 	options.CacheSize, options.TargetFileSizes[0], options.Logger = 1<<30, 4<<20, storagetest.QuietLogger
 	db, err := pebble.Open(directory+"/store", options)

@@ -13,7 +13,8 @@
 // store decides when (package compaction).
 //
 // A Store joins parts that own their state: package writebuffer holds the
-// unflushed rows and their limits, and rowtable cuts a flush into files.
+// unflushed rows and their limits, rowtable cuts a flush into files, tablefile
+// writes each, and database holds them.
 //
 // A split builds on the same mechanism. The files of each flush are the
 // changes between two log indexes, so a FlushObserver records them with hard

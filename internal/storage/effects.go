@@ -3,19 +3,11 @@ package storage
 import (
 	"encoding/binary"
 	"fmt"
-
-	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // Effects are a list of blind writes. Each is the key length and the value
 // length as uvarints, then the key and the value. They are stored inside Raft
 // entries, whose format version covers this encoding.
-
-// rowSpan holds every key that an effect may write.
-var rowSpan = keys.Span{Start: []byte{0}, End: keys.StateKey()}
-
-// stateSpan holds only the state row.
-var stateSpan = keys.Span{Start: keys.StateKey(), End: keys.Successor(keys.StateKey())}
 
 // AppendEffect appends a write of key to effects. The value is valueHeader
 // followed by valueBody, and an empty value deletes the key.

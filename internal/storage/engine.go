@@ -11,12 +11,15 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
+	"github.com/finchline/splitkv/internal/storage/database"
+	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 	"github.com/finchline/splitkv/internal/storage/tableindex"
 	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
@@ -62,21 +65,14 @@ const (
 
 // Engine holds the caches and budgets that a node's stores share.
 type Engine struct {
-	options       Options
-	fs            *haltingFS
-	blockCache    *pebble.Cache
-	fileCache     *pebble.FileCache
-	rowCache      *rowcache.Cache
-	memory        *writebuffer.Budget
-	compactions   *compaction.Budget
-	writerOptions sstable.WriterOptions
-	tableLoader   *tableindex.Loader
+	options  Options
+	shared   *database.Shared
+	rowCache *rowcache.Cache
+	memory   *writebuffer.Budget
 
 	smallFlushes, largeFlushes flushLimiter
 
-	pebbleGetCount atomic.Uint64
-	flushedBytes   atomic.Uint64
-	compactedBytes atomic.Uint64
+	flushedBytes atomic.Uint64
 }
 
 // NewEngine returns an engine with no open store.
@@ -92,29 +88,36 @@ func NewEngine(options Options) *Engine {
 		coreCount = 1
 	}
 	return &Engine{
-		options:       options,
-		fs:            &haltingFS{FS: options.FS, onFailure: options.OnFailure},
-		blockCache:    pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
-		fileCache:     pebble.NewFileCache(coreCount, max(openFileCount, coreCount)),
-		rowCache:      rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
-		memory:        &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
-		compactions:   compaction.NewBudget(options.Runtime, coreCount),
-		writerOptions: newWriterOptions(),
-		tableLoader:   tableindex.NewLoader(options.FS, options.Runtime, indexBytes, openFileCount),
-		smallFlushes:  flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/2, 4)},
-		largeFlushes:  flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/4, 1)},
+		options: options,
+		shared: &database.Shared{
+			FS:               health.NewHaltingFS(options.FS, options.OnFailure),
+			Runtime:          options.Runtime,
+			Logger:           options.Logger,
+			BlockCache:       pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
+			FileCache:        pebble.NewFileCache(coreCount, max(openFileCount, coreCount)),
+			Tables:           tablefile.NewFactory(options.IsDiskContended),
+			TableLoader:      tableindex.NewLoader(options.FS, options.Runtime, indexBytes, openFileCount),
+			CompactionBudget: compaction.NewBudget(options.Runtime, coreCount),
+			Deterministic:    options.Deterministic,
+		},
+		rowCache:     rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
+		memory:       &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
+		smallFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/2, 4)},
+		largeFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/4, 1)},
 	}
 }
 
 // Close releases the caches. All stores must be closed first.
 func (e *Engine) Close() {
-	e.fileCache.Unref()
-	e.blockCache.Unref()
+	e.shared.FileCache.Unref()
+	e.shared.BlockCache.Unref()
 }
 
 // ScheduleCompactions starts those that the time or the disk's free space now
 // call for. It does not block, and should be called several times a second.
-func (e *Engine) ScheduleCompactions(diskFreeBytes int64) { e.compactions.Update(diskFreeBytes) }
+func (e *Engine) ScheduleCompactions(diskFreeBytes int64) {
+	e.shared.CompactionBudget.Update(diskFreeBytes)
+}
 
 // GetMemoryTableBytes returns the size of all the memory tables that await a flush.
 func (e *Engine) GetMemoryTableBytes() int64 { return e.memory.GetUsedBytes() }
@@ -137,7 +140,7 @@ type EngineStats struct {
 
 // Stats returns the current statistics.
 func (e *Engine) Stats() EngineStats {
-	rows, blocks := e.rowCache.Stats(), e.blockCache.Metrics()
+	rows, blocks := e.rowCache.Stats(), e.shared.BlockCache.Metrics()
 	return EngineStats{
 		MemoryTableBytes:       e.memory.GetUsedBytes(),
 		RowCacheBytes:          rows.Bytes,
@@ -146,107 +149,103 @@ func (e *Engine) Stats() EngineStats {
 		BlockCacheBytes:        blocks.Size,
 		BlockCacheHitCount:     uint64(blocks.Hits),
 		BlockCacheMissCount:    uint64(blocks.Misses),
-		TableIndexBytes:        e.tableLoader.ByteCount(),
-		PebbleGetCount:         e.pebbleGetCount.Load(),
+		TableIndexBytes:        e.shared.TableLoader.ByteCount(),
+		PebbleGetCount:         e.shared.PebbleGetCount.Load(),
 		FlushedBytes:           e.flushedBytes.Load(),
-		CompactedBytes:         e.compactedBytes.Load(),
-		RunningCompactionCount: e.compactions.GetRunningCount(),
+		CompactedBytes:         e.shared.CompactedBytes.Load(),
+		RunningCompactionCount: e.shared.CompactionBudget.GetRunningCount(),
 	}
 }
 
 // Create makes a durable store in directory, which must not hold one. The
-// store starts with the rows of seedTables, which TableWriters have written
+// store starts with the rows of seedTables, which NewTableWriter has written
 // with disjoint key ranges. The files are hard-linked and remain in place.
 func (e *Engine) Create(directory string, mark Mark, state []byte, seedTables []string) (*Store, error) {
-	return e.openStore(directory, openMode{create: true}, func(s *Store) error {
-		statePath, err := s.writeStateTable(stateRecord{mark, state})
+	return e.openStore(directory, database.Mode{Create: true}, func(db *database.DB) error {
+		statePath, err := e.writeStateTable(db, stateRecord{mark, state})
 		if err != nil {
 			return err
 		}
 		paths := []string{statePath}
 		for index, seedPath := range seedTables {
-			path := s.makeTemporaryPath(fmt.Sprint("seed-", index))
-			if err := e.fs.Link(seedPath, path); err != nil {
+			path := makeTemporaryPath(db, fmt.Sprint("seed-", index))
+			if err := db.FS.Link(seedPath, path); err != nil {
 				return err
 			}
 			paths = append(paths, path)
 		}
-		return s.db.Ingest(context.Background(), paths)
+		return db.Ingest(paths)
 	})
+}
+
+// NewTableWriter creates or replaces the table file at path.
+func (e *Engine) NewTableWriter(path string) (*tablefile.Writer, error) {
+	return e.shared.Tables.Create(e.shared.FS, path)
+}
+
+// VerifyFile is tablefile.Verify.
+func (e *Engine) VerifyFile(path string, spans []keys.Span) error {
+	return tablefile.Verify(e.shared.FS, e.options.Logger, path, spans)
 }
 
 // Open opens the store or checkpoint in directory. If its files are missing
 // or damaged, the error satisfies IsCorruption.
 func (e *Engine) Open(directory string) (*Store, error) {
-	return e.openStore(directory, openMode{}, (*Store).removeTemporaryFiles)
+	return e.openStore(directory, database.Mode{}, removeTemporaryFiles)
 }
 
 // OpenStaged is like Open, but starts with compactions paused.
 func (e *Engine) OpenStaged(directory string) (*Store, error) {
-	return e.openStore(directory, openMode{pauseCompactions: true}, (*Store).removeTemporaryFiles)
-}
-
-type openMode struct{ create, pauseCompactions bool }
-
-func (e *Engine) newStore(directory string, mode openMode) *Store {
-	s := &Store{
-		engine:    e,
-		directory: directory,
-		queue:     ioQueue{queue: env.NewQueue(e.options.Runtime)},
-		buffer:    writebuffer.New[seal](e.memory),
-		namespace: e.rowCache.NewNamespace(),
-	}
-	s.garbage.ctx, s.garbage.cancel = context.WithCancel(context.Background())
-	s.compactions = e.compactions.NewScheduler(mode.pauseCompactions, s.completeCompaction)
-	return s
+	return e.openStore(directory, database.Mode{PauseCompactions: true}, removeTemporaryFiles)
 }
 
 // openStore opens the database, calls prepare, and then loads the state.
-func (e *Engine) openStore(directory string, mode openMode, prepare func(*Store) error) (_ *Store, err error) {
+func (e *Engine) openStore(directory string, mode database.Mode, prepare func(*database.DB) error) (_ *Store, err error) {
 	defer func() {
 		if err != nil {
 			err = fmt.Errorf("open store %s: %w", directory, err)
 		}
 	}()
-	if e.fs.halted.Load() {
-		return nil, errHalted // pebble.Open would retry its manifest forever
-	}
-	if !mode.create {
-		// Pebble would create the directory before it reports it as empty.
-		if _, err := e.fs.Stat(directory); err != nil {
-			return nil, err
-		}
-	}
-	s := e.newStore(directory, mode)
-	if s.db, err = pebble.Open(directory, s.newPebbleOptions(mode.create)); err != nil {
-		return nil, cmp.Or(e.findDamagedOptionsFile(directory), err)
-	}
-	if err = prepare(s); err == nil {
-		s.durable, err = readStateRecord(s.db)
-	}
+	db, err := e.shared.Open(directory, mode)
 	if err != nil {
-		return nil, errors.Join(err, s.db.Close())
+		return nil, err
 	}
-	s.referenceCount.Store(1)
-	s.mark = s.durable.mark
+	if err := prepare(db); err != nil {
+		db.CloseUnused()
+		return nil, err
+	}
+	return e.newStore(db)
+}
+
+// newStore takes over db.
+func (e *Engine) newStore(db *database.DB) (*Store, error) {
+	record, err := readStateRecord(db)
+	if err != nil {
+		db.CloseUnused()
+		return nil, err
+	}
+	s := &Store{
+		engine: e, db: db, queue: ioQueue{queue: env.NewQueue(e.options.Runtime)},
+		mark: record.mark, durable: record, buffer: writebuffer.New[seal](e.memory), namespace: e.rowCache.NewNamespace(),
+	}
+	s.garbage.ctx, s.garbage.cancel = context.WithCancel(context.Background())
 	s.publishFilesLocked(e.rowCache.NewGeneration())
-	s.opened.Store(true)
-	s.updateFileStats()
+	db.Start(s.renewIndex)
 	return s, nil
 }
 
 // temporaryPrefix starts the names of table files that await ingestion.
 const temporaryPrefix = "ingest-"
 
-func (s *Store) makeTemporaryPath(name string) string {
-	return s.engine.fs.PathJoin(s.directory, temporaryPrefix+name)
+func makeTemporaryPath(db *database.DB, name string) string {
+	return db.FS.PathJoin(db.GetDirectory(), temporaryPrefix+name)
 }
 
-func (s *Store) removeTemporaryFiles() error {
-	names, err := s.engine.fs.List(s.directory)
+func removeTemporaryFiles(db *database.DB) error {
+	names, err := db.FS.List(db.GetDirectory())
 	for _, name := range names {
 		if strings.HasPrefix(name, temporaryPrefix) {
-			err = errors.Join(err, s.engine.fs.Remove(s.engine.fs.PathJoin(s.directory, name)))
+			err = errors.Join(err, db.FS.Remove(db.FS.PathJoin(db.GetDirectory(), name)))
 		}
 	}
 	return err

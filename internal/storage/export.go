@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"slices"
 	"strconv"
@@ -11,8 +10,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/database"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowtable"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
 // unflushedPrefix starts the names of the table files that hold an Export's memory tables.
@@ -55,13 +56,13 @@ func (e *Export) Write(directory string, memory vfs.FS) error {
 		return err
 	}
 	if index > e.record.mark.Index {
-		return errors.Join(ErrExportOvertaken, s.engine.fs.RemoveAll(directory))
+		return errors.Join(ErrExportOvertaken, s.engine.shared.FS.RemoveAll(directory))
 	}
 	tableCount := 0
-	for _, span := range clipSpans(e.spans, rowSpan) {
+	for _, span := range clipSpans(e.spans, tablefile.RowSpan) {
 		cursor := memtable.NewCursor(e.views, span.Start, span.End)
 		for key, value := cursor.Next(); key != nil; tableCount++ {
-			writer, err := s.engine.newTableWriter(memory, unflushedPrefix+strconv.Itoa(tableCount))
+			writer, err := s.engine.shared.Tables.Create(memory, unflushedPrefix+strconv.Itoa(tableCount))
 			if err != nil {
 				return err
 			}
@@ -80,24 +81,24 @@ func (e *Export) Write(directory string, memory vfs.FS) error {
 
 // OpenExport is like Open, but first ingests the files of an Export's memory tables, if directory has any.
 func (e *Engine) OpenExport(directory string) (*Store, error) {
-	return e.openExport(directory, openMode{})
+	return e.openExport(directory, database.Mode{})
 }
 
-func (e *Engine) openExport(directory string, mode openMode) (*Store, error) {
-	return e.openStore(directory, mode, func(s *Store) error {
-		names, err := e.fs.List(directory)
+func (e *Engine) openExport(directory string, mode database.Mode) (*Store, error) {
+	return e.openStore(directory, mode, func(db *database.DB) error {
+		names, err := e.shared.FS.List(directory)
 		if err != nil {
 			return err
 		}
 		var paths []string
 		for _, name := range slices.Sorted(slices.Values(names)) {
 			if strings.HasPrefix(name, unflushedPrefix) {
-				paths = append(paths, e.fs.PathJoin(directory, name))
+				paths = append(paths, e.shared.FS.PathJoin(directory, name))
 			}
 		}
 		if len(paths) == 0 {
 			return nil
 		}
-		return s.db.Ingest(context.Background(), paths)
+		return db.Ingest(paths)
 	})
 }

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/diskio"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
 const (
@@ -61,17 +61,17 @@ func (s *Store) StreamDurableFiles() (*FileStream, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	switch {
-	case s.onClosed != nil:
+	case s.isClosed:
 		return nil, ErrClosed
 	case s.isPendingLocked():
 		return nil, errors.New("the store has not flushed the rows that it inherited")
 	}
-	s.files.referenceCount.Add(1)
+	s.files.Acquire()
 	return s.newFileStream(&Snapshot{mark: s.durable.mark, files: s.files, spans: s.spans}, s.durable), nil
 }
 
 func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord) *FileStream {
-	return &FileStream{store: s, snapshot: snapshot, record: record, estimatedBytes: s.DiskBytes(), nextKey: rowSpan.Start}
+	return &FileStream{store: s, snapshot: snapshot, record: record, estimatedBytes: s.DiskBytes(), nextKey: tablefile.RowSpan.Start}
 }
 
 // GetIndex returns the log index of the captured state.
@@ -80,7 +80,7 @@ func (f *FileStream) GetIndex() ids.Index { return f.record.mark.Index }
 // WriteStep does a short part of the work, and returns the files that this
 // completed. It blocks on I/O, and must not be called after isLast or an error.
 func (f *FileStream) WriteStep() (files []StreamedFile, isLast bool, err error) {
-	span, stepBytes := keys.Span{Start: f.nextKey, End: rowSpan.End}, 0
+	span, stepBytes := keys.Span{Start: f.nextKey, End: tablefile.RowSpan.End}, 0
 	var space byte
 	var writeErr error
 	isLast = true
@@ -115,7 +115,7 @@ func (f *FileStream) getTargetFileBytes() int64 {
 func (f *FileStream) getTable() *sstable.Writer {
 	if f.table == nil {
 		f.content = &tableBuffer{data: make([]byte, 0, min(f.estimatedBytes, f.getTargetFileBytes()+2*streamStepBytes))}
-		f.table = sstable.NewWriter(f.content, f.store.engine.getWriterOptions())
+		f.table = sstable.NewWriter(f.content, f.store.engine.shared.Tables.GetWriterOptions())
 	}
 	return f.table
 }
@@ -123,14 +123,7 @@ func (f *FileStream) getTable() *sstable.Writer {
 // appendMetadataFiles adds the state's table, and an empty database that ingests the tables.
 func (f *FileStream) appendMetadataFiles(files []StreamedFile) ([]StreamedFile, error) {
 	engine, memory := f.store.engine, vfs.NewMem()
-	options := newTuningOptions()
-	options.FS, options.Cache, options.FileCache, options.Logger = memory, engine.blockCache, engine.fileCache, pebbleLogger{f.store}
-	options.Experimental.FileCacheShards = 1 // the core count would change the size of the OPTIONS file
-	db, err := pebble.Open("", options)
-	if err != nil {
-		return nil, err
-	}
-	if err := errors.Join(db.Close(), memory.Remove("LOCK"), engine.writeStateFile(memory, unflushedPrefix+"state", f.record)); err != nil {
+	if err := errors.Join(engine.shared.WriteEmpty(memory), engine.writeStateFile(memory, unflushedPrefix+"state", f.record)); err != nil {
 		return nil, err
 	}
 	names, err := memory.List("")

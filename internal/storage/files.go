@@ -2,46 +2,26 @@ package storage
 
 import (
 	"bytes"
-	"context"
-	"errors"
-	"sync"
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/database"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
-	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
-// fileSet is the content of Pebble between two ingestions. Compactions change
-// the tables, but not that content.
+// largeStoreBytes of files, or two memory tables' worth, make a store large.
+const largeStoreBytes = 256 << 20
+
+// fileSet is a store's files as seen through the row cache.
 type fileSet struct {
-	store          *Store
-	reader         *pebble.Snapshot
-	generation     rowcache.Generation
-	ingestCount    uint64 // the store's, when the fileSet was created
-	referenceCount atomic.Int64
-
-	indexOnce sync.Once
-	index     *tableindex.Index // nil if the first read came after the next ingestion began
+	*database.View
+	store      *Store
+	generation rowcache.Generation
 }
 
-// ingest adds table files to an open store.
-func (s *Store) ingest(paths []string) error {
-	s.mu.Lock()
-	s.ingestCount++
-	s.mu.Unlock()
-	return s.db.Ingest(context.Background(), paths)
-}
-
-// publishFilesLocked shows Pebble's current content to new snapshots. The
+// publishFilesLocked shows the database's current content to new snapshots. The
 // store must not be closed, and the caller must release previous.
-func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fileSet) {
-	previous = s.files
-	s.referenceCount.Add(1)
-	s.files = &fileSet{store: s, reader: s.db.NewSnapshot(), generation: generation, ingestCount: s.ingestCount}
-	s.files.referenceCount.Store(1)
+func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous fileSet) {
+	previous, s.files = s.files, fileSet{s.db.NewView(), s, generation}
 	if !s.buffer.IsFrozen() {
 		s.cacheGate.Open(generation)
 	}
@@ -50,62 +30,59 @@ func (s *Store) publishFilesLocked(generation rowcache.Generation) (previous *fi
 
 // get returns an immutable value, which is empty if there is no row. A key that
 // no table has is not cached, as the filters prove that for the cost of a hit.
-func (f *fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, error) {
+func (f fileSet) get(namespace *rowcache.Namespace, storeKey []byte) ([]byte, error) {
 	cache := f.store.engine.rowCache
-	if value, found := cache.Get(namespace, f.generation, storeKey); found {
-		return value, nil
+	retained, found := cache.Get(namespace, f.generation, storeKey)
+	if found {
+		return retained, nil
 	}
-	var retained []byte
-	retain := func(value []byte) {
+	err := f.Get(storeKey, func(value []byte) {
 		if retained = cache.Fill(&f.store.cacheGate, namespace, f.generation, storeKey, value); retained == nil {
 			retained = bytes.Clone(value)
 		}
+	})
+	return retained, err
+}
+
+// renewIndex replaces the table index of a store that has one, so that the
+// files which compactions have deleted get closed. A large store keeps its
+// index loaded even without reads, because loading it would stall a new leader.
+func (s *Store) renewIndex() {
+	if !s.db.HasIndex() && s.FileBytes() < min(2*s.engine.options.TableBytes, largeStoreBytes) {
+		return
 	}
-	if index := f.getIndex(); index != nil && index.Get(storeKey, retain) {
-		return retained, nil
+	var view *database.View
+	s.mu.Lock()
+	if !s.isClosed {
+		view = s.files.Renew()
 	}
-	f.store.engine.pebbleGetCount.Add(1)
-	value, closer, err := f.reader.Get(storeKey)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
+	// While an ingestion is unpublished, its flush calls renewIndex later.
+	if view == nil {
+		s.mu.Unlock()
+		return
 	}
+	defer s.files.View.ReleaseBlocking()
+	defer view.ReleaseBlocking()
+	view.Acquire()
+	s.files.View = view
+	s.mu.Unlock()
+	view.LoadIndex(func() {})
+}
+
+// LoadTableIndex prepares fast reads of all current files in the background,
+// and then calls done. Without it, the first read of a file prepares it.
+func (s *Store) LoadTableIndex(done func()) error {
+	snapshot, err := s.Snapshot()
 	if err != nil {
-		return nil, err
+		return err
 	}
-	retain(value)
-	return retained, closer.Close()
+	defer snapshot.files.ReleaseBlocking()
+	snapshot.files.LoadIndex(done)
+	return nil
 }
 
-// scan calls visit for each row of span in order, until visit returns false.
-// It may also pass deletions, with a nil value.
-func (f *fileSet) scan(span keys.Span, visit func(key, value []byte) (more bool)) error {
-	f.store.compactions.CountScan(f.store.ReadAmplification())
-	if index := f.getIndex(); index != nil {
-		var ok bool
-		if span.Start, ok = index.Scan(span.Start, span.End, visit); ok {
-			return nil
-		}
-	}
-	return scanPebble(f.reader, span, visit)
-}
+// VerifyFiles checks the blocks that a store with the rows in spans can read. It blocks on I/O.
+func (s *Store) VerifyFiles(spans []keys.Span) error { return s.db.VerifyFiles(spans) }
 
-// release does not block. Closing a Pebble snapshot may wait for a manifest sync.
-func (f *fileSet) release() {
-	if f.referenceCount.Add(-1) == 0 {
-		f.store.engine.options.Runtime.Go(f.close)
-	}
-}
-
-func (f *fileSet) releaseBlocking() {
-	if f.referenceCount.Add(-1) == 0 {
-		f.close()
-	}
-}
-
-func (f *fileSet) close() {
-	if f.index != nil {
-		f.index.Release()
-	}
-	_ = f.reader.Close() // always nil
-	f.store.release()
-}
+// VerifyLink is VerifyFiles for the store's hard link, if it has one, to another store's table at path.
+func (s *Store) VerifyLink(path string, spans []keys.Span) error { return s.db.VerifyLink(path, spans) }

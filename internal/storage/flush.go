@@ -9,9 +9,11 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
 	"github.com/finchline/splitkv/internal/storage/rowtable"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
 const (
@@ -67,7 +69,7 @@ type flusher struct {
 	// Only the running flush uses these fields.
 	writer     rowtable.Writer
 	retryCount int
-	failures   FailureCounter
+	failures   health.FailureCounter
 }
 
 // flushAttempt is one attempt to flush the oldest sealed tables. It writes its
@@ -115,7 +117,7 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 		s.engine.options.Runtime.HitFailpoint("flush.write.before")
 		defer s.engine.options.Runtime.HitFailpoint("flush.write.after")
 		if flush.RowTables, err = s.writeRowTables(attempt); err == nil {
-			flush.StatePath, err = s.writeStateTable(record)
+			flush.StatePath, err = s.engine.writeStateTable(s.db, record)
 		}
 		return err
 	}
@@ -141,10 +143,10 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 
 func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 	return s.flusher.writer.WriteTables(rowtable.Flush{
-		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, rowSpan), ObservedSpans: attempt.observedSpans,
+		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: attempt.observedSpans,
 		CreateFile: func(index int) (string, rowtable.File, error) {
-			path := s.makeTemporaryPath(strconv.Itoa(index))
-			file, err := s.engine.newTableWriter(s.engine.fs, path)
+			path := makeTemporaryPath(s.db, strconv.Itoa(index))
+			file, err := s.engine.NewTableWriter(path)
 			return path, file, err
 		},
 		OnProgress: func(share float64) error {
@@ -159,26 +161,26 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 
 // runFlushStep reports whether step ran and succeeded. Otherwise it arranges the next attempt.
 func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
-	err := s.withDB(func() error {
+	err := s.db.Use(func() error {
 		err := errFlushCanceled
 		if !attempt.isCanceled.Load() {
 			err = step()
 		}
 		if err != nil {
 			s.buffer.SetFlushProgress(0)
-			return errors.Join(err, s.removeTemporaryFiles())
+			return errors.Join(err, removeTemporaryFiles(s.db))
 		}
 		return nil
 	})
 	switch {
-	case err == nil || errors.Is(err, ErrClosed) || s.engine.fs.halted.Load():
+	case err == nil || errors.Is(err, ErrClosed) || s.engine.shared.FS.IsHalted():
 	case errors.Is(err, errFlushCanceled):
 		s.restartFlush()
 	default:
 		delay := minFlushRetryDelay << min(s.flusher.retryCount, maxFlushRetryShift)
 		s.flusher.retryCount++
-		s.engine.options.Logger.Warn("flush failed", "directory", s.directory, "retry_delay", delay,
-			"error", s.health.observeResult(&s.flusher.failures, err))
+		s.engine.options.Logger.Warn("flush failed", "directory", s.Directory(), "retry_delay", delay,
+			"error", s.db.Health.ObserveResult(&s.flusher.failures, err))
 		s.engine.options.Runtime.After(delay, s.restartFlush)
 	}
 	return err == nil
@@ -196,12 +198,12 @@ func (s *Store) ingestTables(flush Flush) error {
 		s.flusher.observer.BeforeIngest(flush)
 	}
 	s.engine.options.Runtime.HitFailpoint("flush.ingest.before")
-	if err := s.ingest(paths); err != nil {
+	if err := s.db.Ingest(paths); err != nil {
 		return err
 	}
 	s.engine.options.Runtime.HitFailpoint("flush.ingest.after")
-	s.compactions.CountFlush(byteCount)
-	s.updateFileStats()
+	s.db.Compactions.CountFlush(byteCount)
+	s.db.UpdateStats()
 	if s.flusher.observer != nil {
 		s.flusher.observer.AfterIngest()
 	}
@@ -245,14 +247,14 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 // completeFlush replaces the flushed memory tables with the new files.
 func (s *Store) completeFlush(record stateRecord, generation rowcache.Generation) {
 	s.flusher.retryCount = 0
-	s.flusher.failures.count.Store(0)
+	s.flusher.failures = health.FailureCounter{}
 	s.mu.Lock()
 	s.durable = record
-	if s.onClosed != nil {
+	if s.isClosed {
 		s.mu.Unlock()
 		return
 	}
-	defer s.publishFilesLocked(generation).releaseBlocking()
+	defer s.publishFilesLocked(generation).ReleaseBlocking()
 	s.buffer.RemoveOldest()
 	s.flusher.attempt = nil
 	s.startFlushLocked()

@@ -5,13 +5,8 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 )
-
-// reclaimStepBytes of the last level are compacted at a time, which bounds the
-// extra space, and how long other stores and Close wait.
-const reclaimStepBytes = 256 << 20
 
 // garbageCollector is the state of CollectGarbage.
 type garbageCollector struct {
@@ -36,8 +31,8 @@ func (s *Store) CollectGarbage(flush func()) {
 		if s.hasUnflushedGarbage() {
 			flush()
 		}
-		if err := s.withDB(s.compactGarbage); err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
-			s.engine.options.Logger.Warn("reclaiming space failed", "directory", s.directory, "error", err)
+		if err := s.db.CompactGarbage(s.garbage.ctx); err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
+			s.engine.options.Logger.Warn("reclaiming space failed", "directory", s.Directory(), "error", err)
 		}
 	})
 }
@@ -63,33 +58,10 @@ func (s *Store) measureMeanRowBytes(storeKeys [][]byte) (meanBytes int64) {
 	defer snapshot.Close()
 	for _, key := range storeKeys {
 		// Pebble reports corruption by itself.
-		if value, closer, err := snapshot.files.reader.Get(key); err == nil {
+		if value, closer, err := snapshot.files.GetReader().Get(key); err == nil {
 			meanBytes += int64((len(key) + len(value)) / len(storeKeys))
 			_ = closer.Close()
 		}
 	}
 	return meanBytes
-}
-
-// compactGarbage moves every row to the last level, if that frees enough space.
-func (s *Store) compactGarbage() error {
-	s.updateFileStats() // Pebble estimates a flush's deletions some time after it
-	if !s.compactions.BeginReclaim() {
-		return nil
-	}
-	defer s.compactions.EndReclaim()
-	levels, err := s.db.SSTables()
-	if err != nil {
-		return err
-	}
-	start, stepBytes := rowSpan.Start, uint64(0)
-	for _, table := range levels[len(levels)-1] {
-		if stepBytes += table.Size; stepBytes >= reclaimStepBytes && rowSpan.Contains(table.Largest.UserKey) {
-			if err := s.db.Compact(s.garbage.ctx, start, table.Largest.UserKey, false); err != nil {
-				return err
-			}
-			start, stepBytes = keys.Successor(table.Largest.UserKey), 0
-		}
-	}
-	return s.db.Compact(s.garbage.ctx, start, stateSpan.End, false)
 }

@@ -75,14 +75,14 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	s.mu.Lock()
 	s.inherited = true
 	s.queue.hold()
-	s.compactions.Inherit(handover.parent.compactions, handover.childCount)
+	s.db.Compactions.Inherit(handover.parent.db.Compactions, handover.childCount)
 	s.flusher.writer.Inherit(&handover.parent.flusher.writer)
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
 	s.buffer.Inherit(&sealedTables{
 		Views: handover.views, ByteCount: handover.childBytes,
 		Attachment: seal{record: stateRecord{mark: handover.mark}, encodeState: encodeState, siblingCount: handover.childCount - 1},
 	})
-	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).release()
+	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).Release()
 	s.mu.Unlock()
 
 	// The parent's running ingestion may still write to s and to the row cache.
@@ -103,7 +103,7 @@ func (s *Store) startFirstFlush() {
 	s.ResumeCompactions()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.compactions.IsTooDeep() {
+	if !s.db.Compactions.IsTooDeep() {
 		s.startFlushLocked()
 	} else if s.isPendingLocked() && !s.buffer.IsFrozen() {
 		s.engine.options.Runtime.After(firstFlushDelay, s.startFirstFlush)

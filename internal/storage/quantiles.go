@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/database"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 )
 
@@ -24,9 +25,8 @@ const (
 
 // EstimateFileBytes returns the size of the records of keyRange in table files. It blocks on I/O.
 func (s *Store) EstimateFileBytes(keyRange keys.Range) (byteCount uint64, err error) {
-	span := keyRange.RecordSpan()
-	err = s.withDB(func() error {
-		byteCount, err = s.db.EstimateDiskUsage(span.Start, span.End)
+	err = s.db.Use(func() error {
+		byteCount, err = s.db.EstimateBytes(keyRange.RecordSpan())
 		return err
 	})
 	return byteCount, err
@@ -74,7 +74,7 @@ func (s *Snapshot) scanForQuantiles(span keys.Span, partCount uint64) (quantiles
 
 // sizeEstimator combines Pebble's estimates with the rows of the memory tables.
 type sizeEstimator struct {
-	db       *pebble.DB
+	db       *database.DB
 	iterator *pebble.Iterator
 	span     keys.Span
 	// memoryMarks holds the key after each memoryMarkBytes of the memory tables.
@@ -83,7 +83,7 @@ type sizeEstimator struct {
 
 func (s *Snapshot) bisectForQuantiles(span keys.Span, partCount uint64) (quantiles [][]byte, err error) {
 	e := sizeEstimator{db: s.files.store.db, span: span}
-	if e.iterator, err = s.files.reader.NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}); err != nil {
+	if e.iterator, err = s.files.GetReader().NewIter(&pebble.IterOptions{LowerBound: span.Start, UpperBound: span.End}); err != nil {
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, e.iterator.Close()) }()
@@ -108,7 +108,7 @@ func (s *Snapshot) bisectForQuantiles(span keys.Span, partCount uint64) (quantil
 
 func (e *sizeEstimator) estimateBytesBefore(key []byte) (uint64, error) {
 	markCount, _ := slices.BinarySearchFunc(e.memoryMarks, key, bytes.Compare)
-	fileBytes, err := e.db.EstimateDiskUsage(e.span.Start, key)
+	fileBytes, err := e.db.EstimateBytes(keys.Span{Start: e.span.Start, End: key})
 	return fileBytes + uint64(markCount)*memoryMarkBytes, err
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
 // Snapshot is the state of a store at one mark. One task at a time may use it.
@@ -17,7 +18,7 @@ type Snapshot struct {
 
 	mark      Mark
 	views     []memtable.View // newest first
-	files     *fileSet
+	files     fileSet
 	namespace *rowcache.Namespace
 	spans     []keys.Span
 	viewArray [4]memtable.View
@@ -28,12 +29,12 @@ func (s *Store) Snapshot() (*Snapshot, error) {
 	snapshot := &Snapshot{}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.onClosed != nil || s.isReleased {
+	if s.isClosed || s.isReleased {
 		return nil, ErrClosed
 	}
 	snapshot.mark, snapshot.files, snapshot.namespace, snapshot.spans = s.mark, s.files, s.namespace, s.spans
 	snapshot.views = s.buffer.AppendViews(snapshot.viewArray[:0])
-	s.files.referenceCount.Add(1)
+	s.files.Acquire()
 	return snapshot, nil
 }
 
@@ -46,12 +47,12 @@ func (s *Snapshot) Prefetch(storeKeys [][]byte) {
 	engine := s.files.store.engine
 	memtable.Prefetch(s.views, storeKeys)
 	engine.rowCache.Prefetch(s.namespace, storeKeys)
-	if isCold := engine.options.IsPageCacheCold; len(storeKeys) < 2 || isCold == nil || !isCold() || s.files.getIndex() == nil {
+	if isCold := engine.options.IsPageCacheCold; len(storeKeys) < 2 || isCold == nil || !isCold() || s.files.GetIndex() == nil {
 		return
 	}
 	for _, key := range storeKeys {
 		if _, found := memtable.Get(s.views, key); !found && !engine.rowCache.MayContain(s.namespace, key) {
-			s.files.index.StartRead(key)
+			s.files.GetIndex().StartRead(key)
 		}
 	}
 }
@@ -99,7 +100,7 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 		}
 		return hasLimit
 	}
-	if err := s.files.scan(span, func(key, value []byte) bool {
+	if err := s.files.Scan(span, func(key, value []byte) bool {
 		if isReplaced := visitMemoryRows(key); more && !isReplaced {
 			more = len(value) == 0 && !s.VisitsDeletions || visit(key, value)
 		}
@@ -112,7 +113,7 @@ func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) 
 }
 
 // Close releases the snapshot. It must be called once.
-func (s *Snapshot) Close() { s.files.release() }
+func (s *Snapshot) Close() { s.files.Release() }
 
 // containsKey reports whether key is in one of spans. Nil spans hold every row.
 func containsKey(spans []keys.Span, key []byte) bool {
@@ -122,7 +123,7 @@ func containsKey(spans []keys.Span, key []byte) bool {
 // clipSpans returns the parts of spans inside limit. Nil spans hold every row.
 func clipSpans(spans []keys.Span, limit keys.Span) (parts []keys.Span) {
 	if spans == nil {
-		spans = []keys.Span{rowSpan}
+		spans = []keys.Span{tablefile.RowSpan}
 	}
 	for _, span := range spans {
 		if bytes.Compare(limit.Start, span.Start) > 0 {

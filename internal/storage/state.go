@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/database"
+	"github.com/finchline/splitkv/internal/storage/health"
 )
 
 // Mark is the log position that a state of the store reflects.
@@ -41,7 +43,7 @@ func decodeStateRecord(encoded []byte) (stateRecord, error) {
 		return stateRecord{}, fmt.Errorf("store format version %d is newer than supported version %d", encoded[0], formatVersion)
 	}
 	if len(encoded) < stateHeaderBytes || encoded[0] != formatVersion {
-		return stateRecord{}, fmt.Errorf("%w: malformed state record of %d bytes", errCorruption, len(encoded))
+		return stateRecord{}, fmt.Errorf("%w: malformed state record of %d bytes", health.ErrCorruption, len(encoded))
 	}
 	return stateRecord{
 		mark: Mark{
@@ -52,14 +54,23 @@ func decodeStateRecord(encoded []byte) (stateRecord, error) {
 	}, nil
 }
 
-func readStateRecord(db *pebble.DB) (stateRecord, error) {
-	encoded, closer, err := db.Get(keys.StateKey())
-	if errors.Is(err, pebble.ErrNotFound) {
-		return stateRecord{}, fmt.Errorf("%w: no state record", errCorruption)
-	}
+func readStateRecord(db *database.DB) (stateRecord, error) {
+	encoded, err := db.ReadState()
 	if err != nil {
 		return stateRecord{}, err
 	}
-	record, err := decodeStateRecord(encoded)
-	return record, errors.Join(err, closer.Close())
+	return decodeStateRecord(encoded)
+}
+
+func (e *Engine) writeStateTable(db *database.DB, record stateRecord) (path string, err error) {
+	path = makeTemporaryPath(db, "state")
+	return path, e.writeStateFile(db.FS, path, record)
+}
+
+func (e *Engine) writeStateFile(fs vfs.FS, path string, record stateRecord) error {
+	writer, err := e.shared.Tables.Create(fs, path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writer.Add(keys.StateKey(), record.encode()), writer.Close())
 }

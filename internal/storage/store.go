@@ -4,15 +4,14 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
-	"sync/atomic"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/platform/prefetch"
-	"github.com/finchline/splitkv/internal/storage/compaction"
+	"github.com/finchline/splitkv/internal/storage/database"
+	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/rowcache"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 	"github.com/finchline/splitkv/internal/storage/writebuffer"
 )
 
@@ -34,36 +33,27 @@ type Hooks struct {
 // Its parts own their state. The Store only moves rows from buffer to files,
 // and shows both to a Snapshot as of one instant.
 type Store struct {
-	engine    *Engine
-	directory string
-	db        *pebble.DB
-	opened    atomic.Bool // db is set
-	// referenceCount counts the owner, each fileSet and running I/O. The
-	// database closes when it reaches zero.
-	referenceCount atomic.Int64
+	engine *Engine
+	db     *database.DB
 
-	queue       ioQueue
-	flusher     flusher
-	compactions *compaction.Scheduler
-	fileStats   fileStats
-	lastIndex   sharedIndex
-	cacheGate   rowcache.Gate
-	health      health
-	sampler     rowSampler
-	garbage     garbageCollector
+	queue              ioQueue
+	flusher            flusher
+	cacheGate          rowcache.Gate
+	sampler            rowSampler
+	garbage            garbageCollector
+	checkpointFailures health.FailureCounter
 
-	mu          sync.Mutex
-	mark        Mark
-	buffer      *writebuffer.Buffer[seal]
-	files       *fileSet
-	ingestCount uint64 // ingestions begun
-	durable     stateRecord
-	namespace   *rowcache.Namespace
-	spans       []keys.Span // if set, rows outside them are inherited and belong to a sibling
-	inherited   bool
-	isReleased  bool // see ReleaseMemory
-	onDurable   func(Mark)
-	onClosed    func() // set by Close
+	mu         sync.Mutex
+	mark       Mark
+	buffer     *writebuffer.Buffer[seal]
+	files      fileSet
+	durable    stateRecord
+	namespace  *rowcache.Namespace
+	spans      []keys.Span // if set, rows outside them are inherited and belong to a sibling
+	inherited  bool
+	isReleased bool // see ReleaseMemory
+	onDurable  func(Mark)
+	isClosed   bool
 }
 
 // seal is what a flush needs besides its rows.
@@ -89,7 +79,7 @@ func (s *Store) SetHooks(hooks Hooks) {
 	if hasFlushed && hooks.OnDurable != nil {
 		hooks.OnDurable(mark)
 	}
-	s.health.setHook(hooks.OnCorruption)
+	s.db.Health.SetHook(hooks.OnCorruption)
 }
 
 // DurableState returns the mark and state of the last durable Seal. Until its
@@ -113,7 +103,7 @@ func (s *Store) Apply(effects []byte, mark Mark) error {
 	var reservedKey []byte
 	err := RangeEffects(effects, func(key, value []byte) {
 		s.sampler.observeRow(key, value)
-		if key[0] >= rowSpan.End[0] {
+		if key[0] >= tablefile.RowSpan.End[0] {
 			reservedKey = key
 		}
 	})
@@ -151,55 +141,28 @@ func (s *Store) freezeLocked() {
 	s.buffer.Freeze()
 	s.cacheGate.Close()
 	s.cancelFlushLocked()
-	s.compactions.Stop()
+	s.db.Compactions.Stop()
 	s.garbage.cancel()
 }
 
 // Close discards what is not durable. done runs once running I/O has ended
 // and all snapshots are closed. Close must be called once.
 func (s *Store) Close(done func()) {
-	s.beginClose(done).release()
-	s.release()
+	s.beginClose().Release()
+	s.db.Close(done)
 }
 
 // CloseUnused is a blocking Close for a store that has had no writer, and has
 // no open snapshot and no running I/O.
 func (s *Store) CloseUnused() {
-	s.beginClose(func() {}).releaseBlocking()
-	s.closeDB()
+	s.beginClose().ReleaseBlocking()
+	s.db.CloseUnused()
 }
 
-func (s *Store) beginClose(done func()) *fileSet {
+func (s *Store) beginClose() fileSet {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.freezeLocked()
-	s.onClosed = done
+	s.isClosed = true
 	return s.files
-}
-
-func (s *Store) closeDB() {
-	defer s.onClosed()
-	defer s.lastIndex.replace(nil)
-	if err := s.db.Close(); err != nil {
-		s.engine.options.Logger.Warn("closing a store failed", "directory", s.directory, "error", err)
-	}
-}
-
-// withDB runs task and keeps the database open meanwhile.
-func (s *Store) withDB(task func() error) error {
-	s.mu.Lock()
-	if s.onClosed != nil {
-		s.mu.Unlock()
-		return ErrClosed
-	}
-	s.referenceCount.Add(1)
-	s.mu.Unlock()
-	defer s.release()
-	return task()
-}
-
-func (s *Store) release() {
-	if s.referenceCount.Add(-1) == 0 {
-		s.engine.options.Runtime.Go(s.closeDB)
-	}
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
 )
 
@@ -40,7 +41,7 @@ type seedWriter struct {
 	engine        *storage.Engine
 	pathPrefix    string
 	tableCount    int
-	table         *storage.TableWriter
+	table         *tablefile.Writer
 	storeKey, row []byte
 }
 

@@ -1,4 +1,4 @@
-package storage
+package tablefile
 
 import (
 	"bufio"
@@ -9,11 +9,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// bufferedFS batches the writes of compactions. Pebble makes a system call for
+// BufferedFS batches the writes of compactions. Pebble makes a system call for
 // each block, and blocks are small for the sake of point reads.
-type bufferedFS struct{ vfs.FS }
+type BufferedFS struct{ vfs.FS }
 
-func (b bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+// Create implements vfs.FS.
+func (b BufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := b.FS.Create(name, category)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
@@ -21,7 +22,8 @@ func (b bufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	return newBufferedFile(file), nil
 }
 
-func (b bufferedFS) Unwrap() vfs.FS { return b.FS }
+// Unwrap implements vfs.FS.
+func (b BufferedFS) Unwrap() vfs.FS { return b.FS }
 
 var bufferPool = sync.Pool{New: func() any { return bufio.NewWriterSize(nil, 256<<10) }}
 

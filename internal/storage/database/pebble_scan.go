@@ -1,4 +1,4 @@
-package storage
+package database
 
 import (
 	"bytes"
@@ -8,7 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// scanPebble is fileSet.scan without the table index.
+// scanPebble is View.Scan without the table index.
 //
 // One step of Pebble's iterator passes any number of deletions. It shows each key to
 // SkipPoint first, so a key that another follows within a step was deleted.

@@ -1,0 +1,74 @@
+package database
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/storage/compaction"
+	"github.com/finchline/splitkv/internal/storage/health"
+	"github.com/finchline/splitkv/internal/storage/tablefile"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
+)
+
+func openDB(t *testing.T) *DB {
+	fs, runtime := vfs.NewMem(), sim.NewScheduler(1).NewProcess("node")
+	shared := &Shared{
+		FS: health.NewHaltingFS(fs, func(err error) { t.Error(err) }), Runtime: runtime, Logger: slog.New(slog.DiscardHandler),
+		Tables: tablefile.NewFactory(nil), TableLoader: tableindex.NewLoader(fs, runtime, 1<<20, 100),
+		CompactionBudget: compaction.NewBudget(runtime, 1), Deterministic: true,
+	}
+	db, err := shared.Open("/parent", Mode{Create: true})
+	require.NoError(t, err)
+	t.Cleanup(db.CloseUnused)
+	return db
+}
+
+func ingestRows(t *testing.T, db *DB, value string, rowKeys ...string) {
+	writer, err := db.Tables.Create(db.FS, "/table")
+	require.NoError(t, err)
+	for _, key := range rowKeys {
+		require.NoError(t, writer.Add([]byte(key), []byte(value)))
+	}
+	require.NoError(t, writer.Close())
+	require.NoError(t, db.Ingest([]string{"/table"}))
+}
+
+func listRowsAndRelease(t *testing.T, view *View) (rows []string) {
+	defer view.ReleaseBlocking()
+	require.NoError(t, view.Scan(tablefile.RowSpan, func(key, value []byte) bool {
+		rows = append(rows, string(key)+"="+string(value))
+		return true
+	}))
+	return rows
+}
+
+func TestViewShowsNoLaterIngestion(t *testing.T) {
+	db := openDB(t)
+	ingestRows(t, db, "old", "a")
+	view := db.NewView()
+	renewed := view.Renew()
+	ingestRows(t, db, "new", "a", "b")
+	require.Nil(t, view.Renew())
+	require.Equal(t, []string{"a=old"}, listRowsAndRelease(t, view))
+	require.Equal(t, []string{"a=old"}, listRowsAndRelease(t, renewed))
+	require.Equal(t, []string{"a=new", "b=new"}, listRowsAndRelease(t, db.NewView()))
+}
+
+func TestCutHoldsItsSpansIfItsStateIsAccepted(t *testing.T) {
+	db, spans := openDB(t), []keys.Span{{Start: []byte("b"), End: []byte("c")}}
+	ingestRows(t, db, "row", "a", "b", "c")
+	ingestRows(t, db, "state", string(keys.StateKey()))
+	_, err := db.Cut("/refused", spans, func(state []byte) error { return errors.New(string(state)) })
+	require.EqualError(t, err, "state")
+	child, err := db.Cut("/child", spans, func([]byte) error { return nil })
+	require.NoError(t, err)
+	require.Equal(t, []string{"b=row"}, listRowsAndRelease(t, child.NewView()))
+	child.CloseUnused()
+	require.ErrorIs(t, child.Use(func() error { return nil }), health.ErrClosed)
+}

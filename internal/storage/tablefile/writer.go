@@ -1,0 +1,108 @@
+// Package tablefile writes and verifies single table files, and holds the settings that shape them.
+package tablefile
+
+import (
+	"errors"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/storage/tableindex"
+)
+
+// After a table that compression did not shrink, skippedTableCount are written without it.
+const skippedTableCount = 32
+
+// Factory starts a node's table files. It is safe for concurrent use.
+type Factory struct {
+	options         sstable.WriterOptions
+	isDiskContended func() bool
+	// skipCount tables remain to be written without compression.
+	skipCount atomic.Int64
+}
+
+// NewFactory returns a factory that compresses while isDiskContended, which may be nil, returns true.
+func NewFactory(isDiskContended func() bool) *Factory {
+	options := NewPebbleOptions()
+	options.EnsureDefaults()
+	return &Factory{options: options.MakeWriterOptions(0, tableindex.TableFormat), isDiskContended: isDiskContended}
+}
+
+// ChooseCompression spends CPU only where the disk is the limit and rows shrink.
+func (f *Factory) ChooseCompression() *sstable.CompressionProfile {
+	if f.isDiskContended != nil && f.isDiskContended() && f.skipCount.Load() <= 0 {
+		return sstable.SnappyCompression
+	}
+	return sstable.NoCompression
+}
+
+// GetWriterOptions returns the options for the next table.
+func (f *Factory) GetWriterOptions() sstable.WriterOptions {
+	options := f.options
+	options.Compression = f.ChooseCompression()
+	return options
+}
+
+// Create creates or replaces the table file at path.
+func (f *Factory) Create(fs vfs.FS, path string) (*Writer, error) {
+	created, err := fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	file := &tableFile{file: vfs.NewSyncingFile(newBufferedFile(created), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
+	options := f.GetWriterOptions()
+	return &Writer{
+		table: sstable.NewWriter(file, options), file: file, skipCount: &f.skipCount,
+		isCompressed: options.Compression != sstable.NoCompression,
+	}, nil
+}
+
+// Writer writes one table file.
+type Writer struct {
+	table        *sstable.Writer
+	file         *tableFile
+	skipCount    *atomic.Int64
+	isCompressed bool
+	valueBytes   int64
+}
+
+// Add appends a row, or a deletion if value is empty. Keys must increase.
+func (w *Writer) Add(storeKey, value []byte) error {
+	if len(value) == 0 {
+		return w.table.Delete(storeKey)
+	}
+	w.valueBytes += int64(len(value))
+	return w.table.Set(storeKey, value)
+}
+
+// ByteCount returns the bytes written so far, without the unfinished block.
+func (w *Writer) ByteCount() int64 { return w.file.byteCount }
+
+// Close completes and syncs the file, but not its directory. It must be
+// called once, even after an error.
+func (w *Writer) Close() error {
+	err := w.table.Close()
+	// A table may also be larger than its values because they are small, whether or not they shrink.
+	if !w.isCompressed {
+		w.skipCount.Add(-1)
+	} else if w.valueBytes < w.ByteCount() && 4*w.valueBytes > 3*w.ByteCount() {
+		w.skipCount.Store(skippedTableCount)
+	}
+	return err
+}
+
+// tableFile implements objstorage.Writable.
+type tableFile struct {
+	file      vfs.File
+	byteCount int64
+}
+
+func (f *tableFile) Write(data []byte) error {
+	f.byteCount += int64(len(data))
+	_, err := f.file.Write(data)
+	return err
+}
+
+func (f *tableFile) Finish() error { return errors.Join(f.file.Sync(), f.file.Close()) }
+func (f *tableFile) Abort()        { _ = f.file.Close() } // the caller has an error already
