@@ -138,6 +138,12 @@ func (l *limiter) getWait() time.Duration {
 	return l.bandwidth.wait
 }
 
+func (l *limiter) isUrgent() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.bandwidth.urgency >= 1
+}
+
 func (l *limiter) getPieceBytes() int {
 	l.lockAndAdvance()
 	defer l.mu.Unlock()

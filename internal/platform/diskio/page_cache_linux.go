@@ -9,13 +9,17 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startWriteBack waits for the file's running write-back, and starts that of its
-// first length bytes. A later sync would not repeat an error that it returns.
-func startWriteBack(file vfs.File, length int64) error {
+// startWriteBack starts the write-back of the file's first length bytes, after its running
+// one if shouldWait is set. A later sync would not repeat an error that it returns.
+func startWriteBack(file vfs.File, length int64, shouldWait bool) error {
 	if file.Fd() == vfs.InvalidFd {
 		return nil
 	}
-	err := unix.SyncFileRange(int(file.Fd()), 0, length, unix.SYNC_FILE_RANGE_WAIT_BEFORE|unix.SYNC_FILE_RANGE_WRITE)
+	flags := unix.SYNC_FILE_RANGE_WRITE
+	if shouldWait {
+		flags |= unix.SYNC_FILE_RANGE_WAIT_BEFORE
+	}
+	err := unix.SyncFileRange(int(file.Fd()), 0, length, flags)
 	if errors.Is(err, errors.ErrUnsupported) {
 		return nil
 	}

@@ -71,7 +71,8 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 		count += pieceCount
 		if f.writtenBytes += pieceCount; err == nil && f.writtenBytes-f.sentBytes >= pieceBytes {
 			f.sentBytes = f.writtenBytes / minPieceBytes * minPieceBytes
-			err = startWriteBack(f.File, int64(f.sentBytes))
+			// A disk is shared by the bytes that each program has queued, so one piece may get too little.
+			err = startWriteBack(f.File, int64(f.sentBytes), !f.limiter.isUrgent())
 		}
 	}
 	return count, err

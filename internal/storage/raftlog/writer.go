@@ -11,7 +11,7 @@ import (
 )
 
 // maxBatchBytes bounds a batch of more than one record, and so the write buffer.
-const maxBatchBytes = 4 << 20
+const maxBatchBytes = 8 << 20
 
 var zeroBlock [blockBytes]byte
 
@@ -133,7 +133,7 @@ func (w *writer) syncBatch() {
 	}
 	clear(w.records)
 	w.records = w.records[:0]
-	if cap(w.buffer) > 4*maxBatchBytes { // one record was larger than any batch
+	if cap(w.buffer) > 2*maxBatchBytes { // one record was larger than any batch
 		w.buffer = nil
 	}
 	if w.header.IsSealed {
