@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -19,6 +20,8 @@ import (
 const (
 	minFlushRetryDelay = 20 * time.Millisecond
 	maxFlushRetryShift = 6
+	// A sync takes several round trips to a busy disk, so a flush syncs syncGroupCount files at once.
+	syncGroupCount = 4
 )
 
 // Flush describes the synced files that take a store from the state at index
@@ -142,11 +145,25 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 }
 
 func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
-	return s.flusher.writer.WriteTables(rowtable.Flush{
+	var unsynced []*tablefile.Writer
+	syncFiles := func() error {
+		files := unsynced
+		unsynced = nil
+		return s.engine.options.Runtime.RunParallel(len(files), func(index int) error { return files[index].Close() })
+	}
+	tables, err := s.flusher.writer.WriteTables(rowtable.Flush{
 		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: attempt.observedSpans,
 		CreateFile: func(index int) (string, rowtable.File, error) {
+			if len(unsynced) == syncGroupCount {
+				if err := syncFiles(); err != nil {
+					return "", nil, err
+				}
+			}
 			path := makeTemporaryPath(s.db, strconv.Itoa(index))
 			file, err := s.engine.NewTableWriter(path)
+			if err == nil {
+				unsynced = append(unsynced, file)
+			}
 			return path, file, err
 		},
 		OnProgress: func(share float64) error {
@@ -157,6 +174,7 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 			return nil
 		},
 	})
+	return tables, cmp.Or(err, syncFiles())
 }
 
 // runFlushStep reports whether step ran and succeeded. Otherwise it arranges the next attempt.

@@ -38,7 +38,7 @@ type Table struct {
 type File interface {
 	Add(key, value []byte) error
 	ByteCount() int64
-	Close() error
+	Finish() error
 }
 
 // Flush describes the rows to write.
@@ -78,7 +78,7 @@ type flushWriter struct {
 	keyCount, rowCount, nextReportCount int
 }
 
-// WriteTables returns the synced files of flush, which are disjoint and in key order.
+// WriteTables returns the finished files of flush, which are disjoint and in key order.
 func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
 	previous := cmp.Or(w.layout.Load(), &layout{})
 	f := flushWriter{Flush: flush, bounds: previous.bounds}
@@ -133,7 +133,7 @@ func (f *flushWriter) writeTable() error {
 			err = f.OnProgress(float64(f.rowCount) / float64(f.keyCount))
 		}
 	}
-	err = errors.Join(err, file.Close())
+	err = errors.Join(err, file.Finish())
 	if table.ByteCount = file.ByteCount(); table.ByteCount > maxFileBytes {
 		// The last part must not be below the target.
 		f.nextBounds = append(f.nextBounds, divisions[:min(len(divisions), int(table.ByteCount/TargetFileBytes)-1)]...)

@@ -16,7 +16,7 @@ type countingFile struct{ byteCount int64 }
 
 func (f *countingFile) Add(_, _ []byte) error { f.byteCount += 100 << 10; return nil }
 func (f *countingFile) ByteCount() int64      { return f.byteCount }
-func (f *countingFile) Close() error          { return nil }
+func (f *countingFile) Finish() error         { return nil }
 
 func writeRandomRows(t *testing.T, w *Writer, random *rand.Rand, rowCount int) []Table {
 	table := memtable.New(0)

@@ -82,7 +82,16 @@ func (w *Writer) ByteCount() int64 { return w.file.byteCount }
 // Close completes and syncs the file, but not its directory. It must be
 // called once, even after an error.
 func (w *Writer) Close() error {
+	return errors.Join(w.Finish(), w.file.file.Sync(), w.file.file.Close())
+}
+
+// Finish ends the rows. Only its first call has an effect.
+func (w *Writer) Finish() error {
+	if w.table == nil {
+		return nil
+	}
 	err := w.table.Close()
+	w.table = nil
 	// A table may also be larger than its values because they are small, whether or not they shrink.
 	if !w.isCompressed {
 		w.skipCount.Add(-1)
@@ -92,7 +101,7 @@ func (w *Writer) Close() error {
 	return err
 }
 
-// tableFile implements objstorage.Writable.
+// tableFile implements objstorage.Writable. Writer.Close syncs and closes it.
 type tableFile struct {
 	file      vfs.File
 	byteCount int64
@@ -104,5 +113,5 @@ func (f *tableFile) Write(data []byte) error {
 	return err
 }
 
-func (f *tableFile) Finish() error { return errors.Join(f.file.Sync(), f.file.Close()) }
-func (f *tableFile) Abort()        { _ = f.file.Close() } // the caller has an error already
+func (*tableFile) Finish() error { return nil }
+func (*tableFile) Abort()        {}
