@@ -61,12 +61,13 @@ func (s *Store) renewIndex() {
 		s.mu.Unlock()
 		return
 	}
-	defer s.files.View.ReleaseBlocking()
-	defer view.ReleaseBlocking()
-	view.Acquire()
+	previous := s.files
 	s.files.View = view
+	view.Acquire()
 	s.mu.Unlock()
 	view.LoadIndex(func() {})
+	view.ReleaseBlocking()
+	previous.ReleaseBlocking()
 }
 
 // LoadTableIndex prepares fast reads of all current files in the background,
