@@ -15,7 +15,7 @@ import (
 const maxDragonboatDepth = 16
 
 // startDragonboat runs this program as the servers; see dragonboat_server.go.
-func startDragonboat(ctx context.Context, o *options, group *servers.Group) (connectFunc, error) {
+func startDragonboat(ctx context.Context, o *options, group *servers.Group, holdCount int) (connectFunc, error) {
 	program, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -26,7 +26,7 @@ func startDragonboat(ctx context.Context, o *options, group *servers.Group) (con
 		return nil, err
 	}
 	for index, address := range group.ClientAddresses {
-		arguments := []string{program, dragonboatCommand, strconv.Itoa(index + 1), group.GetDataDirectory(index), address}
+		arguments := []string{program, dragonboatCommand, strconv.Itoa(index + 1), group.GetDataDirectory(index), address, strconv.Itoa(holdCount)}
 		if err := group.Start(index, append(arguments, group.PeerAddresses...)...); err != nil {
 			return nil, err
 		}

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"strconv"
 	"time"
 
@@ -31,7 +30,8 @@ func runDragonboatServer(ctx context.Context) error {
 	heap.FollowAllocation(ctx) // as in a splitkv node
 	replicaID, _ := strconv.ParseUint(os.Args[2], 10, 64)
 	dataDirectory, clientAddress, members := os.Args[3], os.Args[4], map[uint64]dragonboat.Target{}
-	for index, address := range os.Args[5:] {
+	holdCount, _ := strconv.Atoi(os.Args[5])
+	for index, address := range os.Args[6:] {
 		members[uint64(index+1)] = address
 	}
 	host, err := dragonboat.NewNodeHost(config.NodeHostConfig{
@@ -43,7 +43,7 @@ func runDragonboatServer(ctx context.Context) error {
 	}
 	group := config.Config{ShardID: 1, ReplicaID: replicaID, HeartbeatRTT: 1, ElectionRTT: 10, PreVote: true, CheckQuorum: true}
 	if err := host.StartReplica(members, false, func(uint64, uint64) statemachine.IStateMachine {
-		return &seatTable{indexes: map[[keyBytes]byte]uint32{}}
+		return newSeatTable(holdCount)
 	}, group); err != nil {
 		return err
 	}
@@ -94,44 +94,4 @@ func sendAnswers(socket net.Conn, proposals <-chan *dragonboat.RequestState) {
 			return
 		}
 	}
-}
-
-const seatsPerBlock = 8192
-
-type seat struct {
-	expiryNanos uint64
-	value       [valueBytes]byte
-}
-
-// seatTable holds no pointer for each seat, so the garbage collector skips it.
-type seatTable struct {
-	// The nil interface supplies the methods for reads and snapshots, which nothing calls.
-	statemachine.IStateMachine
-	indexes map[[keyBytes]byte]uint32
-	blocks  []*[seatsPerBlock]seat
-}
-
-func (s *seatTable) findOrAddSeat(key [keyBytes]byte) *seat {
-	index, exists := s.indexes[key]
-	if !exists {
-		index = uint32(len(s.indexes))
-		if s.indexes[key] = index; index%seatsPerBlock == 0 {
-			s.blocks = append(s.blocks, new([seatsPerBlock]seat))
-		}
-	}
-	return &s.blocks[index/seatsPerBlock][index%seatsPerBlock]
-}
-
-func (s *seatTable) Update(entry statemachine.Entry) (statemachine.Result, error) {
-	nowNanos := binary.LittleEndian.Uint64(entry.Cmd)
-	answers := make([]byte, 0, len(entry.Cmd)/8)
-	for record := range slices.Chunk(entry.Cmd[8:], recordBytes) {
-		if current := s.findOrAddSeat([keyBytes]byte(record)); current.expiryNanos > nowNanos {
-			answers = append(append(answers, answerConflict), current.value[:]...)
-		} else {
-			*current = seat{nowNanos + uint64(holdTTL), [valueBytes]byte(record[keyBytes:])}
-			answers = append(answers, answerApplied)
-		}
-	}
-	return statemachine.Result{Data: answers}, nil
 }

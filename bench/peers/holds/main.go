@@ -32,8 +32,8 @@ const (
 	minRate         = 1000
 )
 
-// startFunc starts a store's servers in group, and returns how to connect to them.
-type startFunc func(ctx context.Context, o *options, group *servers.Group) (connectFunc, error)
+// startFunc starts a store's servers in group for a trial of holdCount holds, and returns how to connect to them.
+type startFunc func(ctx context.Context, o *options, group *servers.Group, holdCount int) (connectFunc, error)
 
 // connectFunc opens one client, which reports its answers to t.
 type connectFunc func(ctx context.Context, t *trial) (connection, error)

@@ -14,7 +14,7 @@ import (
 )
 
 // startSplitKV founds a cluster of one shard, with the default settings.
-func startSplitKV(ctx context.Context, o *options, group *servers.Group) (connectFunc, error) {
+func startSplitKV(ctx context.Context, o *options, group *servers.Group, _ int) (connectFunc, error) {
 	endpoints := strings.Join(group.ClientAddresses, ",")
 	for index, address := range group.ClientAddresses {
 		if err := group.Start(index, o.splitkvBinary, "node", "start", "--data-dir", group.GetDataDirectory(index),

@@ -81,7 +81,7 @@ func runTrial(ctx context.Context, o *options, start startFunc, rate int) (trial
 	ctx, t.abort = context.WithCancelCause(ctx)
 	defer t.abort(nil)
 	t.answerMicros, t.checker = make([]atomic.Int32, t.countScheduled(endTime)), newHolderChecker(t.countScheduled(endTime))
-	connect, err := start(ctx, o, group)
+	connect, err := start(ctx, o, group, len(t.answerMicros))
 	if err != nil {
 		return trialResult{}, fmt.Errorf("start the servers: %w", errors.Join(err, group.CheckRunning()))
 	}

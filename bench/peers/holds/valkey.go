@@ -14,7 +14,7 @@ import (
 
 // startValkey starts a primary with two replicas, which all sync their logs.
 // Snapshots and log rewrites are off, which spares Valkey its forks.
-func startValkey(ctx context.Context, o *options, group *servers.Group) (connectFunc, error) {
+func startValkey(ctx context.Context, o *options, group *servers.Group, _ int) (connectFunc, error) {
 	primary := group.ClientAddresses[0]
 	_, primaryPort, _ := net.SplitHostPort(primary)
 	for index, address := range group.ClientAddresses {
