@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -101,9 +102,7 @@ func (s *replicaSet) Retire(parent *replica.Replica) {
 
 // IsAbsentFromSuccessors implements replica.LifeCycle. Children keep their parent's replica IDs.
 func (s *replicaSet) IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool {
-	return s.node.routes.IsSuperseded(shard) && !slices.ContainsFunc(s.node.routes.List(shard.Range()), func(route *pb.Route) bool {
-		return route.Shard.FindReplica(id).NodeID() == node
-	})
+	return replicagc.IsAbsentFromSuccessors(s.node.routes, shard, id, node)
 }
 
 // holdsShardOrAncestor reports whether the node has a store from which it may yet reach shard's cutover.

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
@@ -15,7 +16,8 @@ const (
 
 // startPeriodicTasks gives timers and disk work separate tasks, so that a slow disk cannot delay a heartbeat.
 func (n *Node) startPeriodicTasks() {
-	truncator, collector := &logTruncator{node: n}, &replicaCollector{node: n}
+	truncator := &logTruncator{node: n}
+	collector := &replicagc.Collector{Self: n.shared.NodeID, Routes: n.routes, RetireTimeout: n.shared.Config.RetireTimeout}
 	n.scheduleTick(replica.TickInterval)
 	n.repeatTask(diskCheckInterval, func() {
 		n.measureDisk()
@@ -25,7 +27,7 @@ func (n *Node) startPeriodicTasks() {
 		n.replicas.expireParked()
 	})
 	n.repeatTask(signals.SampleInterval, n.sampleResources)
-	n.repeatTask(staleCheckInterval, collector.removeStaleReplicas)
+	n.repeatTask(staleCheckInterval, func() { n.replicas.removeStaleReplicas(collector) })
 	n.repeatTask(replica.MaintenanceInterval, func() {
 		for _, r := range n.replicas.list() {
 			r.Maintain()

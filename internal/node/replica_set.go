@@ -5,7 +5,6 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -13,12 +12,6 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
-)
-
-const (
-	maxParkedMessages = 1024
-	maxParkedBytes    = 16 << 20
-	parkTimeout       = time.Second
 )
 
 // replicaSet holds the running replicas, and delivers their messages. A node
@@ -33,20 +26,11 @@ type replicaSet struct {
 	sorted  []*replica.Replica // nil when stale
 	// changing holds the shards whose replica is being created or destroyed.
 	changing map[ids.ShardID]bool
-	// parked holds early messages for children that are about to start, so that
-	// a child's first entry or election does not wait for a timeout.
-	parked      []parkedMessage
-	parkedBytes int
+	parked   parkedMessages
 	// taskCount counts the work on stores that close must wait for.
 	taskCount int
 	onClosed  func()
 	closed    bool
-}
-
-type parkedMessage struct {
-	from    ids.NodeID
-	message *peerpb.ReplicaMessage
-	time    time.Duration
 }
 
 func newReplicaSet(n *Node) *replicaSet {
@@ -97,13 +81,7 @@ func (s *replicaSet) startLocked(options replica.Options) {
 	r := replica.Start(s.shared, options)
 	s.running[r.ShardID()], s.sorted = r, nil
 	s.node.routes.Update(r.View().Route())
-	s.removeParked(func(parked parkedMessage) bool {
-		isForReplica := ids.ShardID(parked.message.ShardId) == r.ShardID() && ids.ReplicaID(parked.message.ToReplicaId) == r.ID()
-		if isForReplica {
-			r.Receive(parked.from, parked.message)
-		}
-		return isForReplica
-	})
+	s.parked.deliver(r.ShardID(), r.ID(), r.Receive)
 }
 
 func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
@@ -158,10 +136,7 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 	case messageType == raftpb.MsgHeartbeat && isMissing:
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}
 	default:
-		if len(s.parked) < maxParkedMessages && s.parkedBytes < maxParkedBytes {
-			s.parked = append(s.parked, parkedMessage{from, message, s.shared.Runtime.Elapsed()})
-			s.parkedBytes += message.SizeVT()
-		}
+		s.parked.add(from, message, s.shared.Runtime.Elapsed())
 		if messageType != raftpb.MsgPreVote || !isMissing {
 			return nil
 		}
@@ -175,17 +150,7 @@ func (s *replicaSet) expireParked() {
 	now := s.shared.Runtime.Elapsed()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.removeParked(func(parked parkedMessage) bool { return now-parked.time > parkTimeout })
-}
-
-func (s *replicaSet) removeParked(isRemoved func(parkedMessage) bool) {
-	s.parked = slices.DeleteFunc(s.parked, func(parked parkedMessage) bool {
-		if !isRemoved(parked) {
-			return false
-		}
-		s.parkedBytes -= parked.message.SizeVT()
-		return true
-	})
+	s.parked.expire(now)
 }
 
 func (s *replicaSet) notifyPeerChange(node ids.NodeID) {

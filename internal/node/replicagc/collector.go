@@ -1,0 +1,94 @@
+// Package replicagc finds a node's replicas that have left their shard, or whose
+// shard split and retired while they were away. No leader tells such a replica,
+// so the evidence is the node's routes. The package deletes nothing itself.
+package replicagc
+
+import (
+	"slices"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+// removalDelay keeps a removed replica voting while the others learn that its removal has committed.
+const removalDelay = 5 * time.Second
+
+// Replica is one that runs, or whose store is damaged.
+type Replica struct {
+	Record *statepb.Catalog
+	// Applied is the descriptor that it has applied, or nil if it is damaged.
+	Applied *pb.Shard
+}
+
+// Removal says that the replica at Index must end in State, which is removed or retired.
+type Removal struct {
+	Index int
+	State statepb.Catalog_State
+}
+
+// Collector is not safe for concurrent use.
+type Collector struct {
+	Self   ids.NodeID
+	Routes *routing.Table
+	// RetireTimeout is how long a running parent may still take to reach its cutover.
+	RetireTimeout time.Duration
+
+	// staleSince is when each replica was first seen to be stale.
+	staleSince map[ids.ShardID]time.Duration
+}
+
+// Collect takes all of the node's replicas, and returns those that have been stale for long enough.
+func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []Removal) {
+	staleSince := make(map[ids.ShardID]time.Duration)
+	for index, r := range replicas {
+		state, isStale := c.getFinalState(r)
+		if !isStale {
+			continue
+		}
+		shard, delay := r.Record.Shard.ShardID(), removalDelay
+		// A damaged parent can neither reach the cutover nor help another member to.
+		if state == statepb.Catalog_STATE_RETIRED && r.Applied != nil {
+			delay += c.RetireTimeout
+		}
+		since, wasStale := c.staleSince[shard]
+		if !wasStale {
+			since = now
+		}
+		if staleSince[shard] = since; now-since >= delay {
+			removals = append(removals, Removal{index, state})
+		}
+	}
+	c.staleSince = staleSince
+	return removals
+}
+
+func (c *Collector) getFinalState(r Replica) (state statepb.Catalog_State, isStale bool) {
+	shard, id := r.Record.Shard, ids.ReplicaID(r.Record.ReplicaId)
+	switch route := c.Routes.Get(shard.ShardID()); {
+	case r.Applied != nil && r.Applied.FindReplica(id) == nil: // No route says so once the shard has split.
+		return statepb.Catalog_STATE_REMOVED, true
+	case route != nil:
+		return statepb.Catalog_STATE_REMOVED, route.Shard.FindReplica(id) == nil && uint64(id) < route.Shard.NextReplicaId
+	case c.hasEstablishedSuccessors(shard):
+		return statepb.Catalog_STATE_RETIRED, true
+	default: // It may have left before the split, or the children may have had leaders that removed it.
+		return statepb.Catalog_STATE_REMOVED, IsAbsentFromSuccessors(c.Routes, shard, id, c.Self)
+	}
+}
+
+// hasEstablishedSuccessors reports whether shards whose routes have a term, and
+// which so exist on a majority, own all of shard's keys.
+func (c *Collector) hasEstablishedSuccessors(shard *pb.Shard) bool {
+	return shard.ShardID() != ids.SystemShard && c.Routes.IsSuperseded(shard) &&
+		!slices.ContainsFunc(c.Routes.List(shard.Range()), func(route *pb.Route) bool { return route.Term == 0 })
+}
+
+// IsAbsentFromSuccessors reports whether newer shards own all of shard's keys, and none lists replica id on node.
+func IsAbsentFromSuccessors(routes *routing.Table, shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool {
+	return routes.IsSuperseded(shard) && !slices.ContainsFunc(routes.List(shard.Range()), func(route *pb.Route) bool {
+		return route.Shard.FindReplica(id).NodeID() == node
+	})
+}
