@@ -22,6 +22,8 @@ func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
 	h.sendWithEpoch(to, &peerpb.Message{Replica: message})
 }
 
+func (h replicaHost) GetQueuedBytes(to ids.NodeID) int { return h.options.Network.GetQueuedBytes(to) }
+
 func (h replicaHost) SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange) {
 	h.sendWithEpoch(to, &peerpb.Message{DescriptorQuery: query})
 }

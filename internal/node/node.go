@@ -46,6 +46,8 @@ type Network interface {
 	// Send never blocks, and returns false only if message was certainly not
 	// sent. message must not change afterwards.
 	Send(to ids.NodeID, message *peerpb.Message) bool
+	// GetQueuedBytes returns the size of the replicas' messages that wait to be sent to a node.
+	GetQueuedBytes(to ids.NodeID) int
 	// GetSegmentCounts returns how many packets were sent to a node so far, and how many were lost.
 	GetSegmentCounts(to ids.NodeID) (sentCount, lostCount int64)
 }

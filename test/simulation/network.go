@@ -197,6 +197,13 @@ func (l *link) scheduleArrival(packet *Packet, arrival time.Duration) time.Durat
 	return l.lastArrival
 }
 
+// GetQueuedBytes implements node.Network.
+func (i *incarnation) GetQueuedBytes(to ids.NodeID) int {
+	c := i.machine.cluster
+	l := c.Network.getLink(i.machine, c.FindMachine(to))
+	return int(max(l.queueEnd-c.Elapsed(), 0).Seconds() * float64(l.congestion.BytesPerSecond))
+}
+
 func (n *Network) readInbox(l *link) {
 	packets, receiver := l.inbox, l.reader.node
 	l.inbox = nil

@@ -143,6 +143,11 @@ func (t *Transport) Send(to ids.NodeID, message *peerpb.Message) bool {
 	return queued
 }
 
+// GetQueuedBytes returns the size of the control lane's queue to a peer.
+func (t *Transport) GetQueuedBytes(to ids.NodeID) int {
+	return t.getPeer(to).lanes[controlLane].getQueueBytes()
+}
+
 func (t *Transport) getPeer(id ids.NodeID) *peer {
 	found, ok := t.peers.Load(id)
 	if !ok {

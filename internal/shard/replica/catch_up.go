@@ -10,7 +10,12 @@ import (
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
 
-const maxCatchUpChunks = 4
+const (
+	maxCatchUpChunks = 4
+	// Raft's windows are for each shard, and together overflow the queue to a node. Each lost
+	// message then voids those behind it. So old entries wait while maxCatchUpQueueBytes are queued.
+	maxCatchUpQueueBytes = 4 << 20
+)
 
 // catchUpReader reads a lagging follower's entries from disk in a task of its
 // own. On the Raft queue, each such read would delay every client's write.
@@ -18,6 +23,8 @@ const maxCatchUpChunks = 4
 type catchUpReader struct {
 	leader *leader
 	chunks []*catchUpChunk // oldest first
+	// withheld lists the entries that have found their link busy since the last tick.
+	withheld []ids.Index
 }
 
 // catchUpChunk is one message's worth of applied, and so immutable, entries.
@@ -32,15 +39,46 @@ type raftLog struct {
 	replica *Replica
 }
 
-// Entries returns no entry, rather than wait for the disk, when a leader requests
-// applied entries. Raft requests those only for a follower, and then tries again.
+// Entries returns no entry, rather than wait for the disk or add to a long queue, when a leader
+// requests applied entries. Raft requests those only for a follower, and then tries again.
 func (s raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	r := s.replica
-	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != raftgroup.MaxMessageBytes || !s.IsEvicted(ids.Index(low)) {
+	if r.leader == nil || ids.Index(low) > r.applied.Entry.Index || maxBytes != raftgroup.MaxMessageBytes {
+		return s.Group.Entries(low, high, maxBytes)
+	}
+	if c := &r.leader.catchUp; c.isLinkBusy(ids.Index(low)) {
+		if !slices.Contains(c.withheld, ids.Index(low)) {
+			c.withheld = append(c.withheld, ids.Index(low))
+		}
+		return nil, nil
+	}
+	if !s.IsEvicted(ids.Index(low)) {
 		return s.Group.Entries(low, high, maxBytes)
 	}
 	entries := r.leader.catchUp.take(ids.Index(low))
 	return entries[:min(uint64(len(entries)), high-low)], nil
+}
+
+// isLinkBusy reports whether each follower that waits for the entry at index has a long queue.
+func (c *catchUpReader) isLinkBusy(index ids.Index) (isBusy bool) {
+	l := c.leader
+	for _, member := range l.replica.applied.Shard.Replicas {
+		if l.followers.getProgress(member.ReplicaID()).Next != index {
+			continue
+		}
+		if isBusy = l.shared.Host.GetQueuedBytes(member.NodeID()) >= maxCatchUpQueueBytes; !isBusy {
+			break
+		}
+	}
+	return isBusy
+}
+
+func (c *catchUpReader) tick() {
+	withheld := c.withheld
+	c.withheld = nil
+	for _, index := range withheld {
+		c.resumeFollowers(index)
+	}
 }
 
 func (c *catchUpReader) take(first ids.Index) []*raftpb.Entry {

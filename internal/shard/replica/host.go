@@ -49,6 +49,8 @@ type Shared struct {
 type Host interface {
 	// Send may lose message.
 	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
+	// GetQueuedBytes returns the size of the messages of Send that have not left for the node yet.
+	GetQueuedBytes(to ids.NodeID) int
 	// SendDescriptorQuery may lose query. A reply goes to Replica.ReceiveDescriptor.
 	SendDescriptorQuery(to ids.NodeID, query *peerpb.DescriptorExchange)
 	// ListOtherNodes returns the cluster's other nodes of which the node has any

@@ -193,6 +193,7 @@ func (l *leader) tick() {
 	l.now = l.shared.Runtime.Elapsed()
 	l.group.raft.TickTransfer()
 	l.followers.tick()
+	l.catchUp.tick()
 	l.writes.expire()
 	l.reads.expire()
 	l.checkProgress()
