@@ -118,6 +118,7 @@ func (f *followers) receiveSeedReport(report *peerpb.SeedReport) {
 func (f *followers) tickSnapshots() {
 	l := f.leader
 	f.expectSeeds()
+	l.group.log.SetPinned(l.replica.applied.Shard.IsMoving()) // A learner needs the entries that follow its snapshot.
 	for _, id := range slices.Clone(f.snapshotTargets) {
 		state, isMember := &f.get(id).snapshot, l.replica.applied.Shard.FindReplica(id) != nil
 		if state.seed == nil && !isMember {
@@ -137,6 +138,7 @@ func (f *followers) isSendingSnapshot() bool {
 }
 
 func (f *followers) close() {
+	f.leader.group.log.SetPinned(false)
 	for _, id := range f.snapshotTargets {
 		if transfer := f.get(id).snapshot.transfer; transfer != nil {
 			f.leader.replica.logger.Info("cancelling a snapshot, as the term has ended", "replica", id)

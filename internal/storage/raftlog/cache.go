@@ -5,7 +5,9 @@ package raftlog
 type entryCache struct {
 	limitBytes int64
 	usedBytes  int64
-	runs       []cachedRun // oldest first
+	// Both are oldest first. pinnedRuns have left runs, and take pinnedBytes of usedBytes.
+	runs, pinnedRuns []cachedRun
+	pinnedBytes      int64
 }
 
 type cachedRun struct {
@@ -22,8 +24,25 @@ func (c *entryCache) addRun(run entryRun, extents []extent) {
 		byteCount += int64(extent.length) + EntryMemoryBytes
 	}
 	c.runs = append(c.runs, cachedRun{run, byteCount})
-	for c.usedBytes += byteCount; c.usedBytes > c.limitBytes; c.runs = c.runs[1:] {
-		c.runs[0].evictFromCache()
-		c.usedBytes -= c.runs[0].byteCount
+	for c.usedBytes += byteCount; c.usedBytes > c.limitBytes; {
+		c.removeOldestRun()
 	}
 }
+
+// removeOldestRun leaves a quarter of the cache to the newest entries, whatever is pinned.
+func (c *entryCache) removeOldestRun() {
+	var oldest cachedRun
+	if len(c.pinnedRuns) > 0 && (c.pinnedBytes > c.limitBytes/4*3 || !c.pinnedRuns[0].group.isPinned.Load()) {
+		oldest, c.pinnedRuns = c.pinnedRuns[0], c.pinnedRuns[1:]
+		c.pinnedBytes -= oldest.byteCount
+	} else if oldest, c.runs = c.runs[0], c.runs[1:]; oldest.group.isPinned.Load() {
+		c.pinnedRuns, c.pinnedBytes = append(c.pinnedRuns, oldest), c.pinnedBytes+oldest.byteCount
+		return
+	}
+	oldest.evictFromCache()
+	c.usedBytes -= oldest.byteCount
+}
+
+// SetPinned makes the cache evict the entries of other groups first. One group's entries
+// lie between those of all others, so reading them back costs about as much as the whole log.
+func (g *Group) SetPinned(isPinned bool) { g.isPinned.Store(isPinned) }

@@ -6,6 +6,7 @@ import (
 	"math"
 	"sort"
 	"sync"
+	"sync/atomic"
 	"unsafe"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -32,8 +33,9 @@ type slot struct {
 // Group is one shard's part of the log, including writes that are not yet
 // durable. Its methods are safe for concurrent use.
 type Group struct {
-	log   *Log
-	shard ids.ShardID
+	log      *Log
+	shard    ids.ShardID
+	isPinned atomic.Bool
 
 	mu        sync.Mutex // acquired after Log.mu
 	metadata  []byte
