@@ -151,12 +151,3 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 	})
 	return true
 }
-
-// getSnapshotCoreShare leaves most of a busy node's CPU to requests, so that a move does not lower its goodput.
-func (n *Node) getSnapshotCoreShare() float64 {
-	const busyUtilization, busyShare = 0.7, 0.2
-	if n.shared.Host.GetResourceSignals().CoreUtilization >= busyUtilization {
-		return busyShare * n.shared.Budget.Limits.CoreCount
-	}
-	return 1
-}

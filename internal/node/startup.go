@@ -102,7 +102,7 @@ func (n *Node) Start() (err error) {
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
-		VerifyFile: shared.Engine.VerifyFile, GetCoreShare: n.getSnapshotCoreShare,
+		VerifyFile: shared.Engine.VerifyFile,
 		Send: func(to ids.NodeID, message *peerpb.SnapshotMessage) {
 			options.Network.Send(to, &peerpb.Message{Snapshot: message})
 		},

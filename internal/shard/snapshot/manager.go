@@ -62,8 +62,6 @@ type Options struct {
 	// BytesPerSecond paces each incoming transfer.
 	BytesPerSecond int64
 	Send           func(to ids.NodeID, message *peerpb.SnapshotMessage)
-	// GetCoreShare returns the fraction of one core that building files may take now.
-	GetCoreShare func() float64
 	// VerifyFile keeps a receiver from installing a damaged table.
 	VerifyFile func(path string, spans []keys.Span) error
 	// CheckOffer returns why the node refuses a snapshot. It sees the offer
@@ -90,7 +88,7 @@ type Manager struct {
 // NewManager returns a Manager with no transfers.
 func NewManager(options Options) *Manager {
 	return &Manager{
-		options: options, steps: stepQueue{runtime: options.Runtime, getCoreShare: options.GetCoreShare},
+		options: options, steps: stepQueue{runtime: options.Runtime, yielder: options.Runtime.NewYielder()},
 		transfers: make(map[uint64]*Transfer),
 	}
 }

@@ -66,10 +66,9 @@ func (f *fixture) newManager(self ids.NodeID) *Manager {
 		diskio.SyncDirectory(disk, string(layout)), diskio.SyncDirectory(disk, "/")))
 	return NewManager(Options{
 		Runtime: f.NewProcess("node"), Logger: slog.New(slog.DiscardHandler), FS: disk, Layout: layout, BytesPerSecond: 64 << 20,
-		Send:         func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
-		VerifyFile:   func(string, []keys.Span) error { return nil },
-		GetCoreShare: func() float64 { return 0.5 },
-		CheckOffer:   func(*peerpb.SnapshotOffer) error { return nil },
+		Send:       func(to ids.NodeID, message *peerpb.SnapshotMessage) { f.deliver(self, to, message.CloneVT()) },
+		VerifyFile: func(string, []keys.Span) error { return nil },
+		CheckOffer: func(*peerpb.SnapshotOffer) error { return nil },
 		Install: func(_ ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
 			if f.installErr == nil {
 				require.EqualValues(f.t, streamIndex, offer.Index)
