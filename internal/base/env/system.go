@@ -14,7 +14,7 @@ const (
 	// maxIdleWorkers bounds the goroutines that System keeps between tasks.
 	maxIdleWorkers = 64
 	// maxParallelCalls bounds the goroutines of one RunParallel.
-	maxParallelCalls = 16
+	maxParallelCalls = 64
 	// RunParallel starts the next call once the last has returned or has run for
 	// callStagger. Calls that wait for a slow disk so overlap, and those that
 	// compute do not take every core from the requests.

@@ -38,6 +38,8 @@ type reliefRound struct {
 	candidates []*node
 	// hasSpareMachine means that a replica can leave its machine.
 	hasSpareMachine bool
+	// hasSlowDisks means that some node's writes have saturated its disk.
+	hasSlowDisks bool
 }
 
 // relieve first splits the shards that fit on no node. Transfers, which are
@@ -89,6 +91,7 @@ func (p *planner) newReliefRound() *reliefRound {
 			availableCount, machines[n.machine] = availableCount+1, true
 			total.addMultiple(n.work, 1)
 		}
+		r.hasSlowDisks = r.hasSlowDisks || n.overload != nil && n.overload.dimension == writtenBytes
 		if n.canTakeWork() && n.acceptsReplicas() {
 			r.candidates = append(r.candidates, n)
 		}
@@ -211,7 +214,7 @@ func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
 	shifted, tolerated := s.getWorkOn(from)[d], s.countConflicts(from, from)
 	for _, to := range r.candidates {
 		// Large snapshots that share a slow disk would all end late.
-		isFull := to.isFull || d == writtenBytes && to.receiveSlots >= largeShardSlots
+		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
 		if !isFull && isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated && !r.conflictsWithLeaving(s, from, to) {

@@ -16,6 +16,8 @@ const LoadWindow = time.Second
 const (
 	// MaxWait is the longest acceptable wait for one resource. A request waits for about six in turn.
 	MaxWait = 4 * time.Millisecond
+	// maxRunQueueDelay is higher, because that signal is a p99.
+	maxRunQueueDelay = 2 * MaxWait
 	// A resource has no headroom from fullUtilization on. Below minOwnUtilization,
 	// the node's own work is not what makes it slow.
 	fullUtilization   = 0.9
@@ -44,22 +46,33 @@ func (h *history) addSample(isSet bool, minCount int) bool {
 const samplesPerSecond = int(time.Second / SampleInterval)
 
 // NodeDetector finds the resource that a node's own work saturates.
-type NodeDetector struct{ cpu, disk history }
+type NodeDetector struct {
+	cpu, disk history
+	// excessDiskWait is the recent mean of what the wait for a core does not explain of that for the disk.
+	excessDiskWait time.Duration
+}
 
 // AddSample returns the resource that has been saturated for about a second, if any.
 func (d *NodeDetector) AddSample(r Resources) pb.Resource {
 	isCPUBound := d.cpu.addSample(r.CPUUtilization >= minOwnUtilization &&
-		r.CoreUtilization >= minContendedUtilization && r.RunQueueDelay >= MaxWait, samplesPerSecond)
+		r.CoreUtilization >= minContendedUtilization && r.RunQueueDelay >= maxRunQueueDelay, samplesPerSecond)
 	// Flushes also fall behind for lack of CPU.
 	isDiskBehind := r.StoragePressure >= maxStoragePressure && r.CoreUtilization < fullUtilization
+	// The utilization is zero while the bandwidth is measured again.
+	isDiskStillSlow := d.disk&1 == 1 && r.DiskUtilization == 0 && r.getExcessDiskWait() >= MaxWait
+	isDiskBound := d.disk.addSample(r.DiskUtilization >= fullUtilization || isDiskBehind || isDiskStillSlow, samplesPerSecond)
+	d.excessDiskWait += (r.getExcessDiskWait() - d.excessDiskWait) / time.Duration(2*samplesPerSecond)
 	switch {
-	case d.disk.addSample(r.DiskUtilization >= fullUtilization || isDiskBehind, samplesPerSecond):
+	case isDiskBound && (!isCPUBound || d.excessDiskWait > 0):
 		return pb.Resource_RESOURCE_DISK
 	case isCPUBound:
 		return pb.Resource_RESOURCE_CPU
 	}
 	return pb.Resource_RESOURCE_UNSPECIFIED
 }
+
+// getExcessDiskWait deducts the waits for a core that follow a write and its sync.
+func (r Resources) getExcessDiskWait() time.Duration { return r.DiskWait - 2*r.RunQueueDelay }
 
 // ShardSample is a reading of a shard's leader.
 type ShardSample struct {
@@ -87,8 +100,7 @@ func (d *ShardDetector) AddSample(sample ShardSample) pb.Resource {
 	switch {
 	case isBusy && sample.Node.Saturated != pb.Resource_RESOURCE_UNSPECIFIED:
 		return sample.Node.Saturated
-	case (isReadBound || isWriteBound) && sample.Node.CoreUtilization >= fullUtilization &&
-		sample.Node.RunQueueDelay >= max(sample.Node.DiskWait/2, MaxWait): // The other waits include some for a core.
+	case (isReadBound || isWriteBound) && sample.Node.CoreUtilization >= fullUtilization && sample.Node.getExcessDiskWait() < MaxWait:
 		return pb.Resource_RESOURCE_CPU
 	case isStepBound:
 		return pb.Resource_RESOURCE_ORDERED_STEP

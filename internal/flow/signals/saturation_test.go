@@ -17,9 +17,11 @@ func TestNodeIsSaturatedOnlyByItsOwnLastingWork(t *testing.T) {
 		"busy without waits":      {Resources: Resources{CPUUtilization: 0.8, CoreUtilization: 0.95, DiskUtilization: 0.8}},
 		"starved by others":       {Resources: Resources{CPUUtilization: 0.1, CoreUtilization: 1, RunQueueDelay: time.Second}},
 		"slow disk":               {Resources: Resources{DiskWait: time.Second}},
-		"waits for cores":         {Resources{CPUUtilization: 0.6, CoreUtilization: 0.8, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
+		"waits for cores":         {Resources{CPUUtilization: 0.6, CoreUtilization: 0.8, RunQueueDelay: maxRunQueueDelay}, pb.Resource_RESOURCE_CPU},
 		"waits beside idle cores": {Resources: Resources{CPUUtilization: 0.45, CoreUtilization: 0.6, RunQueueDelay: 2 * MaxWait}},
-		"flushes lack CPU":        {Resources{StoragePressure: 0.5, CPUUtilization: 0.5, CoreUtilization: 1, RunQueueDelay: MaxWait}, pb.Resource_RESOURCE_CPU},
+		"flushes lack CPU":        {Resources{StoragePressure: 0.5, CPUUtilization: 0.5, CoreUtilization: 1, RunQueueDelay: time.Second}, pb.Resource_RESOURCE_CPU},
+		"syncs lack CPU":          {Resources{DiskUtilization: 2, DiskWait: time.Second, CPUUtilization: 1, CoreUtilization: 1, RunQueueDelay: time.Second}, pb.Resource_RESOURCE_CPU},
+		"both, the disk more":     {Resources{DiskUtilization: 2, DiskWait: time.Second, CPUUtilization: 1, CoreUtilization: 1, RunQueueDelay: maxRunQueueDelay}, pb.Resource_RESOURCE_DISK},
 		"flushes are behind":      {Resources{StoragePressure: 0.5}, pb.Resource_RESOURCE_DISK},
 	} {
 		var detector NodeDetector
@@ -29,6 +31,15 @@ func TestNodeIsSaturatedOnlyByItsOwnLastingWork(t *testing.T) {
 		require.Equal(t, test.expected, detector.AddSample(test.Resources), name)
 		require.Zero(t, detector.AddSample(Resources{}), name)
 	}
+}
+
+func TestDiskStaysSaturatedWhileItsBandwidthIsMeasuredAgain(t *testing.T) {
+	var detector NodeDetector
+	for range samplesPerSecond {
+		detector.AddSample(Resources{DiskUtilization: 1.5})
+	}
+	require.Equal(t, pb.Resource_RESOURCE_DISK, detector.AddSample(Resources{DiskWait: 10 * MaxWait}))
+	require.Zero(t, detector.AddSample(Resources{}))
 }
 
 func TestShardNamesTheResourceThatLimitsIt(t *testing.T) {

@@ -219,9 +219,11 @@ func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID 
 		ready = healthy
 	}
 	first := ready[max(slices.Index(ready, l.replica.id), 0)]
-	others := l.followers.excludeSlowFollowers(slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first }))
+	others, splitKeys := slices.DeleteFunc(ready, func(id ids.ReplicaID) bool { return id == first }), l.replica.applied.Split.ListKeys()
+	if len(others) > len(splitKeys) {
+		others = l.followers.excludeSlowFollowers(others)
+	}
 	rand.New(l.shared.Runtime).Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
-	splitKeys := l.replica.applied.Split.ListKeys()
 	return reshard.AssignLeaders(len(splitKeys)+1, c.getLoadShares(splitKeys), slices.Insert(others, 0, first))
 }
 
