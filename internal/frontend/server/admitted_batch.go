@@ -60,6 +60,7 @@ func (a *admittedBatch) HasRoom(_ uint64, byteCount int) bool {
 }
 
 func (a *admittedBatch) Respond(response *pb.Response) {
+	a.window.removeRepeatedRoutes(response)
 	a.finishRequest(newQueuedResponse(response), a.countRefusal(response))
 }
 

@@ -46,6 +46,7 @@ type window struct {
 
 	executingCount, executingBytes int
 	queue                          []queuedResponse
+	queuedRoutes                   map[routeVersion]bool
 	// The memory of queue, of the batch being sent, and what the connection was last charged for both.
 	queuedBytes, sendingBytes, chargedBytes int
 	delayed                                 delayedRefusals
@@ -180,7 +181,7 @@ func (w *window) takeResponses(batch *responseBatch) (isDue bool, err error) {
 		w.sendingBytes += queued.memoryBytes
 	}
 	w.queue = slices.Delete(w.queue, 0, count)
-	w.clockRequested = false
+	w.clockRequested, w.queuedRoutes = false, nil
 	w.hasRoom.Signal()
 	if isDue && (len(w.queue) > 0 || w.cause != nil) {
 		w.wakeWriter()
