@@ -34,8 +34,9 @@ type leader struct {
 	settings   *directorypb.Settings
 	answers    answerCache
 	controller *placement.Controller
-	// nextRoundTime is when placement runs next. An urgent report resets it to zero.
-	nextRoundTime time.Duration
+	// nextRoundTime is when placement runs next, unless a report is urgent.
+	nextRoundTime    time.Duration
+	isRoundScheduled bool
 }
 
 func startLeader(service *Service, term ids.Term) *leader {
@@ -104,7 +105,7 @@ func (l *leader) handleReports(reports []*directorypb.Report, reply *directorypb
 			isUrgent = l.shards.recordStatus(report, status) || placement.IsOverloaded(status.Load) || isUrgent
 		}
 		if isUrgent {
-			l.nextRoundTime = 0
+			l.scheduleRound()
 		}
 		for _, id := range report.ResignedShardIds {
 			l.shards.recordResignation(ids.NodeID(m.Id), ids.ShardID(id))
@@ -134,7 +135,27 @@ func (l *leader) tick() {
 			"version", ids.DecodeClusterVersion(next.Version))
 		l.setSettings(next)
 	}
-	if now < l.nextRoundTime && !l.controller.HasPressure() || !l.isViewComplete(now) {
+	if !l.isRoundScheduled && (now >= l.nextRoundTime || l.controller.HasPressure()) {
+		l.runRound()
+	}
+}
+
+// scheduleRound waits for related reports, such as those of a split's other children. The
+// delay grows with the cost of a round, and is about one tick for 10,000 shards.
+func (l *leader) scheduleRound() {
+	const minDelay, delayPerShard = 20 * time.Millisecond, 25 * time.Microsecond
+	if l.nextRoundTime = 0; !l.isRoundScheduled {
+		l.isRoundScheduled = true
+		l.service.after(minDelay+time.Duration(len(l.shards.records.keys))*delayPerShard, func() {
+			l.isRoundScheduled = false
+			l.runRound()
+		})
+	}
+}
+
+func (l *leader) runRound() {
+	now := l.service.getElapsed()
+	if !l.isReady() || !l.isViewComplete(now) {
 		return
 	}
 	l.nextRoundTime = now + roundInterval

@@ -29,6 +29,8 @@ type model struct {
 	// A move copies snapshotBytesPerSecond. Other actions succeed at once.
 	snapshotBytesPerSecond float64
 	moves                  []runningMove
+	// servesAll makes saturated nodes serve every request, so that the readings show the whole demand.
+	servesAll bool
 	// noise multiplies each reading.
 	noise func() float64
 }
@@ -98,7 +100,9 @@ func (m *model) observe() *Cluster {
 	for index, s := range m.Shards {
 		load, leader := s.Load.CloneVT(), demands[s.Leader-1]
 		load.ArrivalsPerSecond = s.Load.WritesPerSecond * m.noise()
-		load.WritesPerSecond = load.ArrivalsPerSecond / max(leader.getHighest(), 1)
+		if load.WritesPerSecond = load.ArrivalsPerSecond; !m.servesAll {
+			load.WritesPerSecond /= max(leader.getHighest(), 1)
+		}
 		load.WriteBytesPerSecond = 256 * load.WritesPerSecond
 		if leader.network >= 1 {
 			load.SaturatedResource = pb.Resource_RESOURCE_NETWORK

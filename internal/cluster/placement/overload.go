@@ -191,7 +191,9 @@ func (c *Controller) inferOverloads(now time.Duration, cluster *Cluster, s *Shar
 			continue
 		}
 		for _, peer := range s.Replicas {
-			if current := c.overloads[peer.NodeID()]; (current == nil || current.isInferred) && cluster.findNode(peer.NodeID()) != nil {
+			// A new replica's node may only be working off the shard's backlog.
+			current, isNew := c.overloads[peer.NodeID()], now < c.nodes[peer.NodeID()].snapshotUntil
+			if (current == nil && !isNew || current != nil && current.isInferred) && cluster.findNode(peer.NodeID()) != nil {
 				inferred := *measured
 				inferred.isInferred = true
 				inferred.capacity *= getSizeRatio(measured.resource, cluster.findNode(peer.NodeID()), cluster.findNode(replica.NodeID()))

@@ -47,6 +47,7 @@ func TestPlacementComesToRestWithoutDefects(t *testing.T) {
 func TestEachActionLowersThePotential(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := drawModel(t)
+		m.servesAll = true
 		for previous := m.getPotential(); ; {
 			view := m.observe()
 			for index, n := range view.Nodes {

@@ -197,7 +197,7 @@ func (p *planner) addAction(s *shard, action Action) {
 func (p *planner) project(s *shard, action Action) {
 	kind, from, to := action.Kind, p.findNode(action.From), p.findNode(action.To)
 	s.busy = true
-	if kind == MoveReplica && to != nil {
+	if kind == MoveReplica && to != nil && !s.FindReplicaOnNode(action.To).IsVoter() {
 		p.takeSlots(s, cmp.Or(p.findNode(action.Source), s.leader), to)
 	}
 	p.targets.remove(from, to)

@@ -3,9 +3,11 @@ package placement
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -113,7 +115,9 @@ func (r *reliefRound) getExcess(n *node) float64 {
 func (n *node) canTakeWork() bool {
 	const maxForeignUtilization = 0.8
 	return n.isAvailable() && n.isHealthy() && n.saturatedResource == pb.Resource_RESOURCE_UNSPECIFIED &&
-		(n.leavingCount == 0 || !n.isOverloaded()) && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
+		(n.leavingCount == 0 || !n.isOverloaded()) &&
+		!signals.LacksCores(n.Load.GetCoreUtilization(), time.Duration(n.Load.GetCpuWaitSeconds()*float64(time.Second))) &&
+		n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() < maxForeignUtilization
 }
 
 // compareTargets ranks nodes by the work of their machines, whose cores and disk they share.
@@ -122,7 +126,11 @@ func (d dimension) compareTargets(a, b *node) int {
 }
 
 func (r *reliefRound) shedLeaders(from *node) {
-	d := from.overload.dimension
+	// Every voter writes the same bytes, but only the leader's disk delays each write.
+	d, isDiskBound := from.overload.dimension, from.overload.dimension == writtenBytes
+	if isDiskBound {
+		d = requestCost
+	}
 	slices.SortStableFunc(from.shards, func(a, b *shard) int { return cmp.Compare(b.getLeadershipCost(), a.getLeadershipCost()) })
 	for _, s := range from.shards {
 		// A new system leader would restart every timeout, and so halt a running repair.
@@ -130,7 +138,8 @@ func (r *reliefRound) shedLeaders(from *node) {
 			continue
 		}
 		to := s.findLeaderTarget(d.compareTargets)
-		if to != nil && to.canTakeWork() && !s.hasVacated(to) && isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
+		if to != nil && to.canTakeWork() && (!isDiskBound || !to.isOverloaded()) && !s.hasVacated(to) &&
+			d.isRelief(from, to, s.leaderWork[d]-s.followerWork[d]) {
 			r.start(s, TransferLeader, from, to, reliefReasons[from.overload.resource])
 		}
 	}
@@ -215,7 +224,7 @@ func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {
 	for _, to := range r.candidates {
 		// Large snapshots that share a slow disk would all end late.
 		isFull := to.isFull || r.hasSlowDisks && to.receiveSlots >= largeShardSlots
-		if !isFull && isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
+		if !isFull && d.isRelief(from, to, shifted) && (best == nil || d.compareTargets(to, best) < 0) &&
 			r.relievesMachine(from, to, shifted) && !slices.Contains(s.voters, to) && !s.hasVacated(to) &&
 			to.hasDiskSpace(s.Load.GetDiskBytes()) && s.countConflicts(to, from) <= tolerated && !r.conflictsWithLeaving(s, from, to) {
 			best = to
@@ -246,8 +255,8 @@ func (m *machine) getMeanWork(d dimension) float64 { return m.work[d] / float64(
 // isRelief reports whether shifting work leaves both nodes clearly better off
 // than from was. That lowers the sum of squares of work, so the reverse action
 // cannot also pass.
-func isRelief(from, to *node, shifted float64) bool {
-	d, sizeRatio := from.overload.dimension, min(getSizeRatio(from.overload.resource, to.Node, from.Node), 1)
+func (d dimension) isRelief(from, to *node, shifted float64) bool {
+	sizeRatio := min(getSizeRatio(from.overload.resource, to.Node, from.Node), 1)
 	return shifted >= minReliefShare*from.work[d] && to.work[d]+shifted <= maxTargetShare*sizeRatio*from.work[d]
 }
 

@@ -201,16 +201,15 @@ func TestDenseShardLeavesAllItsNodesSideBySideWithinItsZones(t *testing.T) {
 	}
 }
 
-func TestVoterThatIsNotOverloadedSendsTheSnapshot(t *testing.T) {
+func TestVoterThatIsNotOverloadedLeadsAndSendsTheSnapshot(t *testing.T) {
 	m := newModel(8)
-	m.addShard(40_000, 1, 2, 4)
-	m.addShard(40_000, 1, 2, 5)
-	m.addShard(40_000, 2, 1, 6)
-	m.addShard(40_000, 2, 1, 7)
 	m.diskBytesPerSecond = 256 * 90_000
-	for _, s := range m.Shards {
-		s.Load.DiskBytes = childBytes
+	for index := range 4 {
+		m.addShard(40_000, 1, 2, ids.NodeID(4+index))
+		m.Shards[index].Load.DiskBytes = childBytes
 	}
+	require.Equal(t, 4, countActions(m.run(t, roundInterval), TransferLeader))
+	m.controller = NewController()
 	actions := m.decide()
 	require.NotEmpty(t, actions)
 	for _, action := range actions {

@@ -45,6 +45,11 @@ func (h *history) addSample(isSet bool, minCount int) bool {
 
 const samplesPerSecond = int(time.Second / SampleInterval)
 
+// LacksCores reports whether tasks wait for cores that are busy, with whoever's work.
+func LacksCores(coreUtilization float64, runQueueDelay time.Duration) bool {
+	return coreUtilization >= minContendedUtilization && runQueueDelay >= maxRunQueueDelay
+}
+
 // NodeDetector finds the resource that a node's own work saturates.
 type NodeDetector struct {
 	cpu, disk history
@@ -54,8 +59,8 @@ type NodeDetector struct {
 
 // AddSample returns the resource that has been saturated for about a second, if any.
 func (d *NodeDetector) AddSample(r Resources) pb.Resource {
-	isCPUBound := d.cpu.addSample(r.CPUUtilization >= minOwnUtilization &&
-		r.CoreUtilization >= minContendedUtilization && r.RunQueueDelay >= maxRunQueueDelay, samplesPerSecond)
+	lacksCores := LacksCores(r.CoreUtilization, r.RunQueueDelay)
+	isCPUBound := d.cpu.addSample(lacksCores && r.CPUUtilization >= minOwnUtilization, samplesPerSecond)
 	// Flushes also fall behind for lack of CPU.
 	isDiskBehind := r.StoragePressure >= maxStoragePressure && r.CoreUtilization < fullUtilization
 	// The utilization is zero while the bandwidth is measured again.
@@ -63,7 +68,7 @@ func (d *NodeDetector) AddSample(r Resources) pb.Resource {
 	isDiskBound := d.disk.addSample(r.DiskUtilization >= fullUtilization || isDiskBehind || isDiskStillSlow, samplesPerSecond)
 	d.excessDiskWait += (r.getExcessDiskWait() - d.excessDiskWait) / time.Duration(2*samplesPerSecond)
 	switch {
-	case isDiskBound && (!isCPUBound || d.excessDiskWait > 0):
+	case isDiskBound && (!lacksCores || d.excessDiskWait > 0):
 		return pb.Resource_RESOURCE_DISK
 	case isCPUBound:
 		return pb.Resource_RESOURCE_CPU

@@ -19,7 +19,8 @@ type mover struct {
 	leader *leader
 	steps  membership.Mover
 	// proposed is the descriptor after the last change that is not applied yet, or nil.
-	proposed *pb.Shard
+	proposed         *pb.Shard
+	hasTriedIncoming bool
 	// failureReason says why the last move was given up.
 	failureReason string
 }
@@ -93,10 +94,20 @@ func (m *mover) tick() {
 	}
 	switch decision := m.steps.Decide(m.getView(), l.now); {
 	case decision.MustTransferLeadership:
-		l.transfer.handOver()
+		m.handOver()
 	case decision.Change != nil:
 		m.propose(decision.FailureReason, func(error) {}, decision.Change)
 	}
+}
+
+// handOver first waits for the incoming voter, because the move is meant to take the leader's load there.
+func (m *mover) handOver() {
+	l := m.leader
+	if incoming := membership.FindRole(l.replica.applied.Shard, pb.Replica_ROLE_INCOMING); incoming != nil && !m.hasTriedIncoming {
+		m.hasTriedIncoming = true
+		l.transfer.Start(incoming.ReplicaID(), l.now)
+	}
+	l.transfer.handOver()
 }
 
 // propose takes a failureReason if changes give a move up. done gets the result of the last change.
