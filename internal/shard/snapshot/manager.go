@@ -79,8 +79,8 @@ type Manager struct {
 
 	mu        sync.Mutex
 	transfers map[uint64]*Transfer
-	// finished holds recent incoming IDs, so that a late offer starts nothing.
-	finished      []uint64
+	// finished holds the last message of recent incoming transfers, which also answers a late offer.
+	finished      []*peerpb.SnapshotMessage
 	incomingCount int
 	onIdle        func() // set by Close
 }
@@ -123,8 +123,11 @@ func (m *Manager) Send(to ids.NodeID, offer *peerpb.SnapshotOffer, source Source
 func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 	m.mu.Lock()
 	t := m.transfers[message.TransferId]
-	isNew := t == nil && message.Offer != nil && len(message.Offer.Files) == 0 && m.onIdle == nil &&
-		!slices.Contains(m.finished, message.TransferId)
+	var end *peerpb.SnapshotMessage
+	if t == nil {
+		end = m.findEndLocked(message.TransferId)
+	}
+	isNew := t == nil && message.Offer != nil && len(message.Offer.Files) == 0 && m.onIdle == nil && end == nil
 	if isNew && m.incomingCount < maxIncoming {
 		t = m.newTransfer(message.TransferId, from, message.Offer)
 		t.end = &receiver{Transfer: t}
@@ -137,15 +140,31 @@ func (m *Manager) Receive(from ids.NodeID, message *peerpb.SnapshotMessage) {
 	switch {
 	case t != nil:
 		t.post(func() { t.receive(message) })
-	case message.End == nil:
-		reason := errClosed
-		if isNew {
-			reason = errBusy
-		}
-		m.options.Send(from, &peerpb.SnapshotMessage{
-			TransferId: message.TransferId, End: &peerpb.SnapshotEnd{Error: reason.Error()},
-		})
+	case message.End != nil:
+	case end != nil:
+		m.options.Send(from, end)
+	case isNew:
+		m.options.Send(from, newEndMessage(message.TransferId, errBusy))
+	default:
+		m.options.Send(from, newEndMessage(message.TransferId, errClosed))
 	}
+}
+
+func (m *Manager) findEndLocked(transferID uint64) *peerpb.SnapshotMessage {
+	for _, end := range m.finished {
+		if end.TransferId == transferID {
+			return end
+		}
+	}
+	return nil
+}
+
+func newEndMessage(transferID uint64, result error) *peerpb.SnapshotMessage {
+	message := &peerpb.SnapshotMessage{TransferId: transferID, End: &peerpb.SnapshotEnd{}}
+	if result != nil {
+		message.End.Error = result.Error()
+	}
+	return message
 }
 
 // GetIncomingCount returns the number of snapshots that are offered or arriving.
@@ -165,7 +184,7 @@ func (m *Manager) remove(t *Transfer) {
 	delete(m.transfers, t.id)
 	if _, isIncoming := t.end.(*receiver); isIncoming {
 		m.incomingCount--
-		m.finished = append(m.finished[max(len(m.finished)-maxFinished, 0):], t.id)
+		m.finished = append(m.finished[max(len(m.finished)-maxFinished, 0):], newEndMessage(t.id, t.result))
 	}
 	onIdle := m.onIdle
 	isIdle := len(m.transfers) == 0

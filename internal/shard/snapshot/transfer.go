@@ -119,11 +119,7 @@ func (t *Transfer) finish(result error) {
 		return
 	}
 	t.isFinished, t.result = true, result
-	end := &peerpb.SnapshotEnd{}
-	if result != nil {
-		end.Error = result.Error()
-	}
-	t.send(&peerpb.SnapshotMessage{End: end})
+	t.Send(t.peer, newEndMessage(t.id, result))
 	if !t.isBusy {
 		t.release()
 	}
