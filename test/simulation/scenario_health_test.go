@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -71,6 +72,25 @@ func TestEvenlySlowNodesKeepTheirLeader(t *testing.T) {
 			return slices.ContainsFunc(s.Machines, func(m *Machine) bool { return getUnhealthyReason(m) != "" })
 		}, 10*time.Second))
 		s.Equal(term, s.getTerm())
+	})
+}
+
+func TestLeaderThatFillsItsLinksKeepsLeading(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for _, follower := range []*Machine{s.follower, s.other} {
+			s.Network.Congest(s.leader, follower, Congestion{BytesPerSecond: 20 << 20, QueuesPings: true})
+		}
+		value := strings.Repeat("x", 64<<10)
+		var write func(*pb.Response)
+		write = func(*pb.Response) {
+			if !s.isQuiescing {
+				s.leader.Send(NewPut("bulk", value), write)
+			}
+		}
+		for range 64 {
+			write(nil)
+		}
+		s.False(s.RunUntil(func() bool { return getUnhealthyReason(s.leader) != "" }, 3*time.Second))
 	})
 }
 

@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"maps"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -52,9 +53,10 @@ type assessment struct {
 	view   healthView
 	sample *peerpb.HealthSample
 	// slowReason is empty unless the node is slow.
-	slowReason  string
-	probeTarget ids.NodeID
-	urgentPeers []ids.NodeID
+	slowReason          string
+	probeTarget         ids.NodeID
+	urgentPeers         []ids.NodeID
+	maxUncommittedBytes int
 }
 
 type peerSamples struct {
@@ -110,10 +112,7 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 		by = recoveryMargin
 	}
 	isSuspect := next.view.isMostlyOutperformed(readings.VoterSets, by)
-	// Idle links are seldom measured. So a burst seems to last, and a slowdown of the whole network first looks like this node's.
-	recentView := next.view
-	recentView.minMeasuredAt = m.verdict.suspicionStart
-	recentView.minOwnMeasuredAt = m.verdict.suspicionStart + confirmationPeriod - maxEvidenceStep
+	recentView := m.buildConfirmingView(next.view)
 	m.verdict.update(isSuspect, isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	if !m.verdict.isSlow {
 		next.slowReason = ""
@@ -121,7 +120,7 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 		next.slowReason = next.view.describeSlowness()
 	}
 	next.sample = m.encodeHealth(next.view.nodes[m.self], now)
-	next.sample.IsSuspect = isSuspect
+	next.sample.IsSuspect, next.maxUncommittedBytes = isSuspect, m.verdict.getMaxUncommittedBytes()
 	next.probeTarget, next.urgentPeers = next.view.findProbeTarget(readings.VoterSets), next.view.listUrgentPeers(readings.VoterSets)
 	m.published.Store(next)
 }
@@ -167,6 +166,27 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 	return view
 }
 
+// buildConfirmingView returns view without the measurements that can mislead.
+func (m *Monitor) buildConfirmingView(view healthView) healthView {
+	// Idle links are seldom measured. So a burst seems to last, and a slowdown of the whole network first looks like this node's.
+	view.minMeasuredAt = m.verdict.suspicionStart
+	view.minOwnMeasuredAt = m.verdict.suspicionStart + confirmationPeriod - maxEvidenceStep
+	if m.verdict.suspectDuration >= confirmationPeriod {
+		return view
+	}
+	// The queue of the node's own entries, which would follow the leadership, interrupts the suspicion
+	// whenever their limit drains it. So round trips then count only as far as a wait for a core explains them.
+	own := view.nodes[m.self]
+	own.links = maps.Clone(own.links)
+	for node, link := range own.links {
+		link.roundTrip = min(link.roundTrip, 2*own.schedulingDelay)
+		own.links[node] = link
+	}
+	view.nodes = maps.Clone(view.nodes)
+	view.nodes[m.self] = own
+	return view
+}
+
 // GetSample returns what the node tells its peers. The caller must not change it.
 func (m *Monitor) GetSample() *peerpb.HealthSample { return m.published.Load().sample }
 
@@ -176,8 +196,8 @@ func (m *Monitor) GetProbeTarget() ids.NodeID { return m.published.Load().probeT
 // ListUrgentPeers returns the peers to which a suspect peer needs new round trips. It may repeat one.
 func (m *Monitor) ListUrgentPeers() []ids.NodeID { return m.published.Load().urgentPeers }
 
-// IsSuspect reports whether other nodes would lead clearly better at this moment.
-func (m *Monitor) IsSuspect() bool { return m.GetSample().GetIsSuspect() }
+// GetMaxUncommittedBytes returns the size of uncommitted entries at which a leader on this node stops proposing, or zero.
+func (m *Monitor) GetMaxUncommittedBytes() int { return m.published.Load().maxUncommittedBytes }
 
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }

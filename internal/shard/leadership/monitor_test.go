@@ -1,6 +1,7 @@
 package leadership
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -17,6 +18,8 @@ const updateInterval = 50 * time.Millisecond
 type impairment struct {
 	sendDelay, syncDelay, timerDelay time.Duration
 	lossRate, cpuUtilization         float64
+	// linkBytesPerSecond, if set, is the speed of a link that holds all of the node's uncommitted entries.
+	linkBytesPerSecond int64
 }
 
 // model connects the Monitors of one shard's three voters, whose IDs are 0 to 2. The
@@ -50,6 +53,10 @@ func (m *model) runFor(duration time.Duration) {
 		impairments := m.impairments
 		if m.leaderImpairment != (impairment{}) {
 			impairments[m.leader] = m.leaderImpairment
+		}
+		if leader := &impairments[m.leader]; leader.linkBytesPerSecond > 0 {
+			queuedBytes := cmp.Or(m.monitors[m.leader].GetMaxUncommittedBytes(), 12<<20)
+			leader.sendDelay += time.Duration(queuedBytes) * time.Second / time.Duration(leader.linkBytesPerSecond)
 		}
 		for index, monitor := range m.monitors {
 			own, readings := impairments[index], &m.readings[index]
@@ -129,6 +136,18 @@ func TestLeaderThatSaturatesItsCoresIsNotSlow(t *testing.T) {
 	m.leaderImpairment = impairment{timerDelay: 60 * time.Millisecond, cpuUtilization: 0.9}
 	m.runFor(time.Minute)
 	require.Zero(t, m.transferCount)
+}
+
+func TestLeaderThatSaturatesItsLinkIsSlowOnlyWithAddedDelay(t *testing.T) {
+	for _, mebibytesPerSecond := range []int64{20, 40, 100, 400} {
+		m := newModel()
+		m.leaderImpairment = impairment{linkBytesPerSecond: mebibytesPerSecond << 20}
+		m.runFor(time.Minute)
+		require.Zero(t, m.transferCount, "%d MiB/s", mebibytesPerSecond)
+		m.leaderImpairment.sendDelay = 150 * time.Millisecond
+		m.runFor(1200 * time.Millisecond)
+		require.Equal(t, 1, m.transferCount, "%d MiB/s", mebibytesPerSecond)
+	}
 }
 
 func TestSlownessThatFollowsLeadershipCausesEverFewerTransfers(t *testing.T) {

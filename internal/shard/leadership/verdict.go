@@ -11,6 +11,10 @@ const (
 	// relapse within relapsePeriod, as when the node is slow only under a leader's load.
 	minRecoveryPeriod, maxRecoveryPeriod = 10 * time.Second, 5 * time.Minute
 	relapsePeriod                        = 3 * maxRecoveryPeriod
+	// While a node is outperformed, its uncommitted entries are limited to suspectBytes, because a
+	// transfer waits for them to cross the link. In the second half of confirmationPeriod, the limit
+	// is drainedBytes. If its own entries were filling the link, that ends the suspicion.
+	suspectBytes, drainedBytes = 2 << 20, 128 << 10
 )
 
 // verdict turns momentary comparisons into a state that cannot flap.
@@ -18,6 +22,8 @@ type verdict struct {
 	isSlow bool
 	// evidence rises while the node is outperformed, and falls otherwise.
 	evidence time.Duration
+	// suspectDuration is for how long it has been outperformed without interruption.
+	suspectDuration time.Duration
 	// suspicionStart is when evidence last began to rise from zero.
 	suspicionStart time.Duration
 	// healthyDuration counts from the last strong evidence while the node is slow, and then from its recovery.
@@ -34,7 +40,9 @@ func (v *verdict) update(isOutperformed, isConfirmed bool, elapsed, now time.Dur
 	}
 	if v.healthyDuration += elapsed; isOutperformed {
 		v.evidence = min(v.evidence+elapsed, confirmationPeriod)
+		v.suspectDuration += elapsed
 	} else {
+		v.suspectDuration = 0
 		v.evidence = max(v.evidence-elapsed, 0)
 	}
 	switch {
@@ -49,4 +57,15 @@ func (v *verdict) update(isOutperformed, isConfirmed bool, elapsed, now time.Dur
 	case v.isSlow && v.healthyDuration >= v.recoveryPeriod:
 		v.isSlow, v.healthyDuration = false, 0
 	}
+}
+
+func (v *verdict) getMaxUncommittedBytes() int {
+	switch {
+	case v.suspectDuration == 0:
+		return 0
+	case v.suspectDuration < confirmationPeriod/2,
+		v.suspectDuration > confirmationPeriod+transferTimeout: // The shards that the node still leads have no better leader.
+		return suspectBytes
+	}
+	return drainedBytes
 }

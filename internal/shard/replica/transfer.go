@@ -62,14 +62,6 @@ func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 		l.followers.canTakeOver(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
-// limitsProposals keeps a leader that is about to hand over from filling a slow
-// link, because a transfer must wait until all proposed entries have crossed it.
-func (t *leaderTransfer) limitsProposals() bool {
-	const maxUncommittedBytes = 2 << 20
-	l := t.leader
-	return l.shared.Health.IsSuspect() && l.group.log.BytesAfter(l.group.commit) >= maxUncommittedBytes
-}
-
 func (t *leaderTransfer) advance() {
 	l := t.leader
 	if applied := &l.replica.applied; applied.Shard != t.shard {
@@ -79,6 +71,7 @@ func (t *leaderTransfer) advance() {
 		l.group.raft.TransferLeader(target)
 	}
 	l.holds.set(holdTransfer, t.IsHoldingWrites())
+	l.writes.SetMaxUncommittedBytes(l.shared.Health.GetMaxUncommittedBytes())
 }
 
 func (t *leaderTransfer) tick() {

@@ -112,7 +112,7 @@ func (w *writePipeline) isProposalDue() bool {
 	if delay > 0 {
 		w.wakeAfter(delay)
 	}
-	return isDue && !w.leader.transfer.limitsProposals()
+	return isDue
 }
 
 func (w *writePipeline) wakeAfter(delay time.Duration) {

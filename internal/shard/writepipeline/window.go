@@ -21,10 +21,15 @@ type replicationWindow struct {
 	// limitBytes is zero until the first slow commit.
 	usedBytes, limitBytes int
 	minCommitDuration     time.Duration
+	// maxBytes, unless it is zero, caps limitBytes.
+	maxBytes int
 }
 
+// SetMaxUncommittedBytes caps the entries that await commit. Zero removes the cap.
+func (p *Pipeline[C]) SetMaxUncommittedBytes(maxBytes int) { p.window.maxBytes = maxBytes }
+
 func (w *replicationWindow) getFreeBytes() int {
-	return cmp.Or(w.limitBytes, maxUnappliedBytes) - w.usedBytes
+	return min(cmp.Or(w.limitBytes, maxUnappliedBytes), cmp.Or(w.maxBytes, maxUnappliedBytes)) - w.usedBytes
 }
 
 // recordCommit takes an entry's size, usedBytes just after its proposal, and the time since.
