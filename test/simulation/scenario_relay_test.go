@@ -117,7 +117,42 @@ func TestClientsReturnToLeaderAfterSurge(t *testing.T) {
 	s.Check()
 }
 
-// Only the owner of a write's ID may repeat it, and this write has none.
+func TestRelayRepeatsWriteWithIDInDoubt(t *testing.T) {
+	for expected, inject := range map[pb.Outcome]func(s *relayedSale, leader *Machine){
+		pb.Outcome_OUTCOME_APPLIED: func(_ *relayedSale, leader *Machine) { leader.Kill() },
+		pb.Outcome_OUTCOME_UNKNOWN: func(s *relayedSale, _ *Machine) {
+			for _, replica := range s.FindRoute(splitKey).Shard.Replicas {
+				s.FindMachine(replica.NodeID()).Kill()
+			}
+		},
+	} {
+		runParallel(t, expected.String(), func(t *testing.T) {
+			s := &relayedSale{Cluster: NewCluster(t, Options{Seed: *firstSeed, NodeCount: 4, Log: getLogWriter()})}
+			forwarder, leader := s.findRelay(), s.FindLeader(splitKey)
+			replies := s.Network.Drop(func(p *Packet) bool { return p.To == forwarder && len(p.Message.ForwardReply.GetResponses()) > 0 })
+			request := NewIncrement(leftKey)
+			request.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: 1, Watermark: 1, DeadlineMicros: int64(s.Now().Add(time.Minute))}
+			var response *pb.Response
+			forwarder.Send(request, func(received *pb.Response) { response = received })
+			s.WaitUntil("the leader answers", func() bool { return len(replies.Packets) > 0 })
+			replies.Release()
+			unmarked := s.Network.Drop(func(p *Packet) bool {
+				return slices.ContainsFunc(p.Message.Forward.GetRequests(), func(r *pb.Request) bool {
+					return r.WriteID().GetClientLow() == 1 && !r.WriteID().InDoubt
+				})
+			})
+			inject(s, leader)
+			s.WaitUntil("the relay answers", func() bool { return response != nil })
+			require.Empty(t, unmarked.Packets)
+			require.Equal(t, expected, response.Outcome)
+			if expected == pb.Outcome_OUTCOME_APPLIED {
+				require.Equal(t, replies.Packets[0].Message.ForwardReply.Responses[0].Version, response.Version)
+			}
+		})
+	}
+}
+
+// This write has no ID, so a second attempt could apply it twice.
 func TestRelayDoesNotRepeatWriteWhoseReplyIsLost(t *testing.T) {
 	t.Parallel()
 	s := &relayedSale{Cluster: NewCluster(t, Options{Seed: *firstSeed, NodeCount: 4, Log: getLogWriter()})}

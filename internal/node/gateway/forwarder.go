@@ -28,8 +28,8 @@ const (
 
 var replyLost = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the shard's leader did not answer"}
 
-// forwarder matches other nodes' replies to the requests sent to them. It never
-// sends a write twice: only the client knows whether that is safe.
+// forwarder matches other nodes' replies to the requests sent to them. It sends
+// a write twice only if that has a WriteID.
 type forwarder struct {
 	gateway *Gateway
 
@@ -226,12 +226,20 @@ func (f *forwarder) expireIfSuspicious() {
 func (f *forwarder) expire() {
 	now := f.gateway.Runtime.Elapsed()
 	var silent []ids.NodeID
+	var late *forward // the newest of those that are late
 	f.abandon(func(pending *forward) bool {
 		if peer := f.peers[pending.node]; f.isSilent(pending, now) && peer.suspectUntil < now+suspectDuration-silenceTimeout {
 			peer.suspectUntil, silent = now+suspectDuration, append(silent, pending.node)
 		}
-		return now-pending.time > forwardTimeout || f.isDeposed(pending, now)
+		isLost := now-pending.time > forwardTimeout || f.isDeposed(pending, now)
+		if !isLost && now-pending.time > silenceTimeout && (late == nil || pending.id > late.id) && f.gateway.canQueryRoute(pending.route) {
+			late = pending
+		}
+		return isLost
 	})
+	if late != nil {
+		f.gateway.queryRoute(late)
+	}
 	slices.Sort(silent)
 	for _, node := range silent {
 		f.gateway.sendProbe(node, now)
@@ -244,7 +252,8 @@ func (f *forwarder) isSilent(pending *forward, now time.Duration) bool {
 
 // isDeposed reports whether pending went to a node that has lost the shard and
 // fallen silent. After a power loss, no broken connection says so. Reads need
-// not wait for the silence, because they can be repeated.
+// not wait for the silence, because they can be repeated. Nor do late writes that
+// can be: a slow node takes seconds to send its backlog back.
 func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 	index := slices.IndexFunc(pending.calls, func(c replica.Call) bool { return c != nil })
 	if index < 0 {
@@ -256,12 +265,13 @@ func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
 	if !isNewer || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(pending.node) {
 		return false
 	}
-	return f.isSilent(pending, now) ||
-		!slices.ContainsFunc(pending.calls, func(c replica.Call) bool { return c != nil && c.Request().IsWrite() })
+	isLate := route.Shard.Id == pending.route.Shard.Id && now-pending.time > silenceTimeout
+	return f.isSilent(pending, now) || !slices.ContainsFunc(pending.calls, func(c replica.Call) bool {
+		return c != nil && c.Request().IsWrite() && (!isLate || !c.(*call).isRepeatable())
+	})
 }
 
 // abandon ends the forwards for which isLost, called under the lock, is true.
-// Their writes are in doubt; their reads can be tried again.
 func (f *forwarder) abandon(isLost func(*forward) bool) {
 	var lost []*forward
 	f.mu.Lock()
@@ -274,18 +284,19 @@ func (f *forwarder) abandon(isLost func(*forward) bool) {
 	f.mu.Unlock()
 
 	slices.SortFunc(lost, func(a, b *forward) int { return cmp.Compare(a.id, b.id) })
-	var reads []replica.Call
+	var repeated []replica.Call
 	for _, pending := range lost {
 		if pending.onResult != nil {
 			pending.onResult(nil)
 		}
 		for _, c := range pending.calls {
-			if c != nil && c.Request().IsWrite() {
+			if c != nil && !c.(*call).isRepeatable() {
 				c.(*call).fail(pb.Outcome_OUTCOME_UNKNOWN, replyLost)
 			} else if c != nil {
-				reads = append(reads, c)
+				c.(*call).prepareRepeat()
+				repeated = append(repeated, c)
 			}
 		}
 	}
-	f.gateway.waiting.add(reads, true)
+	f.gateway.waiting.add(repeated, true)
 }

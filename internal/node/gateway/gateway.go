@@ -182,9 +182,12 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 
 // ReceiveReply handles the answer to a forward.
 func (g *Gateway) ReceiveReply(reply *peerpb.ForwardReply) {
-	if reply.Probe != nil {
+	switch {
+	case reply.Probe != nil:
 		g.receiveProbeReply(reply)
-	} else {
+	case reply.Id == routeQueryID:
+		g.receiveRoutes(reply.Responses)
+	default:
 		g.forwarder.receive(reply)
 	}
 }

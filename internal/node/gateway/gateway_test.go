@@ -22,10 +22,11 @@ import (
 type fixture struct {
 	*Gateway
 	*sim.Scheduler
-	t           *testing.T
-	unreachable []ids.NodeID
-	sent        []sentMessage
-	responses   []*pb.Response
+	t               *testing.T
+	unreachable     []ids.NodeID
+	sent            []sentMessage
+	responses       []*pb.Response
+	routeQueryCount int
 }
 
 type sentMessage struct {
@@ -54,7 +55,9 @@ func newFixture(t *testing.T) *fixture {
 			if slices.Contains(f.unreachable, to) {
 				return false
 			}
-			if message.Forward.GetProbe() == nil {
+			if len(message.Forward.GetRequests()) > 0 && message.Forward.Id == routeQueryID {
+				f.routeQueryCount++
+			} else if message.Forward.GetProbe() == nil {
 				f.sent = append(f.sent, sentMessage{to, message})
 			}
 			return true
@@ -193,6 +196,37 @@ func TestForwardToDeposedLeaderEndsEarly(t *testing.T) {
 	}
 }
 
+func TestWriteWithIDLeavesSlowDeposedLeaderInDoubt(t *testing.T) {
+	for answer, expected := range map[pb.Outcome]pb.Outcome{
+		pb.Outcome_OUTCOME_APPLIED:  pb.Outcome_OUTCOME_APPLIED,
+		pb.Outcome_OUTCOME_CONFLICT: pb.Outcome_OUTCOME_CONFLICT,
+		pb.Outcome_OUTCOME_REJECTED: pb.Outcome_OUTCOME_UNKNOWN,
+	} {
+		f := newFixture(t)
+		identified := newPut(10, "a")
+		identified.Txn.WriteId = &pb.WriteID{ClientLow: 1, Sequence: 1, Watermark: 1, DeadlineMicros: 1}
+		f.submit(identified)
+		f.submit(newPut(11, "a"))
+		first := f.takeMessage(1).Forward
+		f.takeMessage(1)
+		f.RunFor(2 * silenceTimeout)
+		f.ReceiveReply(&peerpb.ForwardReply{Probe: &peerpb.ForwardProbe{NodeId: 1}})
+		f.Tick()
+		require.Equal(t, 1, f.routeQueryCount)
+		f.ReceiveReply(&peerpb.ForwardReply{Id: routeQueryID, Responses: []*pb.Response{{Routes: []*pb.Route{newRoute(2, 1, 2, 2, "", "")}}}})
+
+		second := f.takeMessage(2).Forward
+		require.Len(t, second.Requests, 1, "the write without an ID waits for its answer")
+		require.False(t, first.Requests[0].WriteID().InDoubt)
+		require.True(t, second.Requests[0].WriteID().InDoubt)
+		f.ReceiveReply(&peerpb.ForwardReply{Id: first.Id, Responses: []*pb.Response{{Outcome: pb.Outcome_OUTCOME_CONFLICT}}})
+		require.Empty(t, f.responses, "the first attempt's conflict was not logged")
+		f.ReceiveReply(&peerpb.ForwardReply{Id: second.Id, Responses: []*pb.Response{{Outcome: answer}}})
+		require.Len(t, f.responses, 1)
+		require.Equal(t, expected, f.responses[0].Outcome)
+	}
+}
+
 func TestWriteThatWasNeverSentIsRejected(t *testing.T) {
 	f := newFixture(t)
 	f.unreachable = []ids.NodeID{1, 2, 3}
@@ -322,18 +356,21 @@ func TestRejectedCallsDoNotDelayBacklogOnceLeaderIsKnown(t *testing.T) {
 	require.Len(t, f.takeMessage(3).Forward.Requests, 100)
 }
 
-func TestLargeBacklogIsReplayedFasterThanItArrived(t *testing.T) {
+func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f := newFixture(t)
+	f.submit(&pb.Request{Id: 10, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
+	f.takeMessage(1)
 	f.unreachable = []ids.NodeID{1, 2, 3}
 	for range 600 {
-		f.submit(newPut(11, "a"))
 		f.RunFor(time.Millisecond)
+		f.submit(newPut(11, "a"))
 	}
-	f.unreachable = nil
+	f.Routes.Update(newRoute(2, 1, 2, 2, "", ""))
+	f.unreachable = []ids.NodeID{1}
+	f.NotifyPeerDown(1)
+	require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get)
 	f.RunFor(pollInterval)
-	require.InDelta(t, 200, f.ForwardedCount.Load(), 150)
-	f.RunFor(600 * time.Millisecond / replayFactor)
-	require.EqualValues(t, 600, f.ForwardedCount.Load())
+	require.EqualValues(t, 602, f.ForwardedCount.Load())
 }
 
 func TestResponseDoesNotWaitForSlowRequestOfItsForward(t *testing.T) {

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -91,6 +92,8 @@ func (q *waitQueue) retry(flag *bool) {
 		}
 		return true
 	})
+	// The oldest calls, whose forwards were lost, are queued last.
+	slices.SortStableFunc(calls, func(a, b replica.Call) int { return cmp.Compare(a.(*call).arrival, b.(*call).arrival) })
 	q.gateway.dispatch(calls)
 	q.add(deferred, false)
 }

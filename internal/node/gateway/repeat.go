@@ -1,0 +1,29 @@
+package gateway
+
+import pb "github.com/finchline/splitkv/api/splitkv/v1"
+
+// isRepeatable reports whether a second attempt of the call cannot apply it twice.
+func (c *call) isRepeatable() bool { return !c.request.IsWrite() || c.request.WriteID() != nil }
+
+// prepareRepeat follows the loss of a repeatable call's forward, which may still apply. So a write obeys
+// the rules of a client's retry: its next attempts are in doubt, and it ends with a logged result or as unknown.
+func (c *call) prepareRepeat() {
+	if !c.request.IsWrite() {
+		return
+	}
+	// The lost forward may still be in a send queue, which reads the request.
+	c.request = c.request.CloneVT()
+	c.request.WriteID().InDoubt = true
+	source := *c.origin
+	source.responder = inDoubtResponder{c.responder}
+	c.origin = &source
+}
+
+type inDoubtResponder struct{ next Responder }
+
+func (r inDoubtResponder) Respond(response *pb.Response) {
+	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
+		response.Outcome = pb.Outcome_OUTCOME_UNKNOWN
+	}
+	r.next.Respond(response)
+}
