@@ -232,9 +232,12 @@ func TestRequestForwardedToPausedLeaderEndsOnceAnotherLeads(t *testing.T) {
 		s.leader.Pause()
 		start := s.Elapsed()
 		read, write := s.sendOnce(s.follower, NewGet(leftKey)), s.sendOnce(s.follower, NewIncrement(leftKey))
+		var withoutID *pb.Response
+		s.follower.Send(NewIncrement("unchecked"), func(response *pb.Response) { withoutID = response })
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(read).Outcome)
-		s.Equal(pb.Outcome_OUTCOME_UNKNOWN, s.waitForResponse(write).Outcome)
-		s.retryThrough(func() *Machine { return s.follower }, write)
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+		s.WaitUntil("the write without an ID ends", func() bool { return withoutID != nil })
+		s.Equal(pb.Outcome_OUTCOME_UNKNOWN, withoutID.Outcome)
 		s.Less(s.Elapsed()-start, maxWritePause)
 	})
 }

@@ -53,10 +53,10 @@ type assessment struct {
 	view   healthView
 	sample *peerpb.HealthSample
 	// slowReason is empty unless the node is slow.
-	slowReason          string
-	probeTarget         ids.NodeID
-	urgentPeers         []ids.NodeID
-	maxUncommittedBytes int
+	slowReason  string
+	probeTarget ids.NodeID
+	urgentPeers []ids.NodeID
+	verdict     verdict
 }
 
 type peerSamples struct {
@@ -120,7 +120,7 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 		next.slowReason = next.view.describeSlowness()
 	}
 	next.sample = m.encodeHealth(next.view.nodes[m.self], now)
-	next.sample.IsSuspect, next.maxUncommittedBytes = isSuspect, m.verdict.getMaxUncommittedBytes()
+	next.sample.IsSuspect, next.verdict = isSuspect, m.verdict
 	next.probeTarget, next.urgentPeers = next.view.findProbeTarget(readings.VoterSets), next.view.listUrgentPeers(readings.VoterSets)
 	m.published.Store(next)
 }
@@ -197,7 +197,9 @@ func (m *Monitor) GetProbeTarget() ids.NodeID { return m.published.Load().probeT
 func (m *Monitor) ListUrgentPeers() []ids.NodeID { return m.published.Load().urgentPeers }
 
 // GetMaxUncommittedBytes returns the size of uncommitted entries at which a leader on this node stops proposing, or zero.
-func (m *Monitor) GetMaxUncommittedBytes() int { return m.published.Load().maxUncommittedBytes }
+func (m *Monitor) GetMaxUncommittedBytes() int {
+	return m.published.Load().verdict.getMaxUncommittedBytes()
+}
 
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }
@@ -208,6 +210,11 @@ func (m *Monitor) IsSlow(node ids.NodeID) bool {
 		return m.GetSlowReason() != ""
 	}
 	return m.published.Load().view.nodes[node].isSlow
+}
+
+// IsProbablySlow is IsSlow, but includes this node from halfway to its verdict.
+func (m *Monitor) IsProbablySlow(node ids.NodeID) bool {
+	return m.IsSlow(node) || node == m.self && m.published.Load().verdict.suspectDuration >= confirmationPeriod/2
 }
 
 // GetLogSyncTime returns how long a sync of node's log takes, or has taken so far. It is zero if unknown.

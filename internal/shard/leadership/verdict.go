@@ -63,8 +63,7 @@ func (v *verdict) getMaxUncommittedBytes() int {
 	switch {
 	case v.suspectDuration == 0:
 		return 0
-	case v.suspectDuration < confirmationPeriod/2,
-		v.suspectDuration > confirmationPeriod+transferTimeout: // The shards that the node still leads have no better leader.
+	case v.suspectDuration < confirmationPeriod/2, v.suspectDuration >= confirmationPeriod:
 		return suspectBytes
 	}
 	return drainedBytes

@@ -214,7 +214,7 @@ func (c *splitCoordinator) tick() {
 // connected, and spreads the others over the ready members that are not slow.
 func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID {
 	l := c.leader
-	isSlow := func(id ids.ReplicaID) bool { return l.shared.Health.IsSlow(l.group.findNode(id)) }
+	isSlow := func(id ids.ReplicaID) bool { return l.shared.Health.IsProbablySlow(l.group.findNode(id)) }
 	if healthy := slices.DeleteFunc(slices.Clone(ready), isSlow); len(healthy) > 0 {
 		ready = healthy
 	}
