@@ -80,8 +80,9 @@ func NewEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
 	options.MemoryBytes = cmp.Or(options.MemoryBytes, defaultMemoryBytes)
 	options.TableBytes = cmp.Or(options.TableBytes, options.MemoryBytes/tablesPerNode)
-	// Pebble and the table index each open their own.
-	openFileCount := cmp.Or(options.MaxOpenFileCount, defaultOpenFileCount) / 2
+	// The table index keeps every file open that requests read. Pebble opens its own, mostly for compactions.
+	openFileCount := cmp.Or(options.MaxOpenFileCount, defaultOpenFileCount)
+	pebbleFileCount := openFileCount / 8
 	indexBytes := cmp.Or(options.TableIndexBytes, defaultTableIndexBytes)
 	coreCount := runtime.GOMAXPROCS(0)
 	if options.Deterministic {
@@ -94,9 +95,9 @@ func NewEngine(options Options) *Engine {
 			Runtime:          options.Runtime,
 			Logger:           options.Logger,
 			BlockCache:       pebble.NewCache(cmp.Or(options.BlockCacheBytes, defaultBlockCacheBytes)),
-			FileCache:        pebble.NewFileCache(coreCount, max(openFileCount, coreCount)),
+			FileCache:        pebble.NewFileCache(coreCount, max(pebbleFileCount, coreCount)),
 			Tables:           tablefile.NewFactory(options.IsDiskContended),
-			TableLoader:      tableindex.NewLoader(options.FS, options.Runtime, indexBytes, openFileCount),
+			TableLoader:      tableindex.NewLoader(options.FS, options.Runtime, indexBytes, openFileCount-pebbleFileCount),
 			CompactionBudget: compaction.NewBudget(options.Runtime, coreCount),
 			Deterministic:    options.Deterministic,
 		},
