@@ -322,7 +322,7 @@ func TestNoPieceStartsWhileTheLogIsSlow(t *testing.T) {
 		urgency       float64
 		slowDuration  time.Duration
 		expectedPause time.Duration
-	}{{0, 200 * time.Millisecond, 200 * time.Millisecond}, {0.75, time.Second, maxYieldDuration / 4}, {1, time.Second, 0}} {
+	}{{0, 200 * time.Millisecond, 200 * time.Millisecond}, {0.75, time.Second, maxYieldDuration/4 - urgentTolerance}, {1, time.Second, 0}} {
 		synctest.Test(t, func(t *testing.T) {
 			const duration = time.Second
 			disk, s := newCappedDisk(1e12, time.Millisecond/2)

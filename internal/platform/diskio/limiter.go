@@ -24,10 +24,13 @@ const (
 	// maxDebtDuration bounds how long a piece waits for foreground I/O.
 	maxDebtDuration = 100 * time.Millisecond
 
-	// No piece starts while foreground operations take minSlowdown longer than twice the fastest.
-	// That ends maxYieldDuration after the last fast one, or sooner by the urgency's share of it.
-	minSlowdown      = minStall / 2
-	maxYieldDuration = 2 * time.Second
+	// No piece starts while foreground operations take longer than twice the fastest, plus a tolerance
+	// that grows with the urgency. That ends maxYieldDuration after the last fast one, or sooner by the urgency.
+	minTolerance, urgentTolerance = minStall / 2, 2 * minStall
+	maxYieldDuration              = 2 * time.Second
+	// A disk is shared by the bytes that each program has queued. If foreground operations
+	// wait for deepQueueWait, others have queued so many that one piece at a time gets too little.
+	deepQueueWait = 50 * time.Millisecond
 )
 
 // limiter shares the bandwidth of one direction between foreground and background I/O.
@@ -111,7 +114,7 @@ func (l *limiter) endForeground(start time.Duration) {
 }
 
 func (l *limiter) isSlowLocked(latency time.Duration) bool {
-	return latency > 2*l.bandwidth.minLatency+minSlowdown
+	return latency > 2*l.bandwidth.minLatency+minTolerance+time.Duration(l.bandwidth.urgency*float64(urgentTolerance-minTolerance))
 }
 
 // shouldYield reports whether the disk is too slow, at this moment, for foreground I/O and a piece.
@@ -138,10 +141,10 @@ func (l *limiter) getWait() time.Duration {
 	return l.bandwidth.wait
 }
 
-func (l *limiter) isUrgent() bool {
+func (l *limiter) needsDeepQueue() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.bandwidth.urgency >= 1
+	return l.bandwidth.urgency >= 1 && l.bandwidth.wait >= deepQueueWait
 }
 
 func (l *limiter) getPieceBytes() int {

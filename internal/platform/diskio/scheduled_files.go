@@ -71,8 +71,7 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 		count += pieceCount
 		if f.writtenBytes += pieceCount; err == nil && f.writtenBytes-f.sentBytes >= pieceBytes {
 			f.sentBytes = f.writtenBytes / minPieceBytes * minPieceBytes
-			// A disk is shared by the bytes that each program has queued, so one piece may get too little.
-			err = startWriteBack(f.File, int64(f.sentBytes), !f.limiter.isUrgent())
+			err = startWriteBack(f.File, int64(f.sentBytes), !f.limiter.needsDeepQueue())
 		}
 	}
 	return count, err
