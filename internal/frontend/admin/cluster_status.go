@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 )
 
+// shardCheckTimeout bounds the reading of reports together with the queries that follow it.
+const shardCheckTimeout = 4 * time.Second
+
 // GetCluster implements pb.AdminServer. Its queries run concurrently, so that their timeouts do not add up.
 func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
 	var shards []*pb.ShardStatus
@@ -18,6 +22,8 @@ func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest)
 	isSystemDegraded := make(chan bool, 1)
 	if request.CheckShards {
 		listing.Go(func() (err error) {
+			ctx, cancel := context.WithTimeout(ctx, shardCheckTimeout)
+			defer cancel()
 			shards, err = s.listRange(ctx, keys.Range{}, true)
 			return err
 		})

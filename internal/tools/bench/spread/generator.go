@@ -120,6 +120,7 @@ func (*generator) ReleaseOperation(*workload.Operation) {}
 
 // checkFinalRecord expects the last applied write, or a later one that ended as unknown.
 func (g *generator) checkFinalRecord(r *register, record client.Record) {
+	g.checkedKeyCount++
 	version := ids.Version(record.Version)
 	isApplied := version == r.version && bytes.Equal(record.Value, makeValue(r.stamp))
 	isPending := r.pendingStamp != 0 && version > r.version && bytes.Equal(record.Value, makeValue(r.pendingStamp))

@@ -8,6 +8,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,7 +23,9 @@ const (
 	maxInFlight = 1 << 19
 	// checkTimeout bounds the final reads. No row expires before it ends.
 	checkTimeout = time.Hour
-	// checkBatchSize keys are read at a time by each generator.
+	// Each generator reads maxConcurrentReads shards at once, checkBatchSize keys at a time.
+	maxConcurrentReads  = 16
+	minReadTimeout      = 10 * time.Second
 	checkBatchSize      = 512
 	maxListedViolations = 20
 )
@@ -94,7 +97,7 @@ func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) 
 	}
 	var group errgroup.Group
 	for _, g := range generators {
-		group.Go(func() error { return checkFinalState(ctx, store, g) })
+		group.Go(func() error { return checkFinalState(ctx, store, g, max(options.Timeout, minReadTimeout)) })
 	}
 	readErr := group.Wait()
 
@@ -114,23 +117,42 @@ func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) 
 	return result, readErr
 }
 
-func checkFinalState(ctx context.Context, store Store, g *generator) error {
-	slices.SortFunc(g.registers, func(a, b *register) int { return a.shardIndex - b.shardIndex })
-	for batch := range slices.Chunk(g.registers, checkBatchSize) {
-		keys := make([]string, len(batch))
-		for index, r := range batch {
-			keys[index] = r.key
-		}
-		records, err := store.BatchGet(ctx, keys...)
-		if err != nil {
-			return fmt.Errorf("read the final state: %w", err)
-		}
-		g.checkedKeyCount += len(batch)
-		for index, r := range batch {
-			g.checkFinalRecord(r, records[index])
-		}
+// checkFinalState goes on after a failed read, so that an unavailable shard leaves only its own keys unchecked.
+func checkFinalState(ctx context.Context, store Store, g *generator, readTimeout time.Duration) error {
+	byShard := make([][]*register, len(g.prefixes))
+	for _, r := range g.registers {
+		byShard[r.shardIndex] = append(byShard[r.shardIndex], r)
 	}
-	return nil
+	var mutex sync.Mutex
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentReads)
+	for _, registers := range byShard {
+		group.Go(func() error {
+			for batch := range slices.Chunk(registers, checkBatchSize) {
+				records, err := readRegisters(ctx, store, batch, readTimeout)
+				if err != nil {
+					return fmt.Errorf("read the final state: %w", err)
+				}
+				mutex.Lock()
+				for index, r := range batch {
+					g.checkFinalRecord(r, records[index])
+				}
+				mutex.Unlock()
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func readRegisters(ctx context.Context, store Store, registers []*register, timeout time.Duration) ([]client.Record, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	keys := make([]string, len(registers))
+	for index, r := range registers {
+		keys[index] = r.key
+	}
+	return store.BatchGet(ctx, keys...)
 }
 
 func newInterval(summary driver.Summary) Interval {

@@ -2,6 +2,7 @@ package spread
 
 import (
 	"context"
+	"maps"
 	"sync"
 	"testing"
 	"time"
@@ -11,6 +12,8 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 )
+
+const unreadableStart = 'a'
 
 // fakeStore is correct, except that every tenth write has the given outcome and effect.
 type fakeStore struct {
@@ -42,6 +45,9 @@ func (s *fakeStore) Submit(request *pb.Request, _ time.Duration, done func(*pb.R
 
 func (s *fakeStore) BatchGet(_ context.Context, keys ...string) (records []client.Record, _ error) {
 	for _, key := range keys {
+		if key[0] == unreadableStart {
+			return nil, context.DeadlineExceeded
+		}
 		records = append(records, s.records[key])
 	}
 	return records, nil
@@ -70,4 +76,14 @@ func TestRunReportsExactlyTheWrongAnswers(t *testing.T) {
 			require.Equal(t, test.isViolation, result.ViolationCount > 0, "%v", result.Violations)
 		})
 	}
+}
+
+func TestUnreadableShardLeavesTheOthersChecked(t *testing.T) {
+	routes := []*pb.Route{{Shard: &pb.Shard{Start: []byte{unreadableStart}}}, {Shard: &pb.Shard{Start: []byte("m")}}}
+	store := &fakeStore{outcome: pb.Outcome_OUTCOME_APPLIED, hasEffect: true, records: map[string]client.Record{}}
+	result, err := Run(t.Context(), store, routes, Options{Rate: 10_000, Duration: 50 * time.Millisecond, Timeout: time.Minute, Seed: 1})
+	require.ErrorIs(t, err, context.DeadlineExceeded)
+	maps.DeleteFunc(store.records, func(key string, _ client.Record) bool { return key[0] == unreadableStart })
+	require.NotEmpty(t, store.records)
+	require.Len(t, store.records, result.CheckedKeyCount)
 }
