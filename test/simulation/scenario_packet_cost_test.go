@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/node"
 )
 
@@ -63,4 +64,28 @@ func TestPacketLimitCausesNoCollapse(t *testing.T) {
 		s.Greater(overloaded, 0.8*writeCapacity)
 		s.Nil(s.findPacket(isVoteRequest), "the overload caused an election")
 	}, withSparseShards)
+}
+
+// The overload outlasts every timeout, and automation may react to it.
+func TestLongOverloadCausesNoElectionAndNoRepair(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Network.SetPacketCost(PacketCost{PacketsPerSecond: sparsePacketsPerSecond, ConnectionDelay: 300 * time.Millisecond})
+		s.RunFor(3 * time.Second)
+		s.forgetPackets()
+		const lightLoad, duration, timeout = 0.4 * writeCapacity, 20 * time.Second, 5 * time.Second
+		// The holds that apply after the load has ended count for that time too.
+		overloaded := s.offerHolds(2*writeCapacity, duration, timeout) * float64(duration) / float64(duration+timeout)
+		s.RunFor(10*time.Second - timeout)
+		recovered := s.offerHolds(lightLoad, 5*time.Second, 500*time.Millisecond)
+		s.t.Logf("goodput: %.0f and %.0f writes/s", overloaded, recovered)
+		s.Greater(overloaded, 0.8*writeCapacity)
+		s.Greater(recovered, 0.85*lightLoad)
+		// Only the request that follows a transfer has a context.
+		s.Nil(s.findPacket(func(packet *Packet) bool {
+			return isVoteRequest(packet) && len(packet.Message.Replica.Raft.Context) == 0
+		}), "the overload caused an election")
+		for _, route := range s.Routes().List(keys.Range{}) {
+			s.EqualValues(1, route.Shard.Generation, "the overload caused a move")
+		}
+	}, withSparseShards, func(o *Options) { o.Automation = true })
 }
