@@ -252,7 +252,7 @@ func TestLowDiskKeepsDamagedReplicasLogUntilOthersHoldIt(t *testing.T) {
 		s.other.Start()
 		s.RunFor(10 * time.Second)
 		s.Greater(getFirstIndex(), firstIndex+10)
-	}, withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = 2 << 20 }))
+	}, withUniformDisks, withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = 2 << 20 }))
 }
 
 func TestLearnerThatMissedItsRemovalAndSplitIsDestroyed(t *testing.T) {

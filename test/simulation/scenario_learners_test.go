@@ -16,11 +16,13 @@ func (s *scenario) replaceVoters(voters ...*Machine) (targets []*Machine, pulls 
 	shard := s.FindRoute(splitKey).Shard
 	targets = slices.DeleteFunc(slices.Clone(s.Machines), func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) != nil })[:len(voters)]
 	var targetIDs []uint64
+	for _, target := range targets {
+		targetIDs = append(targetIDs, uint64(target.ID))
+	}
 	for index, voter := range voters {
 		command := s.newMove(s.parentID, voter, targets[index])
 		command.GetMove().SourceNodeId, command.GetMove().ConcurrentNodeIds = uint64(voter.ID), targetIDs
 		s.leader.SendCommand(command, func(result *peerpb.CommandResult) { s.Zero(result.Code, result.Message) })
-		targetIDs = append(targetIDs, uint64(targets[index].ID))
 		s.RunFor(time.Millisecond)
 	}
 	for _, target := range targets {

@@ -195,7 +195,7 @@ func TestRestartWithStoreAheadOfCommitIndex(t *testing.T) {
 		s.transferLeader(s.parentID, s.follower)
 		s.Len(s.get(leftKey).Value, 16<<10)
 		s.Zero(s.countSnapshots(s.follower))
-	})
+	}, withUniformDisks)
 }
 
 // forgetVote makes s.other, a member of shard, a candidate that holds a vote

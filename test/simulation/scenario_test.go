@@ -85,6 +85,9 @@ func withNodeOptions(configure func(*node.Options)) scenarioOption {
 	}
 }
 
+// withUniformDisks is for a set-up that one slow durable step would reorder.
+func withUniformDisks(o *Options) { o.HasUniformDisks = true }
+
 // withShortLog makes a replica that misses a few seconds of the workload need a snapshot.
 var withShortLog = withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = 2 << 10 })
 
