@@ -16,6 +16,9 @@ const (
 	// replica to learn of a leader, before it asks other members or sends a
 	// forwarded request back.
 	electionWait = 200 * time.Millisecond
+	// A large backlog leaves replayFactor times as fast as it arrived. A new leader would otherwise
+	// serve one relay's whole backlog before another's oldest request, which nearly doubles its wait.
+	replayFactor = 2
 )
 
 var noLeader = &pb.Failure{
@@ -103,7 +106,7 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 		}
 	}
 	for _, node := range g.listCandidates(route, view, calls[0].(*call).rejectionCount) {
-		shard, count := route.Shard.ShardID(), len(calls)
+		shard, count := route.Shard.ShardID(), countReplayable(calls)
 		isSearch := uint64(node) != route.LeaderNodeId && node != view.Leader
 		if isSearch {
 			count = min(len(calls), g.searches.getRoom(shard, now))
@@ -117,6 +120,15 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 		}
 	}
 	return calls
+}
+
+// countReplayable returns how many of calls, which are roughly in order of arrival, leave before the next poll.
+func countReplayable(calls []replica.Call) int {
+	count := min(len(calls), maxForwardCalls/4)
+	for end := calls[count-1].(*call).arrival + replayFactor*pollInterval; count < len(calls) && calls[count].(*call).arrival <= end; {
+		count++
+	}
+	return count
 }
 
 // listCandidates orders the other nodes by how likely each is to lead the shard.

@@ -356,6 +356,20 @@ func TestRejectedCallsDoNotDelayBacklogOnceLeaderIsKnown(t *testing.T) {
 	require.Len(t, f.takeMessage(3).Forward.Requests, 100)
 }
 
+func TestLargeBacklogIsReplayedFasterThanItArrived(t *testing.T) {
+	f := newFixture(t)
+	f.unreachable = []ids.NodeID{1, 2, 3}
+	for range 600 {
+		f.submit(newPut(11, "a"))
+		f.RunFor(time.Millisecond)
+	}
+	f.unreachable = nil
+	f.RunFor(pollInterval)
+	require.InDelta(t, 200, f.ForwardedCount.Load(), 150)
+	f.RunFor(600 * time.Millisecond / replayFactor)
+	require.EqualValues(t, 600, f.ForwardedCount.Load())
+}
+
 func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f := newFixture(t)
 	f.submit(&pb.Request{Id: 10, Get: &pb.BatchGetRequest{Keys: [][]byte{[]byte("a")}}})
@@ -369,7 +383,7 @@ func TestRepeatedCallLeavesAheadOfBacklog(t *testing.T) {
 	f.unreachable = []ids.NodeID{1}
 	f.NotifyPeerDown(1)
 	require.NotNil(t, f.takeMessage(2).Forward.Requests[0].Get)
-	f.RunFor(pollInterval)
+	f.RunFor(600 * time.Millisecond / replayFactor)
 	require.EqualValues(t, 602, f.ForwardedCount.Load())
 }
 
