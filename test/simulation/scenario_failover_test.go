@@ -44,6 +44,22 @@ func TestSuccessorOfSilentLeaderIsElectedInTime(t *testing.T) {
 	})
 }
 
+// A killed process closes its sockets one by one, so a voter may ignore the first pre-vote.
+func TestLaggingCandidatePromptsCurrentOneToCampaign(t *testing.T) {
+	runScenarios(t, map[string]int{"first lags": 0, "second lags": 1}, func(s *scenario, laggingIndex int) {
+		followers := []*Machine{s.follower, s.other}
+		lagging, current := followers[laggingIndex], followers[1-laggingIndex]
+		s.Network.Drop(matchShards(s.parentID).from(s.leader).to(lagging).ofTerm(s.FindRoute(splitKey).Term))
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.After(25*time.Millisecond, s.Network.Drop(matchShards(s.parentID).from(current).ofType(raftpb.MsgPreVote)).Release)
+		s.forgetPackets()
+		s.leader.Kill()
+		start := s.Elapsed()
+		s.waitForPacket("an election begins", matchShards(s.parentID).from(current).ofType(raftpb.MsgVote))
+		s.Less(s.Elapsed()-start, 100*time.Millisecond)
+	})
+}
+
 func TestLeaderDeposedByFailedCandidateIsReplacedAtOnce(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.StartWorkload()

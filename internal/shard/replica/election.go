@@ -131,6 +131,13 @@ func (e *electionDriver) observe(message *raftpb.Message, quiesce bool) {
 			r.quiescent.Store(true)
 			return
 		}
+	case raftpb.MsgPreVote:
+		// Both have lost the leader, and the sender cannot win. Under load, the logs nearly always differ.
+		hasLostLeader := r.group.leaderID == 0 && e.leaderNode != 0 || r.group.raft.IsPreCandidate()
+		if last := r.group.log.LastEntry(); hasLostLeader && last.Term == r.group.raft.GetLatestTerm() &&
+			ids.Term(message.GetLogTerm()) == last.Term && ids.Index(message.GetIndex()) < last.Index {
+			e.campaign()
+		}
 	case raftpb.MsgVote, raftpb.MsgPreVoteResp:
 		if r.leader == nil && r.group.raft.GetLatestTerm() > r.group.term {
 			e.timer.RecordElection()
