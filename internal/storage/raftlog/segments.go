@@ -107,6 +107,11 @@ func (s *segmentSet) createFile(number segmentNumber) error {
 	if err != nil {
 		return err
 	}
+	// A hint. Without it, each sync of a growing segment also writes the file system's block bitmap.
+	// An idle node may never fill its first.
+	if number > 1 {
+		_ = file.Preallocate(0, s.log.options.SegmentBytes)
+	}
 	return file.Close()
 }
 
