@@ -48,10 +48,6 @@ type interval struct {
 	contendedCount int
 }
 
-func (i interval) getThroughput() float64 {
-	return float64(i.foregroundBytes+i.backgroundBytes) / i.duration.Seconds()
-}
-
 func (i interval) isSaturated() bool {
 	return i.contendedCount > windowIntervals/2 && i.stalledDuration.Seconds() >= saturatedStallShare*i.duration.Seconds()
 }
@@ -76,7 +72,7 @@ type bandwidthEstimator struct {
 	// latency, because more requests arrive during a longer one.
 	wait time.Duration
 	// peakRate is the highest throughput of a window since the estimate began.
-	foregroundRate, peakRate float64
+	foregroundRate, throughput, peakRate float64
 	// startTime is when the estimate began, and failureTime when pacing last failed to end the stalls.
 	startTime, failureTime time.Duration
 	limitedTime, stallEnd  time.Duration
@@ -116,15 +112,16 @@ func (e *bandwidthEstimator) advance(now time.Duration) {
 	total := e.sumWindow()
 	e.wait = time.Duration(total.latencySquareSum / max(total.latencySum, 1e-9) * float64(time.Second))
 	e.foregroundRate = float64(total.foregroundBytes) / total.duration.Seconds()
+	e.throughput = float64(total.foregroundBytes+total.backgroundBytes) / total.duration.Seconds()
 	switch {
 	case e.isFixed:
 	case e.rate > 0:
-		e.peakRate = max(e.peakRate, total.getThroughput())
+		e.peakRate = max(e.peakRate, e.throughput)
 		if !e.adjustRate(now, total) || now-e.limitedTime > idleTimeout {
 			e.rate, e.peakRate = 0, 0
 		}
-	case total.isSaturated() && !total.isLimited && (e.failureTime == 0 || (now-e.failureTime).Seconds() >= e.urgency*maxRetryDelay.Seconds()):
-		e.peakRate, e.startTime, e.limitedTime, e.increaseCount = total.getThroughput(), now, now, 0
+	case total.isSaturated() && !total.isLimited && !e.hasForeignStalls(now):
+		e.peakRate, e.startTime, e.limitedTime, e.failureTime, e.increaseCount = e.throughput, now, now, 0, 0
 		e.rate = max(decreaseFactor*e.peakRate, minRate)
 	}
 }
@@ -145,16 +142,16 @@ func (e *bandwidthEstimator) sumWindow() (total interval) {
 
 // adjustRate reports whether the estimate still holds.
 func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) (isValid bool) {
-	last, throughput := e.window[0], total.getThroughput()
+	last := e.window[0]
 	switch {
 	case last.contendedCount > 0:
 		floor := max((minPeakShare+(urgentPeakShare-minPeakShare)*e.urgency)*e.peakRate, minRate)
 		e.rate, e.increaseCount = max(decreaseFactor*e.rate, floor), 0
-		if e.rate == floor && throughput < reachedShare*e.peakRate {
+		if e.rate == floor && e.throughput < reachedShare*e.peakRate {
 			e.failureTime = now
 			return false
 		}
-		return !total.isSaturated() || throughput >= reachedShare*min(e.rate, e.peakRate)
+		return !total.isSaturated() || e.throughput >= reachedShare*min(e.rate, e.peakRate)
 	case last.isLimited || e.isForegroundAtRate():
 		e.increaseCount++
 		urgency := e.urgency
@@ -169,6 +166,10 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) (isVa
 // isForegroundAtRate reports whether the estimate may be what limits the log, which leaders keep below it.
 func (e *bandwidthEstimator) isForegroundAtRate() bool {
 	return e.rate > 0 && e.foregroundRate > reachedShare*e.rate
+}
+
+func (e *bandwidthEstimator) hasForeignStalls(now time.Duration) bool {
+	return e.failureTime > 0 && (now-e.failureTime).Seconds() < e.urgency*maxRetryDelay.Seconds()
 }
 
 func (e *bandwidthEstimator) isConfirmed() bool {

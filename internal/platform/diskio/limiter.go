@@ -28,9 +28,10 @@ const (
 	// that grows with the urgency. That ends maxYieldDuration after the last fast one, or sooner by the urgency.
 	minTolerance, urgentTolerance = minStall / 2, 2 * minStall
 	maxYieldDuration              = 2 * time.Second
-	// A disk is shared by the bytes that each program has queued. If foreground operations
-	// wait for deepQueueWait, others have queued so many that one piece at a time gets too little.
-	deepQueueWait = 50 * time.Millisecond
+	// A disk is shared by the bytes that each program has queued. If foreground operations wait for deepQueueWait,
+	// one piece at a time gets too little, and urgent writes may queue up to maxQueueDuration of the throughput.
+	maxQueueDuration = 100 * time.Millisecond
+	deepQueueWait    = 50 * time.Millisecond
 )
 
 // limiter shares the bandwidth of one direction between foreground and background I/O.
@@ -45,6 +46,8 @@ type limiter struct {
 	bandwidth bandwidthEstimator
 	// busyUntil is when the disk will have transferred all that was admitted.
 	busyUntil time.Duration
+	// queuedBytes of pieces were sent since one last waited for those before it.
+	queuedBytes int
 	// runningCount foreground operations have made no progress since progressTime.
 	runningCount int
 	progressTime time.Duration
@@ -141,10 +144,17 @@ func (l *limiter) getWait() time.Duration {
 	return l.bandwidth.wait
 }
 
-func (l *limiter) needsDeepQueue() bool {
+// queuePiece counts a piece, and reports whether those before it must arrive at the disk first.
+func (l *limiter) queuePiece(byteCount int) (shouldWait bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return l.bandwidth.urgency >= 1 && l.bandwidth.wait >= deepQueueWait
+	e := &l.bandwidth
+	l.queuedBytes += byteCount
+	if e.rate == 0 && e.wait >= deepQueueWait && float64(l.queuedBytes) < e.urgency*e.throughput*maxQueueDuration.Seconds() {
+		return false
+	}
+	l.queuedBytes = 0
+	return true
 }
 
 func (l *limiter) getPieceBytes() int {

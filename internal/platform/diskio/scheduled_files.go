@@ -71,7 +71,7 @@ func (f *backgroundWriter) Write(data []byte) (count int, err error) {
 		count += pieceCount
 		if f.writtenBytes += pieceCount; err == nil && f.writtenBytes-f.sentBytes >= pieceBytes {
 			f.sentBytes = f.writtenBytes / minPieceBytes * minPieceBytes
-			err = startWriteBack(f.File, int64(f.sentBytes), !f.limiter.needsDeepQueue())
+			err = startWriteBack(f.File, int64(f.sentBytes), f.limiter.queuePiece(pieceBytes))
 		}
 	}
 	return count, err

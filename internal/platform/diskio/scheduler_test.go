@@ -108,3 +108,23 @@ func TestReadsReturnWhatWasWrittenWhateverIsCached(t *testing.T) {
 		require.NoError(t, file.Close())
 	}
 }
+
+func TestOnlyUrgentWritesBesideADeepQueueSendSeveralPieces(t *testing.T) {
+	const throughput = 45 << 20
+	for name, test := range map[string]struct {
+		bandwidth     bandwidthEstimator
+		expectedCount int
+	}{
+		"urgent":       {bandwidthEstimator{urgency: 1, wait: deepQueueWait}, 9},
+		"a long wait":  {bandwidthEstimator{urgency: 1, wait: time.Minute}, 9},
+		"not urgent":   {bandwidthEstimator{wait: deepQueueWait}, 1},
+		"a short wait": {bandwidthEstimator{urgency: 1, wait: deepQueueWait / 2}, 1},
+		"paced":        {bandwidthEstimator{urgency: 1, wait: deepQueueWait, rate: throughput}, 1},
+	} {
+		l, pieceCount := &limiter{bandwidth: test.bandwidth}, 1
+		for l.bandwidth.throughput = throughput; !l.queuePiece(maxPieceBytes); {
+			pieceCount++
+		}
+		require.Equal(t, test.expectedCount, pieceCount, name)
+	}
+}
