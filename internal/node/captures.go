@@ -33,9 +33,13 @@ func (n *Node) startCaptureService() (err error) {
 func (n *Node) sendCaptureMessage(to ids.NodeID, message *peerpb.CaptureMessage) {
 	if to == n.shared.NodeID {
 		n.receiveCaptureMessage(to, message)
-	} else {
+	} else if !n.directory.RelayCapture(to, message) {
 		n.options.Network.Send(to, &peerpb.Message{Capture: message})
 	}
+}
+
+func (h directoryHost) ReceiveCapture(from ids.NodeID, message *peerpb.CaptureMessage) {
+	h.receiveCaptureMessage(from, message)
 }
 
 func (n *Node) receiveCaptureMessage(from ids.NodeID, message *peerpb.CaptureMessage) {

@@ -37,8 +37,9 @@ type testNode struct {
 	// side is the node's side of a network partition.
 	side int
 	// faultTime is when the node was last killed, or changed sides.
-	faultTime     time.Duration
-	queueingDelay time.Duration
+	faultTime       time.Duration
+	queueingDelay   time.Duration
+	captureReplyIDs []ids.NodeID
 
 	usage usage
 	cost  packetCost
@@ -185,6 +186,15 @@ func (n *testNode) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Com
 		}
 		done(&peerpb.CommandResult{Code: uint32(code)})
 	})
+}
+
+// ReceiveCapture answers a request, and notes who has replied.
+func (n *testNode) ReceiveCapture(from ids.NodeID, message *peerpb.CaptureMessage) {
+	if message.IsReply {
+		n.captureReplyIDs = append(n.captureReplyIDs, from)
+	} else {
+		n.service.RelayCapture(from, &peerpb.CaptureMessage{IsReply: true})
+	}
 }
 
 func (n *testNode) GetSystemLeaderTerm() ids.Term {

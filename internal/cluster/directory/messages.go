@@ -13,15 +13,19 @@ const maxHopCount = 8
 func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 	origin, to := cmp.Or(ids.NodeID(message.FromNodeId), from), ids.NodeID(message.ToNodeId)
 	// A release of cluster version 1 names no node in its answers.
-	isForLeader := to == 0 && (message.Call != nil || message.Answer != nil && s.caller.pending.get(message.Answer.Id) == nil)
+	isForLeader := to == 0 && (message.Call != nil || message.Capture != nil ||
+		message.Answer != nil && s.caller.pending.get(message.Answer.Id) == nil)
 	if isForLeader {
 		s.returnHops[origin] = from
+	}
+	if isForLeader && message.Capture != nil && s.leader != nil {
+		to = ids.NodeID(message.Capture.NodeId)
 	}
 	switch {
 	case to != 0 && to != s.selfID, isForLeader && s.leader == nil:
 		s.route(&directorypb.Message{
-			Update: message.Update, Call: message.Call, Answer: message.Answer,
-			FromNodeId: uint64(origin), ToNodeId: message.ToNodeId, HopCount: message.HopCount + 1,
+			Update: message.Update, Call: message.Call, Answer: message.Answer, Capture: message.Capture,
+			FromNodeId: uint64(origin), ToNodeId: uint64(to), HopCount: message.HopCount + 1,
 		})
 	case message.Reports != nil:
 		s.downstream.handleReports(from, message.Reports)
@@ -29,6 +33,8 @@ func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 		s.upstream.handleUpdate(from, message.Update)
 	case message.Answer != nil:
 		s.caller.handleAnswer(message.Answer)
+	case message.Capture.GetMessage() != nil:
+		s.options.Host.ReceiveCapture(origin, message.Capture.Message)
 	case message.Call.GetCommand() != nil:
 		s.executeCommand(message.Call)
 	case message.Call != nil && s.leader != nil:

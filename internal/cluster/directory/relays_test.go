@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/reportpath"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 // packetCost models machines that handle 4,000 packets a second, on a network
@@ -120,6 +121,24 @@ func TestInstructionsAndCallsPassTwoRelays(t *testing.T) {
 	require.NotEmpty(t, n.leaders.keys)
 	require.NoError(t, c.setNodeState(n, pb.Node_STATE_DRAINING))
 	c.waitUntil("the node leads no shard", time.Second, func() bool { return len(n.leaders.keys) == 0 })
+}
+
+func TestCaptureDialsNoNodeWhileTheSystemShardServes(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 200, shardCount: 1, hasPacketCost: true})
+	c.scheduler.RunFor(2 * reportpath.RetryInterval)
+	coordinator, contactCount := c.nodes[0], c.getMaxContactCount()
+	var expectedIDs []ids.NodeID
+	for _, n := range c.nodes[1:] {
+		require.True(t, coordinator.service.RelayCapture(n.getID(), &peerpb.CaptureMessage{}))
+		expectedIDs = append(expectedIDs, n.getID())
+	}
+	c.scheduler.RunFor(time.Second)
+	require.ElementsMatch(t, expectedIDs, coordinator.captureReplyIDs)
+	require.Equal(t, contactCount, c.getMaxContactCount())
+
+	c.partition(c.shards.get(ids.SystemShard).listVoters()...)
+	c.scheduler.RunFor(30 * time.Second)
+	require.False(t, coordinator.service.RelayCapture(2, &peerpb.CaptureMessage{}))
 }
 
 func TestGroupStaysLiveWhenItsRelayFails(t *testing.T) {

@@ -66,6 +66,8 @@ type Host interface {
 	ExecuteSystem(request *pb.Request, done func(*pb.Response))
 	// ExecuteCommand runs command on its shard's leader, and calls done once.
 	ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult))
+	// ReceiveCapture takes a message that another node passed to Service.RelayCapture.
+	ReceiveCapture(from ids.NodeID, message *peerpb.CaptureMessage)
 	// GetSystemLeaderTerm returns zero unless this node leads the system shard.
 	GetSystemLeaderTerm() ids.Term
 	// GetLoad returns a value that the host does not modify afterwards.
@@ -118,7 +120,8 @@ type Service struct {
 
 	isClosed       atomic.Bool
 	isChangePosted atomic.Bool
-	isCutOff       atomic.Bool
+	// These two describe upstream as of the last tick.
+	isCutOff, hasRelay atomic.Bool
 
 	cache      *cache
 	reporter   *reporter
@@ -193,7 +196,7 @@ func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.li
 func (s *Service) LearnAddress(id ids.NodeID, address string) { s.cache.addresses.learn(id, address) }
 
 // IsCutOff reports that this node has had no path to the system shard's leader for several seconds, and no relay searches for one.
-func (s *Service) IsCutOff() bool { return s.isCutOff.Load() }
+func (s *Service) IsCutOff() bool { return s.isCutOff.Load() && !s.hasRelay.Load() }
 
 // IsAutomationFrozen reports the newest setting that this node knows.
 func (s *Service) IsAutomationFrozen() bool { return s.cache.settings.Load().GetAutomationFrozen() }
@@ -217,7 +220,8 @@ func (s *Service) tick() {
 		s.leader.tick()
 	}
 	s.upstream.tick()
-	s.isCutOff.Store(s.upstream.path.IsCutOff(s.getElapsed()) && s.upstream.getRelayID() == 0)
+	s.isCutOff.Store(s.upstream.path.IsCutOff(s.getElapsed()))
+	s.hasRelay.Store(s.upstream.getRelayID() != 0)
 	s.downstream.tick()
 	s.caller.tick()
 	s.cache.saveIfDue()

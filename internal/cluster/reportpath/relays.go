@@ -14,9 +14,9 @@ import (
 const (
 	// DirectReporterCount nodes report straight to the leader, and at least one of each group.
 	DirectReporterCount = 32
-	// A group is the nodes of one zone among groupSpan consecutive IDs. It
+	// GroupSpan consecutive IDs make one group for each of their zones. A group
 	// stays within a zone so that a lost zone takes no other zone's relay.
-	groupSpan = 128
+	GroupSpan = 128
 )
 
 // Group identifies the nodes that share relays.
@@ -26,7 +26,7 @@ type Group struct {
 }
 
 // GetGroup returns the Group of node.
-func GetGroup(node *pb.Node) Group { return Group{node.Zone, node.Id / groupSpan} }
+func GetGroup(node *pb.Node) Group { return Group{node.Zone, node.Id / GroupSpan} }
 
 // ListRelays returns the nodes through which self reports, in order of preference.
 // The leader follows the last of them.

@@ -77,7 +77,7 @@ func (x Update_Verdict) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Update_Verdict.Descriptor instead.
 func (Update_Verdict) EnumDescriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13, 0}
 }
 
 // Plan is the initial layout of a cluster.
@@ -571,8 +571,9 @@ type Message struct {
 	Update  *Update                `protobuf:"bytes,3,opt,name=update,proto3" json:"update,omitempty"`
 	Call    *Call                  `protobuf:"bytes,4,opt,name=call,proto3" json:"call,omitempty"`
 	Answer  *Answer                `protobuf:"bytes,5,opt,name=answer,proto3" json:"answer,omitempty"`
+	Capture *Capture               `protobuf:"bytes,9,opt,name=capture,proto3" json:"capture,omitempty"`
 	// From cluster version 2, relays pass a message on toward to_node_id. If that
-	// is zero, they pass a Call or an Answer on toward the leader.
+	// is zero, they pass a Call, an Answer or a Capture on toward the leader.
 	ToNodeId uint64 `protobuf:"varint,6,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// The first sender, if that is not the last.
 	FromNodeId    uint64 `protobuf:"varint,7,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
@@ -646,6 +647,13 @@ func (x *Message) GetAnswer() *Answer {
 	return nil
 }
 
+func (x *Message) GetCapture() *Capture {
+	if x != nil {
+		return x.Capture
+	}
+	return nil
+}
+
 func (x *Message) GetToNodeId() uint64 {
 	if x != nil {
 		return x.ToNodeId
@@ -667,6 +675,59 @@ func (x *Message) GetHopCount() uint32 {
 	return 0
 }
 
+// Capture passes through the leader to node_id.
+type Capture struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	Message       *peerpb.CaptureMessage `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Capture) Reset() {
+	*x = Capture{}
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Capture) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Capture) ProtoMessage() {}
+
+func (x *Capture) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Capture.ProtoReflect.Descriptor instead.
+func (*Capture) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Capture) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *Capture) GetMessage() *peerpb.CaptureMessage {
+	if x != nil {
+		return x.Message
+	}
+	return nil
+}
+
 // ReportBatch travels toward the leader, which answers with an Update.
 type ReportBatch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -684,7 +745,7 @@ type ReportBatch struct {
 
 func (x *ReportBatch) Reset() {
 	*x = ReportBatch{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +757,7 @@ func (x *ReportBatch) String() string {
 func (*ReportBatch) ProtoMessage() {}
 
 func (x *ReportBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[8]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +770,7 @@ func (x *ReportBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportBatch.ProtoReflect.Descriptor instead.
 func (*ReportBatch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{8}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReportBatch) GetReports() []*Report {
@@ -772,7 +833,7 @@ type Report struct {
 
 func (x *Report) Reset() {
 	*x = Report{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -784,7 +845,7 @@ func (x *Report) String() string {
 func (*Report) ProtoMessage() {}
 
 func (x *Report) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[9]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -797,7 +858,7 @@ func (x *Report) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Report.ProtoReflect.Descriptor instead.
 func (*Report) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{9}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Report) GetNodeId() uint64 {
@@ -881,7 +942,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +954,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[10]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +967,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{10}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *LeaderTime) GetTerm() uint64 {
@@ -934,7 +995,7 @@ type PeerSilence struct {
 
 func (x *PeerSilence) Reset() {
 	*x = PeerSilence{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1007,7 @@ func (x *PeerSilence) String() string {
 func (*PeerSilence) ProtoMessage() {}
 
 func (x *PeerSilence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[11]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -959,7 +1020,7 @@ func (x *PeerSilence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerSilence.ProtoReflect.Descriptor instead.
 func (*PeerSilence) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{11}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PeerSilence) GetNodeId() uint64 {
@@ -994,7 +1055,7 @@ type Update struct {
 
 func (x *Update) Reset() {
 	*x = Update{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1006,7 +1067,7 @@ func (x *Update) String() string {
 func (*Update) ProtoMessage() {}
 
 func (x *Update) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[12]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1019,7 +1080,7 @@ func (x *Update) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Update.ProtoReflect.Descriptor instead.
 func (*Update) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{12}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Update) GetVerdict() Update_Verdict {
@@ -1083,7 +1144,7 @@ type Call struct {
 
 func (x *Call) Reset() {
 	*x = Call{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1095,7 +1156,7 @@ func (x *Call) String() string {
 func (*Call) ProtoMessage() {}
 
 func (x *Call) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1108,7 +1169,7 @@ func (x *Call) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Call.ProtoReflect.Descriptor instead.
 func (*Call) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{13}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Call) GetId() uint64 {
@@ -1334,7 +1395,7 @@ type ReadShardReports struct {
 
 func (x *ReadShardReports) Reset() {
 	*x = ReadShardReports{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1346,7 +1407,7 @@ func (x *ReadShardReports) String() string {
 func (*ReadShardReports) ProtoMessage() {}
 
 func (x *ReadShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1359,7 +1420,7 @@ func (x *ReadShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadShardReports.ProtoReflect.Descriptor instead.
 func (*ReadShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{14}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadShardReports) GetShardIds() []uint64 {
@@ -1386,7 +1447,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1398,7 +1459,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[15]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1411,7 +1472,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{15}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Join) GetNode() *v1.Node {
@@ -1440,7 +1501,7 @@ type AllocateSplit struct {
 
 func (x *AllocateSplit) Reset() {
 	*x = AllocateSplit{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1452,7 +1513,7 @@ func (x *AllocateSplit) String() string {
 func (*AllocateSplit) ProtoMessage() {}
 
 func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[16]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1465,7 +1526,7 @@ func (x *AllocateSplit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateSplit.ProtoReflect.Descriptor instead.
 func (*AllocateSplit) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{16}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *AllocateSplit) GetParentId() uint64 {
@@ -1509,7 +1570,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1521,7 +1582,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[17]
+	mi := &file_internal_cluster_directory_directorypb_directory_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1534,7 +1595,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{17}
+	return file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetId() uint64 {
@@ -1646,18 +1707,22 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12.\n" +
-	"\taddresses\x18\x04 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\"\xd7\x02\n" +
+	"\taddresses\x18\x04 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\"\x90\x03\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12;\n" +
 	"\areports\x18\x02 \x01(\v2!.splitkv.directory.v1.ReportBatchR\areports\x124\n" +
 	"\x06update\x18\x03 \x01(\v2\x1c.splitkv.directory.v1.UpdateR\x06update\x12.\n" +
 	"\x04call\x18\x04 \x01(\v2\x1a.splitkv.directory.v1.CallR\x04call\x124\n" +
-	"\x06answer\x18\x05 \x01(\v2\x1c.splitkv.directory.v1.AnswerR\x06answer\x12\x1c\n" +
+	"\x06answer\x18\x05 \x01(\v2\x1c.splitkv.directory.v1.AnswerR\x06answer\x127\n" +
+	"\acapture\x18\t \x01(\v2\x1d.splitkv.directory.v1.CaptureR\acapture\x12\x1c\n" +
 	"\n" +
 	"to_node_id\x18\x06 \x01(\x04R\btoNodeId\x12 \n" +
 	"\ffrom_node_id\x18\a \x01(\x04R\n" +
 	"fromNodeId\x12\x1b\n" +
-	"\thop_count\x18\b \x01(\rR\bhopCount\"\xcc\x01\n" +
+	"\thop_count\x18\b \x01(\rR\bhopCount\"]\n" +
+	"\aCapture\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x129\n" +
+	"\amessage\x18\x02 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\amessage\"\xcc\x01\n" +
 	"\vReportBatch\x126\n" +
 	"\areports\x18\x01 \x03(\v2\x1c.splitkv.directory.v1.ReportR\areports\x12\x1b\n" +
 	"\tfor_relay\x18\x02 \x01(\bR\bforRelay\x12\x1a\n" +
@@ -1755,7 +1820,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_rawDescGZIP() [
 }
 
 var file_internal_cluster_directory_directorypb_directory_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_cluster_directory_directorypb_directory_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(Update_Verdict)(0),             // 0: splitkv.directory.v1.Update.Verdict
 	(*Plan)(nil),                    // 1: splitkv.directory.v1.Plan
@@ -1766,81 +1831,85 @@ var file_internal_cluster_directory_directorypb_directory_proto_goTypes = []any{
 	(*Pin)(nil),                     // 6: splitkv.directory.v1.Pin
 	(*State)(nil),                   // 7: splitkv.directory.v1.State
 	(*Message)(nil),                 // 8: splitkv.directory.v1.Message
-	(*ReportBatch)(nil),             // 9: splitkv.directory.v1.ReportBatch
-	(*Report)(nil),                  // 10: splitkv.directory.v1.Report
-	(*LeaderTime)(nil),              // 11: splitkv.directory.v1.LeaderTime
-	(*PeerSilence)(nil),             // 12: splitkv.directory.v1.PeerSilence
-	(*Update)(nil),                  // 13: splitkv.directory.v1.Update
-	(*Call)(nil),                    // 14: splitkv.directory.v1.Call
-	(*ReadShardReports)(nil),        // 15: splitkv.directory.v1.ReadShardReports
-	(*Join)(nil),                    // 16: splitkv.directory.v1.Join
-	(*AllocateSplit)(nil),           // 17: splitkv.directory.v1.AllocateSplit
-	(*Answer)(nil),                  // 18: splitkv.directory.v1.Answer
-	(*v1.Node)(nil),                 // 19: splitkv.v1.Node
-	(*v1.Shard)(nil),                // 20: splitkv.v1.Shard
-	(*v1.Route)(nil),                // 21: splitkv.v1.Route
-	(*v1.NodeLoad)(nil),             // 22: splitkv.v1.NodeLoad
-	(*v1.ShardStatus)(nil),          // 23: splitkv.v1.ShardStatus
-	(*v1.SetNodeStateRequest)(nil),  // 24: splitkv.v1.SetNodeStateRequest
-	(*v1.SetAutomationRequest)(nil), // 25: splitkv.v1.SetAutomationRequest
-	(*v1.ScatterRequest)(nil),       // 26: splitkv.v1.ScatterRequest
-	(*v1.GetClusterRequest)(nil),    // 27: splitkv.v1.GetClusterRequest
-	(*v1.ListSplitsRequest)(nil),    // 28: splitkv.v1.ListSplitsRequest
-	(*v1.Event)(nil),                // 29: splitkv.v1.Event
-	(*v1.ListEventsRequest)(nil),    // 30: splitkv.v1.ListEventsRequest
-	(*peerpb.Command)(nil),          // 31: splitkv.peer.v1.Command
-	(*v1.NodeStatus)(nil),           // 32: splitkv.v1.NodeStatus
-	(*v1.GetClusterResponse)(nil),   // 33: splitkv.v1.GetClusterResponse
-	(*v1.Split)(nil),                // 34: splitkv.v1.Split
+	(*Capture)(nil),                 // 9: splitkv.directory.v1.Capture
+	(*ReportBatch)(nil),             // 10: splitkv.directory.v1.ReportBatch
+	(*Report)(nil),                  // 11: splitkv.directory.v1.Report
+	(*LeaderTime)(nil),              // 12: splitkv.directory.v1.LeaderTime
+	(*PeerSilence)(nil),             // 13: splitkv.directory.v1.PeerSilence
+	(*Update)(nil),                  // 14: splitkv.directory.v1.Update
+	(*Call)(nil),                    // 15: splitkv.directory.v1.Call
+	(*ReadShardReports)(nil),        // 16: splitkv.directory.v1.ReadShardReports
+	(*Join)(nil),                    // 17: splitkv.directory.v1.Join
+	(*AllocateSplit)(nil),           // 18: splitkv.directory.v1.AllocateSplit
+	(*Answer)(nil),                  // 19: splitkv.directory.v1.Answer
+	(*v1.Node)(nil),                 // 20: splitkv.v1.Node
+	(*v1.Shard)(nil),                // 21: splitkv.v1.Shard
+	(*v1.Route)(nil),                // 22: splitkv.v1.Route
+	(*peerpb.CaptureMessage)(nil),   // 23: splitkv.peer.v1.CaptureMessage
+	(*v1.NodeLoad)(nil),             // 24: splitkv.v1.NodeLoad
+	(*v1.ShardStatus)(nil),          // 25: splitkv.v1.ShardStatus
+	(*v1.SetNodeStateRequest)(nil),  // 26: splitkv.v1.SetNodeStateRequest
+	(*v1.SetAutomationRequest)(nil), // 27: splitkv.v1.SetAutomationRequest
+	(*v1.ScatterRequest)(nil),       // 28: splitkv.v1.ScatterRequest
+	(*v1.GetClusterRequest)(nil),    // 29: splitkv.v1.GetClusterRequest
+	(*v1.ListSplitsRequest)(nil),    // 30: splitkv.v1.ListSplitsRequest
+	(*v1.Event)(nil),                // 31: splitkv.v1.Event
+	(*v1.ListEventsRequest)(nil),    // 32: splitkv.v1.ListEventsRequest
+	(*peerpb.Command)(nil),          // 33: splitkv.peer.v1.Command
+	(*v1.NodeStatus)(nil),           // 34: splitkv.v1.NodeStatus
+	(*v1.GetClusterResponse)(nil),   // 35: splitkv.v1.GetClusterResponse
+	(*v1.Split)(nil),                // 36: splitkv.v1.Split
 }
 var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int32{
-	19, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
-	20, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
-	19, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
-	21, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
+	20, // 0: splitkv.directory.v1.Plan.nodes:type_name -> splitkv.v1.Node
+	21, // 1: splitkv.directory.v1.Plan.shards:type_name -> splitkv.v1.Shard
+	20, // 2: splitkv.directory.v1.Entry.node:type_name -> splitkv.v1.Node
+	22, // 3: splitkv.directory.v1.Entry.route:type_name -> splitkv.v1.Route
 	3,  // 4: splitkv.directory.v1.Entry.settings:type_name -> splitkv.directory.v1.Settings
 	2,  // 5: splitkv.directory.v1.Page.entries:type_name -> splitkv.directory.v1.Entry
 	6,  // 6: splitkv.directory.v1.Head.pins:type_name -> splitkv.directory.v1.Pin
 	4,  // 7: splitkv.directory.v1.State.page:type_name -> splitkv.directory.v1.Page
-	21, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
-	19, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
-	9,  // 10: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
-	13, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
-	14, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
-	18, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
-	10, // 14: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	19, // 15: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	22, // 16: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	23, // 17: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	12, // 18: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
-	11, // 19: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
-	0,  // 20: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 21: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	21, // 22: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	11, // 23: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
-	16, // 24: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	17, // 25: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	24, // 26: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	25, // 27: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	26, // 28: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	27, // 29: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	28, // 30: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	29, // 31: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
-	30, // 32: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
-	15, // 33: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	31, // 34: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
-	19, // 35: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	32, // 36: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	33, // 37: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	34, // 38: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	29, // 39: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	34, // 40: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	23, // 41: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	22, // 8: splitkv.directory.v1.State.system_route:type_name -> splitkv.v1.Route
+	20, // 9: splitkv.directory.v1.State.addresses:type_name -> splitkv.v1.Node
+	10, // 10: splitkv.directory.v1.Message.reports:type_name -> splitkv.directory.v1.ReportBatch
+	14, // 11: splitkv.directory.v1.Message.update:type_name -> splitkv.directory.v1.Update
+	15, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
+	19, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
+	9,  // 14: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
+	23, // 15: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
+	11, // 16: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
+	20, // 17: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	24, // 18: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	25, // 19: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	13, // 20: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
+	12, // 21: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
+	0,  // 22: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 23: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	22, // 24: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	12, // 25: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
+	17, // 26: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	18, // 27: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	26, // 28: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	27, // 29: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	28, // 30: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	29, // 31: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	30, // 32: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	31, // 33: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	32, // 34: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	16, // 35: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	33, // 36: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	20, // 37: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	34, // 38: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	35, // 39: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	36, // 40: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	31, // 41: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	36, // 42: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	25, // 43: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }
@@ -1848,7 +1917,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 	if File_internal_cluster_directory_directorypb_directory_proto != nil {
 		return
 	}
-	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[13].OneofWrappers = []any{
+	file_internal_cluster_directory_directorypb_directory_proto_msgTypes[14].OneofWrappers = []any{
 		(*Call_Join)(nil),
 		(*Call_AllocateSplit)(nil),
 		(*Call_SetNodeState)(nil),
@@ -1869,7 +1938,7 @@ func file_internal_cluster_directory_directorypb_directory_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_directory_directorypb_directory_proto_rawDesc), len(file_internal_cluster_directory_directorypb_directory_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
