@@ -28,14 +28,17 @@ type Yielder struct {
 
 // Yield separates two steps of the work. If the time slice has ended and no core is
 // idle, it waits until a core has run out of tasks and has polled the network.
-func (y *Yielder) Yield() {
+func (y *Yielder) Yield() { y.YieldAfter(timeSlice) }
+
+// YieldAfter is Yield with another time slice.
+func (y *Yielder) YieldAfter(slice time.Duration) {
 	if y == nil {
 		return
 	}
 	// Concurrent callers wait here, so they resume one at a time, and share the next slice.
 	y.mutex.Lock()
 	defer y.mutex.Unlock()
-	if time.Since(y.sliceStart) < timeSlice {
+	if time.Since(y.sliceStart) < slice {
 		return
 	}
 	if !HasIdleCore() {

@@ -12,6 +12,9 @@ import (
 // minStepCost is charged before a step runs, so that concurrent workers choose different flows.
 const minStepCost = 50 * time.Microsecond
 
+// timeSlice is short, because the later stages of a write take several times as long as its fetch, and do not yield.
+const timeSlice = 300 * time.Microsecond
+
 // Job does a short step of its work at each call, until it returns true.
 type Job func() (isDone bool)
 
@@ -72,7 +75,7 @@ func (s *Scheduler) runWorker() {
 	for len(s.waiting) > 0 {
 		// The job is chosen afterwards, so that none waits here behind those of a busier flow.
 		s.mutex.Unlock()
-		s.yielder.Yield()
+		s.yielder.YieldAfter(timeSlice)
 		if s.mutex.Lock(); len(s.waiting) > 0 {
 			s.runStep(s.takeJob())
 		}

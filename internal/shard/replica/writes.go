@@ -83,9 +83,9 @@ func (w *writePipeline) startFetches() {
 
 func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSource, logTime ids.Timestamp) error) {
 	l, r := w.leader, w.leader.replica
-	store := r.applied.store
+	store, isFirst := r.applied.store, !w.HasRunningFetches()
 	w.BeginFetch(f, size, r.applied.Entry.Index, l.now)
-	r.shared.ReadSchedulers[cheapReads].Submit(&w.fetches, func() (isDone bool) {
+	fetchRows := func() {
 		snapshot, err := store.Snapshot()
 		if err == nil {
 			err = read(snapshot, snapshot.Mark().LogTime)
@@ -103,8 +103,13 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 				w.queue.Requeue(w.FinishFetch(f))
 			}
 		})
-		return true
-	})
+	}
+	// Only the further fetches of a busy shard yield, so a quiet one waits for none, and none stalls.
+	if isFirst {
+		r.shared.Runtime.Go(fetchRows)
+	} else {
+		r.shared.ReadSchedulers[cheapReads].Submit(&w.fetches, func() (isDone bool) { fetchRows(); return true })
+	}
 }
 
 func (w *writePipeline) isProposalDue() bool {
