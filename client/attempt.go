@@ -106,7 +106,7 @@ func (c *Client) handleResponses(connection *connection, responses []*pb.Respons
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
-			c.releaseRoom(call, response, now)
+			c.recordAnswer(call, response, now)
 			c.endAttempt(call, response, now)
 		}
 	}

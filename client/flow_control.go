@@ -22,12 +22,23 @@ func (c *call) isInternal() bool { return c.byteCount == 0 }
 
 func (c *call) isWaitingForRoom() bool { return c.waitElement != nil && c.waitKey.limit != nil }
 
+// recordAnswer takes a node's response to call's current attempt.
+func (c *Client) recordAnswer(call *call, response *pb.Response, now time.Duration) {
+	if response.Failure.GetReason() == ReasonOverloaded && call.limit != nil && call.limit.IsDraining() {
+		response.Failure.Transient = true
+	}
+	c.releaseRoom(call, response, now)
+}
+
 // claimRoom counts call's next attempt as in flight. If it returns false, it has queued or ended call instead.
 func (c *Client) claimRoom(call *call, now time.Duration) bool {
 	if call.isInternal() || c.config.NaiveRetries {
 		return true
 	}
 	limit := c.limits.Get(call.getFlow(), now)
+	if call.attemptID == 0 && !call.isWaitingForRoom() {
+		limit.CountRequest(call.byteCount, now)
+	}
 	if !limit.HasRoom(now) {
 		c.waitForRoom(call, limit, now)
 		return false

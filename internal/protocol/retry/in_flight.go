@@ -47,9 +47,9 @@ type InFlightLimit struct {
 	Backlog admission.Backlog
 
 	inFlightBytes int
-	// answeredBytes decays with inFlightWindow, as of updateTime.
-	answeredBytes float64
-	updateTime    time.Duration
+	// offeredBytes and answeredBytes decay with inFlightWindow, as of updateTime.
+	offeredBytes, answeredBytes float64
+	updateTime                  time.Duration
 
 	// acceptedBytes is the limit until overloadEnd. It stays above floorBytes until floorEnd.
 	acceptedBytes, floorBytes int
@@ -67,6 +67,16 @@ func (l *InFlightLimit) HasRoom(now time.Duration) bool {
 	l.decay(now)
 	return float64(l.inFlightBytes-minInFlightBytes) < l.answeredBytes
 }
+
+// CountRequest records a new request of byteCount bytes, whether or not it finds room.
+func (l *InFlightLimit) CountRequest(byteCount int, now time.Duration) {
+	l.decay(now)
+	l.offeredBytes += float64(byteCount + attemptOverheadBytes)
+}
+
+// IsDraining reports whether the shard serves requests faster than they arrive. The shard
+// cannot know that, because the client keeps its queue full until the backlog has gone.
+func (l *InFlightLimit) IsDraining() bool { return l.answeredBytes > l.offeredBytes }
 
 // BeginAttempt counts an attempt of byteCount bytes.
 func (l *InFlightLimit) BeginAttempt(byteCount int) {
@@ -100,8 +110,8 @@ func (l *InFlightLimit) recordRefusal(byteCount int, now time.Duration) {
 
 func (l *InFlightLimit) decay(now time.Duration) {
 	if now > l.updateTime {
-		l.answeredBytes *= float64(inFlightWindow) / float64(inFlightWindow+now-l.updateTime)
-		l.updateTime = now
+		retained := float64(inFlightWindow) / float64(inFlightWindow+now-l.updateTime)
+		l.offeredBytes, l.answeredBytes, l.updateTime = l.offeredBytes*retained, l.answeredBytes*retained, now
 	}
 }
 

@@ -22,6 +22,9 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 				limit.EndAttempt(requestBytes, &pb.Response{}, now)
 				inFlightCount--
 			}
+			for range 200 {
+				limit.CountRequest(requestBytes, now)
+			}
 			if limit.Backlog.Refuses(timeout, waitingCount, time.Duration(waitingCount/200)*time.Millisecond, now) {
 				refusedCount += 200
 			} else {
@@ -35,12 +38,16 @@ func TestInFlightLimitFollowsTheRateOfAnswers(t *testing.T) {
 	}
 	require.Zero(t, run(3*time.Second, 0))
 	require.Equal(t, 512, inFlightCount)
-	require.Zero(t, run(3100*time.Millisecond, 400))
+	require.False(t, limit.IsDraining())
+	require.Zero(t, run(time.Second, 400))
+	require.True(t, limit.IsDraining())
+	require.Zero(t, run(2100*time.Millisecond, 400))
 	require.Zero(t, waitingCount, "the backlog of a stall drains at the shard's full speed")
 
 	require.Zero(t, run(timeout, 20))
 	require.InEpsilon(t, 20_000, inFlightCount, 0.05)
 	require.Positive(t, run(2*time.Second, 20))
+	require.False(t, limit.IsDraining())
 }
 
 func TestInFlightLimitKeepsOverloadedShardBusyWithFewRefusals(t *testing.T) {
