@@ -7,6 +7,7 @@ package stress_test
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -17,15 +18,17 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
 
 var (
-	duration = flag.Duration("duration", 0, "how long to draw random rounds, after each behaviour has run once")
+	duration = flag.Duration("duration", 0, "how long to draw random rounds, some with a split or a paused node, after each behaviour has run once")
 	seed     = flag.Uint64("seed", 1, "selects the behaviours and their sizes")
 )
 
@@ -103,6 +106,24 @@ func getPeakRSSBytes(t *testing.T, cluster *localcluster.Cluster) (peakBytes uin
 	return peakBytes
 }
 
+func splitFirstShard(t *testing.T, cluster *localcluster.Cluster, key []byte) error {
+	ctx := harness.NewContext(t)
+	return adminclient.Poll(ctx, func() (bool, error) {
+		list, err := cluster.Admin().ListShards(ctx, &pb.ListShardsRequest{})
+		if err == nil {
+			_, err = cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: list.Shards[0].Route.Shard.Id, Key: key})
+		}
+		t.Logf("split at %q; error: %v", key, err)
+		return true, err
+	})
+}
+
+func pauseNode(cluster *localcluster.Cluster, index int) error {
+	err := cluster.Pause(index)
+	time.Sleep(2 * time.Second)
+	return errors.Join(err, cluster.Resume(index))
+}
+
 func TestExtremeClientsStopNoShard(t *testing.T) {
 	var splitKeys [][]byte
 	for index := range otherShardCount {
@@ -143,6 +164,15 @@ func TestExtremeClientsStopNoShard(t *testing.T) {
 	}
 	for end := time.Now().Add(*duration); time.Now().Before(end); {
 		random.Shuffle(len(names), func(a, b int) { names[a], names[b] = names[b], names[a] })
+		var events errgroup.Group
+		switch draw, nodeIndex := random.IntN(20), random.IntN(len(cluster.Endpoints())); {
+		case draw == 0:
+			// Each key is below the last one, so the first shard keeps all its rows.
+			events.Go(func() error { return splitFirstShard(t, cluster, fmt.Appendf(nil, "y%020d", time.Until(end))) })
+		case draw <= 2:
+			events.Go(func() error { return pauseNode(cluster, nodeIndex) })
+		}
 		runRound(time.Duration(1+random.IntN(8))*time.Second, names[:1+random.IntN(3)]...)
+		require.NoError(t, events.Wait())
 	}
 }
