@@ -217,3 +217,58 @@ but it does in two seconds of three, and the driver used 7 of its 8 cores. Neith
 
 An earlier run, on a host whose disk stalled, [failed badly](disk-scheduling.md#later-reads-other-programs-and-quiet-shards).
 This disk did not stall, so these runs do not show that the fix works.
+
+## Deferred compaction came due as a cliff
+
+With 2 GiB of memory, 60,000 writes/s had 1.3 million refusals after 260 s. One store reproduces that in a minute, on tmpfs:
+`BenchmarkWrite` with `GOMAXPROCS=2`, `-memory-mib 50 -seed-mib 1024 -rows-per-second 400000` and 40% new keys.
+
+A small flush has few files, so one compaction takes the whole base level, and the depth falls only at its end.
+Pressure therefore stayed at 1. The price of two bytes for each flushed byte was also far below the cost, which
+is 1 + S / (D x F), so compaction started late.
+
+| One run each | Flushed in the slowest 2 s, MiB/s | Longest stop of writes | Highest depth |
+|---|---|---|---|
+| Before | 0 | 6 s | 98 |
+| The price follows the cost; the depth averages the deepest range and the mean one | 0 | 8 s | 99 |
+| **... and the bytes that running compactions have written lower the mean** | 26 | none | 148 |
+
+The second row helps only where a compaction takes a part of the key space. With `-memory-mib 225`, it replaced
+waves of 3.5 compactions at 600 to 900 MiB/s with one compaction at a time.
+
+## Where the slow seconds come from
+
+Throwaway tracing recorded each log batch and task over 5 ms, garbage collections, flushes and the disk's throughput.
+A slow second is the disk's if two nodes' batches took a third of its worst latency, or most of its duration; else the driver's if
+its send delay did; else a node's collector's if one ran. The command is that of the five-minute runs above, on three
+fresh virtual machines that ran nothing else. No request failed.
+
+| Run | Seconds | CPU, us | Slow | Disk | A node's collector | Driver | Other |
+|---|---|---|---|---|---|---|---|
+| 9ca7879; 1.5 cores were stolen | 150 | 29.6 | 94 | not counted | | | |
+| The driver keeps to its populated heap | 200 | 20.8 | 49 | 36 | 9 | 4 | 0 |
+| Pieces yield to a slow log; tables of 819 MiB; a bounded pool in the driver | 180 | 20.2 | 30 | 20 | 7 | 2 | 1 |
+| The same machine next, with **only the log on the disk**, and tables on tmpfs | 100 | 17.8 | **0** | | | | |
+
+- **The disk.** Three nodes need 520 to 550 MiB/s, 334 of them for their logs. The virtual disk gives up to 1,070, but for
+  0.1 to 5 s at a time only 330 to 690, sometimes while no flush runs. Batches then take 20 to 140 ms on all nodes at once.
+- **The driver** had a fixed `GOGC`, so its heap goal grew from 2 to 6 GiB, and up to a third of its time went to page faults.
+- **A leader's collector** runs every 1.4 s. Its cycles of 25 to 37 ms cost 44 to 76 ms of latency in the third run, and
+  at most 32 ms in the fourth. Why they differ was not shown.
+- **CPU.** Storage took 6.9 us in the third run: flushes 3.2, reads of rows 1.8, memory tables 1.1, and about 0.7 for the log. Half of
+  a flush is the kernel's copy into the page cache, at over 3 ns a byte. These machines fault to their host at the first touch of a page.
+
+### Values in the log
+
+The last row bounds what that design could gain, but it would not get there. Its log could not recycle segments, so every
+byte would go to new blocks, and a leader could read values cheaply only if the log went through the page cache.
+A synthetic program wrote each design's pattern from three nodes, in alternation, on a **shared** machine:
+
+| Logs of 116 MB/s each | Other writes, MB/s each | p99 of a batch in three runs, ms |
+|---|---|---|
+| Recycled, as today | 70, flushes | 8.6, 8.1, 7.2 |
+| Growing | 16, keys only | 14.1, 12.3, 4.9 |
+| Growing, through the page cache | 16, keys only | 10.0, 13.6, 8.1 |
+
+It would also copy 286 bytes of each write into the page cache instead of 160. It was not built into the product, and neither was the
+tiered store: compaction took under 0.5 us in these runs, and that is all that tiers would save.

@@ -119,6 +119,61 @@ feedback acts. A limit that is always on would close that, but would make a wron
 Letting a quiet shard's records overtake others in the log was rejected on paper: checkpoints and catalog
 records are barriers, and under a cap the stall is in the disk, after any reordering.
 
+## Later still: real caps, and a smaller estimator
+
+The probes above had met only the simulated disk. These runs put each of three local nodes into a block-throttle
+cgroup of its own (`blkio.throttle.write_bps_device`), on a **shared** machine, once each:
+
+    splitkv bench onsale --local-nodes 3 --connections 8 --no-split --freeze-automation \
+        --neighbor-rate 2000 --node-arg=--memory-limit=3GiB --rate RATE
+
+A cap that fell from 150 MiB/s to 20 or 30 for a few seconds failed no request at 120,000/s, with the probes or
+without them. **Another program did cause a collapse:** `dd bs=4M oflag=direct` in the same cgroup.
+
+| 100,000/s, 120 MiB/s shared with `dd`; each row adds to the last | Seconds | Applied/s | Failed |
+|---|---|---|---|
+| 9ca7879 | 45 | 25,600 | 2,930,000 |
+| The estimator below | 45; 35 | 56,000; 68,000 | 1,260,000; 861,000 |
+| Urgent pieces do not wait for each other; log batches of 8 MiB | 35 | 81,000 | 72,000 |
+| A flush syncs four files at once | 35 | 96,000 | 0 |
+| **Urgent pieces queue at most 100 ms** | 35 | 93,000 | 0 |
+
+So the estimate was only part of it. A disk is shared by the bytes that each program has queued, and one piece of
+512 KiB beside 4 MiB gets a ninth. Each file's sync also took several turns in that queue.
+
+The unbounded queue was wrong for a disk that the node fills by itself, which we saw only after committing it:
+
+| 75,000/s at 30 MiB/s, about 1.3 times the capacity | Busy shard's goodput | Quiet shard's p99, ms |
+|---|---|---|
+| 9ca7879 | 58,700 | 169 |
+| Unbounded, whenever flushes are urgent | 50,500 | 1,737 |
+| Unbounded, only after pacing has failed to end the stalls | 56,400 | 1,516 |
+| **Bounded, with preallocated log segments** | 54,500 | 30 |
+| The same with `--mix json-values`, which compresses | 73,000, all that was offered | 19 |
+
+A growing segment cost each sync two more blocks, the inode and the bitmap, which the estimator does not count:
+500 synced writes of 32 KiB took 20.2 MB in 1,937 operations, and 18.4 MB in 1,504 after `fallocate`.
+
+**An estimate is now discarded, never repaired.** It starts only from half a second without pacing, and ends when
+the disk delivers clearly less, or when stalls continue at its floor. That replaces both kinds of probe, the best
+and the probed rate, and the urgent class of writes.
+
+| Tried on the simulated disk | Result |
+|---|---|
+| A floor of 70% of the peak for urgent work | A short window overstates the peak, so a lowered cap was measured again and again. It is 60% |
+| Urgent work ignores a stall unless most recent intervals have one | At one frequency of foreign stalls, increases and decreases cancel, and a stale rate stays |
+| **Urgent work adds 4% in each interval without a stall** | Every such rule has that frequency, but larger steps leave it within seconds, upwards or through the floor |
+
+The price: under a cap of operations, flushes that are about to slow writes may now stall the log.
+
+**Smoothing flushes gains nothing.** We expected much from writing a flush only as fast as the next table fills.
+Three synthetic logs of 116 MB/s beside three flushes of 80 MB a second had a p99 of 5.7 to 7.3 ms with the flushes
+in bursts, and 4.7 to 22 ms with them spread evenly. It was not built. What hurts is a disk that is slow for
+100 to 500 ms, less than the estimator's window, so no piece now starts while the log's batches are slow.
+
+**Catch-up has no pacing of its own.** A follower returned after 25 s, at 20,000/s on a cold shard of 2 GiB with
+reads capped at 60 MiB/s. The worst second was 95 ms with its own rule and 92 ms with the scheduler alone, and no request failed.
+
 ## Limits
 
 - The first flush after a start stalls the log, for up to half a second.
