@@ -56,8 +56,68 @@ Machines of one core with two nodes each, ten shards a machine, and `bench sprea
 The wrong guess was that the servers would be the limit. Both collapses that remained were in the Go client:
 
 - At 14,500/s over 582 nodes, 8 of 12 clients fell to 800/s. Each served probe made the client walk all its unanswered attempts, and a backlog causes a probe for each shard. Those passes are now paced, and clients, on machines of 8 cores instead of 4, then applied 25,000/s.
-- With 1,950 connections, 8 of 25 clients failed requests after a cold start. Their sockets held 600 to 850 KB of unread responses, and up to 424 goroutines waited for the client's mutex: a sender for each connection, ahead of the few receivers. With one sender admitted at a time, one client of 25 still fell behind. The single mutex remains the limit.
+- With 1,950 connections, 8 of 25 clients failed requests after a cold start. Their sockets held 600 to 850 KB of unread responses, and up to 424 goroutines waited for the client's mutex: a sender for each connection, ahead of the few receivers. With one sender admitted at a time, one client of 25 still fell behind. The single mutex remained the limit, until the client was restructured.
 
 **Overload**, on the 282 machines. 450,000/s were served, but 0.18% ended as unknown, because clients made many nodes dial four slow leaders. At 900,000/s offered, about 600,000/s applied, and the drivers were saturated too. There were 691 campaigns up to the zone's loss, those of bootstrap, splits and transfers included, so "no election" is not shown. Balance also started 1,060 moves of tiny shards. Both causes were changed; neither change was run under that overload.
 
-**Still open.** On 975 machines the lost zone held the system leader. About a minute later the new leader counted 736 of 1,300 nodes as live, the busiest machine held 4,786 sockets, the tunnel's included, and two machines lost network links. Probably repair makes the leader dial every shard's leader, which is again one node contacting all; commands and calls should pass through the relays as reports do. That was not traced. Two seconds after init, only 620 of 1,950 nodes were live too. And a machine held 5,000 sockets before init, probably a join address.
+## The lost zone on 975 machines
+
+The lost zone held the system leader. 0.23% of the requests failed, and a minute later the new leader counted 736 of 1,300 nodes as live. The guess was one cause, repair commands. Socket counts, sampled every 5 s, showed two:
+
+| Machine | Sockets, the tunnel's included | When | Role |
+|---|---|---|---|
+| A | 415 to 2,243, later 4,098 | within 6 s of the cut, long before any repair | none: neither a system member nor a relay |
+| B | 516 to 4,669 | 40 s after the cut, as repair began | a surviving member of the system shard |
+
+**The failed requests came from the client.** They began one timeout after the cut, and stayed at 0.29% of the load: the 31 shards of one machine. A client used any node as a forwarder unless two replicas were connected. With one zone gone, one closed connection was enough. It chose by shard ID modulo its number of connections, which changed 650 times as the zone's connections closed, and each node so chosen dialed the slow leader. With two voters left, those shards needed A. `TestSlowShardIsNotDialedByEveryNode` counts 196 forwarders for one client and one shard. Now there is none while a replica is connected, and otherwise three. The logs do not name the failed shards, so the link to A rests on the rate, and on several of A's fellow voters being among the next busiest machines.
+
+**Status came from the commands.** The model had charged nothing for a command. With that charge it gives nearly the real figure, at 1,950 nodes (`TestRepairOfSystemLeadersZoneContactsFewNodes -max-nodes 1950`):
+
+| Commands | Most contacts of one node | Fewest nodes live, of 1,300 | Repaired after |
+|---|---|---|---|
+| Straight to the shard's leader | 1,311 | 744 | 57 s |
+| Down the path of reports | 82 | 1,300 | 53 s |
+
+The 620 live nodes after init had the same cause. Founders start up to 4 s apart, so some planned leaders lose their elections. The log shows balance's transfers 5 s after the first leader began, and its sockets rose from 392 to 4,795 at that moment.
+
+Reading the code found a third: the request for a full report passed only one relay. A node behind two stayed unsynchronized, and its shards unknown, until its first relay returned.
+
+## One path for everything
+
+Each node remembers through which node each report or call arrived. Upward messages follow the reports, downward ones that table, and a hop count ends the cycles that a change of leader can make. Calls, answers, commands and requests for full reports all use it.
+
+- Letting the last relay run the command was rejected: its leader hints are stale, and it would open a second connection to each node of its group.
+- A relay can hold a command for any time, so a move now names the generation on which it was decided.
+- A backup's coordinator also dialed every node. With 140 local processes its sockets rose from 42 to 141, and now stay at 39. The longest pause was 21 to 38 ms in six backups before, and 31 to 35 ms in three after. Up to 128 nodes it still dials, because the extra hops lengthen the pause. It was not run on separate machines.
+- A relay pushes at most 100 pages a second. In the repair above that lowers its busiest second from 327 to 252 messages.
+- The join addresses cannot avoid a first call from each node. Backoff alone still allows about ten more in 20 s, so the address now gives each caller a time.
+
+After a change of the system leader, a real status listed 34 of 36 running nodes as not live, and 175 shards as not serving. Holding the answer until all have reported would take 4 s whenever one is down, so both are now called unknown.
+
+## Twice the capacity
+
+The earlier 600,000/s on 282 machines was the drivers' limit. A one-core machine is fully busy at 200 writes/s, on about 1,600 packets a second. More load only fills those packets: 18 such machines applied 114,000/s with no more of them. Twice the capacity of 300 machines is so over 6 million writes a second, which no affordable drivers offer. It was run on fewer, with two nodes and ten shards a machine, automation on, one run each:
+
+| Machines | Capacity, about | Offered | Goodput, by 5 s | Campaigns; new leaders, during the load | Normal after |
+|---|---|---|---|---|---|
+| 9 cgroups of 15% of a core, on one busy machine | 34,000/s | 72,000/s | 24,000-51,000, mean 38,000 | 0; 1 | 11 s |
+| the same | | 49,000/s | 27,000-36,000 | 0; 0 | 10 s |
+| 9 of one core | 95,000/s without a failure | 180,000/s | 118,000-169,000 | 13; 8 | **15 to 20 s** |
+
+In the last, relief started 56 moves for a saturated disk, ten after the load had ended, and 56 more leaders changed in the next 20 s. The counters do not tell a transfer from an election, and campaigns include pre-votes, so "no election" is not shown there.
+
+In the simulation, twice the unbatched packet limit for 20 s causes no election and no move in 20 seeds. Batching serves all of it, so that tests saturated links, not a backlog. In 7 of 200 seeds of `TestPacketLimitCausesNoCollapse`, a node with three or four leaderships finds itself slow and transfers them, which that test counts as an election.
+
+## 294 machines
+
+588 nodes, 2,940 shards, six cold clients, commit 5008e65, one run; 7 to 21% of a core was stolen. **The run was not clean.** Eight founders crashed during init, from a bug that was fixed since, and two shards lost two of their three voters for good. Their share of the load is about 4,700 requests, and 4,628 ended as unknown, at a rate that the zone's loss did not change. The final reads stopped at those shards, after about 1.08 million keys with no violation; they now go on.
+
+| Phase | Applied/s | p50; worst second's p99, ms | New leaders |
+|---|---|---|---|
+| Cold clients | 58,800 | 33-49; 1,163 | 0 |
+| Three times that, 13 s | 176,000 | 108; 430 | 0 |
+| The system leader's zone is cut off, 48 s | 58,800 | 25-42; 1,105 | 999 |
+
+The busiest machine held 380 sockets before the cut and at most 438 during repair. Status had the right nodes and shards at each reading from 7 s after the cut. It took 3.1 to 4.2 s, waiting for the two lost shards, and 7.2 s once, when that wait followed the election; both waits now share 4 s. Repair ran at 38 shards a second under load, 130 without, and ended 67 s after the cut.
+
+At 05a09ff, 132 local processes at 1,650/s lost the system leader's zone to SIGSTOP: no request failed, every key was checked, and status took at most 3.2 s. The fixes have not run on 1,000 machines.
