@@ -11,10 +11,12 @@ import (
 )
 
 const (
-	// Relief brings a node down to targetUtilization of its capacity, or to toleratedSkew times
-	// the cluster's mean. That restores its latency, and works off its backlog.
-	targetUtilization = 0.55
-	toleratedSkew     = 1.15
+	// Relief brings a node down to a target share of its capacity, or to toleratedSkew times
+	// the cluster's mean. That restores its latency, and works off its backlog. A disk's capacity
+	// is what it can sustain. The others' is their peak throughput, far above where latency rises.
+	diskTargetUtilization = 0.55
+	targetUtilization     = 0.4
+	toleratedSkew         = 1.15
 	// After a relief action, the target's work stays below this share of the source's work before it.
 	maxTargetShare = 0.9
 	// A relief action sheds at least this share of the source's work.
@@ -105,10 +107,17 @@ func (p *planner) newReliefRound() *reliefRound {
 	return r
 }
 
+func (o *overload) getTargetWork() float64 {
+	if o.dimension == writtenBytes {
+		return diskTargetUtilization * o.capacity
+	}
+	return targetUtilization * o.capacity
+}
+
 // getExcess returns the overloaded node's projected work, as a multiple of what it should keep.
 func (r *reliefRound) getExcess(n *node) float64 {
 	o := n.overload
-	return n.work[o.dimension] / max(targetUtilization*o.capacity, toleratedSkew*r.mean[o.dimension])
+	return n.work[o.dimension] / max(o.getTargetWork(), toleratedSkew*r.mean[o.dimension])
 }
 
 // canTakeWork also excludes a node that still has the work that it is shedding, and one whose cores other processes keep busy.
@@ -215,7 +224,7 @@ func (s *shard) findSource(from *node) (best *node) {
 
 // isOverloaded describes n as it is, before any action has finished.
 func (n *node) isOverloaded() bool {
-	return n.overload != nil && n.reportedWork[n.overload.dimension] > targetUtilization*n.overload.capacity
+	return n.overload != nil && n.reportedWork[n.overload.dimension] > n.overload.getTargetWork()
 }
 
 func (r *reliefRound) findTarget(s *shard, from *node) (best *node) {

@@ -87,7 +87,9 @@ func (c *Controller) estimateChildLoads(now time.Duration, cluster *Cluster) {
 					history.load = replaceRates(nil, record.parentLoad, child.LoadShare)
 					history.leader, history.loadUntil = s.Leader, now+measurementDuration
 				}
-				s.awaitsSiblings = now < history.loadUntil && cluster.findShard(record.parent) != nil
+				if parent := cluster.findShard(record.parent); parent != nil {
+					parent.Leader, s.awaitsSiblings = 0, now < history.loadUntil // Its leader's report may come last.
+				}
 			}
 		}
 	}
