@@ -23,7 +23,7 @@ type fixture struct {
 // startMove begins to replace the replica on node from with one on node 4.
 func startMove(t *testing.T, from uint64) *fixture {
 	f := &fixture{
-		View:           View{Shard: &pb.Shard{Id: 2, NextReplicaId: 4}, Self: 1, ClusterVersion: ids.ClusterVersion2},
+		View:           View{Shard: &pb.Shard{Id: 2, Generation: 1, NextReplicaId: 4}, Self: 1, ClusterVersion: ids.ClusterVersion2},
 		progressByNode: map[uint64]Progress{},
 	}
 	f.GetProgress = func(member *pb.Replica) Progress { return f.progressByNode[member.NodeId] }
@@ -114,7 +114,7 @@ func TestLearnersCatchUpSideBySideAndSwapOneAtATime(t *testing.T) {
 	} {
 		require.ErrorContains(t, f.applyMove(move), "already moving", name)
 	}
-	require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 3, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}}))
+	require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 3, ToNodeId: 5, ConcurrentNodeIds: []uint64{4}, Generation: 1}))
 	require.False(t, RemoveLearners(f.Shard)[1].Next.IsMoving())
 
 	for _, node := range []uint64{5, 4} {

@@ -66,7 +66,7 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 		return nil, fmt.Errorf("shard %d is in split %d", shard.Id, view.RunningSplitID)
 	case raftgroup.IsJoint(shard) || slices.ContainsFunc(listLearners(shard), isObstacle):
 		return nil, fmt.Errorf("shard %d is already moving a replica", shard.Id)
-	case move.Generation != 0 && move.Generation != shard.Generation:
+	case move.Generation != 0 && shard.Generation-move.Generation > uint64(len(move.ConcurrentNodeIds)): // Each may have added its learner since.
 		return nil, fmt.Errorf("shard %d changed while the move was starting", shard.Id)
 	case from == nil && (move.FromNodeId != 0 || to == 0):
 		return nil, fmt.Errorf("shard %d has no replica on node %d", shard.Id, move.FromNodeId)
