@@ -9,6 +9,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -47,6 +48,8 @@ func isHarmless(s *shard, kind Kind, from, to *node) bool {
 	cost := s.followerWork[requestCost]
 	if kind == TransferLeader {
 		cost = s.getLeadershipCost()
+	} else if s.leader.sendSlots > 0 && s.leader.reportedWork[leaderCost] >= signals.MinSaturatingCost {
+		return false // Its link has no signal until several snapshots have saturated it.
 	}
 	return cost == 0 || to.work[requestCost]+cost < from.work[requestCost] && predictCPU(from, to, cost) <= maxBalanceCPU
 }
