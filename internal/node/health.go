@@ -17,6 +17,7 @@ const (
 	maxHealthInterval = 2 * replica.TickInterval
 	idleHealthDelay   = 200 * time.Millisecond
 	voterSetsLifetime = time.Second
+	catchUpTimeout    = time.Second
 	lossProbeInterval = 4 * time.Millisecond
 )
 
@@ -26,6 +27,9 @@ type healthSampler struct {
 	voterSets       [][]ids.NodeID
 	voterSetsExpiry time.Duration
 	unhealthyReason string
+	// catchUpEnd is catchUpTimeout after learnerAppendCount last rose.
+	learnerAppendCount int64
+	catchUpEnd         time.Duration
 }
 
 func (s *healthSampler) scheduleReading() {
@@ -55,8 +59,11 @@ func (s *healthSampler) updateVerdict() {
 	if now >= s.voterSetsExpiry {
 		s.voterSets, s.voterSetsExpiry = n.listVoterSets(), now+voterSetsLifetime
 	}
+	if count := shared.Counters.LearnerAppends.Load(); count != s.learnerAppendCount {
+		s.learnerAppendCount, s.catchUpEnd = count, now+catchUpTimeout
+	}
 	shared.Health.Update(leadership.Readings{
-		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending,
+		SyncCount: syncs.Count, SyncDuration: syncs.Total, PendingSyncDuration: syncs.Pending, IsCatchingUp: now < s.catchUpEnd,
 		RunQueueDelay: resources.RunQueueDelay, CoreCount: shared.Budget.Limits.CoreCount,
 		CPUUtilization:   resources.GetOwnCoreUtilization(),
 		GetSegmentCounts: n.options.Network.GetSegmentCounts, VoterSets: s.voterSets,

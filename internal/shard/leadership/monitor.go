@@ -26,8 +26,10 @@ type Readings struct {
 	// SyncCount and SyncDuration are cumulative. PendingSyncDuration is the age of the running sync.
 	SyncCount                         uint64
 	SyncDuration, PendingSyncDuration time.Duration
-	RunQueueDelay                     time.Duration
-	CoreCount, CPUUtilization         float64
+	// IsCatchingUp means that the syncs hold a learner's backlog, and so say nothing about the disk.
+	IsCatchingUp              bool
+	RunQueueDelay             time.Duration
+	CoreCount, CPUUtilization float64
 	// GetSegmentCounts returns the cumulative counts of the TCP segments to a peer.
 	GetSegmentCounts func(ids.NodeID) (sentCount, lostCount int64)
 	// VoterSets holds the distinct, ascending lists of voters of the shards in which the node votes.
@@ -126,9 +128,9 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 }
 
 func (m *Monitor) addReadings(readings Readings, elapsed, now time.Duration) {
-	if count := readings.SyncCount - m.lastReadings.SyncCount; count > 0 {
+	if count := readings.SyncCount - m.lastReadings.SyncCount; count > 0 && !readings.IsCatchingUp {
 		m.syncs.add((readings.SyncDuration-m.lastReadings.SyncDuration)/time.Duration(count), now, medianSampleCount)
-	} else if readings.PendingSyncDuration > elapsed {
+	} else if readings.PendingSyncDuration > elapsed && !readings.IsCatchingUp {
 		m.syncs.add(readings.PendingSyncDuration, now, medianSampleCount)
 	}
 	decay := math.Exp2(-float64(elapsed) / float64(lossHalfLife))

@@ -113,6 +113,9 @@ func (g *group) append(request raftgroup.Append) {
 		r.installSnapshot(g.incoming, write, g.notifySynced)
 		g.incoming = nil
 	case request.NeedsSync:
+		if !r.applied.Shard.FindReplica(r.id).IsVoter() {
+			r.shared.Counters.LearnerAppends.Add(1)
+		}
 		r.shared.Log.Append(g.notifySynced, write)
 	case write.HardState != nil:
 		r.shared.Log.Append(nil, write)
