@@ -29,6 +29,7 @@ type group struct {
 	// lastIndex also counts proposals made since.
 	lastIndex ids.Index
 
+	pendingSyncCount int
 	// incoming is the snapshot that Raft is being offered.
 	incoming *Installation
 }
@@ -110,12 +111,11 @@ func (g *group) append(request raftgroup.Append) {
 	write := raftlog.Write{Shard: r.shardID, Entries: request.Entries, HardState: request.HardState}
 	switch {
 	case request.HasSnapshot:
+		g.pendingSyncCount++
 		r.installSnapshot(g.incoming, write, g.notifySynced)
 		g.incoming = nil
 	case request.NeedsSync:
-		if !r.applied.Shard.FindReplica(r.id).IsVoter() {
-			r.shared.Counters.LearnerAppends.Add(1)
-		}
+		g.pendingSyncCount++
 		r.shared.Log.Append(g.notifySynced, write)
 	case write.HardState != nil:
 		r.shared.Log.Append(nil, write)
@@ -125,7 +125,12 @@ func (g *group) append(request raftgroup.Append) {
 	}
 }
 
-func (g *group) notifySynced() { g.replica.post(g.raft.NotifySynced) }
+func (g *group) notifySynced() {
+	g.replica.post(func() {
+		g.pendingSyncCount--
+		g.raft.NotifySynced()
+	})
+}
 
 func (g *group) sendRaft(message *raftpb.Message) {
 	r := g.replica

@@ -52,17 +52,18 @@ type Replica struct {
 	shedder    writeShedder
 
 	// The Raft queue owns the rest.
-	applied     appliedReport
-	waiters     []appliedWaiter
-	group       *group
-	deposal     leadership.Deposal
-	election    electionDriver
-	expiredRows expiredRows
-	recovery    recoveryDriver
-	reporter    splitReporter
-	seeder      seeder
-	leader      *leader // nil unless leading
-	closed      bool
+	applied        appliedReport
+	waiters        []appliedWaiter
+	group          *group
+	deposal        leadership.Deposal
+	election       electionDriver
+	expiredRows    expiredRows
+	recovery       recoveryDriver
+	reporter       splitReporter
+	seeder         seeder
+	learnerAppends learnerAppends
+	leader         *leader // nil unless leading
+	closed         bool
 }
 
 // appliedWaiter runs once the replica has applied index.
@@ -195,6 +196,9 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 }
 
 func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
+	if r.deferAppend(sender, envelope) {
+		return
+	}
 	message := raftgroup.DecodeMessage(sender, r.id, envelope)
 	if !r.recovery.permit(message) || !r.group.hasRoomFor(message) {
 		return
@@ -246,6 +250,7 @@ func (r *Replica) NotifyPeerChange(node ids.NodeID) {
 func (r *Replica) advance() {
 	for !r.closed {
 		r.group.processReady()
+		r.releaseAppends()
 		r.recovery.advance()
 		r.updateLeader()
 		if r.leader != nil {
