@@ -136,6 +136,7 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone, ClockID: bootid.GetClockID(),
 		GetResourceSignals: func() signals.Resources {
 			resources := usage.getCPUSignals()
+			fs.SetRunQueueDelay(resources.RunQueueDelay)
 			resources.DiskUtilization, resources.DiskWait, resources.DiskBytesPerSecond = fs.GetUtilization(), fs.GetWait(), fs.GetBandwidth()
 			resources.DiskLogShare = fs.GetLogShare()
 			return resources

@@ -61,9 +61,10 @@ func (i interval) isSaturated() bool {
 // See journal/disk-scheduling.md.
 type bandwidthEstimator struct {
 	// rate is in bytes per second. Zero means no limit.
-	rate    float64
-	isFixed bool
-	urgency float64
+	rate          float64
+	isFixed       bool
+	urgency       float64
+	runQueueDelay time.Duration
 
 	current       interval
 	intervalStart time.Duration
@@ -87,7 +88,7 @@ func (e *bandwidthEstimator) observeOperation(start, end time.Duration) {
 	if e.minLatency == 0 || latency < e.minLatency {
 		e.minLatency = latency
 	}
-	if latency > 2*e.minLatency+minStall {
+	if latency > 2*(e.minLatency+e.runQueueDelay)+minStall {
 		e.current.stalledDuration += end - max(start, e.stallEnd)
 		e.stallEnd = end
 	}

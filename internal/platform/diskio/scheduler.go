@@ -49,6 +49,16 @@ func (s *Scheduler) SetUrgency(urgency float64) {
 	}
 }
 
+// SetRunQueueDelay takes the wait for a core, which each measured latency includes.
+// A lack of CPU would otherwise look like a disk with little bandwidth.
+func (s *Scheduler) SetRunQueueDelay(delay time.Duration) {
+	for _, l := range []*limiter{s.reads, s.writes} {
+		l.lockAndAdvance()
+		l.bandwidth.runQueueDelay = delay
+		l.mu.Unlock()
+	}
+}
+
 // GetUtilization returns the share of the bandwidth that the log's present rate
 // needs, with its flushes. It may exceed 1, and is zero while the bandwidth is unknown.
 func (s *Scheduler) GetUtilization() float64 {
