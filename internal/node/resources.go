@@ -3,6 +3,7 @@ package node
 import (
 	"sync/atomic"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
@@ -22,7 +23,11 @@ func (n *Node) sampleResources() {
 		}
 	}
 	resources.Saturated = n.resources.detector.AddSample(resources)
+	wasSaturated := n.shared.Host.GetResourceSignals().Saturated != pb.Resource_RESOURCE_UNSPECIFIED
 	n.resources.latest.Store(&resources)
+	if !wasSaturated && resources.Saturated != pb.Resource_RESOURCE_UNSPECIFIED {
+		n.directory.NotifyChange()
+	}
 }
 
 func (h replicaHost) GetResourceSignals() (resources signals.Resources) {

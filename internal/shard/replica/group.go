@@ -111,17 +111,16 @@ func (g *group) append(request raftgroup.Append) {
 	write := raftlog.Write{Shard: r.shardID, Entries: request.Entries, HardState: request.HardState}
 	switch {
 	case request.HasSnapshot:
-		g.pendingSyncCount++
 		r.installSnapshot(g.incoming, write, g.notifySynced)
 		g.incoming = nil
 	case request.NeedsSync:
-		g.pendingSyncCount++
 		r.shared.Log.Append(g.notifySynced, write)
 	case write.HardState != nil:
 		r.shared.Log.Append(nil, write)
 	}
 	if request.NeedsSync {
 		g.lastIndex = g.log.LastEntry().Index
+		g.pendingSyncCount++
 	}
 }
 

@@ -9,13 +9,18 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 )
 
+// stepsPerTurn gives snapshots most of a saturated core, because they may be what ends
+// the saturation. With one step, relief took 8 s instead of 6 to 7; see journal/relief.md.
+const stepsPerTurn = 4
+
 // stepQueue runs the steps of all of a node's streams one at a time, so that
 // sending snapshots never takes more than one core from requests. On saturated cores,
 // it takes turns with them. The oldest stream goes first: each finished move
 // relieves the node, and streams with equal shares would all end late.
 type stepQueue struct {
-	runtime env.Runtime
-	yielder *env.Yielder
+	runtime   env.Runtime
+	yielder   *env.Yielder
+	stepCount int
 
 	mu        sync.Mutex
 	jobs      []job // ascending by startTime
@@ -39,7 +44,9 @@ func (q *stepQueue) submit(next job) {
 }
 
 func (q *stepQueue) runNextStep() {
-	q.yielder.Yield()
+	if q.stepCount++; q.stepCount%stepsPerTurn == 0 {
+		q.yielder.Yield()
+	}
 	q.mu.Lock()
 	next := q.jobs[0]
 	q.jobs = slices.Delete(q.jobs, 0, 1)
