@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"fmt"
@@ -117,13 +118,17 @@ func (w pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb
 		if err != nil {
 			return err
 		}
-		if err := checker.addBlock(block, content); err != nil {
+		written := make(chan error)
+		go func() { // takes about as long as the checksum
+			_, err := output.Write(block)
+			written <- err
+		}()
+		if err := cmp.Or(checker.addBlock(block, content), <-written); err != nil {
 			return err
 		}
 		piece.RecordCount, piece.ByteCount = checker.recordCount, checker.byteCount
 		w.progress.add(len(message.Records), len(block))
-		_, err = output.Write(block)
-		return err
+		return nil
 	})
 	if err != nil {
 		return err

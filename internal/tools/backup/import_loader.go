@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"os"
 	"slices"
 	"time"
 
@@ -31,40 +30,21 @@ type lineLoader struct {
 	// offset is added to the input's versions, not to the shards' counters, so
 	// repeated and resumed imports of one input do not accumulate offsets.
 	offset epochOffset
-	// lines holds a digest of each record of the input so far, on disk, so that
-	// memory stays bounded. The last line for a key wins, so an existing record that
-	// equals one of them may be replaced. It is nil if any record may.
-	lines     *pebble.DB
-	directory string
+	// lines holds a digest of each record of the input so far. The last line for a key wins, so
+	// an existing record that equals one of them may be replaced. It is nil if any record may.
+	lines *digestSet
 }
 
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}
-
-func newLineLoader(store LineStore, overwrite bool) (*lineLoader, error) {
-	offset := drawEpochOffset(minImportOffset)
-	if overwrite {
-		return &lineLoader{store: store, offset: offset}, nil
+func newLineLoader(store LineStore, overwrite bool) (loader *lineLoader, err error) {
+	if loader = (&lineLoader{store: store, offset: drawEpochOffset(minImportOffset)}); !overwrite {
+		loader.lines, err = newDigestSet()
 	}
-	directory, err := os.MkdirTemp("", "splitkv-import-")
-	if err != nil {
-		return nil, err
-	}
-	lines, err := pebble.Open(directory, &pebble.Options{
-		DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4,
-		L0CompactionThreshold: 32, L0StopWritesThreshold: 128, Logger: quietLogger{pebble.DefaultLogger},
-	})
-	if err != nil {
-		return nil, errors.Join(err, os.RemoveAll(directory))
-	}
-	return &lineLoader{store: store, offset: offset, lines: lines, directory: directory}, nil
+	return loader, err
 }
 
 func (l *lineLoader) close() {
 	if l.lines != nil {
-		_ = l.lines.Close()
-		_ = os.RemoveAll(l.directory)
+		l.lines.close()
 	}
 }
 
@@ -79,19 +59,16 @@ func hashRecord(record client.Record) recordDigest {
 }
 
 func (l *lineLoader) addLines(records ...client.Record) error {
-	batch := l.lines.NewBatch()
-	defer batch.Close()
+	digests := make([]byte, 0, len(records)*len(recordDigest{}))
 	for _, record := range records {
 		digest := hashRecord(record)
-		if err := batch.Set(digest[:], nil, nil); err != nil {
-			return err
-		}
+		digests = append(digests, digest[:]...)
 	}
-	return batch.Commit(pebble.NoSync)
+	return l.lines.addDigests(digests)
 }
 
-func (l *lineLoader) contains(key []byte) (bool, error) {
-	_, closer, err := l.lines.Get(key)
+func containsKey(index *pebble.DB, key []byte) (bool, error) {
+	_, closer, err := index.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return false, nil
 	} else if err != nil {
@@ -158,37 +135,41 @@ func (l *lineLoader) startEpoch(ctx context.Context) error {
 func (l *lineLoader) resolveConflicts(
 	ctx context.Context, records []client.Record, conflictingKeys []string, expectedVersions map[string]uint64, omissions *Omissions,
 ) (replacements []client.Record, err error) {
+	index, err := l.lines.getIndex()
+	if err != nil {
+		return nil, err
+	}
 	lastByKey := make(map[string]client.Record, len(records))
 	for _, record := range records {
 		lastByKey[record.Key] = record
 	}
 	err = visitRecords(ctx, l.store, conflictingKeys, func(current client.Record) error {
 		record, digest := lastByKey[current.Key], hashRecord(current)
-		isInInput, err := l.contains(digest[:])
+		isInInput, err := containsKey(index, digest[:])
 		if err != nil {
 			return err
 		}
 		if current.Version == 0 || isInInput && digest != hashRecord(record) {
 			replacements, expectedVersions[record.Key] = append(replacements, record), current.Version
 		}
-		return l.setKept(current.Key, digest, current.Version != 0 && !isInInput, omissions)
+		return setKept(index, current.Key, digest, current.Version != 0 && !isInInput, omissions)
 	})
 	return replacements, err
 }
 
 // setKept counts an existing record once, and only until a later line proves to
 // equal it. An interrupted import may have written lines beyond its checkpoint.
-func (l *lineLoader) setKept(key string, digest recordDigest, isKept bool, omissions *Omissions) error {
+func setKept(index *pebble.DB, key string, digest recordDigest, isKept bool, omissions *Omissions) error {
 	const keptSuffix = 1
 	marker := append(digest[:], keptSuffix)
-	switch wasKept, err := l.contains(marker); {
+	switch wasKept, err := containsKey(index, marker); {
 	case err != nil || isKept == wasKept:
 		return err
 	case isKept:
 		omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(key)})
-		return l.lines.Set(marker, nil, pebble.NoSync)
+		return index.Set(marker, nil, pebble.NoSync)
 	default:
 		omissions.add(Omissions{ConflictCount: -1})
-		return l.lines.Delete(marker, pebble.NoSync)
+		return index.Delete(marker, pebble.NoSync)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -95,11 +94,12 @@ Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is
 	return command
 }
 
-func (o *globalOptions) printRecord(output io.Writer, record client.Record) error {
+func (o *globalOptions) printRecord(output *bufio.Writer, record client.Record) error {
 	if o.output == outputJSON {
 		_, err := recordjson.WriteLine(output, record)
 		return err
 	}
-	_, err := fmt.Fprintf(output, "%q\t%q\n", record.Key, record.Value)
+	line := append(appendQuoted(output.AvailableBuffer(), []byte(record.Key)), '\t')
+	_, err := output.Write(append(appendQuoted(line, record.Value), '\n'))
 	return err
 }

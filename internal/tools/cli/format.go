@@ -2,6 +2,7 @@ package cli
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -19,6 +20,20 @@ func parseID(name, text string) (uint64, error) {
 
 // quoteKey escapes a key, so that no byte of it can control a terminal or break a table.
 func quoteKey(key []byte) string { return strconv.Quote(string(key)) }
+
+// appendQuoted is strconv.AppendQuote, but several times as fast for printable ASCII.
+func appendQuoted(output, text []byte) []byte {
+	quoted := append(slices.Grow(output, len(text)+len(`""`)), '"')
+	for _, character := range text {
+		if character < ' ' || character > '~' {
+			return strconv.AppendQuote(output, string(text))
+		} else if character == '"' || character == '\\' {
+			quoted = append(quoted, '\\')
+		}
+		quoted = append(quoted, character)
+	}
+	return append(quoted, '"')
+}
 
 // formatEnum turns a protobuf enum value such as STATE_RUNNING into "running".
 func formatEnum(value fmt.Stringer) string {
