@@ -28,8 +28,10 @@ const (
 
 	// Each request or response in a frame of the request lane delays the next
 	// frame by spacingPerCall, up to maxSpacing, unless minUnspacedBytes are queued.
-	// That has no effect below 1/spacingPerCall calls a second.
-	spacingPerCall   = 250 * time.Microsecond
+	// That has no effect below 1/spacingPerCall calls a second, because unused time
+	// is kept for bursts, up to maxSpacingCredit. Even a short sleep takes a millisecond.
+	spacingPerCall   = 200 * time.Microsecond
+	maxSpacingCredit = 4 * time.Millisecond
 	maxSpacing       = time.Millisecond
 	minUnspacedBytes = 256 << 10
 )
@@ -217,7 +219,8 @@ func (l *lane) sendFrame(c *connection, batch *peerpb.MessageBatch) bool {
 	for _, message := range batch.Messages {
 		callCount += len(message.Forward.GetRequests()) + len(message.ForwardReply.GetResponses())
 	}
-	l.nextFrameTime = t.getElapsed() + min(time.Duration(callCount)*spacingPerCall, maxSpacing)
+	now := t.getElapsed()
+	l.nextFrameTime = min(max(l.nextFrameTime, now-maxSpacingCredit)+time.Duration(callCount)*spacingPerCall, now+maxSpacing)
 	t.counters[l.kind].sentMessages.Add(uint64(len(batch.Messages)))
 	t.counters[l.kind].sentBytes.Add(uint64(size))
 	return c.writeLocked(batch)
