@@ -8,7 +8,7 @@ import (
 
 const (
 	// deposalDelay lets a slow leader hand over by itself, which leaves no write in doubt.
-	deposalDelay = transferTimeout + time.Second
+	deposalDelay = 500 * time.Millisecond
 	// A follower ignores its leader for campaignWindow in each campaignInterval.
 	// An append would end its campaign, or make its log differ from the other voters'.
 	campaignWindow, campaignInterval = 150 * time.Millisecond, 2 * time.Second

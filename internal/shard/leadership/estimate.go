@@ -12,6 +12,10 @@ import (
 // unknownLatency leaves room for sums and for a margin's ratio.
 const unknownLatency = time.Duration(math.MaxInt64 / 16)
 
+// slowFollowerPenalty is added for a follower that calls itself slow. Its delays may have ended with
+// its load, and relying on it would let an overload make one leader after another slow.
+const slowFollowerPenalty = 100 * time.Millisecond
+
 // margin says by how much one latency must exceed another to be clearly worse.
 type margin struct {
 	ratio      int64
@@ -95,11 +99,12 @@ func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) tim
 	}
 	acknowledgements := []time.Duration{0}
 	for _, voter := range voters {
-		if follower := v.nodes[voter]; voter != leader && follower.isSlow && voter != v.self {
-			// Its delays may have ended with its load. Relying on it would let an overload make one leader after another slow.
-			acknowledgements = append(acknowledgements, unknownLatency)
-		} else if voter != leader {
-			acknowledgements = append(acknowledgements, v.getLinkLatency(leader, voter)+follower.schedulingDelay+follower.logSync)
+		if follower := v.nodes[voter]; voter != leader {
+			latency := v.getLinkLatency(leader, voter) + follower.schedulingDelay + follower.logSync
+			if follower.isSlow && voter != v.self {
+				latency += slowFollowerPenalty
+			}
+			acknowledgements = append(acknowledgements, latency)
 		}
 	}
 	slices.Sort(acknowledgements)

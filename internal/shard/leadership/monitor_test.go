@@ -106,6 +106,16 @@ func TestImpairedLeaderIsSlowUntilItHasBeenHealthy(t *testing.T) {
 	}
 }
 
+func TestSlowDiskIsFoundWhileAnotherNodeRecovers(t *testing.T) {
+	m := newModel()
+	m.impairments[0] = impairmentsByReason["lose"]
+	m.runFor(2 * time.Second)
+	m.impairments = [3]impairment{1: impairmentsByReason["sync"]}
+	m.runFor(5 * time.Second)
+	require.True(t, m.monitors[1].IsSlow(0))
+	require.Equal(t, 2, m.leader)
+}
+
 func TestEvenImpairmentCausesNoTransfer(t *testing.T) {
 	for reason, impaired := range impairmentsByReason {
 		for phase := time.Duration(0); phase < time.Second; phase += updateInterval {

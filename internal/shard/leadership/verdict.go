@@ -12,7 +12,7 @@ const (
 	minRecoveryPeriod, maxRecoveryPeriod = 10 * time.Second, 5 * time.Minute
 	relapsePeriod                        = 3 * maxRecoveryPeriod
 	// While a node is outperformed, its uncommitted entries are limited to suspectBytes, because a
-	// transfer waits for them to cross the link. In the second half of confirmationPeriod, the limit
+	// transfer waits for them to cross the link. Around the end of confirmationPeriod, the limit
 	// is drainedBytes. If its own entries were filling the link, that ends the suspicion.
 	suspectBytes, drainedBytes = 2 << 20, 128 << 10
 )
@@ -63,7 +63,7 @@ func (v *verdict) getMaxUncommittedBytes() int {
 	switch {
 	case v.suspectDuration == 0:
 		return 0
-	case v.suspectDuration < confirmationPeriod/2, v.suspectDuration >= confirmationPeriod:
+	case v.suspectDuration < confirmationPeriod/2, v.suspectDuration >= confirmationPeriod*3/2:
 		return suspectBytes
 	}
 	return drainedBytes

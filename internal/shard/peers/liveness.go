@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -52,6 +53,17 @@ func (t *Tracker) Watch(node ids.NodeID) time.Duration {
 	}
 	p.remainingWatch = watchDuration
 	return p.watchedSilence
+}
+
+// RequestPings makes the next Tick ping the nodes of shard, each in a message of its own.
+func (t *Tracker) RequestPings(shard *pb.Shard) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, replica := range shard.Replicas {
+		if p := t.peers[replica.NodeID()]; p != nil && p.isLive() {
+			p.isPingDue = true
+		}
+	}
 }
 
 // MarkDown suspects node at once, because a connection to it broke.

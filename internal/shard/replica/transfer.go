@@ -77,6 +77,10 @@ func (t *leaderTransfer) advance() {
 func (t *leaderTransfer) tick() {
 	l := t.leader
 	r := l.replica
+	if l.writes.queue.Len() > 0 && l.shared.Health.IsProbablySlow(l.shared.NodeID) {
+		// The verdict needs new round trips, and the few entries that could carry them are queued on the link.
+		l.shared.Peers.RequestPings(r.applied.Shard)
+	}
 	switch {
 	case t.HasFailed(l.now, l.group.raft.IsTransferring()):
 		t.finish(status.Errorf(codes.FailedPrecondition, "node %d did not catch up with shard %d in time",
