@@ -8,6 +8,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
 // singleFaults each affect one machine, and last until the scenario's end.
@@ -110,5 +111,19 @@ func runSingleFaults(t *testing.T, steps []string, prepareSplit func(*scenario) 
 		pause, _ := s.History.MeasureWritePause()
 		s.t.Logf("longest write: %v", pause)
 		s.requireWritePause(maxWritePause)
+	})
+}
+
+// Balance goes by old reports, so it may choose a node that has just failed.
+func TestTransferToFailedNodeHoldsNoWrite(t *testing.T) {
+	runScenarios(t, nameVariants("isolated", "receives nothing", "power loss"), func(s *scenario, fault string) {
+		s.StartWorkloadThrough([]*Machine{s.leader})
+		s.RunFor(time.Second)
+		singleFaults[fault](s, s.follower)
+		s.leader.SendCommand(&peerpb.Command{
+			ShardId: s.parentID, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(s.follower.ID)},
+		}, func(*peerpb.CommandResult) {})
+		s.RunFor(promisedWritePause)
+		s.requireWritePause(500 * time.Millisecond)
 	})
 }

@@ -20,6 +20,8 @@ type exchange struct {
 	roundStart time.Duration
 	// lastStamp is that of the latest request to the peer.
 	lastStamp time.Duration
+	// answeredStamp is that of the latest request that the peer has answered.
+	answeredStamp time.Duration
 }
 
 type pingRequest struct {
@@ -66,6 +68,23 @@ func (t *Tracker) sendPingLocked(to ids.NodeID, p *peer, stamp time.Duration) {
 	ping := t.newPing(p, p.takeRequest(stamp), stamp)
 	ping.NeedsReply, p.sincePing, p.isPingDue = true, 0, false
 	t.runAfterUnlock(func() { t.Send(to, ping) })
+}
+
+// SendPing pings node at once, and returns the stamp for HasAnsweredSince.
+func (t *Tracker) SendPing(node ids.NodeID) (stamp time.Duration) {
+	t.mu.Lock()
+	defer t.unlock()
+	stamp = t.stampPingLocked()
+	t.sendPingLocked(node, t.findOrAddPeerLocked(node), stamp)
+	return stamp
+}
+
+// HasAnsweredSince reports whether node has answered the ping with stamp, or a later one.
+func (t *Tracker) HasAnsweredSince(node ids.NodeID, stamp time.Duration) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return p != nil && p.answeredStamp >= stamp
 }
 
 // sendReplyLocked adds a request, so that the peer's next ping completes a round trip for this node too.
@@ -140,5 +159,6 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 	}
 	p.isSuspected, p.silence, p.watchedSilence, p.bootID, p.clockOffset = false, 0, 0, ping.BootId, wall.Add(-received)
 	p.clockID = ids.ClockID(ping.ClockId)
+	p.answeredStamp = max(p.answeredStamp, sent)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))
 }

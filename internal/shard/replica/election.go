@@ -141,7 +141,8 @@ func (e *electionDriver) observe(message *raftpb.Message, quiesce bool) {
 	case raftpb.MsgVote, raftpb.MsgPreVoteResp:
 		if r.leader == nil && r.group.raft.GetLatestTerm() > r.group.term {
 			e.timer.RecordElection()
-		} else if message.GetType() == raftpb.MsgVote && r.group.raft.IsCandidate() {
+		}
+		if message.GetType() == raftpb.MsgVote && r.group.raft.IsCandidate() {
 			e.retrySplitVote(ids.ReplicaID(message.GetFrom()))
 		}
 	case raftpb.MsgHeartbeatResp, raftpb.MsgAppResp:

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -15,6 +17,9 @@ type leaderTransfer struct {
 	leadership.Transfer
 	leader *leader
 	done   []func(error)
+	// pingStamp is that of the ping that a commanded transfer's target must answer first.
+	// One that has just been cut off still looks current, and would hold writes until the timeout.
+	pingStamp time.Duration
 
 	// shardIndex is at or after the entry that made shard the descriptor.
 	shard      *pb.Shard
@@ -35,6 +40,9 @@ func (t *leaderTransfer) start(node ids.NodeID, done func(error)) {
 	case t.GetTarget() != 0 && t.GetTarget() != member.ReplicaID():
 		done(status.Errorf(codes.FailedPrecondition, "shard %d is already changing its leader", r.shardID))
 	default:
+		if t.GetTarget() == 0 {
+			t.pingStamp = r.shared.Peers.SendPing(node)
+		}
 		t.Start(member.ReplicaID(), r.shared.Runtime.Elapsed())
 		t.done = append(t.done, done)
 	}
@@ -62,12 +70,16 @@ func (t *leaderTransfer) isEligible(id ids.ReplicaID) bool {
 		l.followers.canTakeOver(id) && l.followers.getApplied(id) >= t.shardIndex
 }
 
+func (t *leaderTransfer) hasAnswered(id ids.ReplicaID) bool {
+	return t.leader.shared.Peers.HasAnsweredSince(t.leader.group.findNode(id), t.pingStamp)
+}
+
 func (t *leaderTransfer) advance() {
 	l := t.leader
 	if applied := &l.replica.applied; applied.Shard != t.shard {
 		t.shard, t.shardIndex = applied.Shard, applied.Entry.Index
 	}
-	if target := t.GetTarget(); target != 0 && t.Advance(t.isEligible(target), l.writes.HasProposals()) {
+	if target := t.GetTarget(); target != 0 && t.Advance(t.isEligible(target) && t.hasAnswered(target), l.writes.HasProposals()) {
 		l.group.raft.TransferLeader(target)
 	}
 	l.holds.set(holdTransfer, t.IsHoldingWrites())
@@ -104,7 +116,7 @@ func (t *leaderTransfer) finish(err error) {
 	for _, done := range t.done {
 		done(err)
 	}
-	t.Transfer, t.done = leadership.Transfer{}, nil
+	t.Transfer, t.done, t.pingStamp = leadership.Transfer{}, nil, 0
 	t.leader.holds.set(holdTransfer, false)
 }
 
