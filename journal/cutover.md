@@ -114,3 +114,16 @@ A follower counts as current up to 100 ms behind, so a slow one could be named a
 leader. The leader now averages each follower's lag, and skips one with over twice the other's.
 With one follower's messages 60 ms late, the simulation named it in 5 of 20 runs before, and in
 none of 80 after. At 40 ms it was still named in 1 of 60.
+
+## Balance added a second to the pause
+
+200 real cutovers with one fault each paused for at most 1.09 s at e3ae200. At cb88216, on a machine with a load average of 150,
+two of 200 passed 1.5 s. In the one of 1.54 s, balance asked a new child's leader to hand over to the node that had been cut off
+20 ms earlier. That follower still looked current, so the leader held writes for Raft's whole timeout of 1 s. A commanded
+transfer now holds writes only once its target has answered a new ping; `TestTransferToFailedNodeHoldsNoWrite` paused for 0.97 s without that.
+A slow leader's own handover does not wait for the ping, as its round trips are what is slow.
+
+The other, of 2.77 s, is not explained. It met a transfer to the node that had just returned, and a moment in which
+the nine other clusters on the same cores and disk were slow too.
+
+With the change, 200 more cutovers on that machine paused for at most 1.21 s. Without it, 200 on a memory file system paused for at most 1.03 s.
