@@ -2,15 +2,18 @@ package writepipeline
 
 import (
 	"cmp"
+	"math"
 	"time"
 )
 
 const (
-	// An entry costs three syncs and a dozen socket calls whatever it holds. So
-	// each write delays the next entry by spacingPerWrite, up to maxSpacing,
-	// which has no effect below 1/spacingPerWrite writes a second.
+	// An entry costs three syncs and a dozen socket calls whatever it holds. So each write delays
+	// the next entry by spacingPerWrite, which has no effect below 1/spacingPerWrite writes a second.
+	// A large entry's delay is spacingPerRoot times the square root of its writes, which makes
+	// it proportional to the rate: 2 ms at 128,000 writes a second, and maxSpacing at twice that.
 	spacingPerWrite = 8 * time.Microsecond
-	maxSpacing      = 2 * time.Millisecond
+	spacingPerRoot  = 125 * time.Microsecond
+	maxSpacing      = 4 * time.Millisecond
 	// flowTimeout is the longest gap between the entries of a busy leader.
 	flowTimeout = 5 * time.Millisecond
 
@@ -62,11 +65,13 @@ func (p *entryPacer) getRoundDelay(now time.Duration) time.Duration {
 func (p *entryPacer) isFlowing(now time.Duration) bool { return now < p.entryTime+flowTimeout }
 
 func (p *entryPacer) getEntryLimit() int {
-	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*PacingInterval.Seconds()))
+	interval := max(PacingInterval, p.spacedTime-p.entryTime)
+	return min(maxEntryBytes, 1+int(p.getBytesPerSecond()*interval.Seconds()))
 }
 
 func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
-	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, maxSpacing)
+	rootSpacing := time.Duration(math.Sqrt(float64(writeCount)) * float64(spacingPerRoot))
+	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, rootSpacing, maxSpacing)
 	if p.disk.byteCount += entryBytes; p.pressure > 0 || p.disk.limit > 0 {
 		p.pacedRate = p.getBytesPerSecond()
 		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)
