@@ -37,3 +37,8 @@ func (h replicaHost) GetResourceSignals() (resources signals.Resources) {
 	resources.DiskFreeBytes = h.diskFreeBytes.Load()
 	return resources
 }
+
+// CountBatchedRequests returns how many requests have waited for a log entry or a forward.
+func (n *Node) CountBatchedRequests() int64 {
+	return n.shared.Counters.AppliedWrites.Load() + n.shared.Counters.Conflicts.Load() + n.gateway.ForwardedCount.Load()
+}

@@ -27,14 +27,12 @@ type frameLoops struct {
 }
 
 // newFrameLoops leaves a quarter of the cores to the replicas, whatever clients send.
-func newFrameLoops(execute func([]*pb.Request, Responder)) frameLoops {
-	pacer := &roundPacer{}
-	mergers := slices.Repeat([]requestMerger{{execute: func(requests []*pb.Request, responder Responder) {
-		pacer.countWrites(requests)
-		execute(requests, responder)
-	}}}, max(1, runtime.GOMAXPROCS(0)*3/4))
+func newFrameLoops(getNode func() Node) frameLoops {
+	execute := func(requests []*pb.Request, responder Responder) { getNode().Execute(requests, responder) }
+	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })
-	group.GetRoundInterval = pacer.getInterval
+	var pacer roundPacer
+	group.GetRoundInterval = func(now time.Time) time.Duration { return pacer.getInterval(getNode().CountBatchedRequests(), now) }
 	return frameLoops{group, mergers}
 }
 

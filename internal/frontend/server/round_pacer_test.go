@@ -1,30 +1,22 @@
 package server
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
-func TestRoundIntervalFollowsTheWriteRate(t *testing.T) {
+func TestRoundIntervalFollowsTheRate(t *testing.T) {
 	var pacer roundPacer
-	now := time.Now()
-	require.Zero(t, pacer.getInterval(now))
-	offerRequests := func(request *pb.Request, rate float64) time.Duration {
-		pacer.countWrites(slices.Repeat([]*pb.Request{request}, int(rate*rateWindow.Seconds())))
-		now = now.Add(rateWindow)
-		return pacer.getInterval(now)
+	now, requestCount := time.Now(), int64(1e9)
+	require.Zero(t, pacer.getInterval(requestCount, now))
+	offerRequests := func(rate float64) time.Duration {
+		now, requestCount = now.Add(rateWindow), requestCount+int64(rate*rateWindow.Seconds())
+		return pacer.getInterval(requestCount, now)
 	}
-	write, read := &pb.Request{Txn: &pb.TxnRequest{}}, &pb.Request{Get: &pb.BatchGetRequest{}}
-	require.Zero(t, offerRequests(write, minPacedRate))
-	require.Equal(t, maxRoundInterval/2, offerRequests(write, (minPacedRate+maxPacedRate)/2))
-	require.Equal(t, maxRoundInterval, offerRequests(write, 5*maxPacedRate))
-	require.Zero(t, offerRequests(read, maxPacedRate))
-
-	offerRequests(write, maxPacedRate)
-	require.Zero(t, pacer.getInterval(now.Add(time.Second)), "the first request after a surge must not wait")
+	require.Zero(t, offerRequests(minPacedRate))
+	require.Equal(t, maxRoundInterval/2, offerRequests((minPacedRate+maxPacedRate)/2))
+	require.Equal(t, maxRoundInterval, offerRequests(5*maxPacedRate))
+	require.Zero(t, pacer.getInterval(requestCount, now.Add(time.Second)), "the first request after a surge must not wait")
 }

@@ -48,6 +48,8 @@ type Node interface {
 	ShedWrite(write admission.EncodedWrite) *pb.Failure
 	// CountStores returns the number of stores that have files open.
 	CountStores() int
+	// CountBatchedRequests returns how many requests have waited for a log entry or a forward.
+	CountBatchedRequests() int64
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
 	ClusterTime() ids.Timestamp
@@ -108,7 +110,7 @@ func New(options Options) *Server {
 		refusals: newRefusalLog(options.Logger),
 	}
 	s.connections = newConnectionSet(options.Budget, s.refusals)
-	s.loops = newFrameLoops(func(requests []*pb.Request, responder Responder) { (*s.node.Load()).Execute(requests, responder) })
+	s.loops = newFrameLoops(func() Node { return *s.node.Load() })
 	s.serveFrames = s.serveFramesBlocking
 	if eventloop.IsSupported {
 		s.serveFrames = s.serveFramesOnLoop
