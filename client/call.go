@@ -100,6 +100,7 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 	now := readClock()
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
 	call.byteCount, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Load != nil
+	c.selector.PrepareCall(&call.Call)
 
 	c.mutex.Lock()
 	if refusal := c.checkAdmission(call); refusal != nil {

@@ -182,7 +182,7 @@ func (c *Client) ClusterID() string { return c.pin.GetClusterID() }
 func (c *Client) Stats() Stats {
 	c.mutex.Lock()
 	defer c.unlock()
-	c.stats.RouteUpdateCount, c.stats.DialCount = c.selector.RouteUpdateCount, c.dialCount.Load()
+	c.stats.RouteUpdateCount, c.stats.DialCount = c.selector.RouteUpdateCount.Load(), c.dialCount.Load()
 	return c.stats
 }
 

@@ -53,11 +53,15 @@ func (c *Call) GetShardID() ids.ShardID { return c.route.GetShard().ShardID() }
 // findRoute returns the newest route for call's key. Each look-up in a backlog
 // misses the CPU's cache several times, so a call keeps the result.
 func (s *Selector) findRoute(call *Call) *pb.Route {
-	if call.Request.GetRoutes == nil && (call.newestRoute == nil || call.routeUpdateCount != s.RouteUpdateCount) {
-		call.newestRoute, call.routeUpdateCount = s.Routes.Lookup(call.Request.FirstKey()), s.RouteUpdateCount
+	// The count is read first, so a concurrent update invalidates the result.
+	if count := s.RouteUpdateCount.Load(); call.Request.GetRoutes == nil && (call.newestRoute == nil || call.routeUpdateCount != count) {
+		call.newestRoute, call.routeUpdateCount = s.Routes.Lookup(call.Request.FirstKey()), count
 	}
 	return call.newestRoute
 }
+
+// PrepareCall looks up a new call's route, which is most of the first Choose's work in a large cluster.
+func (s *Selector) PrepareCall(call *Call) { s.findRoute(call) }
 
 // Choose returns the node for call's next attempt. Unless that node IsReady, the
 // call must wait and ask again: when that node's dial ends, and periodically.

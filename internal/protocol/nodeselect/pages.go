@@ -68,7 +68,7 @@ func (s *Selector) TakeRouteQuery(now time.Duration) *pb.Request {
 	if p.pageSize < maxPageSize {
 		gap.Start = p.missingKey
 	}
-	p.missingKey, p.isFetching, p.routeUpdateCount = nil, true, s.RouteUpdateCount
+	p.missingKey, p.isFetching, p.routeUpdateCount = nil, true, s.RouteUpdateCount.Load()
 	return &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: gap.Start, End: gap.End, Limit: uint32(p.pageSize)}}
 }
 
@@ -78,7 +78,7 @@ func (s *Selector) EndRouteQuery(result *pb.Response, now time.Duration) {
 	p.isFetching, p.nextFetchTime = false, now
 	if result.Failure.GetReason() == pb.Failure_REASON_INVALID {
 		p.disabledUntil = now + pagingRetryDelay
-	} else if s.RouteUpdateCount == p.routeUpdateCount {
+	} else if s.RouteUpdateCount.Load() == p.routeUpdateCount {
 		p.nextFetchTime, p.pageSize = now+pageRetryDelay, 0
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -79,14 +80,14 @@ const (
 func (n *Node) IsReady() bool { return n != nil && n.phase == phaseReady }
 
 // Selector holds one client's knowledge of routes and nodes. It is not safe for
-// concurrent use, but its Routes are.
+// concurrent use, but Routes and PrepareCall are.
 type Selector struct {
 	// slowestAnswer is that of about the last AttemptTimeout.
 	slowestAnswer struct{ latency, time time.Duration }
 
 	Routes *routing.Table
 	// RouteUpdateCount counts the routes adopted.
-	RouteUpdateCount uint64
+	RouteUpdateCount atomic.Uint64
 
 	options Options
 	random  *rand.Rand
@@ -165,7 +166,7 @@ func (s *Selector) LearnRoute(route *pb.Route) bool {
 	if !s.Routes.Update(route) {
 		return false
 	}
-	s.RouteUpdateCount++
+	s.RouteUpdateCount.Add(1)
 	s.relays.inherit(predecessor, route.Shard.ShardID(), s.Routes.Get(predecessor) == nil)
 	return true
 }
