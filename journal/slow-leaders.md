@@ -57,6 +57,48 @@ A third run with delay is void, because the node did not lead. With three nodes 
 
 Ten graceful restarts of three nodes, 4 s apart, at 60,000 writes/s over 64 connections, failed no request in one run; the worst second had a p99 of 213 ms.
 
-## What remains
+## The backlog
 
-The goal is 3 s. Loss and a slow disk meet it; delay is at or just past it, and a throttled CPU misses it. The verdict takes 1.0 to 1.6 s in every case. The rest is the backlog of the slow node, which must still read and return each request that was sent to it. Relays could give up their forwards to a node as soon as they learn of a later term; that was not tried. A leader pinned to one core was not found slow in one run of the first version: its p99 rose to 260 ms, and a split then relieved it.
+The goal is 3 s. The logs of those runs put the verdict at 1.0 to 1.6 s and the successor's first request 0.6 to 0.9 s later, yet the oldest requests were answered only after 2.3 to 4.3 s. They were in the slow node, which had to read and return each one, and named its successor only behind them.
+
+That reproduces on one machine: `bench onsale --local-nodes 7 --connections 2500 --rate 50000 --packet-rate 30000 --no-split --faults slow-cpu`, on tmpfs and 12 cores of a very busy host. The worst second's p99 of every run, in seconds; each row includes those above, and the rest of the code changed meanwhile too:
+
+| | Tenth of the CPU | 150 ms of delay |
+|---|---|---|
+| Before | 2.7, 2.8, 3.0 | 1.4, 1.5, 1.8 |
+| Relays report a late forward to a deposed node as unknown; a falling limit on the suspect's entries (below) | 1.6, 3.0 | 2.0, 2.5 |
+| They repeat its writes themselves | 4.1, 2.7 | 2.2, 2.3 |
+| No pacing of the replay | 2.0, 3.7, 1.1, 2.3, 2.4 | 2.1, 2.0 |
+| They ask another member who leads | 1.4, 1.7 | 2.0, 1.8 |
+| The final limit, pings and deposal | 2.7 | 1.9 |
+
+These runs are too noisy to rank single steps; the traces and counters decided.
+
+- **Unknown outcomes** sent the backlog through the clients, at two more packets for each request where packets were the limit: 1.9 attempts a write, and over 1,200 dials. A relay that repeats a write with an ID, marked as in doubt, and turns a later rejection into "unknown", follows exactly the client's rules. That left 1.2 attempts and under 150 dials with delay.
+- **Asking another member** moved the relays' reaction from 0.2-0.7 s after the election to 0.03-0.17 s.
+- **Removing the pacing was wrong**, and was undone after a run on separate machines. A new leader then serves one relay's whole backlog before another's oldest request.
+- **Delay became no faster here.** The injected link holds less than a real one does, and the limit of the next section adds about 0.3 s of backlog.
+
+## A leader's own queue
+
+On separate machines, every bulk preload made the leader call itself slow, with round trips of 150 to 400 ms, and then its successor. At 120,000 writes/s the same verdict put both children of a split on one node. The queue was the leader's own traffic.
+
+No passive reading tells that from a delay, so the suspect tries it: it limits its uncommitted entries to 128 KiB, and round trips count against it only if the suspicion survives that without a break.
+
+| Tried in the simulation, with links of 20 MiB/s | False verdicts |
+|---|---|
+| The least round trip of the last 0.8 s, under a falling limit | in the one seed run: one entry of 512 KiB is itself 25 ms |
+| And pings in messages of their own | 4 of 8 seeds |
+| Instead of the pings, the limit also bounds an entry's size | 1 of 10: it lifted when a round trip was just under the threshold |
+| An unbroken suspicion instead of the least round trip | 0 of 12 |
+
+The limit first fell from the start of the suspicion, which starved a leader that really was slow. It now applies from 0.4 s to 1.2 s. With fewer entries to carry pings, the verdict came 0.15 s later, a cutover in between appointed the slow node, and its child paused twice, for 2.1 s in all. A node that is halfway to its verdict is no longer appointed, and pings its voters.
+
+## Separate machines again
+
+One run of 95b2111, as above, with the four faults 20 s apart in one cluster, and no failed request. The worst second was 2.2 s for delay, which had four slow seconds on the clock, the first of them 0.2 s long; 0.2 s for loss; 4.6 s for the disk; and 4.2 s for the CPU.
+
+- The disk got no verdict, because the victim of the previous fault still counted as slow, so no faster majority seemed to exist. Such a follower now only adds 100 ms to an estimate.
+- The throttled leader needed 1.2 s from its verdict to the transfer. Its followers now hold an election after 0.5 s, not 3.
+
+A leader pinned to one core was not found slow in one run of the first version: its p99 rose to 260 ms, and a split then relieved it.
