@@ -15,7 +15,7 @@ func (l *leader) execute(action placement.Action) {
 	logger := s.options.Logger.With("action", action.Kind, "shard", action.Shard,
 		"from_node", action.From, "to_node", action.To, "reason", action.Reason)
 	logger.Info("placement action started")
-	// A relay that was paused may deliver the command much later.
+	// The shard may change while a relay holds the command.
 	if move := command.GetMove(); move != nil && !move.Cancel {
 		move.Generation = record.status.Route.Shard.Generation
 	}

@@ -7,8 +7,12 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 )
 
-// maxHopCount ends the cycles that paths can have while the leader changes.
-const maxHopCount = 8
+const (
+	// maxHopCount ends the cycles that paths can have while the leader changes.
+	maxHopCount = 8
+	// maxCallAge ends before the leader forgets that it has answered a call.
+	maxCallAge = answerRetention / 4
+)
 
 func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 	origin, to := cmp.Or(ids.NodeID(message.FromNodeId), from), ids.NodeID(message.ToNodeId)
@@ -25,7 +29,7 @@ func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 	case to != 0 && to != s.selfID, isForLeader && s.leader == nil:
 		s.route(&directorypb.Message{
 			Update: message.Update, Call: message.Call, Answer: message.Answer, Capture: message.Capture,
-			FromNodeId: uint64(origin), ToNodeId: uint64(to), HopCount: message.HopCount + 1,
+			FromNodeId: uint64(origin), ToNodeId: uint64(to), HopCount: message.HopCount + 1, SentAfter: message.SentAfter,
 		})
 	case message.Reports != nil:
 		s.downstream.handleReports(from, message.Reports)
@@ -35,11 +39,23 @@ func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 		s.caller.handleAnswer(message.Answer)
 	case message.Capture.GetMessage() != nil:
 		s.options.Host.ReceiveCapture(origin, message.Capture.Message)
+	case s.isExpired(message):
 	case message.Call.GetCommand() != nil:
 		s.executeCommand(message.Call)
 	case message.Call != nil && s.leader != nil:
 		s.leader.handleCall(origin, message.Call)
 	}
+}
+
+// isExpired reports whether a node that was paused may have passed message on after
+// its sender had given up. It could undo what the sender has done since.
+func (s *Service) isExpired(message *directorypb.Message) bool {
+	sent, now := message.SentAfter, s.upstream.leaderTime
+	if s.leader != nil {
+		now = s.leader.readClock(s.getElapsed())
+	}
+	return message.HopCount > 0 &&
+		cmp.Or(cmp.Compare(sent.GetTerm(), now.GetTerm()), cmp.Compare(sent.GetMillis()+maxCallAge.Milliseconds(), now.GetMillis())) < 0
 }
 
 // route sends message one hop along the path of reports, toward message.ToNodeId or else the leader.
@@ -51,6 +67,9 @@ func (s *Service) route(message *directorypb.Message) {
 	}
 	if to == s.selfID || s.GetClusterVersion() < ids.ClusterVersion2 {
 		hop = to
+	}
+	if message.HopCount == 0 {
+		message.SentAfter = s.upstream.leaderTime
 	}
 	if message.HopCount < maxHopCount {
 		s.sendMessage(cmp.Or(hop, to), message)

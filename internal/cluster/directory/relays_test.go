@@ -1,6 +1,7 @@
 package directory
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -9,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 	"github.com/finchline/splitkv/internal/cluster/reportpath"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
@@ -157,4 +159,32 @@ func TestGroupStaysLiveWhenItsRelayFails(t *testing.T) {
 	c.waitUntil("every node is back at its first relay", 2*reportpath.RetryInterval, func() bool {
 		return !slices.ContainsFunc(c.nodes, func(n *testNode) bool { return n.service.upstream.path.GetSkippedCount() > 0 })
 	})
+}
+
+func TestPausedNodeDeliversNoOldCall(t *testing.T) {
+	for _, nodeCount := range []int{5, 60} {
+		c := newTestCluster(t, clusterOptions{nodeCount: nodeCount, shardCount: 1})
+		caller := slices.MaxFunc(c.nodes, func(a, b *testNode) int { return len(a.service.upstream.relays) - len(b.service.upstream.relays) })
+		paused := c.getNode(cmp.Or(caller.service.upstream.getRelayID(), c.getSystemLeader().getID()))
+		paused.process.Pause()
+		c.scheduleElections()
+		// The first call waits in the socket of the paused relay or leader.
+		send := caller.service.send
+		caller.service.send = func(to ids.NodeID, message *directorypb.Message) {
+			if send(to, message); to == paused.getID() && message.Call.GetSetAutomation().GetFrozen() {
+				paused.service.Receive(caller.getID(), encode(message))
+			}
+		}
+		for _, frozen := range []bool{true, false} {
+			_, err := await(c, func(done func(*pb.SetAutomationResponse, error)) {
+				caller.service.SetAutomation(&pb.SetAutomationRequest{Frozen: frozen}, done)
+			})
+			require.NoError(t, err)
+		}
+		c.scheduler.RunFor(3 * answerRetention)
+		paused.process.Resume()
+		c.scheduleElections()
+		c.scheduler.RunFor(callTimeout)
+		require.False(t, c.getCluster(caller).AutomationFrozen, "%d nodes", nodeCount)
+	}
 }

@@ -119,7 +119,7 @@ func (u *upstream) relayReports(reports []*directorypb.Report) {
 
 func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 	s := u.service
-	leaderID, relayID := u.getLeaderID(), u.getRelayID()
+	leaderID, relayID, term := u.getLeaderID(), u.getRelayID(), u.leaderTime.GetTerm()
 	s.options.Routes.Update(update.SystemRoute)
 	if s.cache.applyPage(update.Page) {
 		s.downstream.pushIfDue()
@@ -140,7 +140,7 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 			s.route(&directorypb.Message{ToNodeId: id, Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
 		}
 	}
-	if u.getLeaderID() != leaderID || u.getRelayID() != relayID {
+	if u.getLeaderID() != leaderID || u.getRelayID() != relayID || u.leaderTime.GetTerm() > term {
 		u.resendAll()
 	} else if s.reporter.needsFullReport {
 		u.sendReport()

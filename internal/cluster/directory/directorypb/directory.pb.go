@@ -576,8 +576,10 @@ type Message struct {
 	// is zero, they pass a Call, an Answer or a Capture on toward the leader.
 	ToNodeId uint64 `protobuf:"varint,6,opt,name=to_node_id,json=toNodeId,proto3" json:"to_node_id,omitempty"`
 	// The first sender, if that is not the last.
-	FromNodeId    uint64 `protobuf:"varint,7,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
-	HopCount      uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	FromNodeId uint64 `protobuf:"varint,7,opt,name=from_node_id,json=fromNodeId,proto3" json:"from_node_id,omitempty"`
+	HopCount   uint32 `protobuf:"varint,8,opt,name=hop_count,json=hopCount,proto3" json:"hop_count,omitempty"`
+	// The latest Update.leader_time that the first sender had received.
+	SentAfter     *LeaderTime `protobuf:"bytes,10,opt,name=sent_after,json=sentAfter,proto3" json:"sent_after,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *Message) GetHopCount() uint32 {
 		return x.HopCount
 	}
 	return 0
+}
+
+func (x *Message) GetSentAfter() *LeaderTime {
+	if x != nil {
+		return x.SentAfter
+	}
+	return nil
 }
 
 // Capture passes through the leader to node_id.
@@ -1707,7 +1716,7 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12.\n" +
-	"\taddresses\x18\x04 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\"\x90\x03\n" +
+	"\taddresses\x18\x04 \x03(\v2\x10.splitkv.v1.NodeR\taddresses\"\xd1\x03\n" +
 	"\aMessage\x12\x16\n" +
 	"\x06format\x18\x01 \x01(\rR\x06format\x12;\n" +
 	"\areports\x18\x02 \x01(\v2!.splitkv.directory.v1.ReportBatchR\areports\x124\n" +
@@ -1719,7 +1728,10 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"to_node_id\x18\x06 \x01(\x04R\btoNodeId\x12 \n" +
 	"\ffrom_node_id\x18\a \x01(\x04R\n" +
 	"fromNodeId\x12\x1b\n" +
-	"\thop_count\x18\b \x01(\rR\bhopCount\"]\n" +
+	"\thop_count\x18\b \x01(\rR\bhopCount\x12?\n" +
+	"\n" +
+	"sent_after\x18\n" +
+	" \x01(\v2 .splitkv.directory.v1.LeaderTimeR\tsentAfter\"]\n" +
 	"\aCapture\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x129\n" +
 	"\amessage\x18\x02 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\amessage\"\xcc\x01\n" +
@@ -1876,40 +1888,41 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	15, // 12: splitkv.directory.v1.Message.call:type_name -> splitkv.directory.v1.Call
 	19, // 13: splitkv.directory.v1.Message.answer:type_name -> splitkv.directory.v1.Answer
 	9,  // 14: splitkv.directory.v1.Message.capture:type_name -> splitkv.directory.v1.Capture
-	23, // 15: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
-	11, // 16: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
-	20, // 17: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
-	24, // 18: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
-	25, // 19: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
-	13, // 20: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
-	12, // 21: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
-	0,  // 22: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
-	4,  // 23: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
-	22, // 24: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
-	12, // 25: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
-	17, // 26: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	18, // 27: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	26, // 28: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	27, // 29: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	28, // 30: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	29, // 31: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	30, // 32: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	31, // 33: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
-	32, // 34: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
-	16, // 35: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	33, // 36: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
-	20, // 37: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	34, // 38: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	35, // 39: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	36, // 40: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	31, // 41: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	36, // 42: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	25, // 43: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	44, // [44:44] is the sub-list for method output_type
-	44, // [44:44] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	12, // 15: splitkv.directory.v1.Message.sent_after:type_name -> splitkv.directory.v1.LeaderTime
+	23, // 16: splitkv.directory.v1.Capture.message:type_name -> splitkv.peer.v1.CaptureMessage
+	11, // 17: splitkv.directory.v1.ReportBatch.reports:type_name -> splitkv.directory.v1.Report
+	20, // 18: splitkv.directory.v1.Report.node:type_name -> splitkv.v1.Node
+	24, // 19: splitkv.directory.v1.Report.load:type_name -> splitkv.v1.NodeLoad
+	25, // 20: splitkv.directory.v1.Report.shards:type_name -> splitkv.v1.ShardStatus
+	13, // 21: splitkv.directory.v1.Report.peer_silences:type_name -> splitkv.directory.v1.PeerSilence
+	12, // 22: splitkv.directory.v1.Report.made_after:type_name -> splitkv.directory.v1.LeaderTime
+	0,  // 23: splitkv.directory.v1.Update.verdict:type_name -> splitkv.directory.v1.Update.Verdict
+	4,  // 24: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
+	22, // 25: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
+	12, // 26: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
+	17, // 27: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	18, // 28: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	26, // 29: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	27, // 30: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	28, // 31: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	29, // 32: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	30, // 33: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	31, // 34: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	32, // 35: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	16, // 36: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	33, // 37: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	20, // 38: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	34, // 39: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	35, // 40: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	36, // 41: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	31, // 42: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	36, // 43: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	25, // 44: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	45, // [45:45] is the sub-list for method output_type
+	45, // [45:45] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }

@@ -236,6 +236,7 @@ func (m *Message) CloneVT() *Message {
 	r.ToNodeId = m.ToNodeId
 	r.FromNodeId = m.FromNodeId
 	r.HopCount = m.HopCount
+	r.SentAfter = m.SentAfter.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1069,6 +1070,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.Capture.EqualVT(that.Capture) {
+		return false
+	}
+	if !this.SentAfter.EqualVT(that.SentAfter) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2442,6 +2446,16 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SentAfter != nil {
+		size, err := m.SentAfter.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x52
 	}
 	if m.Capture != nil {
 		size, err := m.Capture.MarshalToSizedBufferVT(dAtA[:i])
@@ -3993,6 +4007,10 @@ func (m *Message) SizeVT() (n int) {
 	}
 	if m.Capture != nil {
 		l = m.Capture.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SentAfter != nil {
+		l = m.SentAfter.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -5909,6 +5927,42 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				m.Capture = &Capture{}
 			}
 			if err := m.Capture.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SentAfter == nil {
+				m.SentAfter = &LeaderTime{}
+			}
+			if err := m.SentAfter.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -9827,6 +9881,42 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Capture = &Capture{}
 			}
 			if err := m.Capture.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SentAfter", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SentAfter == nil {
+				m.SentAfter = &LeaderTime{}
+			}
+			if err := m.SentAfter.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
