@@ -87,7 +87,7 @@ Reading the code found a third: the request for a full report passed only one re
 Each node remembers through which node each report or call arrived. Upward messages follow the reports, downward ones that table, and a hop count ends the cycles that a change of leader can make. Calls, answers, commands and requests for full reports all use it.
 
 - Letting the last relay run the command was rejected: its leader hints are stale, and it would open a second connection to each node of its group.
-- A relay can hold a command for any time, so a move now names the generation on which it was decided.
+- A paused relay can hold a message for any time. The first version overlooked that for calls: a test froze, unfroze, resumed the relay, and found the cluster frozen. A relayed call or command now carries a reading of the leader's clock, and expires with its term or after 15 s. A move also names the generation on which it was decided.
 - A backup's coordinator also dialed every node. With 140 local processes its sockets rose from 42 to 141, and now stay at 39. The longest pause was 21 to 38 ms in six backups before, and 31 to 35 ms in three after. Up to 128 nodes it still dials, because the extra hops lengthen the pause. It was not run on separate machines.
 - A relay pushes at most 100 pages a second. In the repair above that lowers its busiest second from 327 to 252 messages.
 - The join addresses cannot avoid a first call from each node. Backoff alone still allows about ten more in 20 s, so the address now gives each caller a time.
