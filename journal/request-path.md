@@ -1,6 +1,7 @@
 # The request path
 
-This follows `write-path.md`. Unless stated, figures are from a quiet 32-vCPU virtual machine (AMD EPYC, one disk, loopback),
+This follows `write-path.md`. `wake-ups.md` corrects its roofline, and `dragonboat.md` its comparison.
+Unless stated, figures are from a quiet 32-vCPU virtual machine (AMD EPYC, one disk, loopback),
 with three nodes and the driver on 8 cores each. CPU is the three nodes' sum for each applied write.
 
 ## Problem

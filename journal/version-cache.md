@@ -24,10 +24,21 @@ hash, so that the simulation evicts alike in every run.
 
 ## Cost and gain
 
-**No gain has been shown end to end.** On a 512 MiB shard at 130,000 writes/s for 22 s, three alternating pairs took 28.5,
+**A short run shows no gain.** On a 512 MiB shard at 130,000 writes/s for 22 s, three alternating pairs took 28.5,
 30.6 and 31.3 us a write without the cache, and 28.9, 30.7 and 30.6 with it. That shard fits the row cache, and in so short
-a run most cold rows are written for the first time. The case for the cache is a prototype of storage alone, whose fetches
-fell from 2.6 to 1.1 us over 120 million writes. A pair of five-minute runs on a large shard should decide whether it stays.
+a run most cold rows are written for the first time.
+
+**A steady state does.** We had already removed the cache, and given its memory to the row cache, when we measured that. One
+node ran the default mix for 90 s, with its memory scaled down so that the caches filled. Both builds ran at the same time on a
+shared machine, once, and the figures are of the last 20 s. The files were in the page cache, so a read cost only CPU.
+
+| Shard; `--memory-limit`; writes/s | Bytes read a write, without; with | Fetch and apply, us, without; with |
+|---|---|---|
+| 256 MiB; 1 GiB; 100,000 | 2,989; 2,232 | 8.6; 6.7 |
+| 2 GiB; 512 MiB; 30,000 | 2,681; 2,112 | 11.0; 10.1 |
+
+So it stays. We then guessed that a test of absence could skip the cache, because its key is usually new. That raised the bytes
+read from 1,989 to 2,554, probably because a seat that was released or has expired is absent too, and only a read shows it. Neither change was on main.
 
 Where every key is new, the cache only costs: in a profile of 900,000 holds/s, 0.12 us for the lookup and about as much for
 the insert.

@@ -14,7 +14,7 @@ const (
 )
 
 // roundPacer spaces the rounds of a busy node's event loops. A round wakes a loop, a Raft queue and a fetch,
-// and writes to each socket that has responses, however few requests it holds. See journal/request-path.md.
+// and writes to each socket that has responses, however few requests it holds. See journal/wake-ups.md.
 type roundPacer struct {
 	mutex       sync.Mutex
 	windowStart time.Time

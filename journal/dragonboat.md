@@ -1,0 +1,44 @@
+# The comparison with Dragonboat
+
+The goal was 1.3 times Dragonboat's rate of single-key holds in trials of 5 s, and twice its rate in trials of 60 s.
+`request-path.md` reported 1.10 times, and no ratio. **Both figures flattered us, and both goals are missed.**
+
+## Two faults in our measurement of the peer
+
+**Our state machine was its limit.** A profile of its servers at 500,000/s had 1 us a hold on each replica's one apply thread,
+0.7 of it in the cache misses of a Go map. With an open-addressing index, sized for the trial and prefetched for each entry, its
+rate rose from 851,000 to 2,155,000 holds/s.
+
+**Its slow minute did not repeat on memory that had been touched before.** It had a p99 of 269 ms at 360,000/s, and now 10 ms at
+450,000/s, with the same map. The host maps a page at its first touch, for about 10 us. So before each series we now write to
+tmpfs, and delete that.
+
+## Results
+
+`bench/peers/holds --cores-per-node 8 --single-trial` with the request path of 3cd7def, on a quiet 32-vCPU machine with one disk. The stores
+alternated. Each trial's rate was a step above the last if that had passed, and else a step below. Cells list every trial's p99 in ms.
+
+| 5 s | Applied/s: p99 | Best of each of three rounds | CPU, us a hold |
+|---|---|---|---|
+| splitkv | 818,000: 20, 16. 900,000: 180, 27, 17, 18. 990,000: 38, 24.7. 1,089,000: 124 | 818,000; 900,000; 990,000 | 6.3-7.6 |
+| Dragonboat v4 | 1,890,000: 22, 17. 2,155,000: 23, 17, 30, 21. 2,456,000: 32, 25.1, 32 | 2,155,000 in each | 2.0-2.3 |
+| Valkey 9.1 | 41,000: 14, 52. 48,000: 30, 46. 55,000: 49. 63,000: 101 | none; 41,000; none | 23-31 |
+
+| 60 s | Applied/s: p99 | Bytes a hold on each node |
+|---|---|---|
+| splitkv | 488,000: 15. 585,000: 389, 22 | 280 |
+| Dragonboat v4 | 806,000: 9. 1,008,000: 224. 1,260,000: 2,701 | 150 |
+
+That is 0.42 times in 5 s, and 0.6 to 0.7 times in 60 s, where three trials each only bracket the rates.
+
+## What limits us
+
+**In 5 s, CPU.** At 1,125,000/s the p99 was 179 ms on tmpfs too. The Raft queues take 0.68 us a hold, nearly all of it on the leader's
+one thread, and the Go clients take 7.6 of the driver's 8 cores at 1,400,000 requests/s. Dragonboat's server logs a client's batch
+as opaque bytes. Ours decodes, validates, routes and deduplicates each request, and sorts its row into a file: flushes alone take
+1.8 us a hold, nearly the peer's whole cost.
+
+**In 60 s, the disk that the three nodes share.** The trials that missed wrote 430 to 520 MiB/s, in both stores, and those that
+passed 360 to 470. At 720,000/s, the disk fell from about 570 to 300 MiB/s in the seconds in which our requests began to fail,
+with a quarter of the nodes' cores in use. We write each value twice, to the log and to a table, and the peer once, because it keeps
+no rows on disk. At equal bandwidth that is a ratio of 0.54. Keeping values in the log could approach 1, but not 2.
