@@ -22,7 +22,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
@@ -106,16 +105,16 @@ func getPeakRSSBytes(t *testing.T, cluster *localcluster.Cluster) (peakBytes uin
 	return peakBytes
 }
 
-func splitFirstShard(t *testing.T, cluster *localcluster.Cluster, key []byte) error {
+// requestSplit may be refused, because automation splits shards too.
+func requestSplit(t *testing.T, cluster *localcluster.Cluster, key []byte) {
 	ctx := harness.NewContext(t)
-	return adminclient.Poll(ctx, func() (bool, error) {
-		list, err := cluster.Admin().ListShards(ctx, &pb.ListShardsRequest{})
-		if err == nil {
-			_, err = cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: list.Shards[0].Route.Shard.Id, Key: key})
+	list, err := cluster.Admin().ListShards(ctx, &pb.ListShardsRequest{})
+	for _, status := range list.GetShards() {
+		if shard := status.Route.Shard; shard.Range().Contains(key) {
+			_, err = cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard.Id, Key: key})
 		}
-		t.Logf("split at %q; error: %v", key, err)
-		return true, err
-	})
+	}
+	t.Logf("split at %q; error: %v", key, err)
 }
 
 func pauseNode(cluster *localcluster.Cluster, index int) error {
@@ -167,8 +166,8 @@ func TestExtremeClientsStopNoShard(t *testing.T) {
 		var events errgroup.Group
 		switch draw, nodeIndex := random.IntN(20), random.IntN(len(cluster.Endpoints())); {
 		case draw == 0:
-			// Each key is below the last one, so the first shard keeps all its rows.
-			events.Go(func() error { return splitFirstShard(t, cluster, fmt.Appendf(nil, "y%020d", time.Until(end))) })
+			// Each key is below the last one, so the left child keeps all the rows and the load.
+			events.Go(func() error { requestSplit(t, cluster, fmt.Appendf(nil, "y%020d", time.Until(end))); return nil })
 		case draw <= 2:
 			events.Go(func() error { return pauseNode(cluster, nodeIndex) })
 		}
