@@ -1,6 +1,10 @@
 package heap
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"time"
+)
 
 const (
 	// The collector gets enough headroom to run once per gcInterval at the
@@ -8,6 +12,8 @@ const (
 	gcInterval           = 8 * time.Second
 	headroomBytesPerCore = 128 << 20
 	maxHeadroomBytes     = 1 << 30
+	// In a cgroup, garbage takes its memory from the page cache, which conditional writes read.
+	maxHeadroomShare = 0.2
 	// allocationDecay makes the headroom outlast a few idle seconds.
 	allocationDecay  = 0.98
 	defaultGCPercent = 100
@@ -23,6 +29,8 @@ const (
 // therefore follows the allocation rate. Setting GOGC turns this off. See
 // journal/gc-pacing.md.
 type gcPacer struct {
+	// limitBytes is the memory limit. Zero means none.
+	limitBytes    uint64
 	headroomBytes float64
 	liveBytes     uint64
 	percent       int
@@ -32,13 +40,14 @@ type gcPacer struct {
 // the next collection it ignores a change of less than a quarter. After one it
 // is exact, because a busy node never returns the memory of its highest goal.
 func (p *gcPacer) update(bytesPerSecond, liveBytes uint64, coreCount int) bool {
+	maxBytes := min(maxHeadroomBytes, float64(cmp.Or(p.limitBytes, math.MaxInt64))*maxHeadroomShare)
 	demand := float64(bytesPerSecond) * gcInterval.Seconds()
 	p.headroomBytes = min(max(demand, p.headroomBytes*allocationDecay),
-		float64(min(coreCount*headroomBytesPerCore, maxHeadroomBytes)))
+		float64(coreCount*headroomBytesPerCore), maxBytes)
 	// The default headroom, the size of the live heap, is capped too: a large heap
 	// is mostly caches and tables without pointers, which cost a collection little.
 	heapBytes := float64(max(liveBytes, minHeapBytes))
-	percent := max(int(100*max(p.headroomBytes, min(heapBytes, maxHeadroomBytes))/heapBytes), 1)
+	percent := max(int(100*max(p.headroomBytes, min(heapBytes, maxBytes))/heapBytes), 1)
 	isMinorChange := liveBytes == p.liveBytes && 4*max(percent, p.percent) < 5*min(percent, p.percent)
 	if p.liveBytes = liveBytes; percent == p.percent || isMinorChange && percent != defaultGCPercent {
 		return false

@@ -44,6 +44,7 @@ func FollowAllocation(ctx context.Context) {
 		pacer, isPaced := gcPacer{percent: defaultGCPercent}, os.Getenv("GOGC") == ""
 		current := readUsage()
 		limitBytes := current.limitBytes
+		pacer.limitBytes = limitBytes
 		for ticks := time.Tick(sampleInterval); ctx.Err() == nil; <-ticks {
 			previous := current
 			current = readUsage()
