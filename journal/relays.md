@@ -40,6 +40,16 @@ Advice travels in responses, through the very queue that it must relieve. At 30,
 
 Each row ran on other machines and with other changes to the node, so the rows do not isolate their causes. The last one is why a client that is still on the leader dials within 250 ms; it was not measured again. A changeover takes 3,900 to 4,700 dials, and none failed a request.
 
+A saturated leader receives far fewer requests than it is offered, so one probe in 256 took 100 ms to find the queue. The handshakes then competed with the backlog. In alternation, on one set of machines:
+
+| p99 of the first second, ms | |
+|---|---|
+| Unchanged | 246, 224, 223 |
+| A client that already uses a relay dials its own within 3 s | 410, 151, 69 |
+| And three late probes suffice | 120, 69, 102 |
+
+Three probes also fired twice before the surge, so the 40 ms stayed, and probes became four times as frequent. The first form of that trusted one sample of the rate, and nodes that were starved of CPU took their own bursts for a surge; the rate now counts over the queue's whole duration. A long spread of dials is safe only if the clients are already spread, so it grows with the number of relays among their endpoints.
+
 ## Steady state
 
 | Five minutes, 2 GiB | Failed | p50 / p99, ms | Floor's p99 before; after |
@@ -50,7 +60,7 @@ Each row ran on other machines and with other changes to the node, so the rows d
 | 120,000/s, with two automatic splits | 0 | 42-60 / 254-348 | 38-44; 445 |
 | 120,000/s, with ten | 12 million | timeouts | 35-41; 770 |
 
-The goal was 1.25 times the floor. Against the floor's calm readings the product takes 1.7 to 1.9 times. Reads alone have the floor's p50, so the rest is in the write path. **Wrong guess:** that the spacing of replies costs a millisecond of it. Without that spacing, the median of nine clusters was 21.3 ms, against 20.3 and 21.7 for two runs of the unchanged binary. The next suspect is the limit of two small entries in flight, which is untested.
+The goal was 1.25 times the floor. Against the floor's calm readings the product takes 1.7 to 1.9 times. Reads alone have the floor's p50, so the rest is in the write path. **Wrong guess:** that the spacing of replies costs a millisecond of it. Without that spacing, the median of nine clusters was 21.3 ms, against 20.3 and 21.7 for two runs of the unchanged binary. It was [the limit of two small entries in flight](network-latency.md).
 
 On three nodes, all three relay: p99 was 70 to 94 ms in two short runs, with no failure.
 
@@ -75,6 +85,18 @@ The last two fixes ran only on one machine, at 20,000/s: 53 to 117 ms for three 
 One follower fell behind, and both children came to be led by one node. Its CPU counted as saturated, so each child was split into 12. No leadership could move, and 24 shards on the same two working replicas cost far more than two. Goodput, full until then, was near zero for a minute, and never became steady again. No answer was wrong.
 
 The clients and the advice made it worse: 408,000 dials, because each connection that was silent for a second was replaced, and 646 changes of advice, because a relay that was 400 ms late was dropped onto the others. The first timeout now doubles for a node that keeps accepting connections, and the second is 2 s. Neither change has been measured under such a load.
+
+The logs later showed five causes, each harmless alone:
+
+| Cause | Change |
+|---|---|
+| The follower had fallen behind in the preload. Its catch-up was paced at 8 MiB/s while the log did not grow, so it entered the surge far behind | Only the disk's scheduler paces a catch-up |
+| A leader took the queue of its own traffic for a slow network, and handed its child to the other leader | [slow-leaders.md](slow-leaders.md) |
+| That node counted as short of CPU with half of its cores idle. It was short of packets, which a split multiplies | [relief.md](relief.md) |
+| Raft's window of 12 MiB is for each shard, and 24 of them overflow the 64 MiB queue to a node. Each lost message voids those behind it | A leader withholds old entries while 4 MiB are queued |
+| A node that led again 5 to 10 s after it had handed over sent all clients straight to itself | Only the rate with which a surge ended counts as its remainder |
+
+The last two were found by reading, and reproduced apart. For the fourth, a node behind a link of 40 MB/s missed 20 s of 50,000 writes/s on 24 shards. It caught up only after the load had ended, in 64 s, and received 2,502 MB. It now takes 23 s under the load, and 867 MB, which is the link's limit (one run each).
 
 ## A client of a large cluster
 
