@@ -48,7 +48,7 @@ So the client refuses most of the excess itself. On 2 cores at 450,000/s it then
 | 1.2 times the capacity | 0.91 | 0.95 | 0.92 | 0.88 | 0.78 |
 | Twice | 0.65 | 0.90 | 0.93 | 0.93 | 0.92 |
 
-Hence four. Spreading them over 1 s instead of 200 ms (bb88c78) gained nothing in that model, and was reverted.
+Hence four. Spreading them over 1 s instead of 200 ms (bb88c78) gained nothing in that model, and was reverted. [A window](#a-window-replaces-the-throttle) has since replaced this throttle.
 
 ## The backlog belongs in the client
 
@@ -63,7 +63,7 @@ It did help after a stall. Shared, 4 cores, 100,000/s over 4 connections, follow
 
 It has two costs. The node no longer sees the backlog grow, so the client applies the overload rule to its own queue. Nor does the node see it drain: by our estimate, a 3 s stall above 70% of capacity can still end in refusals if the clients are few.
 
-## Where writes stand
+## Writes with the throttle
 
 Quiet, nodes of 2 cores, 45396bc. Two clusters ran side by side on one disk. A closed loop (`--callers 8000`, 25 s) applied 165,000/s, with a quiet shard's p99 of 23 ms.
 
@@ -76,6 +76,36 @@ Quiet, nodes of 2 cores, 45396bc. Two clusters ran side by side on one disk. A c
 The quiet shard had no failure, and p99 was 5 to 7 ms in the second second after the overload. Scans at 2.4 times their capacity with 10 s timeouts (3 cores, 25 s) kept 1,485/s of 1,635/s, with writes at a p99 of 15 ms and the quiet shard at 9 ms.
 
 **Missed:** 90% at 200 ms, and 25 ms for the quiet shard. Throughput varied twofold from second to second even in the closed loop. We suspect flushes on two saturated cores and the shared disk, during which proposed writes outlast 200 ms, but did not trace it. Five minutes, and nodes of 8 cores, were not run.
+
+## A window replaces the throttle
+
+Those runs hid the fault, because the driver's own delay was 86 ms at p99. With nodes of one core it has room, and the result was far worse. Shared, tmpfs, `--mix single-key`, 240,000 to 280,000/s with 200 ms, 8 s; a closed loop applied 110,000 to 120,000/s:
+
+| | Applied/s | Unknown | Quiet shard's p99, ms |
+|---|---|---|---|
+| 9ca7879 | 37,000 | 918,000 | 103 |
+| Yielding only (next section) | 38,000 | 15,000 | 29 |
+| The window only | 79,000 | 238,000 | 89 |
+| Both | 111,000 | 7,300 | 32 |
+
+A node refuses in bursts, and the throttle multiplied each burst by five. With yielding alone, the event loop took half of the core, mostly in system calls. A closed loop has neither fault, so the client now becomes one: a refusal lowers its in-flight limit, an answer releases the next attempt, and its own queue refuses the rest. That deleted a controller, because the limit existed already.
+
+The node then cannot see a backlog drain. After a stall of 3 s at 125,000/s, it refused 5,390 requests for good. The client knows that it is served faster than it is offered, and now retries in that state.
+
+## Yielding to the network
+
+With every core busy, Go polls the network only from its monitor thread, every 10 to 20 ms, and puts those goroutines last. The quiet shard's p99 was 67 to 139 ms on one core even beside a closed loop. [Sleeping](background-cpu.md) had failed before, because it leaves the core idle. A `Yielder` parks on a pipe that it has made readable, so it resumes exactly when a core has nothing else to do. In that closed loop, the quiet shard went from 113 to 20 ms, at 138,000 and 141,000 writes/s.
+
+In those runs another node may have led the quiet shard. With both leaders on one node, and a driver of its own, it waits longer. A trace on one core showed a cycle of 11 ms, of which the event loop took 4, and a write needs about three cycles. Shared, `--mix default`, twice the capacity, one run each:
+
+| | Quiet p50 / p99 on one core, ms | On two |
+|---|---|---|
+| Every fetch yields after 1 ms | 34 / 250 (`single-key`) | 21 / 71 |
+| A shard's first fetch does not yield | 28 / 434 | 19 / 59 |
+| And the others yield after 0.3 ms (kept) | 22 / 75 | 13 / 53 |
+| After 0.1 ms | 26 / 136 | 14 / 91 |
+
+**Failed:** limiting a round of the event loop to 1 ms, with light sockets first, as fq_codel does. The cycle fell to 2.8 ms, but the backlog moved into the sockets, where admission does not see it: 466,000 unknown against 86,000, and no gain for the quiet shard. A client that uses one connection for both shards would also wait there.
 
 ## Retry storms
 
@@ -90,6 +120,14 @@ Quiet, 2 cores, 450,000/s, `--naive-clients --request-timeout 1s`, thousands app
 The penalty gained nothing, and is deleted. The sockets' backlog probably hid the storm from the detector, so a backlogged socket now advises twice its own wait. After that, on the shared machine, naive clients got 62,000/s against 39,000/s with 7744f2b, and on the quiet one 123,000/s.
 
 Late refusals stay. On 4 cores at 800,000/s, where the storm was detected, they gave 105,000/s against 24,000/s. With 5,000 connections they made no difference (115,000 and 121,000/s).
+
+With the window and yielding, each remaining controller was switched off again. All three stay. Shared, one run each:
+
+| Controller | Load | With it | Without |
+|---|---|---|---|
+| Late refusals | one core, 320,000/s from naive clients, 1 s | 111,000/s | 28,000/s |
+| Refusing writes from a backlogged socket | the same | 111,000/s | 65,000/s |
+| Refusing writes that would commit too late | disks of 30 MB/s, 150,000/s, 200 ms | 414 unknown | 43,000 unknown |
 
 ## Memory
 
@@ -110,5 +148,25 @@ Ten-minute runs on the shared machine, with `--memory-limit`, `GOMAXPROCS=4` and
 | 1 GiB | 20,000/s, a split | 855 | No failure in 570 s; the machine itself stalled at 590 s |
 | 2 GiB | 60,000/s, a split | 1,621 | **Missed:** 1.3 million refusals from 260 to 300 s, with idle CPU. We suspect the first compaction of level 0 |
 | 2 GiB | 128 shards, 250/s each | **2,980** | **Missed:** goodput fell to near zero in the last minutes. Not traced |
+
+### The collapse of 128 shards
+
+One node alone stayed at 1,300 MiB for six minutes, so nothing leaked. The collapse needs flushes that fall behind. `--disk-throttle 14MB` in real cgroups of 1 GiB reproduced it, with an OOM kill after 95 s. The last heap profile had 969 MB:
+
+| MB | Held by | Fix |
+|---|---|---|
+| 228 | The copy of the retry table in each sealed memory table. A short node sealed up to eight small tables for each shard, and one stalled write held back its client's watermark on all shards | No small seal while a flush waits |
+| 181 | Frames from peers. One cached entry kept the entries that other shards had discarded | Copy small entries out of their frame |
+| About 70 | The unused ends of memory tables, whose chunks doubled | Grow by an eighth |
+
+**Wrong guess:** from reading, we first bounded the log's index, a leader's unapplied entries, and unsent replies. Each could take hundreds of MB, but with only those and the smaller chunks, two nodes of three were still killed.
+
+Charges stay estimates, because a waiting request keeps its neighbors' allocations alive. So two pools now also shrink with the measured live heap. With that and the first two fixes, which were not measured apart, the same run stayed near 820 MiB for its 120 s.
+
+### Garbage against the page cache
+
+In a cgroup the page cache gets what the process leaves. At 60,000/s in 2 GiB, with a quota of two cores on a slow machine, no request failed until a node was killed after 320 s. The survivor led both children, its backlog let the heap grow from 1,060 to 1,570 MiB, and its page cache fell from 870 to 360 MiB. Fetches then took half of its CPU, with 12,000 disk reads a second on the machine, and it applied only 42,000/s. Four cores did not end that within 12 s. Garbage is now limited to a fifth of the heap's limit.
+
+### Retry tables
 
 The retry table is a list of generations that are dropped whole, so nothing on the Raft queue passes over all clients. At 20,000 new client IDs a second, through a split into 64, another client's p99 was 17 ms (shared).
