@@ -36,8 +36,10 @@ func (w *replicationWindow) getFreeBytes() int {
 func (w *replicationWindow) recordCommit(entryBytes, usedBytes int, duration time.Duration) {
 	w.usedBytes -= entryBytes
 	duration = max(duration, time.Microsecond)
+	// A child's or a successor's first commit may already wait behind its predecessor's backlog.
+	w.minCommitDuration = cmp.Or(w.minCommitDuration, minTargetDuration/2)
 	// A delay that the smallest window does not remove is the distance to the followers.
-	if w.minCommitDuration == 0 || duration < w.minCommitDuration || w.limitBytes == minWindowBytes && usedBytes == entryBytes {
+	if duration < w.minCommitDuration || w.limitBytes == minWindowBytes && usedBytes == entryBytes {
 		w.minCommitDuration = duration
 	}
 	target := max(commitMultiple*w.minCommitDuration, minTargetDuration)
