@@ -70,7 +70,8 @@ type Node struct {
 	needsRelief bool
 	overload    *overload
 	// isAvoided means that a recent move to the node failed.
-	isAvoided bool
+	isAvoided         bool
+	hasFailedTransfer bool
 	// isLagging means that it has long been behind in every busy shard that it follows.
 	isLagging bool
 }
@@ -114,6 +115,11 @@ type Shard struct {
 	pinned bool
 	// vacated lists nodes to which relief and balance must not return the shard yet.
 	vacated []ids.NodeID
+}
+
+// hasLaggingReplica reports whether the leader says that the replica on n could not take over now.
+func (s *Shard) hasLaggingReplica(n *Node) bool {
+	return slices.ContainsFunc(s.Progress, func(replica *pb.ReplicaStatus) bool { return replica.NodeId == n.Id && !replica.Current })
 }
 
 func (s *Shard) hasInFlight(kind Kind) bool {

@@ -73,7 +73,7 @@ func (c *Controller) Fail(now time.Duration, action Action) {
 	if history := c.shards[action.Shard]; history != nil {
 		history.actions = slices.DeleteFunc(history.actions, func(running *runningAction) bool {
 			if running.Action == action {
-				history.recordFailure(now, action)
+				c.recordFailure(now, history, action)
 			}
 			return running.Action == action
 		})

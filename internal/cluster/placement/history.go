@@ -16,8 +16,24 @@ const maxLagDuration = 3 * time.Second
 type nodeHistory struct {
 	// snapshotUntil is when the node's signals no longer show the last snapshot that it sent or received.
 	snapshotUntil time.Duration
-	// failureTime is when a move to the node last failed.
-	failureTime, avoidance time.Duration
+	// These follow failed moves and failed transfers to the node.
+	replicaAvoidance, leaderAvoidance avoidance
+}
+
+// avoidance doubles with each failure in a row.
+type avoidance struct{ failureTime, duration time.Duration }
+
+func (a *avoidance) recordResult(now time.Duration, hasSucceeded bool) {
+	if hasSucceeded {
+		a.duration = 0
+	} else if a.duration == 0 || now-a.failureTime > startTimeout { // Actions that failed together count once.
+		a.failureTime, a.duration = now, min(max(2*a.duration, minAvoidance), maxAvoidance)
+	}
+}
+
+// isActive is false for a node that has restarted since, and so may have been fixed.
+func (a *avoidance) isActive(now time.Duration, n *Node) bool {
+	return now-a.failureTime < min(a.duration, n.LiveDuration)
 }
 
 type runningAction struct {
@@ -67,9 +83,8 @@ func (c *Controller) observe(now time.Duration, cluster *Cluster) {
 		}
 	}
 	for id, history := range c.nodes {
-		// A node that has restarted since may have been fixed.
 		if n := cluster.findNode(id); n != nil {
-			n.isAvoided = now-history.failureTime < min(history.avoidance, n.LiveDuration)
+			n.isAvoided, n.hasFailedTransfer = history.replicaAvoidance.isActive(now, n), history.leaderAvoidance.isActive(now, n)
 		}
 	}
 	c.updateLag(now, cluster)
@@ -157,7 +172,9 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 	case SplitShard: // A parent that has split is no longer listed.
 		hasFailed = hasFailed && !s.Splitting
 	case TransferLeader:
-		hasSucceeded = s.Leader == action.To
+		if hasSucceeded = s.Leader == action.To; hasSucceeded {
+			c.recordTargetResult(now, action.Action, true)
+		}
 	case CancelMove:
 		hasSucceeded = !s.IsMoving()
 	case MoveReplica:
@@ -169,7 +186,7 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 		hasSucceeded = from == nil && (action.To == 0 || to != nil)
 		wasGivenUp := !hasSucceeded && (action.hasBegun || s.Generation > action.generation && !s.IsMoving())
 		if hasFailed = hasFailed || wasGivenUp; hasSucceeded || wasGivenUp && !s.Splitting {
-			c.recordMoveResult(now, action.To, hasSucceeded)
+			c.recordTargetResult(now, action.Action, hasSucceeded)
 		}
 	}
 	switch {
@@ -177,22 +194,26 @@ func (c *Controller) observeAction(now time.Duration, s *Shard, history *shardHi
 		history.backOff, history.settledTime = 0, now+measurementDuration
 		history.vacated, history.vacatedUntil = append(history.vacated, action.From), now+returnDelay
 	case hasFailed:
-		history.recordFailure(now, action.Action)
+		c.recordFailure(now, history, action.Action)
 	}
 	return hasSucceeded || hasFailed
 }
 
-func (c *Controller) recordMoveResult(now time.Duration, id ids.NodeID, hasSucceeded bool) {
-	target := c.nodes[id]
-	target.failureTime, target.avoidance = now, min(max(2*target.avoidance, minAvoidance), maxAvoidance)
-	if hasSucceeded {
-		target.avoidance = 0
+func (c *Controller) recordTargetResult(now time.Duration, action Action, hasSucceeded bool) {
+	target := c.nodes[action.To]
+	if action.Kind == TransferLeader {
+		target.leaderAvoidance.recordResult(now, hasSucceeded)
+	} else {
+		target.replicaAvoidance.recordResult(now, hasSucceeded)
 	}
-	c.nodes[id] = target
+	c.nodes[action.To] = target
 }
 
 // recordFailure leaves a shard whose split was declined free to move. splitHistory delays the next split.
-func (h *shardHistory) recordFailure(now time.Duration, action Action) {
+func (c *Controller) recordFailure(now time.Duration, h *shardHistory, action Action) {
+	if action.Kind == TransferLeader {
+		c.recordTargetResult(now, action, false)
+	}
 	if action.Kind != SplitShard {
 		h.backOff = min(max(2*h.backOff, minBackOff), maxBackOff)
 		h.retryTime = now + h.backOff

@@ -195,6 +195,24 @@ func TestUnhealthyNodeGetsOnlyRepairs(t *testing.T) {
 	require.Len(t, m.run(t, time.Minute), 9)
 }
 
+func TestBalanceGivesNoLeadershipToANodeThatLagsOrFailedATransfer(t *testing.T) {
+	m := newModel(3)
+	lagging := []*pb.ReplicaStatus{{NodeId: 3}}
+	for index := range 12 {
+		m.addShard(0, ids.NodeID(1+index%2), ids.NodeID(2-index%2), 3)
+		m.Shards[index].Progress = lagging
+	}
+	require.Empty(t, m.run(t, time.Minute))
+	lagging[0].Current = true
+	actions := m.decide()
+	require.NotEmpty(t, actions)
+	for _, action := range actions {
+		m.controller.Fail(m.now, action)
+	}
+	require.Empty(t, m.run(t, minAvoidance-time.Second))
+	require.NotEmpty(t, m.run(t, 2*time.Second))
+}
+
 func TestRefusedActionBacksOff(t *testing.T) {
 	m := newModel(4)
 	m.addShard(0, 1, 2, 3)
