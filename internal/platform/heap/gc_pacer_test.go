@@ -30,3 +30,12 @@ func TestGCHeadroomDoesNotGrowWithTheLiveHeap(t *testing.T) {
 		require.InEpsilon(t, maxHeadroomBytes, pacer.getGoalBytes()-liveBytes, 0.1)
 	}
 }
+
+func TestGarbageTakesAtMostAFifthOfTheLimit(t *testing.T) {
+	const limitBytes, liveBytes = 1500 << 20, 600 << 20
+	for _, bytesPerSecond := range []uint64{0, 1 << 30} {
+		pacer := gcPacer{percent: defaultGCPercent, limitBytes: limitBytes}
+		require.True(t, pacer.update(bytesPerSecond, liveBytes, 8))
+		require.EqualValues(t, liveBytes+limitBytes/5, pacer.getGoalBytes())
+	}
+}

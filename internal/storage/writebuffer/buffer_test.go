@@ -75,6 +75,9 @@ func TestManyBuffersStayNearTheBudgetAndSpareAQuietOne(t *testing.T) {
 	}
 	require.InEpsilon(t, budget.MemoryBytes, budget.GetUsedBytes(), 0.1)
 	require.LessOrEqual(t, quiet.GetPressure(), 0.0)
+	for _, b := range busy {
+		require.Len(t, b.ListSealed(), 1)
+	}
 }
 
 func TestOnlyTheStartOfASurgeIsSealedEarly(t *testing.T) {
