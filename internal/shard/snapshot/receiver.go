@@ -73,6 +73,9 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 }
 
 func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
+	if offer.Shard.ShardID() != r.offer.Shard.ShardID() {
+		return fmt.Errorf("snapshot round %d is of shard %d; expected shard %d", offer.Round, offer.Shard.ShardID(), r.offer.Shard.ShardID())
+	}
 	for _, file := range offer.Files {
 		if !filepath.IsLocal(file.Name) || file.Name != filepath.Base(file.Name) || file.Name == "." {
 			return fmt.Errorf("snapshot file name %q is not a base name", file.Name)
@@ -123,11 +126,11 @@ func (r *receiver) writeChunks() error {
 		r.nextWrite++
 	}
 	r.pull()
-	return r.advance()
+	return r.verifyOrInstall()
 }
 
-// advance verifies the next complete file, and installs the store after the last.
-func (r *receiver) advance() error {
+// verifyOrInstall verifies the next complete file, and installs the store after the last.
+func (r *receiver) verifyOrInstall() error {
 	switch {
 	case r.isBusy:
 	case r.verifiedCount < len(r.offer.Files):
@@ -148,7 +151,7 @@ func (r *receiver) verifyNextFile() {
 		r.Runtime.Go(func() { done(r.VerifyFile(path, spans)) })
 	}, func() error {
 		r.verifiedCount++
-		return r.advance()
+		return r.verifyOrInstall()
 	})
 }
 

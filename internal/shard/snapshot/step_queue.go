@@ -10,7 +10,7 @@ import (
 )
 
 // stepsPerTurn gives snapshots most of a saturated core, because they may be what ends
-// the saturation. With one step, relief took 8 s instead of 6 to 7; see journal/relief.md.
+// the saturation. See journal/relief.md.
 const stepsPerTurn = 4
 
 // stepQueue runs the steps of all of a node's streams one at a time, so that

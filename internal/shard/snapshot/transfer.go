@@ -142,7 +142,7 @@ func (t *Transfer) setFiles(offer *peerpb.SnapshotOffer) {
 	t.offer, t.firstChunks = offer, []uint64{0}
 	var totalBytes uint64
 	for index, file := range offer.Files {
-		t.firstChunks = append(t.firstChunks, t.firstChunks[index]+max((file.Size+chunkBytes-1)/chunkBytes, 1))
+		t.firstChunks = append(t.firstChunks, t.firstChunks[index]+(max(file.Size, 1)-1)/chunkBytes+1)
 		totalBytes += file.Size
 	}
 	if offer.IsProvisional {

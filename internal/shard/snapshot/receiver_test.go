@@ -1,0 +1,87 @@
+package snapshot
+
+import (
+	"hash/crc32"
+	"math"
+	"path"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// offerRounds acts as a sender of zeros that answers only the first pulls. It returns the installed offer, or nil.
+func (f *fixture) offerRounds(rounds []*peerpb.SnapshotOffer) (installed *peerpb.SnapshotOffer) {
+	const transferID, maxChunkCount = 1, 8
+	options := &f.receiver.options
+	options.Install = func(_ ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
+		installed, f.installedNames = offer, append(f.installedNames, name)
+		done(nil)
+	}
+	options.Send = func(_ ids.NodeID, message *peerpb.SnapshotMessage) {
+		if pull := message.Pull; pull != nil && pull.Index < maxChunkCount {
+			_, _, size := f.receiver.transfers[transferID].locateChunk(pull.Index)
+			chunk := &peerpb.SnapshotChunk{Index: pull.Index, Data: make([]byte, size)}
+			chunk.Checksum = crc32.Checksum(chunk.Data, checksumTable)
+			f.deliver(senderID, receiverID, &peerpb.SnapshotMessage{TransferId: transferID, Chunk: chunk})
+		}
+	}
+	for _, offer := range slices.Insert(rounds, 0, &peerpb.SnapshotOffer{Shard: rounds[0].Shard}) {
+		f.deliver(senderID, receiverID, &peerpb.SnapshotMessage{TransferId: transferID, Offer: offer})
+		f.RunFor(time.Second)
+	}
+	f.RunFor(time.Minute)
+	return installed
+}
+
+// Whatever is offered, the receiver installs exactly the files of one offer, or leaves none.
+func FuzzReceiveOffers(f *testing.F) {
+	encodeOffer := func(shardID uint64, round uint32, obsoleteNames []string, files ...*peerpb.SnapshotFile) []byte {
+		offer := &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: shardID}, Round: round, IsProvisional: round == 1, Files: files, ObsoleteNames: obsoleteNames}
+		data, err := offer.MarshalVT()
+		require.NoError(f, err)
+		return data
+	}
+	a, b := &peerpb.SnapshotFile{Name: "a", Size: chunkBytes + 1}, &peerpb.SnapshotFile{Name: "b"}
+	for _, second := range [][]byte{
+		encodeOffer(7, 2, nil, a, b), encodeOffer(7, 2, []string{"a"}, a, b), encodeOffer(7, 2, []string{".."}, a),
+		encodeOffer(7, 2, nil, b), encodeOffer(8, 2, nil, a, b),
+		encodeOffer(7, 2, nil, a, &peerpb.SnapshotFile{Name: "../b"}),
+		encodeOffer(7, 2, nil, a, &peerpb.SnapshotFile{Name: "b", Size: math.MaxUint64}),
+	} {
+		f.Add(encodeOffer(7, 1, nil, a), second)
+	}
+	f.Fuzz(func(t *testing.T, first, second []byte) {
+		rounds := []*peerpb.SnapshotOffer{{}, {}}
+		if rounds[0].UnmarshalVT(first) != nil || rounds[1].UnmarshalVT(second) != nil {
+			return
+		}
+		nodes := newFixture(t, 1)
+		installed, disk := nodes.offerRounds(rounds), nodes.receiver.options.FS
+		require.Zero(t, nodes.receiver.GetIncomingCount())
+		stores, err := disk.List(layout.Stores())
+		require.NoError(t, err)
+		if require.ElementsMatch(t, nodes.installedNames, stores); installed == nil {
+			return
+		}
+		expectedSizes, sizes := map[string]uint64{}, map[string]uint64{}
+		for _, file := range installed.Files {
+			if !slices.Contains(installed.ObsoleteNames, file.Name) {
+				expectedSizes[file.Name] = file.Size
+			}
+		}
+		names, err := disk.List(layout.Store(stores[0]))
+		require.NoError(t, err)
+		for _, name := range names {
+			info, err := disk.Stat(path.Join(layout.Store(stores[0]), name))
+			require.NoError(t, err)
+			sizes[name] = uint64(info.Size())
+		}
+		require.Equal(t, expectedSizes, sizes)
+	})
+}
