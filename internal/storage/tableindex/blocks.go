@@ -96,7 +96,7 @@ func (x *blockIndex) getMemoryBytes() int { return cap(x.entries) + 24*cap(x.gro
 
 func (x *blockIndex) getFirstSeparator(group blockGroup) []byte {
 	position := blockPosition{entries: x.entries[group.entryOffset:]}
-	_, separator, _ := position.advance()
+	_, separator, _ := position.takeBlock()
 	return separator
 }
 
@@ -133,7 +133,7 @@ func (x *blockIndex) seek(key []byte) blockPosition {
 	prefetch.Bytes(position.entries[:min(len(position.entries), typicalGroupBytes)])
 	separator := make([]byte, 0, 128)
 	for next := position; !next.isAtEnd(); position = next {
-		sharedCount, rest, _ := next.advance()
+		sharedCount, rest, _ := next.takeBlock()
 		if separator = append(separator[:sharedCount], rest...); bytes.Compare(separator, key) >= 0 {
 			break
 		}
@@ -149,8 +149,8 @@ type blockPosition struct {
 
 func (p *blockPosition) isAtEnd() bool { return len(p.entries) == 0 }
 
-// advance passes one block, and returns its entry.
-func (p *blockPosition) advance() (sharedCount uint64, rest []byte, handle block.Handle) {
+// takeBlock passes one block, and returns its entry.
+func (p *blockPosition) takeBlock() (sharedCount uint64, rest []byte, handle block.Handle) {
 	var fields [3]uint64
 	for index := range fields {
 		value, width := binary.Uvarint(p.entries)

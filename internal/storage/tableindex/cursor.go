@@ -87,7 +87,7 @@ func (c *tableCursor) seekInNextBlocks(key []byte) error {
 	for c.key = nil; !c.nextBlock.isAtEnd(); {
 		// Reading ahead by half of what was read wastes little on a short scan.
 		passedBytes := c.nextBlock.fileOffset - c.startOffset
-		_, _, handle := c.nextBlock.advance()
+		_, _, handle := c.nextBlock.takeBlock()
 		readAheadBytes := min(passedBytes/2&^4095, maxReadAheadBytes, c.table.dataEnd-c.nextBlock.fileOffset)
 		if err := c.openBlock(handle, readAheadBytes); err != nil {
 			return err
@@ -100,7 +100,7 @@ func (c *tableCursor) seekInNextBlocks(key []byte) error {
 	return nil
 }
 
-func (c *tableCursor) advance() error {
+func (c *tableCursor) nextRow() error {
 	row := c.iterator.Next()
 	if row == nil {
 		return c.seekInNextBlocks(nil)

@@ -39,7 +39,7 @@ func (x *Index) StartRead(key []byte) {
 	for _, t := range x.intervals[x.findInterval(key)].tables {
 		if loaded := t.loaded.Load(); loaded != nil && p.findMissingBits(p.selectLine(loaded.filter)) == 0 {
 			if position := loaded.blocks.seek(key); !position.isAtEnd() {
-				_, _, handle := position.advance()
+				_, _, handle := position.takeBlock()
 				loaded.startRead(handle)
 			}
 			return
@@ -122,7 +122,7 @@ func (m *merger) scanInterval(tables []*table, start, end []byte, visit func(key
 			}
 			m.lastKey = append(m.lastKey[:0], cursor.key...)
 		}
-		if cursor.advance() != nil {
+		if cursor.nextRow() != nil {
 			return false, false
 		}
 		m.reorderFirst(end)
