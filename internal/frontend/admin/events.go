@@ -3,7 +3,6 @@ package admin
 import (
 	"context"
 	"fmt"
-	"strings"
 
 	"google.golang.org/grpc/status"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/cluster/placement"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
 
 // ListEvents implements pb.AdminServer.
@@ -53,7 +53,7 @@ func describeRequest(request any) string {
 	case *pb.AbortSplitRequest:
 		return fmt.Sprintf("abort split %d", request.SplitId)
 	case *pb.SetNodeStateRequest:
-		return fmt.Sprintf("make node %d %s", request.NodeId, strings.ToLower(strings.TrimPrefix(request.State.String(), "STATE_")))
+		return fmt.Sprintf("make node %d %s", request.NodeId, enumname.Format(request.State))
 	case *pb.SetAutomationRequest:
 		return map[bool]string{true: "freeze automation", false: "unfreeze automation"}[request.Frozen]
 	case *pb.ConfirmDiskRequest:

@@ -5,13 +5,13 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
 
 const (
@@ -126,7 +126,7 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 
 func newNode(status *pb.NodeStatus) node {
 	n := node{
-		ID: status.Node.Id, Address: status.Node.Address, Zone: status.Node.Zone, State: formatEnum(status.Node.State, "STATE_"),
+		ID: status.Node.Id, Address: status.Node.Address, Zone: status.Node.Zone, State: enumname.Format(status.Node.State),
 		CPU: status.Load.GetCpuUtilization(), DiskFreeBytes: status.Load.GetDiskFreeBytes(),
 		ReplicaCount: status.Load.GetReplicaCount(), LeaderCount: status.Load.GetLeaderCount(),
 		SaturatedResource: formatResource(status.Load.GetSaturatedResource()),
@@ -168,7 +168,7 @@ func (s *state) addShard(status *pb.ShardStatus) {
 func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 	s := split{
 		ID: record.Id, ParentID: record.ParentId, ChildIDs: record.ListChildIDs(), Key: quoteKey(record.Key),
-		Cut: formatEnum(cmp.Or(record.Cut, pb.Cut_CUT_LINK), "CUT_"), State: formatEnum(record.State, "STATE_"),
+		Cut: enumname.Format(cmp.Or(record.Cut, pb.Cut_CUT_LINK)), State: enumname.Format(record.State),
 		AbortReason: record.AbortReason,
 	}
 	if record.BeginTimeMicros != 0 {
@@ -176,7 +176,7 @@ func newSplit(record *pb.Split, replicas []*pb.SplitProgress) split {
 	}
 	for _, replica := range replicas {
 		s.Replicas = append(s.Replicas, progress{
-			NodeID: replica.NodeId, Phase: formatEnum(replica.Phase, "SPLIT_PHASE_"),
+			NodeID: replica.NodeId, Phase: enumname.Format(replica.Phase),
 			CutBytes: replica.CutBytes, CutTotalBytes: replica.CutTotalBytes, BacklogBytes: replica.BacklogBytes,
 			ArrivalRate: replica.ArrivalBytesPerSecond, ReplayRate: replica.ReplayBytesPerSecond,
 			SecondsLeft: replica.SecondsLeft, Error: replica.Error,
@@ -198,9 +198,5 @@ func formatResource(resource pb.Resource) string {
 	if resource == pb.Resource_RESOURCE_UNSPECIFIED {
 		return ""
 	}
-	return formatEnum(resource, "RESOURCE_")
-}
-
-func formatEnum(value fmt.Stringer, prefix string) string {
-	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(value.String(), prefix)), "_", " ")
+	return enumname.Format(resource)
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
-	"strings"
 	"time"
-	"unicode"
 
 	"github.com/spf13/cobra"
 
@@ -46,14 +44,4 @@ func printEvents(output io.Writer, events []*pb.Event) {
 		printRow(output, begin.Format(time.DateTime+".0"), duration, replaceControlCharacters(event.Actor), shard, event.Action,
 			cmp.Or(event.Reason, "-"), replaceControlCharacters(event.Outcome))
 	}
-}
-
-// replaceControlCharacters keeps a user's text from controlling a terminal or breaking a table.
-func replaceControlCharacters(text string) string {
-	return strings.Map(func(character rune) rune {
-		if unicode.IsPrint(character) {
-			return character
-		}
-		return unicode.ReplacementChar
-	}, text)
 }

@@ -15,6 +15,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
 
 // maxListedShards bounds the unavailable shards that a text status names.
@@ -103,7 +104,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	printRow(output, "NODE", "ADDRESS", "MACHINE", "ZONE", "STATE", "LIVE", "REPLICAS", "LEADERS", "CPU", "DISK FREE", "SATURATED")
 	for _, status := range cluster.Nodes {
 		node, load := status.Node, status.Load
-		cells := []any{node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), formatEnum(node.State)}
+		cells := []any{node.Id, node.Address, node.Machine, cmp.Or(node.Zone, "-"), enumname.Format(node.State)}
 		switch {
 		case cluster.SystemLeaderNodeId == 0 || status.LivenessUnknown:
 			cells = append(cells, "unknown", "-", "-", "-", "-", "-")

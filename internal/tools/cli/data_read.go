@@ -27,10 +27,8 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 		if *raw && (len(keys) > 1 || options.output != outputText) {
 			return newUsageError("--raw needs one key and --output text")
 		}
-		for index := range keys {
-			if err := encoding.decodeInPlace(&keys[index]); err != nil {
-				return err
-			}
+		if err := encoding.decodeList(keys); err != nil {
+			return err
 		}
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
 			records, err := store.BatchGet(command.Context(), keys...)

@@ -96,16 +96,16 @@ func (o *globalOptions) setKeyWriteAction(
 			return nil, err
 		}
 		var options []client.Option
-		options = appendIf(options, *ifAbsent, client.IfAbsent())
-		options = appendIf(options, *ifPresent, client.IfPresent())
-		options = appendIf(options, flags.Changed("if-version"), client.IfVersion(*ifVersion))
-		options = appendIf(options, flags.Changed("if-value"), client.IfValue([]byte(*ifValue)))
+		options = appendOptionIf(options, *ifAbsent, client.IfAbsent())
+		options = appendOptionIf(options, *ifPresent, client.IfPresent())
+		options = appendOptionIf(options, flags.Changed("if-version"), client.IfVersion(*ifVersion))
+		options = appendOptionIf(options, flags.Changed("if-value"), client.IfValue([]byte(*ifValue)))
 		op, err := buildOp(arguments[0], arguments[1:], options)
 		return []client.Op{op}, err
 	})
 }
 
-func appendIf(options []client.Option, condition bool, option client.Option) []client.Option {
+func appendOptionIf(options []client.Option, condition bool, option client.Option) []client.Option {
 	if condition {
 		return append(options, option)
 	}
@@ -125,7 +125,7 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 	valueFile := command.Flags().String("value-file", "",
 		"read the value's bytes from this file, or from standard input if it is -")
 	options.setKeyWriteAction(command, encoding, func(key string, rest []string, options []client.Option) (client.Op, error) {
-		options = appendIf(options, command.Flags().Changed("ttl"), client.WithTTL(*ttl))
+		options = appendOptionIf(options, command.Flags().Changed("ttl"), client.WithTTL(*ttl))
 		switch {
 		case (len(rest) > 0) == command.Flags().Changed("value-file"):
 			return client.Op{}, newUsageError("give either VALUE or --value-file")
@@ -174,9 +174,9 @@ A negative DELTA looks like a flag, so pass it with --by.`,
 				return client.Op{}, newUsageError("DELTA is %q; expected a 64-bit integer", rest[0])
 			}
 		}
-		options = appendIf(options, flags.Changed("min"), client.WithMin(*lowest))
-		options = appendIf(options, flags.Changed("max"), client.WithMax(*highest))
-		options = appendIf(options, flags.Changed("ttl"), client.WithTTL(*ttl))
+		options = appendOptionIf(options, flags.Changed("min"), client.WithMin(*lowest))
+		options = appendOptionIf(options, flags.Changed("max"), client.WithMax(*highest))
+		options = appendOptionIf(options, flags.Changed("ttl"), client.WithTTL(*ttl))
 		return client.OpIncrement(key, *delta, options...), nil
 	})
 	return command
@@ -240,12 +240,4 @@ For binary data, use "key_base64", "value_base64" and "if_value_base64".`,
 		return ops, nil
 	})
 	return command
-}
-
-// getPathArgument returns the optional FILE argument, which defaults to "-".
-func getPathArgument(arguments []string) string {
-	if len(arguments) == 0 {
-		return "-"
-	}
-	return arguments[0]
 }

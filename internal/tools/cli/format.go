@@ -5,18 +5,10 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode"
 
 	"github.com/dustin/go-humanize"
 )
-
-// parseID reads the positional argument called name.
-func parseID(name, text string) (uint64, error) {
-	id, err := strconv.ParseUint(text, 10, 64)
-	if err != nil || id == 0 {
-		return 0, newUsageError("%s is %q; expected a positive integer", name, text)
-	}
-	return id, nil
-}
 
 // quoteKey escapes a key, so that no byte of it can control a terminal or break a table.
 func quoteKey(key []byte) string { return strconv.Quote(string(key)) }
@@ -35,12 +27,16 @@ func appendQuoted(output, text []byte) []byte {
 	return append(quoted, '"')
 }
 
-// formatEnum turns a protobuf enum value such as STATE_RUNNING into "running".
-func formatEnum(value fmt.Stringer) string {
-	_, name, _ := strings.Cut(value.String(), "_")
-	return strings.ToLower(strings.ReplaceAll(name, "_", " "))
-}
-
 func formatByteRate(bytesPerSecond uint64) string { return humanize.IBytes(bytesPerSecond) + "/s" }
 
 func formatPercent(fraction float64) string { return fmt.Sprintf("%.0f%%", fraction*100) }
+
+// replaceControlCharacters keeps a user's text from controlling a terminal or breaking a table.
+func replaceControlCharacters(text string) string {
+	return strings.Map(func(character rune) rune {
+		if unicode.IsPrint(character) {
+			return character
+		}
+		return unicode.ReplacementChar
+	}, text)
+}

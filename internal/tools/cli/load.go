@@ -5,6 +5,7 @@ import (
 	"io"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
 
 func formatResource(resource pb.Resource) string {
@@ -14,7 +15,7 @@ func formatResource(resource pb.Resource) string {
 	case pb.Resource_RESOURCE_CPU:
 		return "CPU"
 	default:
-		return formatEnum(resource)
+		return enumname.Format(resource)
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -16,6 +15,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
 
 func newShardCommand(options *globalOptions) *cobra.Command {
@@ -113,10 +113,6 @@ var shardOrders = map[string]func(*pb.ShardLoad) float64{
 	"size":   func(load *pb.ShardLoad) float64 { return float64(load.GetDiskBytes()) },
 }
 
-func printShards(command *cobra.Command, options *globalOptions, listing *pb.ListShardsResponse) error {
-	return options.printResult(command, listing, func(output io.Writer) { printShardTable(output, listing.Shards...) })
-}
-
 func printShardTable(output io.Writer, shards ...*pb.ShardStatus) {
 	printRow(output, "SHARD", "RANGE", "LEADER", "NODES", "WRITES/S", "READS/S", "SIZE", "HOTTEST PARTITION", "STATE")
 	for _, status := range shards {
@@ -139,7 +135,7 @@ func formatReplicas(shard *pb.Shard) string {
 	for _, replica := range shard.GetReplicas() {
 		text := fmt.Sprint(replica.NodeId)
 		if replica.Role != pb.Replica_ROLE_VOTER {
-			text += "(" + formatEnum(replica.Role) + ")"
+			text += "(" + enumname.Format(replica.Role) + ")"
 		}
 		texts = append(texts, text)
 	}
@@ -172,29 +168,3 @@ func getShard(ctx context.Context, admin *adminclient.Client, request *pb.ListSh
 	}
 	return listing.Shards[0], nil
 }
-
-func newShardVerifyCommand(options *globalOptions) *cobra.Command {
-	return &cobra.Command{
-		Use:   "verify SHARD_ID",
-		Short: "Compare checksums of a shard's replicas at one log index",
-		Args:  cobra.ExactArgs(1),
-		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) error {
-			// The call lasts as long as each replica needs to read the whole shard.
-			ctx, cancel := context.WithTimeout(command.Context(), verifyTimeout)
-			defer cancel()
-			response, err := admin.VerifyShard(ctx, &pb.VerifyShardRequest{ShardId: shardID})
-			if err != nil {
-				return err
-			}
-			verdict := checkVerifications(response.Verifications)
-			err = options.printResult(command, response, func(output io.Writer) {
-				if printVerifications(output, response.Verifications); verdict == nil {
-					fmt.Fprintf(output, "The replicas of shard %d are equal.\n", shardID)
-				}
-			})
-			return cmp.Or(verdict, err)
-		}),
-	}
-}
-
-const verifyTimeout = 6 * time.Hour

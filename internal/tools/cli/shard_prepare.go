@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"io"
 	"slices"
 	"sort"
 	"time"
@@ -49,10 +50,8 @@ Existing boundaries are skipped, so an interrupted command can be repeated.`,
 			if partCount < 1 || partCount > maxPreparedParts {
 				return newUsageError("--parts is %d; expected 1 to %d", partCount, maxPreparedParts)
 			}
-			for index := range texts {
-				if err := selector.encoding.decodeInPlace(&texts[index]); err != nil {
-					return err
-				}
+			if err := selector.encoding.decodeList(texts); err != nil {
+				return err
 			}
 			splitKeys, err := parseBoundaries(span, texts)
 			if err != nil {
@@ -66,7 +65,7 @@ Existing boundaries are skipped, so an interrupted command can be repeated.`,
 			if err != nil {
 				return err
 			}
-			return printShards(command, options, listing)
+			return options.printResult(command, listing, func(output io.Writer) { printShardTable(output, listing.Shards...) })
 		}),
 	}
 	selector = addRangeFlags(command)

@@ -3,8 +3,8 @@ package cli
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -79,13 +79,11 @@ Ctrl-C stops the progress display, not the split; "split abort" does that.`,
 }
 
 func setSplitKeys(request *pb.SplitShardRequest, texts []string, encoding *argumentEncoding) error {
-	for index := range texts {
-		if err := encoding.decodeInPlace(&texts[index]); err != nil {
-			return err
-		}
-		if texts[index] == "" {
-			return newUsageError("--at is empty")
-		}
+	if err := encoding.decodeList(texts); err != nil {
+		return err
+	}
+	if slices.Contains(texts, "") {
+		return newUsageError("--at is empty")
 	}
 	splitKeys, err := parseSplitKeys(texts)
 	request.SetKeys(splitKeys)
@@ -97,28 +95,15 @@ func getClusterVersion(ctx context.Context, admin *adminclient.Client) (ids.Clus
 	return ids.DecodeClusterVersion(cluster.GetClusterVersion()), err
 }
 
-func printSplitPlan(output io.Writer, response *pb.SplitShardResponse, isDryRun bool) {
-	split := response.Split
-	if isDryRun {
-		fmt.Fprintf(output, "Shard %d would split at %s (%s cut). Nothing changed.\n",
-			split.ParentId, describeSplitKeys(split), formatCut(split.Cut))
-	} else {
-		fmt.Fprintf(output, "Split %d of shard %d began at %s. Follow it with: splitkv split status %[1]d --wait\n",
-			split.Id, split.ParentId, describeSplitKeys(split))
+// parseCut reads --cut, and checks --copy-rate against it.
+func parseCut(name string, copyRate byteSize) (pb.Cut, error) {
+	switch {
+	case name == "copy":
+		return pb.Cut_CUT_COPY, nil
+	case name != "link":
+		return 0, newUsageError("--cut is %q; expected link or copy", name)
+	case copyRate > 0:
+		return 0, newUsageError("--copy-rate needs --cut copy")
 	}
-	if response.EstimatedSeconds > 0 {
-		fmt.Fprintf(output, "It should take about %s.\n", formatSeconds(&response.EstimatedSeconds))
-	}
-	if len(split.Children) > 2 {
-		printRow(output, "CHILD START", "RECENT LOAD")
-		for index, child := range split.Children {
-			share := "-"
-			if index < len(response.LoadShares) {
-				share = formatPercent(response.LoadShares[index])
-			}
-			printRow(output, quoteKey(child.Start), share)
-		}
-	} else if share := response.LeftLoadShare; share != nil {
-		fmt.Fprintf(output, "Recent load divides %s left, %s right.\n", formatPercent(*share), formatPercent(1-*share))
-	}
+	return pb.Cut_CUT_LINK, nil
 }

@@ -1,20 +1,18 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"strings"
 	"time"
 
-	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/protocol/enumname"
 )
 
 func newSplitCommand(options *globalOptions) *cobra.Command {
@@ -122,7 +120,7 @@ func newSplitListCommand(options *globalOptions) *cobra.Command {
 					if split.Automatic {
 						origin = "automatic"
 					}
-					printRow(output, split.Id, formatEnum(split.State), split.ParentId,
+					printRow(output, split.Id, enumname.Format(split.State), split.ParentId,
 						describeChildIDs(split, ","), describeSplitKeys(split),
 						formatCut(split.Cut), origin, ids.Timestamp(split.BeginTimeMicros).Time().Format(time.RFC3339),
 						formatSplitDuration(split), split.AbortReason)
@@ -161,126 +159,4 @@ func checkSplitOutcome(response *pb.GetSplitResponse) error {
 		return withExitCode(exitSplitAborted, fmt.Errorf("split %d aborted: %s", split.Id, split.AbortReason))
 	}
 	return checkVerifications(response.Verifications)
-}
-
-// describeSplitProgress returns one line about a split, from its leader's view.
-func describeSplitProgress(response *pb.GetSplitResponse) string {
-	split := response.Split
-	prefix := fmt.Sprintf("split %d: ", split.Id)
-	switch {
-	case split.State == pb.Split_STATE_COMPLETED && !response.ChildrenServing:
-		return prefix + "cut over; waiting for the children's leaders"
-	case split.State == pb.Split_STATE_COMPLETED && split.Verify:
-		return prefix + "children serve; comparing them with the parent"
-	case split.State != pb.Split_STATE_RUNNING || len(response.Progress) == 0:
-		return prefix + formatEnum(split.State)
-	}
-	readyCount := 0
-	for _, progress := range response.Progress {
-		if progress.Phase == pb.SplitPhase_SPLIT_PHASE_READY {
-			readyCount++
-		}
-	}
-	leader := response.Progress[0]
-	if leader.WaitingFor != "" {
-		prefix += "waiting for " + leader.WaitingFor + "; "
-	}
-	if leader.SecondsUntilCap != nil && *leader.SecondsUntilCap < leader.GetSecondsLeft() {
-		prefix += "the buffer's cap will abort it in " + formatSeconds(leader.SecondsUntilCap) + "; "
-	}
-	return prefix + fmt.Sprintf("%s, backlog %s, replay %s against arrival %s, %d of %d replicas ready, time left %s",
-		formatPhase(leader), humanize.IBytes(leader.BacklogBytes), formatByteRate(leader.ReplayBytesPerSecond),
-		formatByteRate(leader.ArrivalBytesPerSecond), readyCount, max(len(split.NodeIds), len(response.Progress)),
-		formatSeconds(leader.SecondsLeft))
-}
-
-func printSplit(command *cobra.Command, options *globalOptions, response *pb.GetSplitResponse) error {
-	return options.printResult(command, response, func(output io.Writer) {
-		split := response.Split
-		fmt.Fprintf(output, "Split %d of shard %d at %s (%s cut) ",
-			split.Id, split.ParentId, describeSplitKeys(split), formatCut(split.Cut))
-		switch split.State {
-		case pb.Split_STATE_COMPLETED:
-			fmt.Fprintf(output, "completed in %s: shards %s\n", formatSplitDuration(split), describeChildIDs(split, " and "))
-		case pb.Split_STATE_ABORTED:
-			fmt.Fprintf(output, "aborted: %s\n", split.AbortReason)
-		default:
-			fmt.Fprintln(output, "is running")
-		}
-		if len(response.Progress) > 0 {
-			printRow(output, "NODE", "PHASE", "BACKLOG", "REPLAY", "ARRIVAL", "BUFFER MEMORY",
-				"BUFFER DISK", "TIME LEFT", "TIME TO CAP", "WAITING FOR", "ERROR")
-		}
-		for _, progress := range response.Progress {
-			printRow(output, progress.NodeId, formatPhase(progress), humanize.IBytes(progress.BacklogBytes),
-				formatByteRate(progress.ReplayBytesPerSecond), formatByteRate(progress.ArrivalBytesPerSecond),
-				humanize.IBytes(progress.BufferMemoryBytes), humanize.IBytes(progress.BufferDiskBytes),
-				formatSeconds(progress.SecondsLeft), formatSeconds(progress.SecondsUntilCap), cmp.Or(progress.WaitingFor, "-"), progress.Error)
-		}
-		printVerifications(output, response.Verifications)
-	})
-}
-
-func describeSplitKeys(split *pb.Split) string {
-	splitKeys := split.ListKeys()
-	if len(splitKeys) == 1 {
-		return quoteKey(splitKeys[0])
-	}
-	return fmt.Sprintf("%d keys from %s to %s", len(splitKeys), quoteKey(splitKeys[0]), quoteKey(splitKeys[len(splitKeys)-1]))
-}
-
-// describeChildIDs joins two IDs with separator. More are consecutive, and show as a range.
-func describeChildIDs(split *pb.Split, separator string) string {
-	childIDs := split.ListChildIDs()
-	if len(childIDs) > 2 {
-		separator = " to "
-	}
-	return fmt.Sprintf("%d%s%d", childIDs[0], separator, childIDs[len(childIDs)-1])
-}
-
-func formatPhase(progress *pb.SplitProgress) string {
-	if progress.Phase == pb.SplitPhase_SPLIT_PHASE_CUT && progress.CutTotalBytes > 0 {
-		return fmt.Sprintf("cut %d%%", min(100, progress.CutBytes*100/progress.CutTotalBytes))
-	}
-	return strings.TrimPrefix(formatEnum(progress.Phase), "phase ")
-}
-
-// maxEstimate is far below the longest time.Duration.
-const maxEstimate = 1000 * time.Hour
-
-func formatSeconds(estimate *float64) string {
-	switch {
-	case estimate == nil:
-		return "unknown"
-	case *estimate > maxEstimate.Seconds():
-		return fmt.Sprintf("over %.0fh", maxEstimate.Hours())
-	}
-	return time.Duration(*estimate * float64(time.Second)).Round(100 * time.Millisecond).String()
-}
-
-func formatSplitDuration(split *pb.Split) string {
-	if split.EndTimeMicros == 0 {
-		return "-"
-	}
-	return ids.Timestamp(split.EndTimeMicros).Sub(ids.Timestamp(split.BeginTimeMicros)).Round(time.Millisecond).String()
-}
-
-// parseCut reads --cut, and checks --copy-rate against it.
-func parseCut(name string, copyRate byteSize) (pb.Cut, error) {
-	switch {
-	case name == "copy":
-		return pb.Cut_CUT_COPY, nil
-	case name != "link":
-		return 0, newUsageError("--cut is %q; expected link or copy", name)
-	case copyRate > 0:
-		return 0, newUsageError("--copy-rate needs --cut copy")
-	}
-	return pb.Cut_CUT_LINK, nil
-}
-
-func formatCut(cut pb.Cut) string {
-	if cut == pb.Cut_CUT_COPY {
-		return "copy"
-	}
-	return "link"
 }

@@ -1,10 +1,17 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
+	"context"
 	"fmt"
 	"io"
+	"time"
+
+	"github.com/spf13/cobra"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
 )
 
 func printVerifications(output io.Writer, verifications []*pb.Verification) {
@@ -39,10 +46,36 @@ func checkVerifications(verifications []*pb.Verification) (err error) {
 				fmt.Errorf("verification failed on node %d: %s", verification.NodeId, verification.Error))
 		case first == nil:
 			first = verification
-		case len(first.Digest) > 0 && string(first.Digest) != string(verification.Digest):
+		case len(first.Digest) > 0 && !bytes.Equal(first.Digest, verification.Digest):
 			return withExitCode(exitViolation,
 				fmt.Errorf("the replicas on nodes %d and %d differ at index %d", first.NodeId, verification.NodeId, first.Index))
 		}
 	}
 	return err
+}
+
+const verifyTimeout = 6 * time.Hour
+
+func newShardVerifyCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify SHARD_ID",
+		Short: "Compare checksums of a shard's replicas at one log index",
+		Args:  cobra.ExactArgs(1),
+		RunE: options.withShard(func(command *cobra.Command, admin *adminclient.Client, shardID uint64) error {
+			// The call lasts as long as each replica needs to read the whole shard.
+			ctx, cancel := context.WithTimeout(command.Context(), verifyTimeout)
+			defer cancel()
+			response, err := admin.VerifyShard(ctx, &pb.VerifyShardRequest{ShardId: shardID})
+			if err != nil {
+				return err
+			}
+			verdict := checkVerifications(response.Verifications)
+			err = options.printResult(command, response, func(output io.Writer) {
+				if printVerifications(output, response.Verifications); verdict == nil {
+					fmt.Fprintf(output, "The replicas of shard %d are equal.\n", shardID)
+				}
+			})
+			return cmp.Or(verdict, err)
+		}),
+	}
 }

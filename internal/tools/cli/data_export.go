@@ -1,0 +1,43 @@
+package cli
+
+import (
+	"github.com/spf13/cobra"
+
+	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/tools/backup"
+)
+
+func newExportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "export [FILE]",
+		Short: "Write records as JSON Lines",
+		Long: `Write records in key order to a new FILE or to standard output, in the format
+that import reads. An export is not a snapshot; a backup is.`,
+		Args: cobra.MaximumNArgs(1),
+	}
+	selection := addRangeFlags(command)
+	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue after its last whole line")
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		path := getPathArgument(arguments)
+		if *resume && path == "-" {
+			return newUsageError("--resume needs a FILE")
+		}
+		span, err := selection.parseRange()
+		if err != nil {
+			return err
+		}
+		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) error {
+			summary, err := runTransfer(command, "exported", func(progress *backup.Progress) error {
+				if path == "-" {
+					return backup.Export(command.Context(), store, span, command.OutOrStdout(), progress)
+				}
+				return backup.ExportFile(command.Context(), store, span, path, *resume, progress)
+			})
+			if err != nil || path == "-" {
+				return err
+			}
+			return options.printSummary(command, summary)
+		})
+	}
+	return command
+}
