@@ -9,14 +9,22 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/node"
 )
 
 // shardCheckTimeout bounds the reading of reports together with the queries that follow it.
 const shardCheckTimeout = 4 * time.Second
 
-// GetCluster implements pb.AdminServer. Its queries run concurrently, so that their timeouts do not add up.
+// GetCluster implements pb.AdminServer.
 func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+	reader, err := s.newStatusReader()
+	if err != nil {
+		return nil, err
+	}
+	return reader.getCluster(ctx, request)
+}
+
+// getCluster runs its queries concurrently, so that their timeouts do not add up.
+func (r statusReader) getCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
 	var shards []*pb.ShardStatus
 	var listing errgroup.Group
 	isSystemDegraded := make(chan bool, 1)
@@ -24,19 +32,17 @@ func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest)
 		listing.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, shardCheckTimeout)
 			defer cancel()
-			shards, err = s.listRange(ctx, keys.Range{}, true)
+			shards, err = r.listRange(ctx, keys.Range{}, true)
 			return err
 		})
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
-			system, err := s.getStatus(ctx, ids.SystemShard)
+			system, err := r.getStatus(ctx, ids.SystemShard)
 			isSystemDegraded <- err != nil || system.Degraded
 		}()
 	}
-	cluster, err := awaitNode(ctx, s, func(n *node.Node, done func(*pb.GetClusterResponse, error)) {
-		n.Directory().GetCluster(done)
-	})
+	cluster, err := Await(ctx, r.directory.GetCluster)
 	if err != nil || !request.CheckShards {
 		return cluster, err
 	}

@@ -88,13 +88,19 @@ func awaitNode[T any](ctx context.Context, s *Service, start func(*node.Node, fu
 
 // execute runs command on its shard's leader.
 func (s *Service) execute(ctx context.Context, command *peerpb.Command) (*peerpb.CommandResult, error) {
-	return awaitNode(ctx, s, func(n *node.Node, done func(*peerpb.CommandResult, error)) {
-		n.ExecuteCommand(command, func(result *peerpb.CommandResult) { done(result, getCommandError(result)) })
-	})
+	started, err := s.GetStartedNode()
+	if err != nil {
+		return nil, err
+	}
+	return executeCommand(ctx, started, command)
 }
 
-func getCommandError(result *peerpb.CommandResult) error {
-	return status.Error(codes.Code(result.Code), result.Message)
+func executeCommand(ctx context.Context, n statusNode, command *peerpb.Command) (*peerpb.CommandResult, error) {
+	return Await(ctx, func(done func(*peerpb.CommandResult, error)) {
+		n.ExecuteCommand(command, func(result *peerpb.CommandResult) {
+			done(result, status.Error(codes.Code(result.Code), result.Message))
+		})
+	})
 }
 
 // InitCluster implements pb.AdminServer.

@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -27,8 +26,8 @@ func countLeaderNodes(routes []*pb.Route) int {
 // collectStatuses adds a result for each of routes to results. It asks the shards'
 // leaders if they are on few nodes. Otherwise it reads what they have reported to
 // the system shard's leader, and asks only those that have not, if they are few.
-func collectStatuses(
-	ctx context.Context, n *node.Node, routes []*pb.Route, isBrief bool, results map[ids.ShardID]*peerpb.CommandResult,
+func (r statusReader) collectStatuses(
+	ctx context.Context, routes []*pb.Route, isBrief bool, results map[ids.ShardID]*peerpb.CommandResult,
 ) {
 	unknown := &peerpb.CommandResult{Code: uint32(codes.Unavailable), Message: "unknown: no live node reports that it leads the shard"}
 	if countLeaderNodes(routes) > maxQueriedNodes {
@@ -37,7 +36,7 @@ func collectStatuses(
 			shardIDs[index] = route.Shard.Id
 		}
 		statuses, err := Await(ctx, func(done func([]*pb.ShardStatus, error)) {
-			n.Directory().ReadShardReports(shardIDs, isBrief, done)
+			r.directory.ReadShardReports(shardIDs, isBrief, done)
 		})
 		if err != nil {
 			unknown.Message = "unknown: the system shard's leader, which holds the shard's report, did not answer"
@@ -51,7 +50,7 @@ func collectStatuses(
 		routes = slices.DeleteFunc(routes, func(route *pb.Route) bool { return results[route.Shard.ShardID()] != nil })
 	}
 	if countLeaderNodes(routes) <= maxQueriedNodes {
-		queryLeaders(ctx, n, routes, results)
+		queryLeaders(ctx, r.node, routes, results)
 		return
 	}
 	for _, route := range routes {

@@ -1,10 +1,7 @@
 package admin
 
 import (
-	"bytes"
 	"context"
-	"slices"
-	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -12,46 +9,12 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
-
-const (
-	// Leaders are asked in batches, two at a time, so that a listing does not
-	// fill the queues that forwarded writes use. Shards without a leader delay
-	// the next batch by at most statusBatchTimeout.
-	statusBatchSize    = 512
-	statusBatchTimeout = 100 * time.Millisecond
-	// statusTimeout is how long the last answers may take.
-	statusTimeout = 3 * time.Second
-	// routeTimeout is how long a listing waits for the children of a shard that has split.
-	routeTimeout      = 2 * time.Second
-	routePollInterval = 20 * time.Millisecond
-)
-
-func newStatusCommand(shardID ids.ShardID) *peerpb.Command {
-	return &peerpb.Command{ShardId: uint64(shardID), Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}}}
-}
-
-// getStatus asks a shard's leader.
-func (s *Service) getStatus(ctx context.Context, shardID ids.ShardID) (*pb.ShardStatus, error) {
-	result, err := s.execute(ctx, newStatusCommand(shardID))
-	if err != nil {
-		return nil, err
-	}
-	return completeStatus(s.node.Load(), result.Status), nil
-}
-
-func completeStatus(n *node.Node, shard *pb.ShardStatus) *pb.ShardStatus {
-	shard = shard.CloneVT()
-	shard.Route, shard.Degraded = n.WithAddresses(shard.Route), shard.Degraded || shard.HasLaggingVoter()
-	return shard
-}
 
 // ListShards implements pb.AdminServer.
 func (s *Service) ListShards(ctx context.Context, request *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
 	if request.ShardId == 0 {
-		shards, err := s.listRange(ctx, keys.Range{Start: request.Start, End: request.End}, false)
+		shards, err := s.listRange(ctx, keys.Range{Start: request.Start, End: request.End})
 		return &pb.ListShardsResponse{Shards: shards}, err
 	}
 	shardID := ids.ShardID(request.ShardId)
@@ -64,105 +27,26 @@ func (s *Service) ListShards(ctx context.Context, request *pb.ListShardsRequest)
 	return &pb.ListShardsResponse{Shards: []*pb.ShardStatus{shard}}, err
 }
 
-// listRange returns the status of each shard that overlaps span. If isBrief is set,
-// a status may say only whether the shard serves and is degraded.
-func (s *Service) listRange(ctx context.Context, span keys.Range, isBrief bool) ([]*pb.ShardStatus, error) {
+func (s *Service) newStatusReader() (statusReader, error) {
 	started, err := s.GetStartedNode()
+	if err != nil {
+		return statusReader{}, err
+	}
+	return statusReader{node: started, directory: started.Directory(), address: s.options.Self.Address}, nil
+}
+
+func (s *Service) getStatus(ctx context.Context, shardID ids.ShardID) (*pb.ShardStatus, error) {
+	reader, err := s.newStatusReader()
 	if err != nil {
 		return nil, err
 	}
-	if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
-		return nil, status.Errorf(codes.InvalidArgument, "start %.100q is not before end %.100q", span.Start, span.End)
-	}
-	results := map[ids.ShardID]*peerpb.CommandResult{}
-	hasSplit := func(route *pb.Route) bool { return codes.Code(results[route.Shard.ShardID()].Code) == codes.NotFound }
-	var routes []*pb.Route
-	for deadline := time.Now().Add(routeTimeout); ; time.Sleep(routePollInterval) {
-		routes = started.Routes().List(span)
-		unasked := slices.DeleteFunc(slices.Clone(routes), func(route *pb.Route) bool {
-			return results[route.Shard.ShardID()] != nil
-		})
-		collectStatuses(ctx, started, unasked, isBrief, results)
-		if isCovered(span, routes) && !slices.ContainsFunc(routes, hasSplit) || time.Now().After(deadline) {
-			break
-		}
-	}
-	if !isCovered(span, routes) {
-		return nil, status.Errorf(codes.Unavailable, "node %s has not yet learned the routes of %v", s.options.Self.Address, span)
-	}
-	localReasons := listLocalReasons(started)
-	shards := make([]*pb.ShardStatus, len(routes))
-	for index, route := range routes {
-		if result := results[route.Shard.ShardID()]; result.Code == uint32(codes.OK) {
-			shards[index] = completeStatus(started, result.Status)
-		} else {
-			shards[index] = describeUnavailable(started, route, result.Message, localReasons)
-		}
-	}
-	return shards, nil
+	return reader.getStatus(ctx, shardID)
 }
 
-// queryLeaders adds a result for each of routes to results.
-func queryLeaders(ctx context.Context, n *node.Node, routes []*pb.Route, results map[ids.ShardID]*peerpb.CommandResult) {
-	type answer struct {
-		shardID ids.ShardID
-		result  *peerpb.CommandResult
+func (s *Service) listRange(ctx context.Context, span keys.Range) ([]*pb.ShardStatus, error) {
+	reader, err := s.newStatusReader()
+	if err != nil {
+		return nil, err
 	}
-	answers := make(chan answer, len(routes))
-	pendingCount := 0
-	collect := func(maxPendingCount int, timeout time.Duration) {
-		ctx, cancel := context.WithTimeout(ctx, timeout)
-		defer cancel()
-		for ; pendingCount > maxPendingCount; pendingCount-- {
-			select {
-			case answer := <-answers:
-				results[answer.shardID] = answer.result
-			case <-ctx.Done():
-				return
-			}
-		}
-	}
-	noAnswer := &peerpb.CommandResult{Code: uint32(codes.Unavailable), Message: "no leader answered"}
-	for batch := range slices.Chunk(routes, statusBatchSize) {
-		collect(statusBatchSize, statusBatchTimeout)
-		for _, route := range batch {
-			shardID := route.Shard.ShardID()
-			results[shardID] = noAnswer
-			pendingCount++
-			n.ExecuteCommand(newStatusCommand(shardID), func(result *peerpb.CommandResult) { answers <- answer{shardID, result} })
-		}
-	}
-	collect(0, statusTimeout)
-}
-
-// isCovered reports whether routes, in key order, leave no key of span without an owner.
-func isCovered(span keys.Range, routes []*pb.Route) bool {
-	next := span.Start
-	for _, route := range routes {
-		switch shard := route.Shard; {
-		case bytes.Compare(shard.Start, next) > 0:
-			return false
-		case len(shard.End) == 0:
-			return true
-		case bytes.Compare(shard.End, next) > 0:
-			next = shard.End
-		}
-	}
-	return len(span.End) > 0 && bytes.Compare(next, span.End) >= 0
-}
-
-func listLocalReasons(n *node.Node) map[ids.ShardID]string {
-	reasons := map[ids.ShardID]string{}
-	for _, replica := range n.ListUnavailable() {
-		reasons[replica.GetRoute().GetShard().ShardID()] = replica.UnavailableReason
-	}
-	return reasons
-}
-
-// describeUnavailable replaces a leader's answer. A local replica may know the cause.
-func describeUnavailable(n *node.Node, route *pb.Route, reason string, localReasons map[ids.ShardID]string) *pb.ShardStatus {
-	if local := localReasons[route.Shard.ShardID()]; local != "" {
-		reason += "; replica on the answering node: " + local
-	}
-	return &pb.ShardStatus{Route: n.WithAddresses(route), UnavailableReason: reason}
+	return reader.listRange(ctx, span, false)
 }

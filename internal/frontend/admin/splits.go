@@ -103,7 +103,7 @@ func (s *Service) ListSplits(ctx context.Context, _ *pb.ListSplitsRequest) (*pb.
 }
 
 func (s *Service) listLeaderSplits(ctx context.Context) ([]*pb.Split, error) {
-	shards, err := s.listRange(ctx, keys.Range{}, false)
+	shards, err := s.listRange(ctx, keys.Range{})
 	var splits []*pb.Split
 	for _, shard := range shards {
 		if shard.Split != nil {
