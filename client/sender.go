@@ -32,8 +32,6 @@ const (
 	// maxInlineBytes fits the smallest send buffer of a socket. That buffer is
 	// empty once every request is answered, so the next maxInlineBytes cannot block.
 	maxInlineBytes = 2 << 10
-	// Field numbers of RequestBatch.
-	requestsField, clusterTimeField = 1, 2
 )
 
 // encodedBatch is a RequestBatch in wire format. One without requests is a ping.
@@ -95,7 +93,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 		request.RemainingMs = admission.ToRemainingMs(deadline - s.batchStart)
 	}
 	batch, size := s.queue[len(s.queue)-1], request.SizeVT()
-	data := protowire.AppendVarint(protowire.AppendTag(batch.data, requestsField, protowire.BytesType), uint64(size))
+	data := protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchRequestsField, protowire.BytesType), uint64(size))
 	batch.data = slices.Grow(data, size)[:len(data)+size]
 	_, _ = request.MarshalToSizedBufferVT(batch.data) // Fills the last size bytes; these messages cannot fail to encode.
 	batch.requestCount++
@@ -110,7 +108,7 @@ func (s *sender) enqueueRequest(request *pb.Request, byteCount int, deadline, no
 func (s *sender) beginBatch(now time.Duration) {
 	batch, nodeTime := s.appendEmptyBatch(), s.nodeClock.Estimate(now)
 	if s.batchStart, s.hasNodeTime = now, nodeTime != 0; s.hasNodeTime {
-		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, clusterTimeField, protowire.VarintType), uint64(nodeTime))
+		batch.data = protowire.AppendVarint(protowire.AppendTag(batch.data, rpc.BatchClusterTimeField, protowire.VarintType), uint64(nodeTime))
 	}
 }
 

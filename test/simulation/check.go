@@ -145,8 +145,8 @@ func (c *Cluster) listRedundantShards() (statuses []*pb.ShardStatus, err error) 
 		if err != nil {
 			return nil, err
 		}
-		isCurrent := func(r *pb.ReplicaStatus) bool { return r.Current && c.FindMachine(ids.NodeID(r.NodeId)) != nil }
-		if !route.Shard.EqualVT(status.Route.Shard) || len(slices.DeleteFunc(slices.Clone(status.Replicas), isCurrent)) > 0 {
+		isStale := func(r *pb.ReplicaStatus) bool { return !r.Current || c.FindMachine(ids.NodeID(r.NodeId)) == nil }
+		if !route.Shard.EqualVT(status.Route.Shard) || slices.ContainsFunc(status.Replicas, isStale) {
 			return nil, fmt.Errorf("shard {%v} has a stale route or replica: {%v}", route.Shard, status)
 		}
 		if !bytes.Equal(route.Shard.Start, end) {

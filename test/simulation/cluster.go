@@ -100,13 +100,13 @@ func NewCluster(t testing.TB, options Options) *Cluster {
 	for range cmp.Or(options.NodeCount, 3) {
 		m := c.AddMachine()
 		m.MaxClusterVersion = cmp.Or(options.InitialVersion, m.MaxClusterVersion)
-		founders = append(founders, m.describe())
+		founders = append(founders, m.describeNode())
 	}
 	var err error
 	c.plan, err = directory.NewPlan(founders, options.SplitKeys)
 	c.requireNoError(err, "plan cluster")
 	for index, m := range c.Machines {
-		m.found(ids.NodeID(index + 1))
+		m.startAsFounder(ids.NodeID(index + 1))
 	}
 	c.WaitUntil("all nodes run", func() bool { return len(c.listRunningMachines()) == len(c.Machines) })
 	c.SetAutomation(options.Automation)

@@ -72,7 +72,7 @@ func (i *incarnation) join(token uint64) {
 	}
 	deadline := c.Elapsed() + time.Second
 	member.Call(func(n *node.Node) {
-		n.Directory().Join(i.machine.describe(), token, func(id ids.NodeID, state []byte, err error) {
+		n.Directory().Join(i.machine.describeNode(), token, func(id ids.NodeID, state []byte, err error) {
 			if err == nil && c.Elapsed() < deadline {
 				cancelRetry()
 				i.post(func() { i.node.Initialize(clusterID, id, nil, state, nil, i.startAfterInitialize) })
@@ -155,8 +155,8 @@ func (i *incarnation) exitIfManifest(path string, err error) bool {
 	return isManifest
 }
 
-// reach gives each durable step its latency, during which other tasks run.
-func (i *incarnation) reach(failpoint string) {
+// handleFailpoint gives each durable step its latency, during which other tasks run.
+func (i *incarnation) handleFailpoint(failpoint string) {
 	m, c := i.machine, i.machine.cluster
 	if i.isDead {
 		return

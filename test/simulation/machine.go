@@ -80,8 +80,8 @@ func (m *Machine) Start() {
 	}
 }
 
-// found starts a process that initializes the disk by the cluster's plan.
-func (m *Machine) found(id ids.NodeID) {
+// startAsFounder starts a process that initializes the disk by the cluster's plan.
+func (m *Machine) startAsFounder(id ids.NodeID) {
 	i, plan := m.openNode(), m.cluster.plan
 	m.foundingDisk = m.Disk.Clone()
 	i.node.Initialize(clusterID, id, plan, nil, nil, i.startAfterInitialize)
@@ -92,7 +92,7 @@ func (m *Machine) openNode() *incarnation {
 	c.Logf("%s: start", m.Name)
 	i := &incarnation{machine: m, process: c.NewProcess(m.Name), disk: m.Disk, mayFail: m.isDiskFull}
 	m.running, m.isPowerOff = i, false
-	i.process.ClockOffset, i.process.OnFailpoint = m.clockOffset, i.reach
+	i.process.ClockOffset, i.process.OnFailpoint = m.clockOffset, i.handleFailpoint
 	i.process.MaxTaskDelay = cmp.Or(c.options.MaxTaskDelay, i.process.MaxTaskDelay)
 	m.Disk.OnSync, m.Disk.OnFull = i.beforeSync, func(path string) { i.exitIfManifest(path, syscall.ENOSPC) }
 
@@ -123,7 +123,7 @@ func (m *Machine) probeAddress(address string) (member *pb.Node, hasAnswered boo
 	return nil, false
 }
 
-func (m *Machine) describe() *pb.Node {
+func (m *Machine) describeNode() *pb.Node {
 	return &pb.Node{Address: m.Name, Machine: m.Name, MaxClusterVersion: uint32(m.MaxClusterVersion)}
 }
 

@@ -42,7 +42,7 @@ type observedEntry struct {
 	previous ids.EntryID
 }
 
-func (m *monitor) observe(message *peerpb.ReplicaMessage) {
+func (m *monitor) observeMessage(message *peerpb.ReplicaMessage) {
 	raft := message.GetRaft()
 	if raft == nil {
 		return

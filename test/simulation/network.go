@@ -134,7 +134,7 @@ func (n *Network) send(from *incarnation, to ids.NodeID, message *peerpb.Message
 	}
 	packet := &Packet{From: from.machine, To: target, fromID: from.machine.ID, toID: to, data: data}
 	packet.Message = n.decodePacket(packet)
-	c.monitor.observe(packet.Message.Replica)
+	c.monitor.observeMessage(packet.Message.Replica)
 
 	for _, filter := range n.filters {
 		if filter.match(packet) {

@@ -137,7 +137,7 @@ func TestDiskCopiedDuringFoundingRecovers(t *testing.T) {
 		s.requireOldCopyWaits(func() {
 			s.other.Kill()
 			s.follower.RestoreDisk(s.follower.foundingDisk)
-			s.follower.found(s.follower.ID)
+			s.follower.startAsFounder(s.follower.ID)
 		})
 	})
 }

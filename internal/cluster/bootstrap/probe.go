@@ -21,7 +21,7 @@ type Prober struct {
 func (p *Prober) Probe(clusterID, address string) (member *pb.Node, hasAnswered bool) {
 	stored, isKnown := p.descriptions.LoadOrStore(address, (*formationpb.Description)(nil))
 	if !isKnown {
-		go p.describe(address)
+		go p.refreshDescription(address)
 	}
 	description := stored.(*formationpb.Description)
 	if description.GetRecord().GetClusterId() == clusterID && description.GetNode().GetId() != 0 {
@@ -30,7 +30,7 @@ func (p *Prober) Probe(clusterID, address string) (member *pb.Node, hasAnswered 
 	return member, description != nil
 }
 
-func (p *Prober) describe(address string) {
+func (p *Prober) refreshDescription(address string) {
 	ctx, cancel := context.WithTimeout(context.Background(), joinTimeout)
 	defer cancel()
 	if description, err := identifyNode(ctx, p.Dial, address); err == nil {

@@ -45,7 +45,7 @@ func (c *caller) add(call *directorypb.Call, timeout time.Duration, done func(*d
 // send repeats no command, because placement decides again instead.
 func (c *caller) send(call *directorypb.Call) {
 	if call.GetCommand() == nil {
-		c.service.route(&directorypb.Message{Call: call})
+		c.service.routeMessage(&directorypb.Message{Call: call})
 	}
 }
 

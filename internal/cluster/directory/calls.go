@@ -22,7 +22,7 @@ func (l *leader) handleCall(from ids.NodeID, call *directorypb.Call) {
 	}
 	reply := func(answer *directorypb.Answer) {
 		answer.Id = call.Id
-		l.service.route(&directorypb.Message{ToNodeId: uint64(from), Answer: answer})
+		l.service.routeMessage(&directorypb.Message{ToNodeId: uint64(from), Answer: answer})
 	}
 	if answer := l.answerQuery(call, now); answer != nil {
 		reply(answer)

@@ -15,7 +15,7 @@ func (s *Service) RelayCapture(to ids.NodeID, message *peerpb.CaptureMessage) bo
 		return false
 	}
 	s.post(func() {
-		s.route(&directorypb.Message{Capture: &directorypb.Capture{NodeId: uint64(to), Message: message}})
+		s.routeMessage(&directorypb.Message{Capture: &directorypb.Capture{NodeId: uint64(to), Message: message}})
 	})
 	return true
 }

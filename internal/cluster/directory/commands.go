@@ -31,13 +31,13 @@ func (l *leader) execute(action placement.Action) {
 	if s.GetClusterVersion() < ids.ClusterVersion2 {
 		executorID = s.selfID
 	}
-	s.route(&directorypb.Message{ToNodeId: uint64(executorID), Call: call})
+	s.routeMessage(&directorypb.Message{ToNodeId: uint64(executorID), Call: call})
 }
 
 func (s *Service) executeCommand(call *directorypb.Call) {
 	s.options.Host.ExecuteCommand(call.GetCommand(), func(result *peerpb.CommandResult) {
 		s.post(func() {
-			s.route(&directorypb.Message{Answer: &directorypb.Answer{Id: call.Id, Code: result.Code, Message: result.Message}})
+			s.routeMessage(&directorypb.Message{Answer: &directorypb.Answer{Id: call.Id, Code: result.Code, Message: result.Message}})
 		})
 	})
 }

@@ -27,7 +27,7 @@ func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 	}
 	switch {
 	case to != 0 && to != s.selfID, isForLeader && s.leader == nil:
-		s.route(&directorypb.Message{
+		s.routeMessage(&directorypb.Message{
 			Update: message.Update, Call: message.Call, Answer: message.Answer, Capture: message.Capture,
 			FromNodeId: uint64(origin), ToNodeId: uint64(to), HopCount: message.HopCount + 1, SentAfter: message.SentAfter,
 		})
@@ -58,8 +58,8 @@ func (s *Service) isExpired(message *directorypb.Message) bool {
 		cmp.Or(cmp.Compare(sent.GetTerm(), now.GetTerm()), cmp.Compare(sent.GetMillis()+maxCallAge.Milliseconds(), now.GetMillis())) < 0
 }
 
-// route sends message one hop along the path of reports, toward message.ToNodeId or else the leader.
-func (s *Service) route(message *directorypb.Message) {
+// routeMessage sends message one hop along the path of reports, toward message.ToNodeId or else the leader.
+func (s *Service) routeMessage(message *directorypb.Message) {
 	to := ids.NodeID(message.ToNodeId)
 	hop := s.returnHops[to]
 	if to == 0 {

@@ -137,7 +137,7 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 		if ids.NodeID(id) == s.selfID {
 			s.reporter.needsFullReport = true
 		} else {
-			s.route(&directorypb.Message{ToNodeId: id, Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
+			s.routeMessage(&directorypb.Message{ToNodeId: id, Update: &directorypb.Update{ResendNodeIds: []uint64{id}}})
 		}
 	}
 	if u.getLeaderID() != leaderID || u.getRelayID() != relayID || u.leaderTime.GetTerm() > term {

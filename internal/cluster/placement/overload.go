@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"math"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -177,7 +176,7 @@ func (c *Controller) recordSaturation(now time.Duration, n *Node, served, minWor
 	// reports none at first. So only a measured utilization lowers the capacity quickly.
 	if current != nil && current.dimension == next.dimension && (next.dimension != writtenBytes || n.Load.GetDiskUtilization() <= 1) {
 		age := max(now-max(current.saturatedTime, current.actionTime+settleDuration), 0)
-		next.capacity = max(next.capacity, current.capacity*math.Exp2(-float64(age)/float64(capacityHalfLife)))
+		next.capacity = max(next.capacity, current.capacity*signals.GetDecayFactor(age, capacityHalfLife))
 	}
 	c.overloads[ids.NodeID(n.Id)] = &next
 }

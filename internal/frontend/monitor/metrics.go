@@ -199,18 +199,18 @@ func (e emitter) withLabel(name, value string) emitter {
 	return emitter{e.metrics, labels}
 }
 
-func (e emitter) describe(name, help string) *prometheus.Desc {
+func (e emitter) newDescriptor(name, help string) *prometheus.Desc {
 	return prometheus.NewDesc("splitkv_"+name, help, nil, e.labels)
 }
 
 func (e emitter) emitGauge(name, help string, value float64) {
-	e.metrics <- prometheus.MustNewConstMetric(e.describe(name, help), prometheus.GaugeValue, value)
+	e.metrics <- prometheus.MustNewConstMetric(e.newDescriptor(name, help), prometheus.GaugeValue, value)
 }
 
 func (e emitter) emitCounter(name, help string, value float64) {
-	e.metrics <- prometheus.MustNewConstMetric(e.describe(name, help), prometheus.CounterValue, value)
+	e.metrics <- prometheus.MustNewConstMetric(e.newDescriptor(name, help), prometheus.CounterValue, value)
 }
 
 func (e emitter) emitHistogram(name, help string, reading histogram.Reading) {
-	e.metrics <- prometheus.MustNewConstHistogram(e.describe(name, help), reading.Count, reading.Seconds, reading.Buckets)
+	e.metrics <- prometheus.MustNewConstHistogram(e.newDescriptor(name, help), reading.Count, reading.Seconds, reading.Buckets)
 }

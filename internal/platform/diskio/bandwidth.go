@@ -94,8 +94,8 @@ func (e *bandwidthEstimator) observeOperation(start, end time.Duration) {
 	}
 }
 
-// advance ends the current interval if it is due.
-func (e *bandwidthEstimator) advance(now time.Duration) {
+// endIntervalIfDue ends the current interval if it is due.
+func (e *bandwidthEstimator) endIntervalIfDue(now time.Duration) {
 	last := e.current
 	if last.duration = now - e.intervalStart; last.duration < intervalDuration {
 		return

@@ -67,7 +67,7 @@ func newLimiter(fixedBytesPerSecond int64) *limiter {
 func (l *limiter) lockAndAdvance() time.Duration {
 	l.mu.Lock()
 	now := time.Since(l.start)
-	l.bandwidth.advance(now)
+	l.bandwidth.endIntervalIfDue(now)
 	return now
 }
 

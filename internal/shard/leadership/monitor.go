@@ -2,12 +2,12 @@ package leadership
 
 import (
 	"maps"
-	"math"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -133,7 +133,7 @@ func (m *Monitor) addReadings(readings Readings, elapsed, now time.Duration) {
 	} else if readings.PendingSyncDuration > elapsed && !readings.IsCatchingUp {
 		m.syncs.add(readings.PendingSyncDuration, now, medianSampleCount)
 	}
-	decay := math.Exp2(-float64(elapsed) / float64(lossHalfLife))
+	decay := signals.GetDecayFactor(elapsed, lossHalfLife)
 	for node, peer := range m.peers {
 		if now-peer.roundTrips.lastTime < sampleLifetime {
 			sentCount, lostCount := readings.GetSegmentCounts(node)

@@ -27,7 +27,7 @@ type roundTrips struct {
 	queueingDelay time.Duration
 }
 
-func (r *roundTrips) observe(sent, received time.Duration) {
+func (r *roundTrips) addSample(sent, received time.Duration) {
 	roundTrip := max(received-sent, 0)
 	if roundTrip <= r.base || received >= r.baseExpiry {
 		r.base, r.baseExpiry = roundTrip, received+baseRoundTripLifetime

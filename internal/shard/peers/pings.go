@@ -148,7 +148,7 @@ func (t *Tracker) receive(from ids.NodeID, ping *peerpb.Ping, isCarried bool) {
 func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping, isCarried bool) {
 	wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
 	roundTrip := max(received-sent-time.Duration(ping.HeldNanos), 0)
-	if p.roundTrips.observe(received-roundTrip, received); !isCarried {
+	if p.roundTrips.addSample(received-roundTrip, received); !isCarried {
 		p.roundTrips.observeUncarried(roundTrip, received)
 	}
 	if t.OnRoundTrip != nil {

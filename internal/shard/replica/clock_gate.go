@@ -98,7 +98,7 @@ func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
 	return g.latest != 0 && writerTime >= g.earliest.Add(-maxWriterClockLag) && writerTime <= g.latest.Add(peers.ClockTolerance)
 }
 
-func (g *clockGate) advance() {
+func (g *clockGate) startTimeCheck() {
 	if g.isConfirming || g.waiting.Len() == 0 && !g.hasNewDisagreement {
 		return
 	}

@@ -19,7 +19,7 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	result := &peerpb.CommandResult{}
 	finish := func(err error) {
 		result.Code, result.Message = uint32(status.Code(err)), status.Convert(err).Message()
-		if result.Status = r.describe(); result.Status == nil {
+		if result.Status = r.buildStatus(); result.Status == nil {
 			result.Status = &pb.ShardStatus{Route: r.View().Route()}
 		}
 		done(result)
@@ -63,8 +63,8 @@ func (r *Replica) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	}, func() { finish(errNotLeader) })
 }
 
-// describe returns the shard's status, or nil unless the replica leads it.
-func (r *Replica) describe() *pb.ShardStatus {
+// buildStatus returns the shard's status, or nil unless the replica leads it.
+func (r *Replica) buildStatus() *pb.ShardStatus {
 	l := r.leader
 	if l == nil || r.applied.isFrozen() || r.isProvisional() {
 		return nil
@@ -78,9 +78,9 @@ func (r *Replica) describe() *pb.ShardStatus {
 		Route:               &pb.Route{Shard: r.applied.Shard, LeaderNodeId: uint64(r.shared.NodeID), Term: uint64(l.term)},
 		Load:                load,
 		AppliedIndex:        uint64(r.applied.Entry.Index),
-		Replicas:            l.followers.describe(),
+		Replicas:            l.followers.listStatuses(),
 		Split:               r.applied.Split,
-		SplitProgress:       l.coordinator.describe(),
+		SplitProgress:       l.coordinator.listProgress(),
 		SplitDeclinedReason: l.load.declinedReason,
 		MoveFailureReason:   l.mover.failureReason,
 		UnavailableReason:   l.getStallDescription(),
@@ -88,4 +88,4 @@ func (r *Replica) describe() *pb.ShardStatus {
 	}
 }
 
-func (r *Replica) publishStatus() { r.status.Store(r.describe()) }
+func (r *Replica) publishStatus() { r.status.Store(r.buildStatus()) }

@@ -111,8 +111,8 @@ func (e *electionDriver) tick() {
 	}
 }
 
-// observe follows Raft's handling of message.
-func (e *electionDriver) observe(message *raftpb.Message, quiesce bool) {
+// observeMessage follows Raft's handling of message.
+func (e *electionDriver) observeMessage(message *raftpb.Message, quiesce bool) {
 	r := e.replica
 	// r.group.term is as of the last Ready, so a leader's new term counts too.
 	if ids.Term(message.GetTerm()) < r.group.term {

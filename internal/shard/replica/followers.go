@@ -81,7 +81,7 @@ func (f *followers) getProgress(id ids.ReplicaID) raftgroup.Progress {
 	return f.leader.group.raft.GetProgress(id)
 }
 
-func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
+func (f *followers) observeResponse(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	l := f.leader
 	messageType := raftpb.MessageType(envelope.Type)
 	if ids.Term(envelope.Term) != l.term || messageType != raftpb.MsgAppResp && messageType != raftpb.MsgHeartbeatResp {
@@ -105,11 +105,11 @@ func (f *followers) observe(sender ids.ReplicaID, envelope *peerpb.Raft) {
 	}
 }
 
-// permit reports whether Raft may see a member's message. While Raft looks for
+// permitResponse reports whether Raft may see a member's message. While Raft looks for
 // the end of a follower's log, it answers every heartbeat response with up to
 // MaxMessageBytes of entries. Reads send hundreds of heartbeats a second, so
 // those copies would fill the connection and keep the follower from catching up.
-func (f *followers) permit(sender ids.ReplicaID, message *raftpb.Message) bool {
+func (f *followers) permitResponse(sender ids.ReplicaID, message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgHeartbeatResp || ids.Term(message.GetTerm()) != f.leader.term ||
 		!f.getProgress(sender).IsProbing {
 		return true
@@ -212,9 +212,9 @@ func (f *followers) getApplied(id ids.ReplicaID) ids.Index {
 	return f.get(id).applied
 }
 
-// settle reports whether a quorum is live, and every live member holds the whole log, keeps up in applying
+// markIfCaughtUp reports whether a quorum is live, and every live member holds the whole log, keeps up in applying
 // it, and has no storage backlog, whose end a leader without heartbeats would not learn.
-func (f *followers) settle() bool {
+func (f *followers) markIfCaughtUp() bool {
 	l := f.leader
 	for _, member := range l.replica.applied.Shard.Replicas {
 		id := member.ReplicaID()
@@ -252,7 +252,7 @@ func (f *followers) getRetainedIndex(retention Retention) ids.Index {
 	return retained
 }
 
-func (f *followers) describe() []*pb.ReplicaStatus {
+func (f *followers) listStatuses() []*pb.ReplicaStatus {
 	var statuses []*pb.ReplicaStatus
 	r := f.leader.replica
 	for _, member := range r.applied.Shard.Replicas {

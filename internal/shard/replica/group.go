@@ -94,7 +94,7 @@ func (g *group) processReady() {
 
 func (g *group) isNeeded(message *raftpb.Message) bool {
 	if l := g.replica.leader; l != nil && l.term == g.term {
-		return l.heartbeats.permit(message)
+		return l.heartbeats.permitMessage(message)
 	}
 	// A leader expects no response to the heartbeat that suspends the others.
 	return message.GetType() != raftpb.MsgHeartbeatResp || len(message.Context) > 0 || !g.replica.quiescent.Load()

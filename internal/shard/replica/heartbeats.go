@@ -40,7 +40,7 @@ func (h *heartbeats) tick() {
 	silentTicks := maxSilentTicks + countTicks(delay)
 	// A follower of cluster version 1 would find the leader's failure later while it is quiescent.
 	if l.idleTicks >= silentTicks && (!hasOldRelease || l.idleTicks >= quiesceTicks) {
-		h.isSuspended = l.isIdle() && l.followers.settle()
+		h.isSuspended = l.isIdle() && l.followers.markIfCaughtUp()
 	}
 	isNeeded := hasOldRelease || hasLaggingFollower || h.ticksSinceTraffic >= silentTicks || !l.reads.isEmpty()
 	if h.isSuspended || isNeeded && h.ticksSinceHeartbeat >= heartbeatTicks+countTicks(delay) {
@@ -75,8 +75,8 @@ func (h *heartbeats) needsEveryMessage(id ids.ReplicaID) bool {
 	return !state.hasResponded || state.isRecovering || state.applied < h.controlIndex || h.leader.followers.getProgress(id).IsProbing
 }
 
-// permit notes a message that Raft has emitted, and reports whether it is needed.
-func (h *heartbeats) permit(message *raftpb.Message) bool {
+// permitMessage notes a message that Raft has emitted, and reports whether it is needed.
+func (h *heartbeats) permitMessage(message *raftpb.Message) bool {
 	l, id := h.leader, ids.ReplicaID(message.GetTo())
 	state := l.followers.get(id)
 	switch message.GetType() {

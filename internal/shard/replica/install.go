@@ -33,7 +33,7 @@ func (r *Replica) Install(installation *Installation, done func(error)) {
 	r.queue.Post(func() {
 		sender := ids.ReplicaID(installation.Offer.FromReplicaId)
 		message := raftgroup.DecodeMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
-		if r.closed || installation.Offer.LeaderTerm == 0 || !r.recovery.permit(message) {
+		if r.closed || installation.Offer.LeaderTerm == 0 || !r.recovery.permitMessage(message) {
 			done(errSnapshotIgnored)
 			return
 		}

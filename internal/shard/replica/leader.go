@@ -113,20 +113,20 @@ func (l *leader) admit(calls []Call, summaries []callSummary) {
 	}
 }
 
-func (l *leader) advance() {
+func (l *leader) advancePipelines() {
 	l.now = l.shared.Runtime.Elapsed()
 	l.writes.respondCommitted()
 	if l.replica.applied.isFrozen() {
 		l.clockGate.rerouteAll()
 		l.writes.rerouteUnevaluated()
 	} else {
-		l.clockGate.advance()
+		l.clockGate.startTimeCheck()
 		l.proposeControl()
-		l.writes.advance()
+		l.writes.proposeAndFetch()
 	}
 	l.updateShedder()
-	l.reads.advance()
-	l.transfer.advance()
+	l.reads.advanceRounds()
+	l.transfer.advanceHandover()
 }
 
 // canPropose reports whether an entry proposed now would follow from all earlier ones.

@@ -120,12 +120,12 @@ func (m *loadMonitor) tick() {
 	w.minReadWait = min(w.minReadWait,
 		max(l.reads.classes[cheapReads].queue.GetDelay(l.now), l.reads.classes[costlyReads].queue.GetDelay(l.now)))
 	if age := l.now - w.start; age >= maxLoadWindow || age >= signals.SampleInterval-TickInterval/2 && w.arrivalCount >= minWindowRequests {
-		m.endWindow(min(age, 2*maxLoadWindow).Seconds()) // quiescence does not count
+		m.endWindow(min(age, 2*maxLoadWindow)) // quiescence does not count
 	}
 }
 
-func (m *loadMonitor) endWindow(seconds float64) {
-	l, w := m.leader, m.window
+func (m *loadMonitor) endWindow(duration time.Duration) {
+	l, w, seconds := m.leader, m.window, duration.Seconds()
 	m.window = newLoadWindow(l.now)
 	if w.scanCount > 0 {
 		m.meanScanBytes = w.scanBytes / w.scanCount
@@ -135,7 +135,7 @@ func (m *loadMonitor) endWindow(seconds float64) {
 	m.recentWindows = append(slices.Delete(m.recentWindows, 0, max(len(m.recentWindows)+1-recentWindowCount, 0)), w)
 	m.load = getMeanLoad(m.recentWindows)
 	m.load.OrderedStepWaitSeconds = w.totalStepWait.Seconds() / float64(max(w.tickCount, 1))
-	m.peakRate = max(m.load.AdmittedPerSecond(), m.peakRate*math.Exp2(-seconds/peakRateHalfLife.Seconds()))
+	m.peakRate = max(m.load.AdmittedPerSecond(), m.peakRate*signals.GetDecayFactor(duration, peakRateHalfLife))
 	m.load.HotPartitions, m.load.HotKeys = m.sampler.GetSamples().ListHotSpots(hotSpotCount)
 	m.load.SaturatedResource = m.detector.AddSample(signals.ShardSample{
 		Load: m.load, ReadWait: w.minReadWait, WriteWait: w.minWriteWait, Node: l.shared.Host.GetResourceSignals(),

@@ -66,7 +66,7 @@ func (p *readPipeline) confirm(read raftgroup.ConfirmedRead) {
 	}
 }
 
-func (p *readPipeline) advance() {
+func (p *readPipeline) advanceRounds() {
 	l := p.leader
 	applied := &l.replica.applied
 	if applied.isFrozen() {

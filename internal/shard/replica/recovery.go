@@ -55,13 +55,13 @@ func (c *recoveryDriver) restart() {
 // recover. done follows every message that its Raft queue had been given to send.
 func (r *Replica) RestartRecovery(done func()) {
 	r.post(func() {
-		r.advance()
+		r.processBatch()
 		if raft := r.group.raft; raft.IsCandidate() || raft.IsPreCandidate() || r.group.isLeader() {
 			raft.RaiseTerm(raft.GetLatestTerm() + 1)
 		}
 		r.wake()
 		r.recovery.restart()
-		r.advance()
+		r.processBatch()
 	})
 	r.queue.Post(done)
 }
@@ -92,8 +92,8 @@ func (c *recoveryDriver) query() {
 	}
 }
 
-// answer replies to another replica's query.
-func (c *recoveryDriver) answer(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
+// answerQuery replies to another replica's query.
+func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 	r := c.replica
 	reply := func(confirmed bool) {
 		last := r.group.log.LastEntry()
@@ -150,9 +150,9 @@ func (c *recoveryDriver) raiseTerm(minTerm ids.Term) {
 	}
 }
 
-// advance ends recovery once the log has reached the floor. The record that
+// finishIfCaughtUp ends recovery once the log has reached the floor. The record that
 // says so follows those entries in the node's log, and precedes any vote.
-func (c *recoveryDriver) advance() {
+func (c *recoveryDriver) finishIfCaughtUp() {
 	r := c.replica
 	if !c.isActive() {
 		return
@@ -170,8 +170,8 @@ func (c *recoveryDriver) advance() {
 	})
 }
 
-// permit reports whether Raft may see message, which it may change.
-func (c *recoveryDriver) permit(message *raftpb.Message) bool {
+// permitMessage reports whether Raft may see message, which it may change.
+func (c *recoveryDriver) permitMessage(message *raftpb.Message) bool {
 	if message.GetType() == raftpb.MsgHeartbeat && !c.isActive() && c.isAheadOfLog(message) {
 		c.replica.logger.Warn("leader has an acknowledgement that the local log lacks; recovering", "commit", message.GetCommit())
 		c.restart()

@@ -97,7 +97,7 @@ func Start(shared *Shared, options Options) *Replica {
 	if options.FirstLeader != 0 && r.applied.Split != nil {
 		r.cutoverEntry = r.applied.Entry
 	}
-	r.queue = env.NewBatchQueue(shared.Runtime, r.advance)
+	r.queue = env.NewBatchQueue(shared.Runtime, r.processBatch)
 	r.view.Store(&View{Shard: r.applied.Shard, Split: r.applied.Split})
 	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
@@ -176,7 +176,7 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		case message.SeedReport != nil && r.leader != nil:
 			r.leader.followers.receiveSeedReport(message.SeedReport)
 		case message.RecoveryQuery != nil:
-			r.recovery.answer(sender, message.RecoveryQuery)
+			r.recovery.answerQuery(sender, message.RecoveryQuery)
 		case message.RecoveryReply != nil:
 			r.recovery.receive(sender, message.RecoveryReply)
 		case message.Absence.GetReason() == peerpb.Absence_REASON_RETIRED:
@@ -200,20 +200,20 @@ func (r *Replica) receiveRaft(sender ids.ReplicaID, envelope *peerpb.Raft) {
 		return
 	}
 	message := raftgroup.DecodeMessage(sender, r.id, envelope)
-	if !r.recovery.permit(message) || !r.group.hasRoomFor(message) {
+	if !r.recovery.permitMessage(message) || !r.group.hasRoomFor(message) {
 		return
 	}
 	if r.leader != nil {
 		r.leader.clockGate.observeClock(sender, ids.Timestamp(envelope.WallMicros))
-		r.leader.followers.observe(sender, envelope)
-		if !r.leader.followers.permit(sender, message) {
+		r.leader.followers.observeResponse(sender, envelope)
+		if !r.leader.followers.permitResponse(sender, message) {
 			return
 		}
 	} else if !r.filterSlowLeader(sender, message) {
 		return
 	}
 	r.group.raft.Step(message)
-	r.election.observe(message, envelope.Quiesce)
+	r.election.observeMessage(message, envelope.Quiesce)
 }
 
 func (r *Replica) tick(postTime time.Duration) {
@@ -246,15 +246,15 @@ func (r *Replica) NotifyPeerChange(node ids.NodeID) {
 	})
 }
 
-// advance runs after each batch of tasks, so that they share one Ready and one proposal.
-func (r *Replica) advance() {
+// processBatch runs after each batch of tasks, so that they share one Ready and one proposal.
+func (r *Replica) processBatch() {
 	for !r.closed {
 		r.group.processReady()
 		r.releaseAppends()
-		r.recovery.advance()
+		r.recovery.finishIfCaughtUp()
 		r.updateLeader()
 		if r.leader != nil {
-			r.leader.advance()
+			r.leader.advancePipelines()
 		}
 		if !r.group.raft.HasOutput() {
 			return

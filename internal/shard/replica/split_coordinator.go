@@ -227,8 +227,8 @@ func (c *splitCoordinator) chooseLeaders(ready []ids.ReplicaID) []ids.ReplicaID 
 	return reshard.AssignLeaders(len(splitKeys)+1, c.getLoadShares(splitKeys), slices.Insert(others, 0, first))
 }
 
-// describe returns the members' progress, the leader's first.
-func (c *splitCoordinator) describe() (reports []*pb.SplitProgress) {
+// listProgress returns the members' progress, the leader's first.
+func (c *splitCoordinator) listProgress() (reports []*pb.SplitProgress) {
 	r := c.leader.replica
 	if !reshard.IsRunning(r.applied.Split) {
 		return nil

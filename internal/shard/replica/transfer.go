@@ -74,7 +74,7 @@ func (t *leaderTransfer) hasAnswered(id ids.ReplicaID) bool {
 	return t.leader.shared.Peers.HasAnsweredSince(t.leader.group.findNode(id), t.pingStamp)
 }
 
-func (t *leaderTransfer) advance() {
+func (t *leaderTransfer) advanceHandover() {
 	l := t.leader
 	if applied := &l.replica.applied; applied.Shard != t.shard {
 		t.shard, t.shardIndex = applied.Shard, applied.Entry.Index

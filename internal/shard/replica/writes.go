@@ -37,7 +37,7 @@ func (w *writePipeline) admit(call Call) {
 	}
 }
 
-func (w *writePipeline) advance() {
+func (w *writePipeline) proposeAndFetch() {
 	l := w.leader
 	if !l.canPropose() {
 		w.queue.Pause(l.now)

@@ -61,7 +61,7 @@ func (c *checkpoint) save(path string) error {
 	return replaceFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(c) })
 }
 
-func (c *checkpoint) advance(data []byte, lineCount int) {
+func (c *checkpoint) addLines(data []byte, lineCount int) {
 	c.LineCount += lineCount
 	c.ByteCount += int64(len(data))
 	c.CRC32 = crc32.Update(c.CRC32, crc32.IEEETable, data)

@@ -22,7 +22,7 @@ const (
 // An import skips only lines whose checksum the checkpoint holds.
 func FuzzImportCheckpoint(f *testing.F) {
 	valid := checkpoint{FormatVersion: checkpointVersion, ClusterID: newFakeCluster().ClusterID(), Overwrite: true}
-	valid.advance([]byte(firstLine), 1)
+	valid.addLines([]byte(firstLine), 1)
 	seed, err := json.Marshal(valid)
 	require.NoError(f, err)
 	f.Add(seed)
@@ -36,7 +36,7 @@ func FuzzImportCheckpoint(f *testing.F) {
 			return
 		}
 		var skipped checkpoint
-		skipped.advance([]byte(firstLine + secondLine)[:saved.ByteCount], 0)
+		skipped.addLines([]byte(firstLine + secondLine)[:saved.ByteCount], 0)
 		require.True(t, skipped.CRC32 == saved.CRC32 && saved.ClusterID == valid.ClusterID)
 		require.Len(t, cluster.records, strings.Count((firstLine + secondLine)[saved.ByteCount:], lineStart))
 	})

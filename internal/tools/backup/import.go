@@ -259,7 +259,7 @@ func commitChunks(
 			}
 		}
 		progress.add(recordCount, len(next.data))
-		position.advance(next.data, next.lineCount)
+		position.addLines(next.data, next.lineCount)
 		if err := position.save(checkpointPath); err != nil {
 			return err
 		}

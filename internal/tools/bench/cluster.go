@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -77,8 +78,8 @@ func (c *cluster) connectClient(ctx context.Context, isNaive bool) (Connection, 
 }
 
 func (c *cluster) releaseResources() (err error) {
-	for index := len(c.cleanUps) - 1; index >= 0; index-- {
-		err = errors.Join(err, c.cleanUps[index]())
+	for _, cleanUp := range slices.Backward(c.cleanUps) {
+		err = errors.Join(err, cleanUp())
 	}
 	return err
 }

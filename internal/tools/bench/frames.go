@@ -23,7 +23,7 @@ var getFrameLoops = sync.OnceValue(func() *eventloop.Group {
 	return eventloop.NewGroup(max(1, runtime.GOMAXPROCS(0)/2), func(int) {})
 })
 
-// frameConnection is the least client of the frame protocol, for a driver whose cores
+// frameConnection is a minimal client of the frame protocol, for a driver whose cores
 // thousands of Go clients would saturate. It has one socket to one node, which forwards
 // what it does not lead. Each request is a frame of its own, and is never retried.
 type frameConnection struct {

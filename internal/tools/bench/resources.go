@@ -27,7 +27,7 @@ func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error 
 		if err := sleepFor(ctx, time.Duration(second)*time.Second-r.getTime()); err != nil {
 			return err
 		}
-		sample.clients, sample.driverCPUSeconds = r.traffic[0].connections.sumStats(), cputime.Read().Seconds()
+		sample.clients, sample.driverCPUSeconds = r.onSales.connections.sumStats(), cputime.Read().Seconds()
 		sample.rssBytes, sample.backlogBytes = 0, 0
 		for index, node := range r.target.SampleNodes(ctx) {
 			if node != nil {
@@ -50,7 +50,7 @@ func (r *run) sampleEachSecond(ctx context.Context, stop <-chan struct{}) error 
 		}
 		if second > 0 {
 			live := r.describeSecond(second - 1)
-			live.P99Ms = toMilliseconds(r.traffic[0].recorder.TakeRecentP99())
+			live.P99Ms = toMilliseconds(r.onSales.recorder.TakeRecentP99())
 			r.options.Observer.ObserveSecond(live, split)
 		}
 	}

@@ -5,18 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/dustin/go-humanize"
-	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/platform/heap"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/bench/checker"
 	"github.com/finchline/splitkv/internal/tools/bench/driver"
@@ -26,9 +23,6 @@ import (
 const (
 	neighborMix          = "single-key"
 	neighborPreloadBytes = 16 << 20
-	// The driver allocates about garbageBytesPerWrite, and collects after maxHeadroomBytes at the latest.
-	garbageBytesPerWrite = 2 << 10
-	maxHeadroomBytes     = 2 << 30
 )
 
 // traffic is a set of sales that share connections and statistics.
@@ -49,9 +43,10 @@ type run struct {
 	// cluster is nil unless the target is splitkv.
 	cluster *cluster
 	report  checker.Report
-	// traffic holds the on-sales, then the quiet neighbor if there is one.
-	traffic []*traffic
-	scans   *driver.Recorder
+	// traffic holds onSales, and then the quiet neighbor unless that is nil.
+	onSales, neighbor *traffic
+	traffic           []*traffic
+	scans             *driver.Recorder
 	// start and stopTime bound the load.
 	start    time.Time
 	stopTime time.Duration
@@ -135,12 +130,13 @@ func newRun(options Options) (*run, error) {
 			t.sales = append(t.sales, sale)
 		}
 	}
-	addTraffic(&traffic{
+	r.onSales = &traffic{
 		baseRate: options.BaseRate, rate: options.Rate, connectionCount: options.ConnectionCount, callerCount: options.CallerCount,
-	}, options.Mix, options.SaleCount, options.ShardBytes)
+	}
+	addTraffic(r.onSales, options.Mix, options.SaleCount, options.ShardBytes)
 	if rate := options.NeighborRate; rate > 0 {
-		addTraffic(&traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount},
-			neighborMix, 1, neighborPreloadBytes)
+		r.neighbor = &traffic{baseRate: rate, rate: rate, connectionCount: workload.GeneratorCount}
+		addTraffic(r.neighbor, neighborMix, 1, neighborPreloadBytes)
 	}
 	return r, nil
 }
@@ -233,82 +229,4 @@ func (r *run) preloadSales(ctx context.Context, bulk *pool, result *Result) erro
 	return adminclient.Poll(ctx, func() (bool, error) {
 		return !slices.ContainsFunc(r.target.SampleNodes(ctx), hasPressure) || time.Now().After(deadline), nil
 	})
-}
-
-// offerLoad runs the load for Duration, and beyond it until splits and faults have ended.
-func (r *run) offerLoad(ctx context.Context, result *Result) error {
-	defer heap.Reserve(r.getHeadroomBytes())()
-	if !r.options.StartTime.IsZero() {
-		wait := time.Until(r.options.StartTime)
-		if wait < 0 {
-			return fmt.Errorf("the driver was ready %v after --start-at", -wait.Round(time.Millisecond))
-		}
-		if err := sleepFor(ctx, wait); err != nil {
-			return err
-		}
-	}
-	r.options.reportEvent("Offering %s writes/s, then %s from %v, over %d connections",
-		humanize.Commaf(r.options.BaseRate), humanize.Commaf(r.options.Rate), r.options.SurgeAt, r.options.ConnectionCount)
-	r.start = time.Now()
-	stop := make(chan struct{})
-	group, ctx := errgroup.WithContext(ctx)
-	for index, t := range r.traffic {
-		group.Go(func() error {
-			return driver.Run(ctx, driver.Options{
-				Generators: driver.ListGenerators(t.sales), Clients: t.connections.listClients(), Recorder: t.recorder,
-				BaseRate: t.mix.GetRequestRate(t.baseRate), SurgeRate: t.mix.GetRequestRate(t.rate), SurgeTime: r.options.SurgeAt,
-				SurgeEnd: r.options.SurgeEnd, CallerCount: t.callerCount, HasBursts: t.mix.HasBursts,
-				Timeout: r.options.RequestTimeout, MaxInFlight: r.options.MaxInFlight,
-				Seed: r.options.Seed + uint64(index), GetTime: r.getTime,
-			}, stop)
-		})
-	}
-	group.Go(func() error { return r.runScanners(ctx, stop) })
-	group.Go(func() error { return r.sampleEachSecond(ctx, stop) })
-	if r.options.ProfileDirectory != "" {
-		group.Go(func() error { return r.profileSurge(ctx) })
-	}
-	group.Go(func() error {
-		defer close(stop)
-		if err := r.runEvents(ctx, result); err != nil {
-			return err
-		}
-		r.stopTime = max(r.options.Duration, r.getTime().Truncate(time.Second)+time.Second)
-		return sleepFor(ctx, r.stopTime-r.getTime())
-	})
-	return group.Wait()
-}
-
-// runEvents runs the splits, faults and reconnection, each at its time.
-func (r *run) runEvents(ctx context.Context, result *Result) error {
-	group, ctx := errgroup.WithContext(ctx)
-	if !r.options.NoSplit {
-		faults := r.options.Faults
-		for _, sale := range r.traffic[0].sales {
-			saleFaults := faults
-			group.Go(func() error { return r.runSplits(ctx, sale, saleFaults) })
-			faults = nil
-		}
-	} else if len(r.options.Faults) > 0 {
-		group.Go(func() error { return r.runFaults(ctx, r.traffic[0].sales[0]) })
-	}
-	if r.options.ReconnectAt > 0 {
-		group.Go(func() error {
-			if err := sleepFor(ctx, r.options.ReconnectAt-r.getTime()); err != nil {
-				return err
-			}
-			r.options.reportEvent("Reconnecting %d clients at once", r.options.ConnectionCount)
-			err := r.traffic[0].connections.reconnectAll(ctx, r.options.ConnectionCount)
-			result.ReconnectSeconds = toSeconds(r.getTime() - r.options.ReconnectAt)
-			return err
-		})
-	}
-	return group.Wait()
-}
-
-// getHeadroomBytes returns how much garbage may accumulate in the driver. Each
-// collection and each page fault there adds to the measured latency.
-func (r *run) getHeadroomBytes() uint64 {
-	expectedBytes := r.options.Rate * float64(r.options.SaleCount) * r.options.Duration.Seconds() * garbageBytesPerWrite
-	return uint64(min(expectedBytes, maxHeadroomBytes, float64(runtime.GOMAXPROCS(0))*maxHeadroomBytes/8))
 }

@@ -25,7 +25,7 @@ func (r *run) runScanners(ctx context.Context, stop <-chan struct{}) error {
 		return err
 	}
 	defer connections.closeAll()
-	driver.RunScanners(ctx, r.traffic[0].sales[0], driver.Options{
+	driver.RunScanners(ctx, r.onSales.sales[0], driver.Options{
 		Clients: connections.listClients(), Recorder: r.scans,
 		SurgeRate: r.options.ScanRate, CallerCount: r.options.ScannerCount, SurgeTime: r.options.SurgeAt, SurgeEnd: r.options.SurgeEnd,
 		Timeout: r.options.ScanTimeout, Seed: r.options.Seed, GetTime: r.getTime,

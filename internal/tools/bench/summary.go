@@ -27,7 +27,7 @@ func divideRounded[A, B int64 | uint64 | float64](dividend A, divisor B) float64
 
 func (r *run) describeSecond(second int) Second {
 	from := time.Duration(second) * time.Second
-	summary := r.traffic[0].recorder.Summarize(from, from+time.Second)
+	summary := r.onSales.recorder.Summarize(from, from+time.Second)
 	before, after := &r.samples[second], &r.samples[second+1]
 	return Second{
 		Second: second, AppliedCount: summary.AppliedCount, ConflictCount: summary.ConflictCount, ReadCount: summary.ReadCount,
@@ -70,7 +70,7 @@ func (r *run) fillResult(result *Result) {
 }
 
 func (r *run) fillTraffic(result *Result) {
-	surgeAt, recorder := r.options.SurgeAt, r.traffic[0].recorder
+	surgeAt, recorder := r.options.SurgeAt, r.onSales.recorder
 	surgeSeconds := (r.getSurgeEnd() - surgeAt).Seconds()
 	surge, whole := recorder.Summarize(surgeAt, r.getSurgeEnd()), recorder.Summarize(0, endOfRun)
 	result.AppliedPerSecond = divideRounded(surge.AppliedCount, surgeSeconds)
@@ -83,10 +83,10 @@ func (r *run) fillTraffic(result *Result) {
 	result.WorstSecondP99Ms, result.MaxWritePauseMs = toMilliseconds(surge.WorstSecondP99), toMilliseconds(whole.MaxWritePause)
 	result.RefusalP99Ms = toMilliseconds(recorder.GetRefusalP99())
 	result.SendDelayP99Ms = toMilliseconds(recorder.GetSendDelayP99())
-	result.TimeToReliefSeconds = toOptionalSeconds(r.traffic[0].recorder.FindReliefTime(surgeAt, r.stopTime, reliefStableDuration))
+	result.TimeToReliefSeconds = toOptionalSeconds(recorder.FindReliefTime(surgeAt, r.stopTime, reliefStableDuration))
 	result.Scans = r.describeScans()
-	if len(r.traffic) > 1 {
-		surge, whole := r.traffic[1].recorder.Summarize(surgeAt, r.getSurgeEnd()), r.traffic[1].recorder.Summarize(0, endOfRun)
+	if r.neighbor != nil {
+		surge, whole := r.neighbor.recorder.Summarize(surgeAt, r.getSurgeEnd()), r.neighbor.recorder.Summarize(0, endOfRun)
 		result.Neighbor = &NeighborResult{
 			AppliedPerSecond: divideRounded(surge.AppliedCount, surgeSeconds),
 			P99Ms:            toMilliseconds(surge.P99), WorstSecondP99Ms: toMilliseconds(surge.WorstSecondP99),
@@ -110,7 +110,7 @@ func (r *run) fillResources(result *Result) {
 		result.WorstSecondAttemptsPerWrite = max(result.WorstSecondAttemptsPerWrite, result.Timeline[second].AttemptsPerWrite)
 	}
 	first, last := &r.samples[surgeSecond], &r.samples[lastSecond]
-	counts := r.traffic[0].recorder.Summarize(time.Duration(surgeSecond)*time.Second, time.Duration(lastSecond)*time.Second)
+	counts := r.onSales.recorder.Summarize(time.Duration(surgeSecond)*time.Second, time.Duration(lastSecond)*time.Second)
 	result.AttemptsPerWrite = computeAttemptsPerWrite(first, last)
 	result.RouteUpdateCount = last.clients.RouteUpdateCount - first.clients.RouteUpdateCount
 	result.RelayedShare = computeRelayedShare(first, last)
@@ -125,7 +125,7 @@ func (r *run) fillResources(result *Result) {
 func (r *run) fillEvents(result *Result) {
 	// A pause is recorded when it ends, which may be after its cause has.
 	getPauseMs := func(start, end time.Duration) float64 {
-		return toMilliseconds(r.traffic[0].recorder.Summarize(start, end+settleDuration).MaxWritePause)
+		return toMilliseconds(r.onSales.recorder.Summarize(start, end+settleDuration).MaxWritePause)
 	}
 	slices.SortFunc(r.splits, func(a, b *SplitResult) int { return cmp.Compare(a.start, b.start) })
 	result.Splits, result.SplitState = r.splits, SplitNone
@@ -143,7 +143,7 @@ func (r *run) fillEvents(result *Result) {
 			Name: fault.name, NodeIndex: fault.nodeIndex, WasInsideSplit: fault.wasInsideSplit,
 			AtSeconds: toSeconds(fault.start), HealedAtSeconds: toSeconds(fault.end),
 			WritesResumedMs: getPauseMs(fault.start, fault.end),
-			P99BackSeconds:  toOptionalSeconds(r.traffic[0].recorder.FindRecoveryTime(fault.start, r.stopTime, faultStableDuration)),
+			P99BackSeconds:  toOptionalSeconds(r.onSales.recorder.FindRecoveryTime(fault.start, r.stopTime, faultStableDuration)),
 		})
 	}
 }

@@ -131,7 +131,7 @@ func (r *Registers) endEvent(access Access, outcome outcome, result Record, end 
 	if s.pendingCount--; s.pendingCount > 0 {
 		return nil
 	}
-	violation := s.settle()
+	violation := s.checkEvents()
 	settled := cell{s.state.Version, s.state.Stamp, access.segment}
 	if len(s.events) == 0 {
 		r.free, settled.segment = append(r.free, access.segment), 0

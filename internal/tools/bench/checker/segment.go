@@ -11,7 +11,7 @@ import (
 
 const (
 	// maxSegmentEvents bounds the search. A full segment admits no request
-	// until those in flight have ended, so that even the hottest key settles.
+	// until those in flight have ended, so that even the hottest key is checked.
 	maxSegmentEvents = 32
 	// maxWriteLifetime is the longest time from a write's start to its deadline.
 	maxWriteLifetime = pb.MaxWriteDeadline
@@ -29,9 +29,9 @@ type segment struct {
 	hasWrite bool
 }
 
-// settle checks the segment and advances its state. Only unknown writes that
+// checkEvents checks the segment and advances its state. Only unknown writes that
 // may still take effect stay in it.
-func (s *segment) settle() *Violation {
+func (s *segment) checkEvents() *Violation {
 	s.resolveUnknownPuts()
 	search := search{events: s.events, fewestLeft: math.MaxInt}
 	var required, optional uint64
@@ -77,9 +77,9 @@ func (s *segment) resolveUnknownPuts() {
 		if put.outcome != outcomeUnknown || put.write.Stamp == 0 {
 			continue
 		}
-		for _, detector := range s.events {
-			if detector.result.Stamp == put.write.Stamp && detector.end < put.end {
-				put.outcome, put.result, put.end = outcomeApplied, detector.result, detector.end
+		for _, observer := range s.events {
+			if observer.result.Stamp == put.write.Stamp && observer.end < put.end {
+				put.outcome, put.result, put.end = outcomeApplied, observer.result, observer.end
 			}
 		}
 	}

@@ -208,10 +208,10 @@ func (l *lane) sendArrivals(limit time.Duration) (isBehind bool) {
 }
 
 func (l *lane) sendRequest(scheduled, start time.Duration) {
-	l.submit(l.generator.BeginOperation(start), l.clients[l.random.IntN(len(l.clients))], scheduled, start)
+	l.submitOperation(l.generator.BeginOperation(start), l.clients[l.random.IntN(len(l.clients))], scheduled, start)
 }
 
-func (l *lane) submit(operation *workload.Operation, client Client, scheduled, start time.Duration) {
+func (l *lane) submitOperation(operation *workload.Operation, client Client, scheduled, start time.Duration) {
 	l.inFlightCount++
 	client.Submit(&operation.Request, l.options.Timeout, func(response *pb.Response) {
 		end := l.options.GetTime()
@@ -236,7 +236,7 @@ func (l *lane) checkResponses() {
 		})
 		if next := c.operation.Next; next != nil {
 			// Its latency includes that of the request that it follows.
-			l.submit(next, c.client, c.scheduled, c.start)
+			l.submitOperation(next, c.client, c.scheduled, c.start)
 		}
 		l.generator.ReleaseOperation(c.operation)
 	}

@@ -62,8 +62,8 @@ func (l *layout) getMaxKeyBytes() int {
 	return len(l.prefix) + len(hotPartition) + 4 + len("/counter/") + 8
 }
 
-// locate returns the section and the offset of a key.
-func (l *layout) locate(a address) (section int, offset uint32) {
+// locateKey returns the section and the offset of a key.
+func (l *layout) locateKey(a address) (section int, offset uint32) {
 	switch {
 	case a.table != orderTable:
 		size := l.getSectionSize(a.table)
@@ -76,7 +76,7 @@ func (l *layout) locate(a address) (section int, offset uint32) {
 }
 
 func (l *layout) appendKey(buffer []byte, a address) []byte {
-	section, offset := l.locate(a)
+	section, offset := l.locateKey(a)
 	buffer = append(buffer, l.prefix...)
 	if l.mix.hasHotPartition && a.table != cartTable {
 		buffer = append(buffer, hotPartition...)

@@ -52,7 +52,7 @@ func (g *Generator) newOperation(t table, index int) *Operation {
 	operation := g.released[len(g.released)-1]
 	g.released = g.released[:len(g.released)-1]
 	*operation = Operation{address: address{g.id, t, index}, accesses: operation.accesses[:0], storage: operation.storage}
-	section, _ := g.sale.layout.locate(operation.address)
+	section, _ := g.sale.layout.locateKey(operation.address)
 	if g.sale.options.Mix.hasHotPartition && t != cartTable {
 		section = sectionCount / 2
 	}
