@@ -38,7 +38,7 @@ one thread, and the Go clients take 7.6 of the driver's 8 cores at 1,400,000 req
 as opaque bytes. Ours decodes, validates, routes and deduplicates each request, and sorts its row into a file: flushes alone take
 1.8 us a hold, nearly the peer's whole cost.
 
-**In 60 s, the disk that the three nodes share.** The trials that missed wrote 430 to 520 MiB/s, in both stores, and those that
+**In 60 s, by all signs the disk that the three nodes share**; no trial on tmpfs confirms it. The trials that missed wrote 430 to 520 MiB/s, in both stores, and those that
 passed 360 to 470. At 720,000/s, the disk fell from about 570 to 300 MiB/s in the seconds in which our requests began to fail,
 with a quarter of the nodes' cores in use. We write each value twice, to the log and to a table, and the peer once, because it keeps
 no rows on disk. At equal bandwidth that is a ratio of 0.54. Keeping values in the log could approach 1, but not 2.
