@@ -50,7 +50,9 @@ func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []R
 		}
 		shard, delay := r.Record.Shard.ShardID(), removalDelay
 		// A damaged parent can neither reach the cutover nor help another member to.
-		if state == statepb.Catalog_STATE_RETIRED && r.Applied != nil {
+		// A replica that no child lists has no child to build.
+		if state == statepb.Catalog_STATE_RETIRED && r.Applied != nil &&
+			!IsAbsentFromSuccessors(c.Routes, r.Record.Shard, ids.ReplicaID(r.Record.ReplicaId), c.Self) {
 			delay += c.RetireTimeout
 		}
 		since, wasStale := c.staleSince[shard]
