@@ -67,3 +67,17 @@ One bug in 400 seeds (seed 43), invisible in the scripted tests. A relay became 
 
 - The simulation shares decoded messages among nodes, and one route cache in each relay group, or it would not fit in memory. It measures the leader, not the other nodes' CPU.
 - If the system shard loses committed entries (an operator confirms old disks), revisions repeat, and nodes that had seen the lost ones skip their replacements. Routes still heal by forwarding.
+
+## Repair of the system leader's zone, in the model
+
+The production directory and placement code runs over modelled shards (two for each node, 1 GiB, 8 s a move), in three zones. The system leader's zone is destroyed. CPU is that of the directory's own tasks on an AMD EPYC core, without transport or Raft.
+
+    go test ./internal/cluster/directory -run Scale -v -max-nodes 1000
+
+| Nodes | Leader's CPU, steady / repair | Its traffic in repair, in / out | Its peers | Other nodes' peers, mean / max | Repaired after |
+|---|---|---|---|---|---|
+| 10 | 0.01% / 0.01% | 4 / 0.3 KB/s | 9 | 6 / 7 | 56 s |
+| 200 | 0.2% / 0.3% | 87 / 9 KB/s | 30 | 19 / 25 | 72 s |
+| 1,000 | 0.5% / 1.3% | 173 / 35 KB/s | 24 | 20 / 63 | 72 s |
+
+The repair time includes the 30 s timeout. A peer is a node with a message in the last 10 s, or, for other nodes, a shared shard.

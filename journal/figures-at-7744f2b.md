@@ -152,7 +152,18 @@ One run each.
 | `--rate 60000 --interface unary` | Plain gRPC: p99 8.3 ms, worst second 12 ms, 222 us of CPU per write |
 | The command line (`32f9acf`) | `splitkv put` takes 15 ms and `splitkv get` 14 ms, process start included: the mean of 100 |
 
-[Backup and import](../docs/data.md#speed) has the speed of those commands.
+**Import, export, backup and restore.** Three local nodes; 1.7 million records with random keys and 256-byte values, 510 MB as JSON Lines. Rates are in MB of
+that file a second, from one run on an otherwise idle machine with 32 vCPUs (AMD EPYC) and one disk. Restore includes its
+verification. They are of commit fa46c97, whose import and restore were unconditional, and whose backup was per shard.
+
+| Shards | import | export | backup | restore |
+|---|---|---|---|---|
+| 1 | 227 | 112 | 236 | 120 |
+| 8 | 237 | 125 | 694 | 273 |
+
+```sh
+go test ./test/data -run '^$' -bench Transfer -benchtime 1x
+```
 
 ## A failed leader
 
@@ -349,7 +360,7 @@ Commit fc5aa47, one run: 300 nodes on 30 machines, 2,951 shards, 300 on-sales of
 
 With 5,000 simulated nodes and 10,000 modelled shards, the directory's leader uses 2.1% of a core, and 5.1% while a lost
 zone is repaired, which takes 73 s. That excludes transport and Raft. A real idle node with 100 replicas uses
-3.0 to 4.2% of a core and about 330 MiB. [The cluster](../docs/cluster.md#scale) has the commands and tables.
+3.0 to 4.2% of a core and about 330 MiB. [directory.md](directory.md) has the model's figures.
 
 `--local-nodes 12 --shards 128 --onsales 8 --rate 10000 --shard-size 64MiB --split-at 7s --verify`, unpinned on a busy machine, splits
 eight shards at once in about 1.5 s, with a pause of 135 ms.
