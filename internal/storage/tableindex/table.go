@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"math"
@@ -81,6 +82,10 @@ func (t *loadedTable) readMetadata() error {
 	if err != nil {
 		return err
 	}
+	metaindexHandle, indexHandle, err := t.readFooter(readable.Size())
+	if err != nil {
+		return err
+	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
 	if err != nil {
 		return err
@@ -93,17 +98,28 @@ func (t *loadedTable) readMetadata() error {
 	if format != TableFormat || attributes.Has(sstable.AttributeRangeDels) || readable.Size() > math.MaxUint32 {
 		return errUnsupported
 	}
-	// Reader.Layout has these handles too, but allocates ten times the loaded size.
-	footer := make([]byte, format.FooterSize())
-	if err := t.readAt(footer, uint64(readable.Size())-uint64(len(footer))); err != nil {
-		return err
-	}
-	metaindexHandle, width := block.DecodeHandle(footer[1:]) // after the checksum type
-	indexHandle, _ := block.DecodeHandle(footer[1+width:])
 	if err := t.readFilter(metaindexHandle); err != nil {
 		return err
 	}
 	return t.readBlockIndex(indexHandle, attributes.Has(sstable.AttributeTwoLevelIndex))
+}
+
+// readFooter must precede sstable.NewReader, which panics if a varint of the footer overflows.
+// Reader.Layout has these handles too, but allocates ten times the loaded size.
+func (t *loadedTable) readFooter(fileBytes int64) (metaindex, index block.Handle, err error) {
+	footer := make([]byte, TableFormat.FooterSize())
+	if err := t.readAt(footer, uint64(max(fileBytes-int64(len(footer)), 0))); err != nil {
+		return metaindex, index, err
+	}
+	footer = footer[1:] // the checksum type
+	for _, field := range []*uint64{&metaindex.Offset, &metaindex.Length, &index.Offset, &index.Length} {
+		value, width := binary.Uvarint(footer)
+		if width <= 0 {
+			return metaindex, index, errUnsupported
+		}
+		*field, footer = value, footer[width:]
+	}
+	return metaindex, index, nil
 }
 
 func (t *loadedTable) readFilter(metaindexHandle block.Handle) error {

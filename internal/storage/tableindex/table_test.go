@@ -39,6 +39,7 @@ func FuzzLoadTable(f *testing.F) {
 		f.Add(isCompressed, uint16(0), []byte{}, uint16(1))
 		for distance := 1; distance < len(tables[isCompressed]); distance += 1 + distance/16 {
 			f.Add(isCompressed, uint16(distance), []byte("\xff\xff\xff\xff\xff\xff\xff\x7f"), uint16(0))
+			f.Add(isCompressed, uint16(distance), bytes.Repeat([]byte{0xff}, 11), uint16(0)) // overflows a varint
 		}
 	}
 	f.Fuzz(func(t *testing.T, isCompressed bool, distanceFromEnd uint16, damage []byte, truncatedBytes uint16) {
