@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -26,7 +27,9 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 	c, node := cluster.connect(Config{}), cluster.nodes[0]
 	node.paused.Store(true)
 	node.closeConnections()
-	waitUntilLocked(t, c, func() bool { return !c.selector.HasConnection() })
+	waitUntilLocked(t, c, func() bool {
+		return !slices.ContainsFunc(c.connections, func(open *connection) bool { return open != nil })
+	})
 
 	const writeCount = 100
 	expired := make(chan *pb.Response, 1)

@@ -29,8 +29,8 @@ func newPeerEpochs(stored []*statepb.PeerEpoch) *peerEpochs {
 	return p
 }
 
-// observe records epoch, and returns the highest that peer had announced before, or zero.
-func (p *peerEpochs) observe(peer ids.NodeID, epoch diskEpoch) diskEpoch {
+// recordEpoch returns the highest epoch that peer had announced before, or zero.
+func (p *peerEpochs) recordEpoch(peer ids.NodeID, epoch diskEpoch) diskEpoch {
 	p.mu.RLock()
 	previous := p.highest[peer]
 	p.mu.RUnlock()
@@ -80,7 +80,7 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	if epoch == 0 {
 		return true
 	}
-	switch previous := n.peerEpochs.observe(from, epoch); {
+	switch previous := n.peerEpochs.recordEpoch(from, epoch); {
 	case previous > epoch:
 		n.options.Network.Send(from, &peerpb.Message{NewerDiskEpoch: uint64(previous)})
 		return false

@@ -99,10 +99,10 @@ func (l *leader) handleReports(reports []*directorypb.Report, reply *directorypb
 		if !m.isSynchronized {
 			reply.ResendNodeIds = append(reply.ResendNodeIds, m.Id)
 		}
-		isUrgent := report.Node != nil || placement.IsUnderPressure(report.Load)
+		isUrgent := report.Node != nil || placement.IsNodeSaturated(report.Load)
 		for _, status := range report.Shards {
 			l.splits.record(status.Split)
-			isUrgent = l.shards.recordStatus(report, status) || placement.IsOverloaded(status.Load) || isUrgent
+			isUrgent = l.shards.recordStatus(report, status) || placement.IsShardSaturated(status.Load) || isUrgent
 		}
 		if isUrgent {
 			l.scheduleRound()

@@ -48,10 +48,10 @@ func newReporter(options *Options) *reporter {
 // isUrgent reports whether placement may need to relieve this node, or
 // lacks a load that it would decide on, such as that of a split's child.
 func (r *reporter) isUrgent() bool {
-	return placement.IsUnderPressure(r.options.Host.GetLoad()) ||
+	return placement.IsNodeSaturated(r.options.Host.GetLoad()) ||
 		slices.ContainsFunc(r.options.Host.ListLeaders(), func(status *pb.ShardStatus) bool {
 			reported := r.shards.get(status.Route.Shard.ShardID())
-			return placement.IsOverloaded(status.Load) || reported != nil && hasRateJumped(reported.status.Load, status.Load)
+			return placement.IsShardSaturated(status.Load) || reported != nil && hasRateJumped(reported.status.Load, status.Load)
 		})
 }
 
@@ -96,7 +96,7 @@ func hasStatusChanged(old, current *pb.ShardStatus) bool {
 		old.Route.Shard.Generation != current.Route.Shard.Generation || old.Route.Term != current.Route.Term ||
 		old.Split.GetId() != current.Split.GetId() || old.Split.GetState() != current.Split.GetState() ||
 		old.SplitDeclinedReason != current.SplitDeclinedReason || old.UnavailableReason != current.UnavailableReason ||
-		placement.IsOverloaded(old.Load) != placement.IsOverloaded(current.Load) ||
+		placement.IsShardSaturated(old.Load) != placement.IsShardSaturated(current.Load) ||
 		old.Load.GetSaturated() != current.Load.GetSaturated() ||
 		old.HasLaggingVoter() != current.HasLaggingVoter() || len(current.SplitProgress) > 0 ||
 		hasRateJumped(old.Load, current.Load)

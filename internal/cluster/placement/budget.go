@@ -33,6 +33,6 @@ func (b *commandBudget) getAvailableCount(now time.Duration, cluster *Cluster) i
 // hasHeadroom reports whether n can afford work that relieves nothing.
 func (n *Node) hasHeadroom() bool {
 	const maxCoreUtilization = 0.7
-	return n.overload == nil && !IsUnderPressure(n.Load) &&
+	return n.overload == nil && !IsNodeSaturated(n.Load) &&
 		(n.Load.GetCoreUtilization() < maxCoreUtilization || n.Load.GetQueueingDelaySeconds() < targetQueueingDelay.Seconds())
 }

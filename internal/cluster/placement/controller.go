@@ -53,7 +53,7 @@ func NewController() *Controller {
 // Decide returns the actions to start now. The caller sends each one's Command
 // and calls Fail if it is refused. Decide annotates cluster.
 func (c *Controller) Decide(now time.Duration, cluster *Cluster) []Action {
-	c.observe(now, cluster)
+	c.observeCluster(now, cluster)
 	actions := c.begin(now, cluster, decide(cluster, c.budget.getAvailableCount(now, cluster)))
 	c.scatters = slices.DeleteFunc(c.scatters, func(scope keys.Range) bool {
 		p := newPlanner(cluster)
@@ -105,7 +105,7 @@ func (c *Controller) ListPins(now time.Duration) (pins []Pin) {
 // automation is frozen. It returns an estimate of the actions left, which is
 // zero only when the scatter has finished.
 func (c *Controller) Scatter(now time.Duration, cluster *Cluster, scope keys.Range) int {
-	c.observe(now, cluster)
+	c.observeCluster(now, cluster)
 	pendingCount := c.continueScatter(now, cluster, scope)
 	isRunning := slices.ContainsFunc(c.scatters, func(other keys.Range) bool {
 		return bytes.Equal(scope.Start, other.Start) && bytes.Equal(scope.End, other.End)

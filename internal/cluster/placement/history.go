@@ -74,8 +74,8 @@ func (c *Controller) getHistory(id ids.ShardID) *shardHistory {
 
 func (c *Controller) getNodeHistory(n *Node) nodeHistory { return c.nodes[ids.NodeID(n.Id)] }
 
-// observe updates the histories from cluster, and annotates cluster from the histories.
-func (c *Controller) observe(now time.Duration, cluster *Cluster) {
+// observeCluster updates the histories from cluster, and annotates cluster from the histories.
+func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 	c.estimateChildLoads(now, cluster)
 	for id, history := range c.shards { // The iterations are independent, so map order has no effect.
 		if s := cluster.findShard(id); s == nil || !c.observeShard(now, s, history) {

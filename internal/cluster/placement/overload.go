@@ -38,13 +38,13 @@ type overload struct {
 	isSkewed bool
 }
 
-// IsUnderPressure reports whether a node with this load needs relief.
-func IsUnderPressure(load *pb.NodeLoad) bool {
+// IsNodeSaturated reports whether a node with this load needs relief.
+func IsNodeSaturated(load *pb.NodeLoad) bool {
 	return load.GetSaturatedResource() != pb.Resource_RESOURCE_UNSPECIFIED
 }
 
-// IsOverloaded reports whether a shard with this load needs relief.
-func IsOverloaded(load *pb.ShardLoad) bool {
+// IsShardSaturated reports whether a shard with this load needs relief.
+func IsShardSaturated(load *pb.ShardLoad) bool {
 	return load.GetSaturatedResource() != pb.Resource_RESOURCE_UNSPECIFIED
 }
 
@@ -79,7 +79,7 @@ func (c *Controller) updateOverloads(now time.Duration, cluster *Cluster) {
 // mayBeSlow reports whether a shard's wait for resource may have a cause other than the node's load.
 func (n *Node) mayBeSlow(resource pb.Resource) bool {
 	if resource == pb.Resource_RESOURCE_CPU {
-		return !IsUnderPressure(n.Load) && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() >= 0.5
+		return !IsNodeSaturated(n.Load) && n.Load.GetCoreUtilization()-n.Load.GetCpuUtilization() >= 0.5
 	}
 	return resource == pb.Resource_RESOURCE_NETWORK || resource == pb.Resource_RESOURCE_DISK
 }
@@ -111,7 +111,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 		if leader == nil || leaderWork == (work{}) {
 			continue
 		}
-		if resource := s.Load.SaturatedResource; IsOverloaded(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
+		if resource := s.Load.SaturatedResource; IsShardSaturated(s.Load) && resource != pb.Resource_RESOURCE_ORDERED_STEP {
 			leader.saturatedResource, leader.needsRelief = resource, leader.needsRelief || !s.mayHaveSlowLeader
 			if leader.saturatedDimension = getDimension(resource); s.Load.ReadBytesPerSecond > s.Load.WriteBytesPerSecond {
 				leader.saturatedDimension = requestCost
@@ -129,7 +129,7 @@ func measureNodes(cluster *Cluster) (served []work, mean work) {
 	availableCount := 0
 	for index := range cluster.Nodes {
 		n := &cluster.Nodes[index]
-		if IsUnderPressure(n.Load) {
+		if IsNodeSaturated(n.Load) {
 			// A slow disk is no reason to split.
 			n.saturatedResource, n.saturatedDimension = n.Load.SaturatedResource, getDimension(n.Load.SaturatedResource)
 			n.needsRelief = n.needsRelief || n.isHealthy() || n.saturatedResource == pb.Resource_RESOURCE_CPU

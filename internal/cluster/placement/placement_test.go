@@ -51,7 +51,7 @@ func TestEachActionLowersThePotential(t *testing.T) {
 		for previous := m.getPotential(); ; {
 			view := m.observe()
 			for index, n := range view.Nodes {
-				if IsUnderPressure(n.Load) {
+				if IsNodeSaturated(n.Load) {
 					view.Nodes[index].overload = &overload{resource: pb.Resource_RESOURCE_CPU, capacity: 300_000}
 				}
 			}

@@ -115,7 +115,7 @@ func observeSplit(now time.Duration, cluster *Cluster, record *splitRecord) {
 		if servedCost += signals.GetLeaderCost(s.Load); s.backingOff {
 			record.failureTime = now
 		}
-		if leader := cluster.findNode(s.Leader); leader == nil || leader.needsRelief || IsOverloaded(s.Load) {
+		if leader := cluster.findNode(s.Leader); leader == nil || leader.needsRelief || IsShardSaturated(s.Load) {
 			record.saturatedTime = now
 		}
 	}

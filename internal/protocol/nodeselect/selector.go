@@ -171,9 +171,6 @@ func (s *Selector) LearnRoute(route *pb.Route) bool {
 	return true
 }
 
-// HasConnection reports whether any node is ready.
-func (s *Selector) HasConnection() bool { return len(s.ready) > 0 }
-
 // MarkReady records that a connection to node has reached the node with id.
 func (s *Selector) MarkReady(node *Node, id ids.NodeID, now time.Duration) {
 	s.dials.finishDial(node, true, now)

@@ -195,8 +195,8 @@ func (g *Guard) Finish(last ids.EntryID) (floorIndex ids.Index, hasEnded bool) {
 	return g.floor.Index, true
 }
 
-// Permit reports whether Raft may see message, which it may change.
-func (g *Guard) Permit(message *raftpb.Message) bool {
+// PermitMessage reports whether Raft may see message, which it may change.
+func (g *Guard) PermitMessage(message *raftpb.Message) bool {
 	messageType := message.GetType()
 	if messageType == raftpb.MsgVote && ids.Term(message.GetTerm()) <= g.VoteFloorTerm {
 		return false

@@ -40,17 +40,17 @@ func TestReplicaVotesAsIfItHeldTheLongestLog(t *testing.T) {
 	require.False(t, g.AddReply(3, &peerpb.RecoveryReply{Nonce: nonce + 1}))
 	require.Zero(t, g.Evaluate(view))
 	require.Contains(t, g.GetReason(), "nodes [3] have not answered")
-	require.False(t, g.Permit(newVoteRequest(9, 9, 99)))
+	require.False(t, g.PermitMessage(newVoteRequest(9, 9, 99)))
 
 	g.AddReply(3, &peerpb.RecoveryReply{Nonce: nonce, Term: 6, LastTerm: 4, LastIndex: 30})
 	require.EqualValues(t, 6, g.Evaluate(view))
-	require.False(t, g.Permit(newVoteRequest(7, 5, 19)))
-	require.True(t, g.Permit(newVoteRequest(7, 5, 20)))
+	require.False(t, g.PermitMessage(newVoteRequest(7, 5, 19)))
+	require.True(t, g.PermitMessage(newVoteRequest(7, 5, 20)))
 	_, hasEnded := g.Finish(ids.EntryID{Term: 4, Index: 30})
 	require.False(t, hasEnded)
 	_, hasEnded = g.Finish(ids.EntryID{Term: 5, Index: 20})
 	require.True(t, hasEnded)
-	require.False(t, g.Permit(newVoteRequest(6, 5, 20)), "it may have voted in term 6")
+	require.False(t, g.PermitMessage(newVoteRequest(6, 5, 20)), "it may have voted in term 6")
 }
 
 func TestConfirmedLeaderNeedsAMajorityOfTheNewestMembers(t *testing.T) {

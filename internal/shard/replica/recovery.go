@@ -176,7 +176,7 @@ func (c *recoveryDriver) permitMessage(message *raftpb.Message) bool {
 		c.replica.logger.Warn("leader has an acknowledgement that the local log lacks; recovering", "commit", message.GetCommit())
 		c.restart()
 	}
-	return c.guard.Permit(message)
+	return c.guard.PermitMessage(message)
 }
 
 func (c *recoveryDriver) isAheadOfLog(heartbeat *raftpb.Message) bool {
