@@ -79,3 +79,25 @@ func TestSplitCancelsEveryLearner(t *testing.T) {
 		s.waitForVoters(s.leader, s.follower, s.other)
 	}, withNodeCount(5))
 }
+
+func TestPowerLossOfOneLearnerDoesNotStopTheOtherMove(t *testing.T) {
+	runScenarios(t, nameVariants("snapshot.install.before", "snapshot.install.after"), func(s *scenario, failpoint string) {
+		s.StartWorkload()
+		targets, pulls := s.replaceVoters(s.follower, s.other)
+		pulls.Release()
+		s.crashAt(targets[0], failpoint, reboot)
+		// Placement may cancel the move to the restarted node.
+		s.WaitUntil("both moves end", func() bool { return !s.FindRoute(splitKey).Shard.IsMoving() })
+		s.True(s.FindRoute(splitKey).Shard.FindReplicaOnNode(targets[1].ID).IsVoter())
+	}, withNodeCount(5))
+}
+
+func TestConcurrentMovesSurviveAPowerLossOfOneSource(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.StartWorkload()
+		targets, pulls := s.replaceVoters(s.follower, s.other)
+		reboot(s.follower)
+		pulls.Release()
+		s.waitForVoters(s.leader, targets[0], targets[1])
+	}, withNodeCount(5))
+}
