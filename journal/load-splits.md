@@ -9,7 +9,7 @@ A leader used to decide alone, from refusals and latency, and always cut in two 
 - Reads and large values counted as small writes, so a shard saturated by scans never split.
 - The median of ascending keys leaves all load on one child, which then splits again for ever.
 
-[relief.md](relief.md#results) has the measured times.
+[relief.md](relief.md#latest-results) has the measured times.
 
 ## Decisions
 
@@ -48,7 +48,15 @@ On nine one-core nodes, three runs each:
 | `orders-and-seats` | 250,000/s | One or two splits, then none. Not relieved |
 | `hot-counter` | 300,000/s | The same |
 
-The last two have a part that no split divides. That it exceeded one core at these rates is likely, but was not measured.
+After [relief became faster](relief.md#the-timeline-of-a-relief), the mixes ran again, on a machine that other jobs kept at a load average of 100 to 200. One core's throughput varied threefold there, so these runs do not compare with the first.
+
+| Mix | Rate | Result |
+|---|---|---|
+| `orders-and-seats` | 200,000 to 220,000/s; unsplit, about 135,000/s | No request failed. One run was relieved after 8 s. Two served the full rate from 7 and 9 s, but still had a backlog after 15 and 19 s |
+| `hot-counter` | 300,000 to 330,000/s | The counter gets its own shard, alone on its leader's node, and fills that core at about 260,000/s. No split divides a partition, and the events say so every 3 s |
+| `sell-out` | 170,000 to 220,000/s | **Poor.** In five runs the backlog lasted from 16 s to over 31 s, and up to 336,000 requests failed |
+
+The hot range of `sell-out` slides into the large idle child every 5 to 7 s, and each time needs a new relief. Cutting that child ahead of the load would avoid this, and is not built.
 
 ### Even load causes no action
 
@@ -66,5 +74,7 @@ At 120,000 writes/s on nine machines, one run of three collapsed for minutes. A 
 - A shard counts for at most 2.25 times its share of its node's work.
 - Children do not split while transfers or moves of their siblings fail, or are still leaving their node.
 - Beside a slow or dead follower, a lack of CPU splits only a node's sole busy shard, and only in three. A ban would let one slow node block relief for ever.
+- A follower that has lagged for 3 s counts as slow.
+- A split that brought no relief is not repeated for 30 s, and that delay doubles.
 
-These rules are tested in the model; the run was not repeated. They have a price: two of six runs on one-core nodes split in only three at first.
+With local processes at about twice their capacity and one follower paused, automation made one split and no request failed. With automation frozen, 2.5 million failed. The run on nine machines was not repeated.

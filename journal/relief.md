@@ -4,7 +4,7 @@
 
 At 1.5 times the unsplit capacity, p99 should be back under 25 ms within 10 s if CPU-bound, and within 60 s if disk-bound. [placement.md](placement.md) could show neither.
 
-[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity). All of those describe an earlier mechanism. [The present one](#many-children-side-by-side) is last.
+[The first attempts](#first-attempts) failed on both. [The redesign](#redesign) follows them, and then [the runs against a searched capacity](#against-a-searched-capacity). All of those describe an earlier mechanism. The present one splits into [many children](#many-children-side-by-side), and [its timeline](#the-timeline-of-a-relief) has the latest figures.
 
 ## First attempts
 
@@ -222,7 +222,7 @@ In an execution trace, each of two receivers spent 0.53 s verifying 620 MB: 0.85
 
 ## Many children, side by side
 
-A shard now [splits into many children at once](load-splits.md), which [move as streams of rows](row-snapshots.md) to many nodes. The targets became 5 s if CPU-bound, 30 s if disk-bound, and 30 s for a surge of ten times one node's capacity, with goodput never below the unsplit shard's. **None is met in three runs of three.**
+A shard now [splits into many children at once](load-splits.md), which [move as streams of rows](row-snapshots.md) to many nodes. The targets became 5 s if CPU-bound, 30 s if disk-bound, and 30 s for a surge of ten times one node's capacity, with goodput never below the unsplit shard's. The first version met none in three runs of three.
 
 These runs are on separate virtual machines, with a round trip of 2 ms and 0.1 to 0.2 cores stolen from each busy node. Every answer was checked and none was wrong; the final scan was skipped. Even a third of the load had a p99 of 41 ms, so relief here means that the backlog is gone.
 
@@ -244,9 +244,60 @@ At ten times the capacity, two runs served about 200,000/s from the 21st second,
 - **Disk.** The split takes 2 to 5 s. Each round of moves takes 10 s or more, and two are needed before the backlog shrinks quickly. In the first run, some first moves took 29 s, which was not traced.
 - **Goodput** falls below the unsplit rate for a second or two around the split: to 32,000/s on the disks, and once to 40,000/s on two cores. At ten times the capacity it stays at 10,000 to 25,000/s for about 10 s.
 
+## The timeline of a relief
+
+While an overload lasts, a backlog grows, and relief ends only when it has drained. The minimums below are estimates for 256 MiB on two-core nodes, and for 2 GiB on disks of 20 MiB/s.
+
+| Step | Minimum | CPU-bound, measured | Disk-bound, measured |
+|---|---|---|---|
+| Detection | 1 s, so that one stall splits nothing | 1.3 to 1.5 s | 3.7 s |
+| Split | A few commits; on a saturated disk, one flush | 0.3 s | 2.9 s |
+| Spreading leaders, starting moves | A few round trips | 0.1 s | |
+| Seeding | About 1.5 s of a sender's CPU for 256 MiB; 6 s of a target's disk for a child of 128 MiB | 1.1 to 2.2 s | 8 to 9 s a round, with the swap |
+| Catch-up and swap | The log since the snapshot, and three commits | 0.7 to 0.9 s | |
+| Drain | The backlog over the spare capacity | 1 s | |
+
+The CPU-bound minimums add up to about 4 s. Meanwhile two goals conflict: the senders' cores are saturated, so each second of seeding is taken from requests. **Goodput therefore falls below the unsplit shard's for a second or two.** A smaller share for snapshots makes the dip shallower and longer, and the backlog larger.
+
+### What was wrong
+
+| Observation | Change |
+|---|---|
+| On one core, each step of a snapshot waited 130 ms in Go's global run queue, at worst 545 ms. A larger window of files did not help | One queue runs the steps of all streams, oldest first, and takes turns with the requests |
+| Each response to a stale route carried the routes of all children, for the whole backlog | A batch of responses carries each route once. Relief took 10 s before, and 8 s after |
+| Touching the heap's pages in advance took 20 to 29% of a saturated core | It runs only while a core is idle |
+| Placement waited about 1 s for the children's first reports | Children start with their shares of the parent's load, and an urgent report starts a round |
+| A node that stops leading still applies every write | The leaders' replicas move first. A child's three replicas move side by side, as learners with different sources |
+| A change of leader restarted the snapshot | The descriptor names each learner's source |
+| Disk-bound, a learner's catch-up took 2 to 13 s, because the leader read its log from the saturated disk | The log cache retains the entries of a moving shard |
+| A starved process measured its disk as slow, and chose the relief for disks | The estimate leaves out the wait for a core |
+
+How to divide a saturated core, at 97,500/s on nine two-core machines:
+
+| Variant | Backlog gone, s |
+|---|---|
+| 1 MiB of snapshot a turn | 8, 8 (6,757 requests failed in one) |
+| 4 MiB a turn (kept) | 6, 7 |
+| A controller that holds snapshots at half of the cores | 7. Rejected: more code, and no better |
+| Refuse the backlog early, so that clients hold it | 8, 9 to 10. Rejected |
+
+### Latest results
+
+Relief means that the backlog is gone. Every run passed the final scan. On the separate virtual machines, about a quarter of a core was stolen from the leader, and the network's tunnel used some of the rest.
+
+| Setup | Offered | Relief, s | Failed requests | Lowest goodput of a second; unsplit |
+|---|---|---|---|---|
+| 9 two-core machines, 256 MiB | 97,500/s | 6, 7 | 0 | 41,000; 50,000 to 76,000 |
+| 9 one-core processes on one quiet machine, 256 MiB | 300,000/s | 8, 8, 7; before, not within 12 | 0; before, up to 1.7 million | 61,000; 80,000 to 125,000 |
+| 12 machines, disks capped at 20 MiB/s, 2 GiB | 63,000/s | 27 | 0 | 42,000; 42,000 |
+| 36 one-core machines, 256 MiB | 250,000/s | 28 | 107,507 | Not recorded; 25,000 |
+
+The last run began unfairly: a cold node reported saturation at the base rate, so the split came 1.4 s before the surge. The full rate was served from the 17th second.
+
+Splitting 25 GB into 16 children at 60,000 writes/s took 0.28, 0.28 and 0.27 s, and paused writes for 9.5, 20.2 and 8.1 ms.
+
 ### Not built
 
-- Give the tasks of a snapshot priority on a starved sender.
+- While a voter is down, its shard's other replicas do not move for load. Repair comes first, after 30 s.
 - Move the system shard off saturated nodes before anything else.
-- Retry at once a command that reaches a child before its node has opened it. It is refused now, and backs off.
-- Let a move survive a change of leader. Its snapshot starts again.
+- A long scan can saturate a small node, and so start moves that nothing needs afterwards.

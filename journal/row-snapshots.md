@@ -8,17 +8,17 @@ A snapshot was a checkpoint of files, followed by rounds of newer files. A new c
 
 The sender iterates over one storage snapshot, memory tables included, and builds tables in memory. It writes nothing, waits for no flush, and sends only the child's own live rows. The log supplies the rest, which is short because children are small.
 
-The price is CPU on the sender. A busy node gives streams a fifth of its cores. On a saturated one-core node, two children of 55 MB took 2.2 s, and 0.3 s of CPU.
+The price is CPU on the sender. All streams together take at most one core, and [take turns](relief.md#the-timeline-of-a-relief) with the requests on a saturated one. On a saturated one-core node, two children of 55 MB took 2.2 s, and 0.3 s of CPU.
 
 ## Failures
 
-- **Pauses starved the move.** The first pacer paused after each step. On a node at ten times its capacity, each step also waited long for a core. That wait now counts as the pause.
+- **Pauses starved the move.** The first pacer paused after each step. On a node at ten times its capacity, each step also waited long for a core. The pacer is gone.
 - **A frozen parent must not send its applied state.** That state follows the cutover, so the receiver would create no children. It sends its durable state. `snapshot-includes-cutover.patch` seeds this bug.
 - **Concurrent snapshots all end late.** Two on one 20 MiB/s disk took 15 s each, against 7.5 s alone. Disk relief now sends each target one large snapshot. Likewise a saturated link carries one: over seven simulated seeds, the mean time to relief fell from 19.7 to 17.3 s.
 
-## One learner for each shard
+## Several learners for each shard
 
-Replacing several voters at once, each seeded by a different old replica, was not built. With many children and their leaders spread, each old node already sends and each spare node already receives. A busy leader leaves the snapshot to a follower.
+With one learner at a time, a child needs three moves in sequence to leave its old nodes. Now each voter can have its own learner, seeded by a source that placement chooses: a different old replica for each, or a new replica that is ready. The swaps still commit one at a time, and each promotes only its own learner; `swap-promotes-other-learners.patch` seeds that bug.
 
 ## The special cases are gone
 
