@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -60,10 +59,13 @@ func TestSlowLeaderIsReplaced(t *testing.T) {
 			require.Contains(t, output, " 0 failed, 0 unknown")
 			paths, err := filepath.Glob(filepath.Join(directory, "*", "*.log"))
 			require.NoError(t, err)
-			require.True(t, slices.ContainsFunc(paths, func(path string) bool {
+			var logs []byte
+			for _, path := range paths {
 				log, err := os.ReadFile(path)
-				return err == nil && strings.Contains(string(log), "node is unhealthy")
-			}))
+				require.NoError(t, err)
+				logs = append(logs, log...)
+			}
+			require.Contains(t, string(logs), "node is unhealthy", output)
 		})
 	}
 }
