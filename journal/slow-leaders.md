@@ -101,4 +101,6 @@ One run of 95b2111, as above, with the four faults 20 s apart in one cluster, an
 - The disk got no verdict, because the victim of the previous fault still counted as slow, so no faster majority seemed to exist. Such a follower now only adds 100 ms to an estimate.
 - The throttled leader needed 1.2 s from its verdict to the transfer. Its followers now hold an election after 0.5 s, not 3.
 
+**Slow disks hid other causes.** The real-process test of a throttled leader once got no verdict on a saturated machine, and kept no logs. Busy loops on the same cores did not reproduce that in 64 runs; the earlier code missed 1 of 40. Adding 90 ms to every node's syncs did, in 6 of 6, because a common term dilutes a ratio. The comparison is now also made without sync times, which found the leader in 6 of 6. Whether that was the test's cause is unknown.
+
 A leader pinned to one core was not found slow in one run of the first version: its p99 rose to 260 ms, and a split then relieved it.

@@ -49,6 +49,7 @@ type healthView struct {
 	self          ids.NodeID
 	usedCoreCount float64
 	runQueueDelay time.Duration
+	ignoresSyncs  bool
 	// Links between peers, and the node's own, count as unknown if they were measured before these times.
 	minMeasuredAt, minOwnMeasuredAt time.Duration
 	nodes                           map[ids.NodeID]nodeHealth
@@ -90,6 +91,13 @@ func (v *healthView) findWorstLink() (roundTrip time.Duration, lossRate float64)
 	return roundTrip, lossRate
 }
 
+func (v *healthView) getLogSync(node ids.NodeID) time.Duration {
+	if v.ignoresSyncs {
+		return 0
+	}
+	return v.nodes[node].logSync
+}
+
 // estimateLatency returns how long a write would take under leader: until the
 // fastest majority has synced it, and so has the leader, which applies nothing earlier.
 func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) time.Duration {
@@ -100,7 +108,7 @@ func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) tim
 	acknowledgements := []time.Duration{0}
 	for _, voter := range voters {
 		if follower := v.nodes[voter]; voter != leader {
-			latency := v.getLinkLatency(leader, voter) + follower.schedulingDelay + follower.logSync
+			latency := v.getLinkLatency(leader, voter) + follower.schedulingDelay + v.getLogSync(voter)
 			if follower.isSlow && voter != v.self {
 				latency += slowFollowerPenalty
 			}
@@ -108,11 +116,19 @@ func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) tim
 		}
 	}
 	slices.Sort(acknowledgements)
-	return health.schedulingDelay + max(health.logSync, acknowledgements[len(voters)/2])
+	return health.schedulingDelay + max(v.getLogSync(leader), acknowledgements[len(voters)/2])
 }
 
 // isOutperformed reports whether another of voters would be a clearly better leader than this node.
 func (v *healthView) isOutperformed(voters []ids.NodeID, by margin) bool {
+	// Disks that are all slow would otherwise dilute a much longer round trip or wait for a core.
+	withoutSyncs := *v
+	withoutSyncs.ignoresSyncs = true
+	return v.hasFasterVoter(voters, by) || v.hasFasterVoter(voters, margin{1, by.difference}) &&
+		withoutSyncs.hasFasterVoter(voters, margin{by.ratio, 2 * by.difference})
+}
+
+func (v *healthView) hasFasterVoter(voters []ids.NodeID, by margin) bool {
 	own := v.estimateLatency(v.self, voters)
 	return own < unknownLatency && slices.ContainsFunc(voters, func(voter ids.NodeID) bool {
 		if voter == v.self || v.nodes[voter].isSlow {

@@ -116,6 +116,16 @@ func TestSlowDiskIsFoundWhileAnotherNodeRecovers(t *testing.T) {
 	require.Equal(t, 2, m.leader)
 }
 
+func TestEvenlySlowDisksHideNoOtherImpairment(t *testing.T) {
+	for reason, impaired := range impairmentsByReason {
+		m, even := newModel(), impairment{syncDelay: 100 * time.Millisecond}
+		impaired.syncDelay += even.syncDelay
+		m.impairments = [3]impairment{impaired, even, even}
+		m.runFor(2 * time.Second)
+		require.Equal(t, 1, m.transferCount, reason)
+	}
+}
+
 func TestEvenImpairmentCausesNoTransfer(t *testing.T) {
 	for reason, impaired := range impairmentsByReason {
 		for phase := time.Duration(0); phase < time.Second; phase += updateInterval {
