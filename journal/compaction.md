@@ -271,4 +271,4 @@ A synthetic program wrote each design's pattern from three nodes, in alternation
 | Growing, through the page cache | 16, keys only | 10.0, 13.6, 8.1 |
 
 It would also copy 286 bytes of each write into the page cache instead of 160. It was not built into the product, and neither was the
-tiered store: compaction took under 0.5 us in these runs, and that is all that tiers would save.
+tiered store: compaction took under 0.7 us in these runs, and that is all that tiers would save.
