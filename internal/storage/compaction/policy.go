@@ -35,6 +35,8 @@ const (
 	maxSpaceRatio = 3
 	// maxFreeShare bounds level 0 of all of a node's stores over the disk's free space.
 	maxFreeShare = 2.0 / 3
+	// With more than shortFreeBytes, that only makes compaction urgent. Its own output lowers the free space for a while.
+	shortFreeBytes = 1 << 30
 	// A store's recent flushes, which decay over surgeDuration, are a surge's as far as
 	// they exceed minSurgeBytes. Those of a node's stores count up to maxSurgeBytes together.
 	surgeDuration = 5 * time.Minute
@@ -72,6 +74,11 @@ type nodeState struct {
 	surgeExcess float64
 	// diskBacklog is the size of every store's level 0 over what the disk's free space allows.
 	diskBacklog float64
+}
+
+func getDiskBacklog(levelZeroBytes, freeBytes int64) float64 {
+	free := float64(max(freeBytes, 1))
+	return min(float64(levelZeroBytes)/(maxFreeShare*free), max(urgentBacklog, healthyBacklog*shortFreeBytes/free))
 }
 
 // demand is what decides whether a store compacts.

@@ -112,3 +112,10 @@ func TestWritesContinueDuringOneLongCompaction(t *testing.T) {
 	d.Depth = 2 * maxBacklog * DueDepth
 	require.GreaterOrEqual(t, d.getBacklog(), float64(maxBacklog), "progress must not allow any depth")
 }
+
+func TestLevelZeroSlowsWritesOnlyOnANearlyFullDisk(t *testing.T) {
+	const levelZeroBytes = 8 * shortFreeBytes
+	require.Less(t, getDiskBacklog(levelZeroBytes, 4*levelZeroBytes), pacedBacklog)
+	require.InDelta(t, urgentBacklog, getDiskBacklog(levelZeroBytes, 3*shortFreeBytes), 0)
+	require.GreaterOrEqual(t, getDiskBacklog(levelZeroBytes, shortFreeBytes*3/4), float64(maxBacklog))
+}

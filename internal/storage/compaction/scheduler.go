@@ -55,6 +55,7 @@ func (b *Budget) Update(diskFreeBytes int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var node nodeState
+	var levelZeroBytes int64
 	elapsed := b.runtime.Elapsed() - b.updateTime
 	b.updateTime += elapsed
 	for _, s := range b.all {
@@ -63,8 +64,9 @@ func (b *Budget) Update(diskFreeBytes int64) {
 			continue
 		}
 		node.surgeExcess += s.demand.recentFlushBytes / maxSurgeBytes
-		node.diskBacklog += float64(s.demand.LevelZeroBytes) / (maxFreeShare * float64(max(diskFreeBytes, 1)))
+		levelZeroBytes += s.demand.LevelZeroBytes
 	}
+	node.diskBacklog = getDiskBacklog(levelZeroBytes, diskFreeBytes)
 	for _, s := range b.all {
 		s.demand.nodeState = node
 		s.publishBacklogLocked()
