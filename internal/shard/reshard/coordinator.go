@@ -13,7 +13,7 @@ import (
 type Coordinator struct {
 	splitID ids.SplitID
 	reports map[ids.ReplicaID]report
-	// startTime is that of the first report, and majorityTime when a majority last was not ready.
+	// startTime is that of the first report, and majorityTime when a majority last lacked the children.
 	startTime, majorityTime time.Duration
 }
 

@@ -34,17 +34,18 @@ func (m Member) IsReady() bool {
 type Decision struct {
 	Commit      bool
 	AbortReason string
-	// HasMajority is whether a majority is ready.
+	// HasMajority is whether a majority has built the children. They need not be current: on a
+	// saturated link that comes and goes, and the wait for a straggler would begin again each time.
 	HasMajority bool
 	// Pressure, from 0 to 1, is how much the leader slows admission.
 	Pressure float64
 }
 
 // decide returns the next step of a split that began age ago, and whose
-// majority has been ready for majorityAge.
+// majority built the children majorityAge ago.
 func decide(members []Member, age, majorityAge time.Duration) Decision {
 	majority := len(members)/2 + 1
-	var readyCount, droppedCount, lostCount, stragglerCount int
+	var builtCount, readyCount, droppedCount, lostCount, stragglerCount int
 	var dropReason string
 	var pressures []float64
 	// The cutover takes the load off a slow leader. Waiting for a member that only lags in
@@ -67,14 +68,17 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 		case !member.IsSlow:
 			stragglerCount++
 		}
+		if member.Progress.Phase == pb.SplitPhase_SPLIT_PHASE_READY {
+			builtCount++
+		}
 		pressures = append(pressures, member.Progress.Pressure)
 	}
 	// A running split blocks the repair of a lost replica, so it must not wait for one.
 	if droppedCount > 0 && len(members)-droppedCount-lostCount < majority {
 		return Decision{AbortReason: dropReason}
 	}
-	decision := Decision{HasMajority: readyCount >= majority}
-	decision.Commit = decision.HasMajority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10))
+	decision := Decision{HasMajority: builtCount >= majority}
+	decision.Commit = readyCount >= majority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10))
 	// A lone slow replica slows nobody: it drops its staging stores at the cap.
 	if len(pressures) >= majority {
 		slices.Sort(pressures)

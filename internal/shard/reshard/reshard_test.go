@@ -88,14 +88,14 @@ func TestDecide(t *testing.T) {
 		"one dropped":             {[]Member{ready, dropped, ready}, 0, commit},
 		"straggler is awaited":    {[]Member{ready, ready, slow}, 0, Decision{HasMajority: true}},
 		"straggler is left":       {[]Member{ready, ready, slow}, minStragglerWait, commit},
-		"majority applies late":   {[]Member{ready, lagging, lagging}, time.Hour, Decision{}},
+		"majority applies late":   {[]Member{ready, lagging, lagging}, time.Hour, Decision{HasMajority: true}},
 		"majority replays slow":   {[]Member{ready, slow, slow}, 0, Decision{Pressure: 0.5}},
 		"majority has dropped":    {[]Member{dropped, ready, dropped}, 0, Decision{AbortReason: "cap"}},
 		"majority is unreachable": {[]Member{ready, {}, {}}, time.Hour, Decision{}},
 
 		"slow leader awaits no applying": {[]Member{slowLeader, ready, lagging}, 0, commit},
 		"slow leader awaits a replay":    {[]Member{slowLeader, ready, slow}, 0, Decision{HasMajority: true}},
-		"slow leader needs a majority":   {[]Member{slowLeader, lagging, lagging}, 0, Decision{}},
+		"slow leader needs a majority":   {[]Member{slowLeader, lagging, lagging}, 0, Decision{HasMajority: true}},
 	} {
 		require.Equal(t, test.expected, decide(test.members, time.Second, test.majorityAge), name)
 	}
@@ -172,4 +172,13 @@ func TestStragglerWaitRestartsWhenTheMajorityIsLost(t *testing.T) {
 	require.False(t, c.Decide([]Member{ready, slow, slow}, time.Second).HasMajority)
 	require.False(t, c.Decide([]Member{ready, ready, slow}, minStragglerWait).Commit)
 	require.True(t, c.Decide([]Member{ready, ready, slow}, time.Second+minStragglerWait).Commit)
+}
+
+func TestFollowerThatIsCurrentIntermittentlyDoesNotPostponeCutover(t *testing.T) {
+	var c Coordinator
+	built := &pb.SplitProgress{Phase: pb.SplitPhase_SPLIT_PHASE_READY}
+	for now := time.Duration(0); now <= minStragglerWait; now += time.Second / 2 {
+		members := []Member{{Progress: built, Current: true}, {Progress: built, Current: now%time.Second == 0}, {Progress: built}}
+		require.Equal(t, now == minStragglerWait, c.Decide(members, now).Commit)
+	}
 }
