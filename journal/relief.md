@@ -257,7 +257,7 @@ While an overload lasts, a backlog grows, and relief ends only when it has drain
 | Catch-up and swap | The log since the snapshot, and three commits | 0.7 to 0.9 s | |
 | Drain | The backlog over the spare capacity | 1 s | |
 
-The CPU-bound minimums add up to about 4 s. Meanwhile two goals conflict: the senders' cores are saturated, so each second of seeding is taken from requests. **Goodput therefore falls below the unsplit shard's for a second or two.** A smaller share for snapshots makes the dip shallower and longer, and the backlog larger.
+The CPU-bound minimums add up to about 4 s. Meanwhile two goals conflict: the senders' cores are saturated, so each second of seeding is taken from requests. **Goodput therefore falls below the unsplit shard's for two or three seconds.** A smaller share for snapshots makes the dip shallower and longer, and the backlog larger.
 
 ### What was wrong
 
@@ -283,16 +283,19 @@ How to divide a saturated core, at 97,500/s on nine two-core machines:
 
 ### Latest results
 
-Relief means that the backlog is gone. Every run passed the final scan. On the separate virtual machines, about a quarter of a core was stolen from the leader, and the network's tunnel used some of the rest.
+Relief means that the backlog is gone, to the nearest second. It does not mean a p99 of 25 ms, which the separate virtual machines did not reach at any time. Every run passed the final scan. Up to 0.12 cores were stolen from an old node, and up to 0.27 in the runs with capped disks.
 
-| Setup | Offered | Relief, s | Failed requests | Lowest goodput of a second; unsplit |
-|---|---|---|---|---|
-| 9 two-core machines, 256 MiB | 97,500/s | 6, 7 | 0 | 41,000; 50,000 to 76,000 |
-| 9 one-core processes on one quiet machine, 256 MiB | 300,000/s | 8, 8, 7; before, not within 12 | 0; before, up to 1.7 million | 61,000; 80,000 to 125,000 |
-| 12 machines, disks capped at 20 MiB/s, 2 GiB | 63,000/s | 27 | 0 | 42,000; 42,000 |
-| 36 one-core machines, 256 MiB | 250,000/s | 28 | 107,507 | Not recorded; 25,000 |
+| Setup | Offered | Relief, s | Failed requests | p99 afterwards, ms | Lowest goodput of a second | Unsplit goodput |
+|---|---|---|---|---|---|---|
+| 9 two-core machines, 256 MiB | 97,500/s | 5, 5, 5 | 0, 0, 139,633 | 30 to 146 | 42,000, 44,000, 34,000 | 62,000 to 110,000 |
+| 12 machines, disks capped at 20 MiB/s, 2 GiB | 63,000/s | 23, 15, 23 | 0 | 67 to 467, while moves go on | 46,000, 55,000, 37,000 | 42,000 |
+| 36 one-core machines, 256 MiB | 250,000/s | Over 36, 26, 24 | 1.4, 2.1, 2.2 million | 100 to 850 | 11,000, 10,000, 10,000 | 14,000 to 29,000 |
+| 9 one-core machines, 256 MiB | 42,000/s | 14 | 40,111 | 157 to 315 | 13,000 | 14,000 to 29,000 |
+| 9 one-core processes on one quiet machine, 256 MiB | 300,000/s | 8, 8, 7; before, not within 12 | 0; before, up to 1.7 million | 15 to 31 | 65,000, 61,000, 80,000 | 80,000 to 125,000 |
 
-The last run began unfairly: a cold node reported saturation at the base rate, so the split came 1.4 s before the surge. The full rate was served from the 17th second.
+The first row flatters the mechanism. Those machines were faster than the ones that took 6 and 7 s above, and their unsplit shard served 88,000/s on average for 8 s, at a p99 of at most 0.8 s. Relief raised p99 to between 2.3 and 4.6 s before it lowered it. **For a mild overload, the first seconds of relief are worse than no action.** Sending fewer snapshots at once while the backlog is small might avoid that, and was not tried.
+
+At ten times the capacity, goodput stays under 50,000/s for 7 s, while the three old cores hand over the first children. It reaches the offered rate after 17 to 20 s.
 
 Splitting 25 GB into 16 children at 60,000 writes/s took 0.28, 0.28 and 0.27 s, and paused writes for 9.5, 20.2 and 8.1 ms.
 
