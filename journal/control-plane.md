@@ -106,7 +106,7 @@ The earlier 600,000/s on 282 machines was the drivers' limit. A one-core machine
 
 In the last, relief started 56 moves for a saturated disk, ten after the load had ended, and 56 more leaders changed in the next 20 s. The counters do not tell a transfer from an election, and campaigns include pre-votes, so "no election" is not shown there.
 
-In the simulation, twice the unbatched packet limit for 20 s causes no election and no move in 20 seeds. Batching serves all of it, so that tests saturated links, not a backlog. In 7 of 200 seeds of `TestPacketLimitCausesNoCollapse`, a node with three or four leaderships finds itself slow and transfers them, which that test counts as an election.
+In the simulation, twice the unbatched packet limit for 20 s causes no election and no move in 20 seeds. Batching serves all of it, so that tests saturated links, not a backlog. In 7 of 200 seeds of `TestPacketLimitCausesNoCollapse`, a node with three or four leaderships finds itself slow and transfers them, which that test counts as an election. After the later changes to the verdict, 3 of 599 did (at 53401d0: seeds 76, 146 and 357). In the two that were traced, the system leader's node estimated 255 to 273 ms for itself and 75 to 85 ms for another voter, so the nodes were not evenly slow; goodput did not change.
 
 ## 294 machines
 
