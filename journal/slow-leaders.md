@@ -94,6 +94,8 @@ No passive reading tells that from a delay, so the suspect tries it: it limits i
 
 The limit first fell from the start of the suspicion, which starved a leader that really was slow. It now applies from 0.4 s to 1.2 s. With fewer entries to carry pings, the verdict came 0.15 s later, a cutover in between appointed the slow node, and its child paused twice, for 2.1 s in all. A node that is halfway to its verdict is no longer appointed, and pings its voters.
 
+A limit of bytes misses a queue of tiny entries on a machine that is short of packets: 3 of 240 seeds of `TestPacketLimitCausesNoCollapse` transferred leadership. With one entry in flight during the trial, none did.
+
 ## Separate machines again
 
 One run of 95b2111, as above, with the four faults 20 s apart in one cluster, and no failed request. The worst second was 2.2 s for delay, which had four slow seconds on the clock, the first of them 0.2 s long; 0.2 s for loss; 4.6 s for the disk; and 4.2 s for the CPU.

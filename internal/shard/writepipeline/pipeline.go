@@ -114,6 +114,10 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 		len(p.proposals) >= maxPipelineDepth || size < (len(p.proposals)-1)*entryGrowthBytes {
 		return false, 0
 	}
+	// Small entries can fill a machine's packet queue, so each counts as MaxFetchBytes against the cap.
+	if p.window.maxBytes > 0 && len(p.proposals)*MaxFetchBytes >= p.window.maxBytes {
+		return false, 0
+	}
 	if due := p.pacer.getDueTime(size); now < due {
 		return false, min(due-now, PacingInterval)
 	}
