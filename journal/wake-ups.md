@@ -91,6 +91,21 @@ Once a write is prepared, its messages are garbage, so 15e0c62 returned them to 
 the write on. Decoding and submitting a hold then took 0.97 and 1.02 us, against 0.74 and 0.53. A goroutine wakes on any core, so
 a pooled message is in no cache, and unlike a slab's it is not next to the previous one. ef94136 removed it.
 
+## 5,000 connections
+
+Quiet machine, `--rate 210000 --connections 5000 --interface frames`, single runs of 16 to 20 s. The p99 is that of each of the last eight seconds.
+
+| Rounds | CPU | p99, ms | Seconds lost to the host |
+|---|---|---|---|
+| Unpaced | 79 | 16-28 | 28 |
+| Polls 1 ms apart | 66 | 8-11 | 1 |
+| 0.3 ms apart, when only a node's own clients counted | 75 | 10-18 | 14 |
+| 1.5 ms apart, on four loops | 63 | 10-13 | 4 |
+
+So forwarded writes now count too (3cd7def). One run of 185 s at 80782ba then applied 203,000 writes/s at 69 us, with no failure.
+**Its p99 was 36 ms, and 24 seconds were over 25 ms, up to 118.** Pacing did not cure those, and they are still not traced. The
+host took 0.4 cores in that run, and the driver used 6.7 of its 8. A read and a write for each request take 22 of the 69 us.
+
 ## What remains
 
 The path takes about 17 us in these short runs, and no part is over a sixth of it. A leader still allocates 2 KB for each write:

@@ -110,7 +110,7 @@ type Call interface {
 	admission.Item
 	// Request is valid, and its first key is in the shard's range.
 	Request() *pb.Request
-	// SetWrite stores what GetWrite returns. Request may be slow afterwards.
+	// SetWrite stores what GetWrite returns.
 	SetWrite(*kv.PreparedWrite)
 	GetWrite() *kv.PreparedWrite
 	Respond(*pb.Response)
