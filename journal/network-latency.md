@@ -48,3 +48,34 @@ On one shared machine, in three alternating pairs of 7 s with 64 connections, th
 ## The floor after a run
 
 Earlier readings of the floor after the product were 300 ms or more. No product process was running. One such run had these p99s by second: 350, 172, 338, 156, 24, 212, 131, 241, 20, 183, 17, 272. These guests report freed memory to their hosts every 2 s, and the nodes had just freed gigabytes. That fits the period, but we did not turn the reporting off to prove it. The floor now runs first, on fresh machines.
+
+## Five minutes
+
+2 GiB, a split at 30 s, automation on. Each run had its own 17 machines, and 40 s of the floor just before. Figures are the median over eight drivers, in ms. Hosts took 0.1 to 0.7 cores from a replica. No answer was wrong.
+
+| Writes/s | Disk | Failed or unknown | p50 | p99 | Worst second, any driver | First second, any driver | Floor's p50 / p99 |
+|---|---|---|---|---|---|---|---|
+| 60,000 | 8 GiB | 0 | 13 | 41 | 268 | 171 | 9 / 22 |
+| 60,000 | 8 GiB | 0 | 25 | **215** | 832 | 440 | 10 / 25 |
+| 60,000 | 8 GiB | 0 | 22 | **215** | 688 | 272 | 9 / 18 |
+| 120,000 | 8 GiB | **2.4 million** | 49 | 3,965 | 10,027 | 1,393 | 10 / 24 |
+| 120,000, after the fix below | 24 GiB free | 0 | 19 | 62 | 240 | 183 | not run |
+
+**The goal is missed.** Until 155 s, the median second at 60,000/s had a p99 of 27, 37 and 37 ms: 1.2, 1.5 and 2.1 times the floor.
+
+- **At 160 s, two runs split into about 30 shards for a "saturated disk"**, and their p99 stayed at 120 to 470 ms in most seconds, while those moved. By the code, flushes that exceeded the small disk's free space slowed writes; [that now needs a nearly full disk](compaction.md). We did not record the signal, or repeat the runs.
+- **The first run at 120,000/s fell behind at 27 s.** Its one leader had been moving 150 MB/s, and its followers were nearly idle. The split was ready on all three replicas within a second, but did not cut over in 65 s, and then the disk was full. One follower was hundreds of entries behind. By the code, the wait for it began again whenever the other lagged for one tick; it now counts from when a majority has built the children. A unit test shows that, but a local saturated link without a straggler did not, and the second run did not fall behind.
+
+## Faults
+
+At 60,000/s, the worst second of any driver. No request failed. The second series was on quieter machines and a smaller shard, so it does not isolate the changes.
+
+| ms | First series | With a paced replay and a prompted campaign |
+|---|---|---|
+| The leader is killed | 257; of two children, 463; inside a split, 114 | of two children, 137 |
+| The leader of two children loses power; is also cut off | 1,458; 1,188 | 737; 700 |
+| A relay is killed; loses power; is also cut off | 114; 379; 354 | |
+| Ten restarts, one node after another | 340 | |
+
+- The replay had lost its pacing. A new leader then served one relay's whole backlog before another's oldest request, so an outage of 650 ms delayed requests by twice that.
+- A killed process took 150 ms to close its sockets, and the followers learned of it 9 ms apart. One election then took until the second round, 150 ms later. That fits an ignored first pre-vote, and a second candidate whose log was too short. A follower that has lost its leader now campaigns as soon as it sees such a rival.

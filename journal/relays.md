@@ -50,6 +50,8 @@ A saturated leader receives far fewer requests than it is offered, so one probe 
 
 Three probes also fired twice before the surge, so the 40 ms stayed, and probes became four times as frequent. The first form of that trusted one sample of the rate, and nodes that were starved of CPU took their own bursts for a surge; the rate now counts over the queue's whole duration. A long spread of dials is safe only if the clients are already spread, so it grows with the number of relays among their endpoints.
 
+**The final form showed no clear gain.** Its first seconds had 79, 171, 272 and 440 ms, and it took 105 to 127 ms to find the queue. The first form had 57 ms in its one run.
+
 ## Steady state
 
 | Five minutes, 2 GiB | Failed | p50 / p99, ms | Floor's p99 before; after |
@@ -86,11 +88,11 @@ One follower fell behind, and both children came to be led by one node. Its CPU 
 
 The clients and the advice made it worse: 408,000 dials, because each connection that was silent for a second was replaced, and 646 changes of advice, because a relay that was 400 ms late was dropped onto the others. The first timeout now doubles for a node that keeps accepting connections, and the second is 2 s. Neither change has been measured under such a load.
 
-The logs later showed five causes, each harmless alone:
+The logs and the code later gave five causes:
 
 | Cause | Change |
 |---|---|
-| The follower had fallen behind in the preload. Its catch-up was paced at 8 MiB/s while the log did not grow, so it entered the surge far behind | Only the disk's scheduler paces a catch-up |
+| The follower had probably fallen behind in the preload, as one did in a later run. Its catch-up was paced at 8 MiB/s while the log did not grow | Only the disk's scheduler paces a catch-up |
 | A leader took the queue of its own traffic for a slow network, and handed its child to the other leader | [slow-leaders.md](slow-leaders.md) |
 | That node counted as short of CPU with half of its cores idle. It was short of packets, which a split multiplies | [relief.md](relief.md) |
 | Raft's window of 12 MiB is for each shard, and 24 of them overflow the 64 MiB queue to a node. Each lost message voids those behind it | A leader withholds old entries while 4 MiB are queued |
