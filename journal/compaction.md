@@ -236,6 +236,9 @@ is 1 + S / (D x F), so compaction started late.
 The second row helps only where a compaction takes a part of the key space. With `-memory-mib 225`, it replaced
 waves of 3.5 compactions at 600 to 900 MiB/s with one compaction at a time.
 
+On separate machines with disks of 8 GiB, a shard counted as saturated with about 3 GB free, probably because level 0 exceeded that.
+The rule now slows writes only below 1 GiB. That change has only a unit test.
+
 ## Where the slow seconds come from
 
 Throwaway tracing recorded each log batch and task over 5 ms, garbage collections, flushes and the disk's throughput.
@@ -252,6 +255,8 @@ fresh virtual machines that ran nothing else. No request failed.
 
 - **The disk.** Three nodes need 520 to 550 MiB/s, 334 of them for their logs. The virtual disk gives up to 1,070, but for
   0.1 to 5 s at a time only 330 to 690, sometimes while no flush runs. Batches then take 20 to 140 ms on all nodes at once.
+- **It does so without splitkv.** One program that only wrote and synced 4 MiB at a time, on another such machine, got 1,600 to 2,000 MiB/s for 6 s,
+  then 300 to 480 in 15 of 16 s, and then 1,800 again.
 - **The driver** had a fixed `GOGC`, so its heap goal grew from 2 to 6 GiB, and up to a third of its time went to page faults.
 - **A leader's collector** runs every 1.4 s. Its cycles of 25 to 37 ms cost 44 to 76 ms of latency in the third run, and
   at most 32 ms in the fourth. Why they differ was not shown.

@@ -128,7 +128,8 @@ cgroup of its own (`blkio.throttle.write_bps_device`), on a **shared** machine, 
         --neighbor-rate 2000 --node-arg=--memory-limit=3GiB --rate RATE
 
 A cap that fell from 150 MiB/s to 20 or 30 for a few seconds failed no request at 120,000/s, with the probes or
-without them. **Another program did cause a collapse:** `dd bs=4M oflag=direct` in the same cgroup.
+without them. Nor did four such falls, to 60 to 140 MiB/s for 2 to 5 s, at 405,000/s on a quiet machine: the worst second was 1.2 s at
+9ca7879 and 1.1 s at 1ea145d, and p99 was back within 25 ms about 8 s and 2 s after the last. **Another program did cause a collapse:** `dd bs=4M oflag=direct` in the same cgroup.
 
 | 100,000/s, 120 MiB/s shared with `dd`; each row adds to the last | Seconds | Applied/s | Failed |
 |---|---|---|---|
