@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -32,9 +33,10 @@ func TestUncommittedEntriesStayWithinTheNodesPool(t *testing.T) {
 		releaseFirst, releaseSecond := s.follower.Stall("raftlog.before-sync"), s.other.Stall("raftlog.before-sync")
 		startBytes := s.leader.Node().Stats().Log.WrittenBytes
 		var operations []*Operation
-		for range writeCount {
+		// The check of linearizability takes exponential memory for concurrent writes to one key.
+		for index := range writeCount {
 			operations = append(operations, s.sendOnce(s.leader, &pb.Request{Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{
-				{Kind: pb.Mutation_KIND_PUT, Key: []byte(leftKey), Value: make([]byte, valueBytes)},
+				{Kind: pb.Mutation_KIND_PUT, Key: fmt.Append(nil, "large", index), Value: make([]byte, valueBytes)},
 			}}}))
 			s.RunFor(5 * time.Millisecond)
 		}
@@ -43,5 +45,5 @@ func TestUncommittedEntriesStayWithinTheNodesPool(t *testing.T) {
 		releaseSecond()
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(operations[0]).Outcome)
 		s.put(leftKey, strings.Repeat("w", valueBytes))
-	}, withBudget(func(b *budget.Budget) { b.Queues = budget.NewPool(poolBytes) }))
+	}, withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(poolBytes) }))
 }

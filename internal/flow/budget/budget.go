@@ -49,12 +49,13 @@ type Budget struct {
 	// Requests covers a client's requests from their first byte to their responses,
 	// and Responses covers those until they are sent.
 	Requests, Responses *Pool
-	// Queues covers the requests that wait for a shard, until they are applied. It is smaller than Requests,
+	// Queues covers the requests that wait for a shard. It is smaller than Requests,
 	// so a stalled shard refuses its requests before connections stop reading for all shards.
 	Queues *Pool
 	// Retries covers the replicas' retry tables. A leader holds a second copy of its own.
 	Retries *Pool
-	// UnappliedEntries covers the committed entries that wait for their stores. A follower without room accepts no more.
+	// UnappliedEntries covers the committed entries that wait for their stores, and a leader's writes from
+	// their fetch on. A replica without room takes no more. In Queues, a backlog could take that room and never drain.
 	UnappliedEntries *Pool
 }
 

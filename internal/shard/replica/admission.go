@@ -47,7 +47,7 @@ func EstimateSize(request *pb.Request) int {
 func (l *leader) createQueues() {
 	pool := l.shared.Budget.Queues
 	l.clockGate.waiting, l.writes.queue = admission.NewQueue[Call](pool), admission.NewWriteQueue[Call](pool)
-	l.reads.unconfirmed, l.writes.account = admission.NewQueue[Call](pool), pool.NewAccount()
+	l.reads.unconfirmed, l.writes.account = admission.NewQueue[Call](pool), l.shared.Budget.UnappliedEntries.NewAccount()
 	for class := range l.reads.classes {
 		l.reads.classes[class].queue = admission.NewQueue[Call](pool)
 	}
