@@ -107,6 +107,21 @@ In those runs another node may have led the quiet shard. With both leaders on on
 
 **Failed:** limiting a round of the event loop to 1 ms, with light sockets first, as fq_codel does. The cycle fell to 2.8 ms, but the backlog moved into the sockets, where admission does not see it: 466,000 unknown against 86,000, and no gain for the quiet shard. A client that uses one connection for both shards would also wait there.
 
+## Open: the backlog of a stall
+
+Shared, nodes of two cores and 2 GiB, followers paused for 3 s, timeouts of 10 s. A closed loop over 64 connections applied 233,000/s.
+
+| Offered/s | Connections | Failed or unknown |
+|---|---|---|
+| 116,000 | 4 | 0 |
+| 110,000 to 125,000 | 64 | 0, 5,390, 43,000, 59,000; 165,000 at 9ca7879 |
+| 116,000 | 1,000 | 358,000 to 699,000; 509,000 at 9ca7879 |
+| 70,000 | 1,000 | 298,000 |
+
+With 64 connections, a write takes 30 to 44 us of CPU in those runs, against 15, so the backlog hardly drains. Part of that may be the workload, whose keys spread as more are in flight. With 1,000, no client's limit binds: the other nodes' wait queues fill their pool, the new leader refuses 300,000 attempts a second, and clients get almost nothing for 3 s more.
+
+Three changes did not end the failures: no relays, no refusals in a draining client, and retrying every refusal of a request that has waited. A leader's running writes did move out of the pool that the backlog fills.
+
 ## Retry storms
 
 Quiet, 2 cores, 450,000/s, `--naive-clients --request-timeout 1s`, thousands applied a second in three rounds:
@@ -165,7 +180,7 @@ Charges stay estimates, because a waiting request keeps its neighbors' allocatio
 
 ### Garbage against the page cache
 
-In a cgroup the page cache gets what the process leaves. At 60,000/s in 2 GiB, with a quota of two cores on a slow machine, no request failed until a node was killed after 320 s. The survivor led both children, its backlog let the heap grow from 1,060 to 1,570 MiB, and its page cache fell from 870 to 360 MiB. Fetches then took half of its CPU, with 12,000 disk reads a second on the machine, and it applied only 42,000/s. Four cores did not end that within 12 s. Garbage is now limited to a fifth of the heap's limit.
+In a cgroup the page cache gets what the process leaves. At 60,000/s in 2 GiB, with a quota of two cores on a slow machine, no request failed until a node was killed after 320 s. The survivor led both children, its backlog let the heap grow from 1,060 to 1,570 MiB, and its page cache fell from 870 to 360 MiB. Fetches then took half of its CPU, with 12,000 disk reads a second on the machine, and it applied only 42,000/s. Four cores did not end that within 12 s. Garbage is now limited to a fifth of the heap's limit. The next run failed no request in ten minutes, at 950 MiB. It also had `GOMAXPROCS=4` in place of the quota, and a fix of the disk's estimator, so the limit's own gain is unknown.
 
 ### Retry tables
 
