@@ -33,17 +33,18 @@ func TestUncommittedEntriesStayWithinTheNodesPool(t *testing.T) {
 		releaseFirst, releaseSecond := s.follower.Stall("raftlog.before-sync"), s.other.Stall("raftlog.before-sync")
 		startBytes := s.leader.Node().Stats().Log.WrittenBytes
 		var operations []*Operation
-		// The check of linearizability takes exponential memory for concurrent writes to one key.
+		// The check of linearizability takes exponential memory for concurrent writes to one partition.
 		for index := range writeCount {
 			operations = append(operations, s.sendOnce(s.leader, &pb.Request{Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{
-				{Kind: pb.Mutation_KIND_PUT, Key: fmt.Append(nil, "large", index), Value: make([]byte, valueBytes)},
+				{Kind: pb.Mutation_KIND_PUT, Key: fmt.Appendf(nil, "large%d#", index), Value: make([]byte, valueBytes)},
 			}}}))
 			s.RunFor(5 * time.Millisecond)
 		}
 		s.Less(s.leader.Node().Stats().Log.WrittenBytes-startBytes, uint64(poolBytes))
 		releaseFirst()
 		releaseSecond()
-		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(operations[0]).Outcome)
+		response := s.waitForResponse(operations[0])
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, response.Outcome, response.Failure.GetMessage())
 		s.put(leftKey, strings.Repeat("w", valueBytes))
 	}, withBudget(func(b *budget.Budget) { b.UnappliedEntries = budget.NewPool(poolBytes) }))
 }
