@@ -115,6 +115,15 @@ func TestFaultsWithRelays(t *testing.T) {
 // TestCutoverPause measures how long writes stop when one node fails at the
 // cutover, and does not return within the limit.
 func TestCutoverPause(t *testing.T) {
+	measureCutoverPauses(t, func() time.Duration { return maxWritePause + time.Second })
+}
+
+// A node that returns within the limit may still lead, or meet its successor's election.
+func TestCutoverPauseWithBriefFault(t *testing.T) {
+	measureCutoverPauses(t, func() time.Duration { return 100*time.Millisecond + rand.N(1200*time.Millisecond) })
+}
+
+func measureCutoverPauses(t *testing.T, drawDowntime func() time.Duration) {
 	if *pauseTrialCount == 0 {
 		t.Skip("it asserts a duration, so it runs only with -pause-trials")
 	}
@@ -129,7 +138,7 @@ func TestCutoverPause(t *testing.T) {
 					pauses = append(pauses, a.runUntilHit(splitPlan{
 						cut:     []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY}[index/2%2],
 						trigger: []trigger{atProposal, atEnd}[index%2],
-						fault:   &f, targetsLeader: role == "leader", downtime: maxWritePause + time.Second,
+						fault:   &f, targetsLeader: role == "leader", downtime: drawDowntime(),
 						extraChildCount: *pausePartCount - 2,
 					}).Round(time.Millisecond))
 				}

@@ -14,6 +14,7 @@ package transport
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"sync/atomic"
@@ -156,10 +157,24 @@ func (t *Transport) getPeer(id ids.NodeID) *peer {
 	return found.(*peer)
 }
 
+var errPartitioned = errors.New("an injected partition dropped messages")
+
 // SetBlocked silently drops messages in either direction, to inject a partition.
+// TCP never continues after a gap, and only a broken connection tells a node that a
+// forward or its reply is lost. So the end of a partition breaks the request lanes.
 func (t *Transport) SetBlocked(inbound, outbound bool) {
-	t.inboundBlocked.Store(inbound)
-	t.outboundBlocked.Store(outbound)
+	wasInbound, wasOutbound := t.inboundBlocked.Swap(inbound), t.outboundBlocked.Swap(outbound)
+	if hasEnded := wasInbound && !inbound || wasOutbound && !outbound; !hasEnded || !t.isStarted() {
+		return
+	}
+	for _, found := range t.peers.Range {
+		l := &found.(*peer).lanes[requestLane]
+		if c := l.getConnection(); c != nil {
+			c.close(errPartitioned)
+		} else {
+			l.reportFailure()
+		}
+	}
 }
 
 // addTask makes Close wait for a call of tasks.Done. It fails after Close.

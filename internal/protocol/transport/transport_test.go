@@ -426,3 +426,13 @@ func TestBrokenRequestLaneDoesNotReportPeerDown(t *testing.T) {
 	waitUntil(t, func() bool { return first.lossCount.Load() > 0 && second.lossCount.Load() > 0 })
 	require.Zero(t, first.downCount.Load()+second.downCount.Load())
 }
+
+func TestEndOfInjectedPartitionReportsLostRequestsToBothEnds(t *testing.T) {
+	first, second := startPair(t, nil)
+	require.True(t, first.Send(2, &peerpb.Message{Forward: &peerpb.Forward{}}))
+	second.receiveMessage(t)
+	second.SetBlocked(true, true)
+	second.SetBlocked(false, false)
+	waitUntil(t, func() bool { return first.lossCount.Load() > 0 && second.lossCount.Load() > 0 })
+	require.Zero(t, first.downCount.Load()+second.downCount.Load())
+}
