@@ -127,3 +127,16 @@ The other, of 2.77 s, is not explained. It met a transfer to the node that had j
 the nine other clusters on the same cores and disk were slow too.
 
 With the change, 200 more cutovers on that machine paused for at most 1.21 s. Without it, 200 on a memory file system paused for at most 1.03 s.
+
+## Faults that end early
+
+The trials above keep the fault for 2.5 s. With 0.1 to 1.3 s, a partition paused a write for 4 to 5.3 s in 7 of 40 trials with relays, and in 1 of 40 without. The leader stayed in office, so a forward that the partition had dropped waited for its timeout of 4 s.
+
+The injector dropped messages inside a connection that then went on. TCP either delivers them late or breaks, and a break makes both nodes end their forwards.
+
+| Option | Verdict |
+|---|---|
+| Repeat a forward once a much later one is answered | Not built. Admission reorders requests on purpose, so it would add load in an overload |
+| **The end of an injected partition breaks the request lanes** | Built. Raft's lanes still lose messages silently |
+
+That changes the test's network, not the product, and **it is not the whole cause**. `TestCutoverPauseWithBriefFault -relays` still fails: 2 of 120 trials paused for 2.4 and 3.0 s, after partitions of 261 and 390 ms at a cluster's second split. Those are not traced.
