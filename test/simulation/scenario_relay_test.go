@@ -166,3 +166,17 @@ func TestRelayDoesNotRepeatWriteWhoseReplyIsLost(t *testing.T) {
 	s.WaitUntil("the relay answers", func() bool { return response != nil })
 	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, response.Outcome)
 }
+
+func TestRelayReturnsToSuspectLeaderWhoseFirstProbeWasLost(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.executeThrough(s.spare, NewGet(leftKey))
+		s.Network.Block(s.leader, s.spare)
+		s.spare.Send(NewGet(leftKey), func(*pb.Response) {})
+		s.RunFor(350 * time.Millisecond)
+		s.spare.Node().NotifyRequestsLost(s.leader.ID)
+		s.Network.Heal()
+		start := s.Elapsed()
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.executeOnce(s.spare, NewIncrement(leftKey)).Outcome)
+		s.Less(s.Elapsed()-start, 500*time.Millisecond)
+	}, withNodeCount(4))
+}

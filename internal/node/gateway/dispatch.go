@@ -105,6 +105,10 @@ func (g *Gateway) forwardCalls(route *pb.Route, view *replica.View, calls []repl
 			calls[0], calls[index] = calls[index], calls[0]
 		}
 	}
+	// Other members have named no better leader. It gets no request while it is suspect, and its first probe may be lost.
+	if calls[0].(*call).rejectionCount > 0 {
+		g.forwarder.probeSuspect(ids.NodeID(route.GetLeaderNodeId()), now)
+	}
 	for _, node := range g.listCandidates(route, view, calls[0].(*call).rejectionCount) {
 		shard, count := route.Shard.ShardID(), countReplayable(calls)
 		isSearch := uint64(node) != route.LeaderNodeId && node != view.Leader

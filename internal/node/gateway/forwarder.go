@@ -45,6 +45,7 @@ type forwardPeer struct {
 	unanswered              *budget.Account
 	clock                   admission.RemoteClock
 	replyTime, suspectUntil time.Duration
+	nextProbeTime           time.Duration
 }
 
 func (f *forwarder) getPeerLocked(node ids.NodeID) *forwardPeer {
@@ -208,6 +209,20 @@ func (f *forwarder) isSuspect(node ids.NodeID) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.gateway.Runtime.Elapsed() < f.getPeerLocked(node).suspectUntil
+}
+
+// probeSuspect gives node a chance to answer, at most once in each silenceTimeout.
+func (f *forwarder) probeSuspect(node ids.NodeID, now time.Duration) {
+	f.mu.Lock()
+	peer := f.peers[node]
+	isDue := peer != nil && now < peer.suspectUntil && now >= peer.nextProbeTime
+	if isDue {
+		peer.nextProbeTime = now + silenceTimeout
+	}
+	f.mu.Unlock()
+	if isDue {
+		f.gateway.sendProbe(node, now)
+	}
 }
 
 // expireIfSuspicious follows a new route, which may depose a silent node.
