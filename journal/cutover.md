@@ -139,4 +139,12 @@ The injector dropped messages inside a connection that then went on. TCP either 
 | Repeat a forward once a much later one is answered | Not built. Admission reorders requests on purpose, so it would add load in an overload |
 | **The end of an injected partition breaks the request lanes** | Built. Raft's lanes still lose messages silently |
 
-That changes the test's network, not the product, and **it is not the whole cause**. `TestCutoverPauseWithBriefFault -relays` still fails: 2 of 120 trials paused for 2.4 and 3.0 s, after partitions of 261 and 390 ms at a cluster's second split. Those are not traced.
+That changes the test's network, not the product, and **it is not the whole cause**. 2 of 120 trials with relays still paused for 2.4 and 3.0 s.
+
+The first guess was a gap in a relay's routes. A trace showed the right route, and about 90 rejections in 2 s. A relay that holds no replica had marked the leader as suspect, which ranks it last for 5 s, and its only probe was lost in the partition. So it asked the followers again and again. It now repeats the probe every 200 ms while requests are sent back. 200 trials then paused for at most 1.19 s, and `TestRelayReturnsToSuspectLeaderWhoseFirstProbeWasLost` fails on 10 of 10 seeds without the change.
+
+## Open: long faults behind relays
+
+`TestCutoverPause` had run only without relays. With `-relays`, 24 of 200 trials pass 1.5 s, most at about 2.3 s; ac2ff5d, before the two changes above, does so in 10 of 40. Each pause over 2 s followed a pause or a partition just after the split's end.
+
+A trace of the relay without a replica shows two patterns. In one, it forwards a request to the failed node twice, and holds it for 2.5 s. In the other, it forwards to one node 21 times with a rejection count of only 4, until its hold of 2 s ends. Neither is explained. Two leads, by reading: `isDeposed` judges a forward by its first call's route alone, although after a split its calls belong to different children; and `queryRoute` asks only for the route at the parent's start, which is the first child's.
