@@ -277,3 +277,17 @@ A synthetic program wrote each design's pattern from three nodes, in alternation
 
 It would also copy 286 bytes of each write into the page cache instead of 160. It was not built into the product, and neither was the
 tiered store: compaction took under 0.7 us in these runs, and that is all that tiers would save.
+
+### Five minutes again
+
+Commit 33365c8, with the same command and no tracing, on one 32-vCPU virtual machine, in this order. No request failed, and there was no violation.
+
+| Run | Applied/s | p99, ms | Worst second, ms | Seconds over 25 ms | Of those before 175 s | CPU, us | Bytes, with the preload | Stolen cores |
+|---|---|---|---|---|---|---|---|---|
+| 1 | 403,000 | 5,505 | 7,668 | 291 | not counted | 29.3 | 538 | 3.75 |
+| 2 | 405,000 | 872 | 1,876 | 73 | 14 | 18.3 | 521 | 0.04 |
+| 3 | 398,000 | 6,816 | 8,225 | 124 | 4 | 18.3 | 521 | 0.01 |
+
+**Latency is far worse than at 054f21b, which ran on another host.** In runs 2 and 3 most slow seconds follow the time at which
+compaction began in the traced runs, and the nodes took 63 to 69 GB of a disk with about 79 free. Those minutes were not traced, and
+no run put both commits on one host. So a regression from the larger tables, the new price of compaction or the yielding is not excluded.
