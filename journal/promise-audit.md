@@ -375,3 +375,9 @@ These mistakes lost nothing: old stores with a new log, and the reverse; swapped
 `TestBusyShardHandsOverToFollowerWithMoreCPUHeadroom` failed on 3 of 48 seeds at deea0c2, and on none at 7744f2b. After the product's fix in 377bce0, it and the 300 ms cutover pass all of those seeds unchanged. **Do not run these two busy-shard tests with dozens of seeds in one process**: that very probably exhausted a 125 GB machine.
 
 Not checked on real processes: wrong clocks, unsynced writes, full disks, separate machines, TLS under load, and the length of the pause at a cutover. Not read: placement, the leadership policy, most of the directory, the disk scheduler, the log's segments and the CLI.
+
+## Audits of the changes since 9ca7879
+
+The first found no wrong answer in its histories and simulation seeds. It found a removed learner's store that stayed for five minutes, and [long pauses after brief partitions](cutover.md#faults-that-end-early). It ended without a report.
+
+A second, short one at 8c3209c ran four histories of 45 s, the fault tests through relays and 150 new seeds, without a violation. It read the relays' repetition of writes, and found no way to apply one twice. It refuted our claim that only the fault injector loses a forward without notice: so did a connection that broke after the peer had dialed again. That is fixed. It also warned that an injected partition heals at once, whereas TCP waits for its next retransmission, so measured pauses may be too short.

@@ -436,3 +436,21 @@ func TestEndOfInjectedPartitionReportsLostRequestsToBothEnds(t *testing.T) {
 	waitUntil(t, func() bool { return first.lossCount.Load() > 0 && second.lossCount.Load() > 0 })
 	require.Zero(t, first.downCount.Load()+second.downCount.Load())
 }
+
+func TestBreakOfSupersededConnectionReportsLostRequests(t *testing.T) {
+	first, second := startPair(t, nil)
+	l := &second.getPeer(1).lanes[requestLane]
+	dialLane := func() *rpc.Conn {
+		previous := l.getConnection()
+		conn, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer,
+			&peerpb.Hello{ClusterId: testCluster, FromNodeId: 1, FromAddress: first.address, ToNodeId: 2, Lane: "request"})
+		require.NoError(t, err)
+		waitUntil(t, func() bool { return l.getConnection() != previous })
+		return conn
+	}
+	superseded := dialLane()
+	defer dialLane().Close()
+	require.NoError(t, superseded.Close())
+	waitUntil(t, func() bool { return second.lossCount.Load() > 0 })
+	require.Zero(t, second.downCount.Load())
+}
