@@ -378,7 +378,7 @@ Not checked on real processes: wrong clocks, unsynced writes, full disks, separa
 
 ## Audits of the changes since 9ca7879
 
-The first read the changes up to 104af31. At cd0c2f2 and about f1ec928, it found no wrong answer in six histories of 90 s (861,544 writes, 163 faults), 600 splits with faults, 540 simulation seeds and scripted mistakes of operators. It found a removed learner's store that stayed for five minutes, and [long pauses after brief partitions](cutover.md#faults-that-end-early). Pauses of 2.5 to 3.3 s without relays, after a brief one-way partition of the leader, are not traced. A reply that its lane refuses for 4 s is also dropped without notice.
+The first read the changes up to 104af31. At cd0c2f2 and about f1ec928, it found no wrong answer in six histories of 90 s (861,544 writes, 163 faults), 600 splits with faults, 540 simulation seeds and scripted mistakes of operators. It found a removed learner's store that stayed for five minutes, and [long pauses after brief partitions](cutover.md#faults-that-end-early). Pauses of 2.5 to 3.3 s without relays, after a brief one-way partition of the leader, are not traced; at 84ce891, 90 brief partitions without relays paused for at most 1.05 s. A reply that its lane refuses for 4 s is also dropped without notice.
 
 It listed tests that became less strict, and are not restored: `TestCapOfOperationsIsFound`, `TestEachActionLowersThePotential`, two scenarios on uniform disks, the stress test's split, the directory's packet model without delay or reordering, and the replacements of the tests of catch-up and of the client's throttle.
 
