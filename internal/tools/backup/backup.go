@@ -35,6 +35,7 @@ type Store interface {
 	RaiseVersions(ctx context.Context, version uint64) error
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
+	GetClusterTime() time.Time
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }
 

@@ -29,13 +29,16 @@ type fakeCluster struct {
 	listedStarts []string
 	id           string
 	captures     map[uint64]*fakeCluster
+	logTime      time.Time
+	// clockOffset is the error of GetClusterTime.
+	clockOffset time.Duration
 }
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {
 	succeed := func() error { return nil }
 	c := &fakeCluster{
 		records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed,
-		beforeRead: succeed, captures: map[uint64]*fakeCluster{},
+		beforeRead: succeed, captures: map[uint64]*fakeCluster{}, logTime: time.Unix(1e9, 0),
 	}
 	for _, key := range splitKeys {
 		c.split(key)
@@ -80,7 +83,7 @@ func (c *fakeCluster) Load(_ context.Context, records []client.Record) error {
 		start, _ := c.findShard(record.Key)
 		record.Version = max(c.lastVersions[start], record.Version) + 1
 		c.lastVersions[start], c.records[record.Key] = record.Version, record
-		if record.ExpiresAt.Unix() == 0 {
+		if !record.ExpiresAt.IsZero() && !record.ExpiresAt.After(c.logTime) {
 			delete(c.records, record.Key)
 		}
 	}

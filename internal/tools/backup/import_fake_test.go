@@ -11,7 +11,7 @@ import (
 
 func (c *fakeCluster) ClusterID() string { return "cluster" + c.id }
 
-func (*fakeCluster) GetClusterTime() time.Time { return time.Unix(1, 0) }
+func (c *fakeCluster) GetClusterTime() time.Time { return c.logTime.Add(c.clockOffset) }
 
 func (c *fakeCluster) BatchGet(_ context.Context, keys ...string) (records []client.Record, _ error) {
 	c.mutex.Lock()

@@ -7,7 +7,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,13 +19,13 @@ import (
 // LineStore is the part of client.Client that import and export use.
 type LineStore interface {
 	Store
-	GetClusterTime() time.Time
 	ClusterID() string
 }
 
 // lineLoader writes the records of an import. Calls for disjoint keys may run concurrently.
 type lineLoader struct {
-	store LineStore
+	store  LineStore
+	expiry expiryChecker
 	// offset is added to the input's versions, not to the shards' counters, so
 	// repeated and resumed imports of one input do not accumulate offsets.
 	offset epochOffset
@@ -36,7 +35,7 @@ type lineLoader struct {
 }
 
 func newLineLoader(store LineStore, overwrite bool) (loader *lineLoader, err error) {
-	if loader = (&lineLoader{store: store, offset: drawEpochOffset(minImportOffset)}); !overwrite {
+	if loader = (&lineLoader{store: store, expiry: expiryChecker{store: store}, offset: drawEpochOffset(minImportOffset)}); !overwrite {
 		loader.lines, err = newDigestSet()
 	}
 	return loader, err
@@ -98,10 +97,11 @@ func (l *lineLoader) addImportedLines(input io.Reader) error {
 
 // loadRecords skips an expired record, because writing it would delete its key.
 func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omissions Omissions, err error) {
-	now, localTime := l.store.GetClusterTime(), time.Now()
-	records := slices.DeleteFunc(slices.Clone(all), func(record client.Record) bool {
-		return !record.ExpiresAt.IsZero() && !record.ExpiresAt.After(now)
-	})
+	records, err := l.expiry.removeExpired(ctx, all)
+	if err != nil {
+		return omissions, err
+	}
+	localTime := time.Now()
 	omissions.ExpiredCount = int64(len(all) - len(records))
 	for index := range records {
 		records[index].Version = l.offset.raiseVersion(records[index].Version, localTime)

@@ -60,7 +60,7 @@ func (b *Verified) restoreBlocks(
 	if err := b.visitBlocks(ctx, progress, restore); err != nil {
 		return err
 	}
-	return loadRecords(ctx, store, []client.Record{{Key: b.getMarkerKey(), ExpiresAt: time.UnixMicro(1)}})
+	return loadRecords(ctx, store, []client.Record{{Key: b.getMarkerKey(), ExpiresAt: pastExpiry}})
 }
 
 // drawEpochStart returns the version above which a restored cluster continues.
@@ -84,14 +84,19 @@ func getExpiry(record *pb.Record) time.Time {
 	return time.UnixMicro(min(record.ExpiresAtMicros, pb.MaxExpiryMicros))
 }
 
+func convertRecords(records []*pb.Record, version uint64) []client.Record {
+	converted := make([]client.Record, len(records))
+	for index, record := range records {
+		converted[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: version, ExpiresAt: getExpiry(record)}
+	}
+	return converted
+}
+
 func (b block) restore(ctx context.Context, store Store, epochStart uint64) error {
 	if len(b.records) == 0 {
 		return loadIdempotencyResults(ctx, store, b.results)
 	}
-	converted := make([]client.Record, len(b.records))
-	for index, record := range b.records {
-		converted[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: epochStart, ExpiresAt: getExpiry(record)}
-	}
+	converted := convertRecords(b.records, epochStart)
 	conflictingKeys, err := loadRecordsIf(ctx, store, converted, nil)
 	if err != nil {
 		return err

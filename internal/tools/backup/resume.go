@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
@@ -27,10 +26,15 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 	}); err != nil {
 		return err
 	}
+	expiry := expiryChecker{store: store}
 	if err := b.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
 		missing, err := next.listMissingRecords(ctx, store, markerKey)
-		if index := slices.IndexFunc(missing, isUnexpired); index >= 0 && !isUnfinished {
-			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, missing[index].Key)
+		if err != nil || isUnfinished {
+			return err
+		}
+		unexpired, err := expiry.removeExpired(ctx, convertRecords(missing, 0))
+		if len(unexpired) > 0 {
+			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, unexpired[0].Key)
 		}
 		return err
 	}); err != nil || !isUnfinished {
@@ -43,10 +47,6 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 		}
 		return next.restore(ctx, store, epochStart)
 	})
-}
-
-func isUnexpired(record *pb.Record) bool {
-	return record.ExpiresAtMicros == 0 || getExpiry(record).After(time.Now())
 }
 
 // listMissingRecords returns ErrNotEmpty if store holds a record in the block's span that the block lacks.

@@ -1,0 +1,73 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/finchline/splitkv/client"
+)
+
+const expiryProbePrefix = "\x00expiry-probe/"
+
+// pastExpiry has passed in every shard, so the load of a record with it deletes the key.
+var pastExpiry = time.UnixMicro(1)
+
+// expiryChecker finds the records that have expired in log time, which a majority of
+// clocks bounds. The client's estimate of the time only selects the expiries to test.
+// It is safe for concurrent use.
+type expiryChecker struct {
+	store Store
+
+	mutex sync.Mutex
+	// passedMicros is the latest time that a shard's log is known to have reached.
+	passedMicros int64
+}
+
+// removeExpired returns the unexpired records, in order, in a new slice.
+func (c *expiryChecker) removeExpired(ctx context.Context, records []client.Record) ([]client.Record, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	now := c.store.GetClusterTime().UnixMicro()
+	var candidates []int64
+	for _, record := range records {
+		if expiry := record.ExpiresAt.UnixMicro(); c.passedMicros < expiry && expiry <= now {
+			candidates = append(candidates, expiry)
+		}
+	}
+	slices.Sort(candidates)
+	candidates = slices.Compact(candidates)
+	// This binary search starts at the end, where a correct estimate needs only one probe.
+	for index := len(candidates) - 1; len(candidates) > 0; index = len(candidates) / 2 {
+		switch hasPassed, err := c.probeExpiry(ctx, time.UnixMicro(candidates[index])); {
+		case err != nil:
+			return nil, err
+		case hasPassed:
+			c.passedMicros, candidates = candidates[index], candidates[index+1:]
+		default:
+			candidates = candidates[:index]
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(records), func(record client.Record) bool {
+		return !record.ExpiresAt.IsZero() && record.ExpiresAt.UnixMicro() <= c.passedMicros
+	}), nil
+}
+
+// probeExpiry writes an unused key with the given expiry, and reports whether its shard finds it absent.
+func (c *expiryChecker) probeExpiry(ctx context.Context, expiry time.Time) (hasPassed bool, err error) {
+	key := expiryProbePrefix + rand.Text()
+	if err := loadRecords(ctx, c.store, []client.Record{{Key: key, ExpiresAt: expiry}}); err != nil {
+		return false, err
+	}
+	err = visitRecords(ctx, c.store, []string{key}, func(probe client.Record) error {
+		hasPassed = probe.Version == 0
+		return nil
+	})
+	if hasPassed {
+		return true, nil
+	}
+	return false, cmp.Or(err, loadRecords(ctx, c.store, []client.Record{{Key: key, ExpiresAt: pastExpiry}}))
+}
