@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -85,7 +86,7 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 
 // install hands a received store to its replica, or creates the replica.
 func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name string, done func(error)) {
-	store, err := s.shared.Engine.OpenExport(s.shared.Layout.Store(name))
+	store, err := s.shared.Engine.OpenExport(s.shared.Layout.Store(name), snapshot.ListFileNames(offer))
 	if err != nil {
 		done(err)
 		return

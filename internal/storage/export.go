@@ -3,14 +3,13 @@ package storage
 import (
 	"bytes"
 	"errors"
-	"slices"
+	"fmt"
 	"strconv"
 	"strings"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/database"
+	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 	"github.com/finchline/splitkv/internal/storage/rowtable"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
@@ -45,26 +44,31 @@ func (s *Store) Export(state []byte) *Export {
 	}
 }
 
-// Write makes a checkpoint in directory, and writes the memory tables as table
-// files to the root of memory. OpenExport opens a directory that holds both.
+// Write makes a checkpoint in directory, adds the memory tables as table files,
+// and returns the names of all files, for OpenExport.
 // Write blocks on I/O, and may run beside a flush: the memory tables cover
 // every row that differs between the checkpoint and the mark.
-func (e *Export) Write(directory string, memory vfs.FS) error {
-	s := e.store
+func (e *Export) Write(directory string) (names []string, err error) {
+	s, fs := e.store, e.store.engine.shared.FS
 	index, err := s.WriteCheckpoint(directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	if index > e.record.mark.Index {
-		return errors.Join(ErrExportOvertaken, s.engine.shared.FS.RemoveAll(directory))
+		return nil, errors.Join(ErrExportOvertaken, fs.RemoveAll(directory))
+	}
+	if names, err = fs.List(directory); err != nil {
+		return nil, err
 	}
 	tableCount := 0
 	for _, span := range clipSpans(e.spans, tablefile.RowSpan) {
 		cursor := memtable.NewCursor(e.views, span.Start, span.End)
 		for key, value := cursor.Next(); key != nil; tableCount++ {
-			writer, err := s.engine.shared.Tables.Create(memory, unflushedPrefix+strconv.Itoa(tableCount))
+			name := unflushedPrefix + strconv.Itoa(tableCount)
+			names = append(names, name)
+			writer, err := s.engine.NewTableWriter(fs.PathJoin(directory, name))
 			if err != nil {
-				return err
+				return nil, err
 			}
 			// A file that crossed key spaces would overlap the rest of the first.
 			for space := key[0]; err == nil && key != nil && key[0] == space && writer.ByteCount() < rowtable.TargetFileBytes; {
@@ -72,33 +76,38 @@ func (e *Export) Write(directory string, memory vfs.FS) error {
 				key, value = cursor.Next()
 			}
 			if err := errors.Join(err, writer.Close()); err != nil {
-				return err
+				return nil, err
 			}
 		}
 	}
-	return s.engine.writeStateFile(memory, unflushedPrefix+"state", e.record)
+	const stateName = unflushedPrefix + "state"
+	return append(names, stateName), s.engine.writeStateFile(fs, fs.PathJoin(directory, stateName), e.record)
 }
 
-// OpenExport is like Open, but first ingests the files of an Export's memory tables, if directory has any.
-func (e *Engine) OpenExport(directory string) (*Store, error) {
-	return e.openExport(directory, database.Mode{})
+// OpenExport is like Open, for the files of an Export or a FileStream. names must
+// come from their writer: a listing of directory would omit a lost file.
+func (e *Engine) OpenExport(directory string, names []string) (*Store, error) {
+	return e.openStore(directory, database.Mode{}, func(db *database.DB) error { return ingestExport(db, names) })
 }
 
-func (e *Engine) openExport(directory string, mode database.Mode) (*Store, error) {
-	return e.openStore(directory, mode, func(db *database.DB) error {
-		names, err := e.shared.FS.List(directory)
-		if err != nil {
-			return err
+// ingestExport fails unless every table among names becomes part of db.
+func ingestExport(db *database.DB, names []string) error {
+	// Pebble takes a damaged MANIFEST record for the end of the file, and opens without
+	// the later tables. The export's state row would then hide that the rows are older.
+	switch name, err := db.FindUnlistedTable(names); {
+	case err != nil:
+		return err
+	case name != "":
+		return fmt.Errorf("%w: the MANIFEST does not list table %s", health.ErrCorruption, name)
+	}
+	var paths []string
+	for _, name := range names {
+		if strings.HasPrefix(name, unflushedPrefix) {
+			paths = append(paths, db.FS.PathJoin(db.GetDirectory(), name))
 		}
-		var paths []string
-		for _, name := range slices.Sorted(slices.Values(names)) {
-			if strings.HasPrefix(name, unflushedPrefix) {
-				paths = append(paths, e.shared.FS.PathJoin(directory, name))
-			}
-		}
-		if len(paths) == 0 {
-			return nil
-		}
-		return db.Ingest(paths)
-	})
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return db.Ingest(paths)
 }

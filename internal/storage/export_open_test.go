@@ -1,15 +1,12 @@
 package storage_test
 
 import (
-	"path"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
-	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/storage"
 )
 
@@ -31,16 +28,9 @@ func TestExportOpensAtItsMarkWhateverHasBeenFlushed(t *testing.T) {
 			f.WaitForDurable(t, f.store, start+10*ids.Index(count+1))
 		}
 
-		memory := vfs.NewMem()
-		require.NoError(t, export.Write(directory, memory))
-		names, err := memory.List("")
+		names, err := export.Write(directory)
 		require.NoError(t, err)
-		for _, name := range names {
-			content, err := diskio.ReadFile(memory, name)
-			require.NoError(t, err)
-			require.NoError(t, diskio.WriteFile(f.Disk, path.Join(directory, name), content, vfs.WriteCategoryUnspecified))
-		}
-		imported, err := f.Engine.OpenExport(directory)
+		imported, err := f.Engine.OpenExport(directory, names)
 		require.NoError(t, err)
 		f.log.RequireStore(t, imported, index, keys.Range{})
 		f.WaitForCallback(t, imported.Close)
@@ -59,7 +49,8 @@ func TestExportFailsOnceALaterSealIsFlushed(t *testing.T) {
 	export := f.store.Export(formatState(f.applied))
 	f.apply(10)
 	f.flush()
-	require.ErrorIs(t, export.Write("/node/export", vfs.NewMem()), storage.ErrExportOvertaken)
-	_, err := f.store.WriteCheckpoint("/node/export")
+	_, err := export.Write("/node/export")
+	require.ErrorIs(t, err, storage.ErrExportOvertaken)
+	_, err = f.store.WriteCheckpoint("/node/export")
 	require.NoError(t, err, "the directory is free again")
 }

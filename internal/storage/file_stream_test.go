@@ -16,10 +16,9 @@ import (
 	"github.com/finchline/splitkv/internal/storage/storagetest"
 )
 
-// openStream writes the files of stream to a directory, and opens that.
-func openStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream) (store *storage.Store, fileCount int) {
+// writeStream writes the files of stream to directory, and returns their names.
+func writeStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream, directory string) (names []string) {
 	defer stream.Close()
-	directory := fmt.Sprint("/received-", stream.GetIndex())
 	require.NoError(t, node.Disk.MkdirAll(directory, 0o700))
 	for isLast := false; !isLast; {
 		var files []storage.StreamedFile
@@ -28,12 +27,19 @@ func openStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream
 		require.NoError(t, err)
 		for _, file := range files {
 			require.NoError(t, diskio.WriteFile(node.Disk, path.Join(directory, file.Name), file.Data, vfs.WriteCategoryUnspecified))
+			names = append(names, file.Name)
 		}
-		fileCount += len(files)
 	}
-	store, err := node.Engine.OpenExport(directory)
+	return names
+}
+
+// openStream writes the files of stream to a directory, and opens that.
+func openStream(t *testing.T, node *storagetest.Node, stream *storage.FileStream) (store *storage.Store, fileCount int) {
+	directory := fmt.Sprint("/received-", stream.GetIndex())
+	names := writeStream(t, node, stream, directory)
+	store, err := node.Engine.OpenExport(directory, names)
 	require.NoError(t, err)
-	return store, fileCount
+	return store, len(names)
 }
 
 func TestFileStreamHoldsTheStateAtItsStart(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	// every downTimeout while the learner's node is down.
 	progressTimeout = 2 * time.Minute
 	downTimeout     = 30 * time.Second
+	// A learner rereads its whole snapshot before it installs it, at no less than minRereadBytesPerSecond.
+	minRereadBytesPerSecond = 16 << 20
 	// maxSnapshotCount ends a move whose snapshots keep failing, or keep being outrun by the log.
 	maxSnapshotCount = 8
 )
@@ -36,14 +38,18 @@ func newLearnerTracker(now time.Duration) *learnerTracker {
 // findFailure returns why the move must be given up, or "".
 func (t *learnerTracker) findFailure(learner *pb.Replica, progress Progress, now time.Duration) string {
 	t.recordProgress(progress, now)
+	timeout := progressTimeout
+	if progress.SnapshotBytes == progress.SnapshotTotalBytes {
+		timeout += time.Duration(progress.SnapshotBytes/minRereadBytesPerSecond) * time.Second
+	}
 	switch {
 	case !t.hasContact && now-t.progressTime >= contactTimeout:
 		return fmt.Sprintf("node %d did not answer for %v; check that the other nodes can reach its --advertise address",
 			learner.NodeId, contactTimeout)
 	case now-t.liveTime >= downTimeout:
 		return fmt.Sprintf("node %d was down for %v", learner.NodeId, downTimeout)
-	case now-t.progressTime >= progressTimeout:
-		return fmt.Sprintf("the replica on node %d made no progress for %v", learner.NodeId, progressTimeout)
+	case now-t.progressTime >= timeout:
+		return fmt.Sprintf("the replica on node %d made no progress for %v", learner.NodeId, timeout)
 	case t.snapshotCount > maxSnapshotCount:
 		return fmt.Sprintf("the replica on node %d did not catch up with %d snapshots", learner.NodeId, maxSnapshotCount)
 	}

@@ -81,6 +81,14 @@ func TestMoveIsGivenUpOnlyWithoutProgress(t *testing.T) {
 	}
 }
 
+func TestMoveWaitsWhileALargeSnapshotIsReread(t *testing.T) {
+	f := startMove(t, 3)
+	f.progressByNode[4] = Progress{IsLive: true, SnapshotBytes: 64 << 30, SnapshotTotalBytes: 64 << 30}
+	require.Zero(t, f.Decide(f.View, 0))
+	require.Zero(t, f.Decide(f.View, time.Hour))
+	require.Contains(t, f.Decide(f.View, 2*time.Hour).FailureReason, "no progress")
+}
+
 func TestOnlyRepairDoesNotYieldToSplit(t *testing.T) {
 	require.False(t, CanYield(startMove(t, 0).View))
 	f := startMove(t, 3)

@@ -42,9 +42,9 @@ type Progress struct {
 	IsCurrent bool
 	// Lag counts the committed entries that the member has not applied.
 	Lag ids.Index
-	// SnapshotBytes is what the member has received of a running snapshot.
-	SnapshotBytes  uint64
-	CPUUtilization float64
+	// SnapshotBytes is what the member has received of a running snapshot's SnapshotTotalBytes.
+	SnapshotBytes, SnapshotTotalBytes uint64
+	CPUUtilization                    float64
 }
 
 // StartMove returns the successive changes that begin or cancel move. There is none if the shard is already as move asks.

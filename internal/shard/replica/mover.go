@@ -47,7 +47,7 @@ func (m *mover) getProgress(member *pb.Replica) membership.Progress {
 		IsCurrent: l.followers.isCurrent(id), Lag: l.group.commit - min(state.applied, l.group.commit),
 		CPUUtilization: state.usage.CPUUtilization,
 	}
-	progress.SnapshotBytes, _ = state.snapshot.getProgress()
+	progress.SnapshotBytes, progress.SnapshotTotalBytes = state.snapshot.getProgress()
 	return progress
 }
 

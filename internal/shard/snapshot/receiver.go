@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"io"
 	"path/filepath"
 	"slices"
 	"time"
@@ -32,6 +33,30 @@ type receiver struct {
 	isTimerSet        bool
 	// verifiedCount is the number of files that were written and then verified.
 	verifiedCount int
+	// digests describes the chunks that were written to each file.
+	digests map[string]fileDigest
+}
+
+// fileDigest is an io.Writer that keeps the size and the CRC-32C of its input.
+type fileDigest struct {
+	size     int64
+	checksum uint32
+}
+
+func (d *fileDigest) Write(data []byte) (int, error) {
+	d.size, d.checksum = d.size+int64(len(data)), crc32.Update(d.checksum, checksumTable, data)
+	return len(data), nil
+}
+
+// ListFileNames returns the sorted names of the files that form the store of a transfer's last offer.
+func ListFileNames(offer *peerpb.SnapshotOffer) (names []string) {
+	for _, file := range offer.Files {
+		if !slices.Contains(offer.ObsoleteNames, file.Name) {
+			names = append(names, file.Name)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
 }
 
 func (r *receiver) getName() string      { return catalog.NameStore(r.offer.Shard.ShardID(), r.id) }
@@ -93,7 +118,7 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 	}
 	r.setFiles(offer)
 	if r.early == nil {
-		r.early = make(map[uint64][]byte)
+		r.early, r.digests = make(map[uint64][]byte), make(map[string]fileDigest)
 		if err := r.FS.MkdirAll(r.getDirectory(), 0o700); err != nil {
 			return err
 		}
@@ -138,7 +163,7 @@ func (r *receiver) verifyOrInstall() error {
 			r.verifyNextFile()
 		}
 	case !r.offer.IsProvisional:
-		return r.install()
+		return r.rereadAndInstall(ListFileNames(r.offer))
 	}
 	return nil
 }
@@ -153,6 +178,40 @@ func (r *receiver) verifyNextFile() {
 		r.verifiedCount++
 		return r.verifyOrInstall()
 	})
+}
+
+// rereadAndInstall compares each of names with what was received, and then installs
+// the store. A file waits on the disk for the whole transfer, and a move deletes
+// an intact replica in exchange for this one.
+func (r *receiver) rereadAndInstall(names []string) error {
+	if len(names) == 0 {
+		return r.install()
+	}
+	path, expected := r.FS.PathJoin(r.getDirectory(), names[0]), r.digests[names[0]]
+	r.runStep(func(done func(error)) {
+		r.Runtime.Go(func() {
+			err := checkFileDigest(r.FS, path, expected)
+			if err != nil {
+				r.Logger.Warn("discarding a received snapshot", "error", err)
+			}
+			done(err)
+		})
+	}, func() error { return r.rereadAndInstall(names[1:]) })
+	return nil
+}
+
+func checkFileDigest(fs vfs.FS, path string, expected fileDigest) error {
+	file, err := fs.Open(path, vfs.SequentialReadsOption)
+	if err != nil {
+		return err
+	}
+	var actual fileDigest
+	_, err = io.Copy(&actual, file)
+	if err = errors.Join(err, file.Close()); err == nil && actual != expected {
+		return fmt.Errorf("snapshot file %s has %d bytes with checksum %08x; expected %d bytes with checksum %08x",
+			path, actual.size, actual.checksum, expected.size, expected.checksum)
+	}
+	return err
 }
 
 func (r *receiver) install() error {
@@ -185,14 +244,17 @@ func (r *receiver) install() error {
 func (r *receiver) writeChunk(data []byte) error {
 	position, offset, size := r.locateChunk(r.nextWrite)
 	described := r.offer.Files[position]
+	digest := r.digests[described.Name]
 	if offset == 0 {
+		digest = fileDigest{}
 		file, err := r.FS.Create(r.FS.PathJoin(r.getDirectory(), described.Name), vfs.WriteCategoryUnspecified)
 		if err != nil {
 			return err
 		}
 		r.file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: syncBytes})
 	}
-	if _, err := r.file.Write(data); err != nil || offset+size < described.Size {
+	_, err := io.MultiWriter(&digest, r.file).Write(data) // a vfs.File may change data
+	if r.digests[described.Name] = digest; err != nil || offset+size < described.Size {
 		return err
 	}
 	file := r.file

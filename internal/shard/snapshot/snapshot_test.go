@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -206,6 +207,17 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 			}
 		})
 	}
+	// The fault comes after c.sst was written and verified, as the last file completes.
+	damageFile := func(damage func(disk *sim.Disk, file string) error) func(*fixture) {
+		return func(f *fixture) {
+			f.receiver.options.VerifyFile = func(file string, _ []keys.Span) error {
+				if path.Base(file) == "e.sst" {
+					require.NoError(f.t, damage(f.receiver.options.FS.(*sim.Disk), path.Join(path.Dir(file), "c.sst")))
+				}
+				return nil
+			}
+		}
+	}
 	for name, test := range map[string]struct {
 		prepare func(*fixture)
 		message string
@@ -233,6 +245,13 @@ func TestFailedTransferNamesItsCauseAndLeavesNoFile(t *testing.T) {
 				return map[string]error{"e.sst": injected}[path.Base(file)]
 			}
 		}, injected.Error()},
+		"lost file": {damageFile((*sim.Disk).Remove), "c.sst"},
+		"truncated file": {damageFile(func(disk *sim.Disk, file string) error {
+			return diskio.WriteFile(disk, file, files["c.sst"][:100], vfs.WriteCategoryUnspecified)
+		}), "c.sst has 100 bytes"},
+		"damaged file": {
+			damageFile(func(disk *sim.Disk, file string) error { return disk.CorruptByte(file, 100) }), "c.sst has 262144 bytes with checksum",
+		},
 		"stream fails":  {func(f *fixture) { f.streamErr = injected }, injected.Error()},
 		"install fails": {func(f *fixture) { f.installErr = injected }, injected.Error()},
 		"full disk": {func(f *fixture) {

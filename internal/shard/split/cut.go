@@ -62,8 +62,17 @@ func (s *Staging) resume() (err error) {
 	}
 	s.children = make([]*storage.Store, len(s.options.Children))
 	if err := s.runForEachChild(func(index int, child Child) (err error) {
-		s.children[index], err = s.options.Engine.OpenStaged(child.Directory)
-		return err
+		if s.children[index], err = s.options.Engine.OpenStaged(child.Directory); err != nil {
+			return err
+		}
+		// The records that remove a sibling's rows leave the state row unchanged,
+		// so the child's index does not show that a damaged MANIFEST has lost them.
+		snapshot, err := s.children[index].Snapshot()
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		return checkRange(snapshot, child.Range)
 	}); err != nil {
 		return err
 	}

@@ -1,11 +1,8 @@
 package split
 
 import (
-	"encoding/binary"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"strings"
 
@@ -45,16 +42,10 @@ type manifest struct {
 	CopiedBytes int64
 }
 
-func (m manifest) encode() []byte {
-	body, _ := json.Marshal(m) // every field type is marshalable
-	return append(binary.BigEndian.AppendUint32(nil, crc32.ChecksumIEEE(body)), body...)
-}
+func (m manifest) encode() []byte { return diskio.EncodeChecksummedJSON(m) }
 
 func decodeManifest(encoded []byte) (m manifest, err error) {
-	if len(encoded) < crc32.Size || binary.BigEndian.Uint32(encoded) != crc32.ChecksumIEEE(encoded[crc32.Size:]) {
-		return m, errors.New("staging manifest has a wrong checksum")
-	}
-	if err := json.Unmarshal(encoded[crc32.Size:], &m); err != nil {
+	if err := diskio.DecodeChecksummedJSON(encoded, &m); err != nil {
 		return m, fmt.Errorf("staging manifest: %w", err)
 	}
 	if m.Version != manifestVersion {

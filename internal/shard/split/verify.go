@@ -19,11 +19,10 @@ var ErrMismatch = errors.New("the child differs from its parent")
 // Verify checks that child holds exactly the parent's rows in childRange. It
 // passes each matching row to visit, and blocks until it is done.
 func Verify(parent, child *storage.Snapshot, childRange keys.Range, visit func(key, value []byte)) error {
-	spans := childRange.Spans()
-	if key, err := child.FindKeyOutside(spans); key != nil || err != nil {
-		return cmp.Or(err, fmt.Errorf("%w: key %q is outside the range", ErrMismatch, key))
+	if err := checkRange(child, childRange); err != nil {
+		return err
 	}
-	for _, span := range spans {
+	for _, span := range childRange.Spans() {
 		for rest := span; rest.Start != nil; {
 			rows, nextKey, err := readPage(parent, rest)
 			if err != nil {
@@ -41,6 +40,14 @@ func Verify(parent, child *storage.Snapshot, childRange keys.Range, visit func(k
 			}
 			rest.Start = nextKey
 		}
+	}
+	return nil
+}
+
+// checkRange returns ErrMismatch if child has a row outside childRange.
+func checkRange(child *storage.Snapshot, childRange keys.Range) error {
+	if key, err := child.FindKeyOutside(childRange.Spans()); key != nil || err != nil {
+		return cmp.Or(err, fmt.Errorf("%w: key %q is outside the range", ErrMismatch, key))
 	}
 	return nil
 }
