@@ -104,3 +104,12 @@ func FuzzParseTxn(f *testing.F) {
 		}
 	})
 }
+
+func TestParseTxnRefusesFalseCondition(t *testing.T) {
+	for _, name := range []string{"if_absent", "if_present"} {
+		_, err := ParseTxn([]byte(`[{"op": "delete", "key": "seat", "` + name + `": false}]`))
+		require.ErrorContains(t, err, `field "`+name+`" is false`)
+	}
+	_, err := ParseTxn([]byte(`[{"op": "delete", "key": "seat", "if_absent": false, "if_present": true}]`))
+	require.NoError(t, err)
+}

@@ -20,8 +20,8 @@ type operation struct {
 	Min *int64  `json:"min"`
 	Max *int64  `json:"max"`
 
-	IfAbsent      bool    `json:"if_absent"`
-	IfPresent     bool    `json:"if_present"`
+	IfAbsent      *bool   `json:"if_absent"`
+	IfPresent     *bool   `json:"if_present"`
 	IfVersion     *uint64 `json:"if_version"`
 	IfValue       *string `json:"if_value"`
 	IfValueBase64 *string `json:"if_value_base64"`
@@ -109,10 +109,20 @@ func checkNoNull(object []byte) error {
 // listOptions returns the conditions and bounds. The client refuses those that do not fit the op.
 func (o *operation) listOptions() ([]client.Option, error) {
 	var options []client.Option
-	if o.IfAbsent {
+	ifAbsent, ifPresent := o.IfAbsent != nil && *o.IfAbsent, o.IfPresent != nil && *o.IfPresent
+	// By itself, false may mean either the opposite condition or none.
+	const falseConditionFormat = `field %q is false; write %q: true, or omit it for no condition`
+	switch {
+	case ifAbsent || ifPresent:
+	case o.IfAbsent != nil:
+		return nil, fmt.Errorf(falseConditionFormat, "if_absent", "if_present")
+	case o.IfPresent != nil:
+		return nil, fmt.Errorf(falseConditionFormat, "if_present", "if_absent")
+	}
+	if ifAbsent {
 		options = append(options, client.IfAbsent())
 	}
-	if o.IfPresent {
+	if ifPresent {
 		options = append(options, client.IfPresent())
 	}
 	if o.IfVersion != nil {
