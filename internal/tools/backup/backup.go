@@ -131,9 +131,11 @@ func sendValue[T any](ctx context.Context, queue chan<- T, value T) error {
 // fileMode keeps a copy of the data as private as the data.
 const fileMode = 0o600
 
+const temporarySuffix = ".tmp"
+
 // replaceFile makes path hold what write writes, atomically and durably.
 func replaceFile(path string, write func(io.Writer) error) error {
-	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
+	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
 		return err
 	}

@@ -10,8 +10,13 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"path/filepath"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
 
@@ -34,25 +39,38 @@ type unfinishedExport struct {
 // ExportFile exports to a new file. With resume, it continues after the last
 // whole line of an existing one, if that holds part of the same export.
 func ExportFile(ctx context.Context, store LineStore, span keys.Range, path string, resume bool, progress *Progress) error {
-	flags := os.O_RDWR | os.O_CREATE | os.O_APPEND
+	markerPath := path + UnfinishedExportSuffix
+	// An unfinished file never exists without its marker, whose content is written under the file's lock.
+	if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := createMarker(markerPath); err != nil {
+			return err
+		}
+	}
+	flags := os.O_APPEND
 	if !resume {
 		flags |= os.O_EXCL
 	}
-	file, err := os.OpenFile(path, flags, fileMode)
+	file, err := openLockedFile(path, flags)
 	if err != nil {
 		return err
 	}
 	defer file.Close()
 	arguments := unfinishedExport{unfinishedExportVersion, store.ClusterID(), span.Start, span.End}
-	wholeBytes, lastKey, err := findLastLine(file)
-	if err == nil && wholeBytes > 0 {
-		span.Start = keys.Successor(lastKey)
-		err = arguments.checkFile(ctx, store, path, io.NewSectionReader(file, 0, wholeBytes), lastKey)
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	content := io.NewSectionReader(file, 0, info.Size())
+	wholeBytes, lastKey, err := findLastLine(content)
+	if err == nil && content.Size() > 0 {
+		err = arguments.checkFile(ctx, store, path, content, lastKey)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	markerPath := path + UnfinishedExportSuffix
+	if lastKey != nil {
+		span.Start = keys.Successor(lastKey)
+	}
 	if err := replaceFile(markerPath, func(output io.Writer) error { return json.NewEncoder(output).Encode(arguments) }); err != nil {
 		return err
 	}
@@ -68,14 +86,18 @@ func ExportFile(ctx context.Context, store LineStore, span keys.Range, path stri
 	return os.Remove(markerPath)
 }
 
-// findLastLine returns the size of file without a torn last line, and the key of the line before that.
-func findLastLine(file *os.File) (wholeBytes int64, lastKey []byte, err error) {
-	info, err := file.Stat()
+func createMarker(path string) error {
+	marker, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, fileMode)
 	if err != nil {
-		return 0, nil, err
+		return err
 	}
-	tail := make([]byte, min(info.Size(), 2*maxLineBytes))
-	if _, err := file.ReadAt(tail, info.Size()-int64(len(tail))); err != nil {
+	return errors.Join(marker.Close(), diskio.SyncDirectory(vfs.Default, filepath.Dir(path)))
+}
+
+// findLastLine returns the size of file without a torn last line, and the key of the line before that.
+func findLastLine(file *io.SectionReader) (wholeBytes int64, lastKey []byte, err error) {
+	tail, err := io.ReadAll(io.NewSectionReader(file, max(file.Size()-2*maxLineBytes, 0), 2*maxLineBytes))
+	if err != nil {
 		return 0, nil, err
 	}
 	end := bytes.LastIndexByte(tail, '\n')
@@ -90,18 +112,19 @@ func findLastLine(file *os.File) (wholeBytes int64, lastKey []byte, err error) {
 	if err != nil {
 		return 0, nil, fmt.Errorf("%w: last line: %w", ErrResumeMismatch, err)
 	}
-	return info.Size() - int64(len(torn)), []byte(record.Key), nil
+	return file.Size() - int64(len(torn)), []byte(record.Key), nil
 }
 
-// checkFile returns an error unless the export that e describes wrote lines, which end at lastKey.
-func (e unfinishedExport) checkFile(ctx context.Context, store Store, path string, lines io.Reader, lastKey []byte) error {
+// checkFile returns an error unless the export that e describes wrote content.
+// lastKey is that of its last whole line, or nil.
+func (e unfinishedExport) checkFile(ctx context.Context, store Store, path string, content io.Reader, lastKey []byte) error {
 	span := keys.Range{Start: e.Start, End: e.End}
-	if !span.Contains(lastKey) {
+	if lastKey != nil && !span.Contains(lastKey) {
 		return fmt.Errorf("%w: its last key %.100q is outside the range %v", ErrResumeMismatch, lastKey, span)
 	}
 	data, err := os.ReadFile(path + UnfinishedExportSuffix)
 	if errors.Is(err, fs.ErrNotExist) {
-		return compareExport(ctx, store, keys.Range{Start: e.Start, End: keys.Successor(lastKey)}, lines)
+		return compareExport(ctx, store, span, content)
 	} else if err != nil {
 		return err
 	}
@@ -118,13 +141,19 @@ func (e unfinishedExport) checkFile(ctx context.Context, store Store, path strin
 	return nil
 }
 
-// compareExport accepts lines, whose origin is not recorded, only if an export of span equals them now.
-func compareExport(ctx context.Context, store Store, span keys.Range, lines io.Reader) error {
-	expected, actual := sha256.New(), sha256.New()
-	if _, err := io.Copy(actual, lines); err != nil {
+// compareExport accepts content, whose origin is not recorded, only if an export of span starts with it now.
+func compareExport(ctx context.Context, store Store, span keys.Range, content io.Reader) error {
+	actual, expected := sha256.New(), sha256.New()
+	byteCount, err := io.Copy(actual, content)
+	if err != nil {
 		return err
 	}
-	if err := Export(ctx, store, span, expected, new(Progress)); err != nil {
+	reader, writer := io.Pipe()
+	var exporter sync.WaitGroup
+	exporter.Go(func() { writer.CloseWithError(Export(ctx, store, span, writer, new(Progress))) })
+	defer exporter.Wait()
+	defer reader.Close()
+	if _, err := io.Copy(expected, io.LimitReader(reader, byteCount)); err != nil {
 		return err
 	}
 	if !bytes.Equal(expected.Sum(nil), actual.Sum(nil)) {

@@ -19,6 +19,9 @@ import (
 // progressFileName is a file of JSON lines: a progressHeader, then each finished Piece.
 const progressFileName = "progress.jsonl"
 
+// lockFileName is locked by the command that writes the directory. Network file systems lock only files.
+const lockFileName = "splitkv-backup.lock"
+
 type progressHeader struct {
 	FormatVersion int       `json:"format_version"`
 	ClusterID     string    `json:"cluster_id"`
@@ -30,6 +33,7 @@ type progressHeader struct {
 // unfinishedBackup is a backup directory that has no manifest yet.
 type unfinishedBackup struct {
 	directory string
+	lock      *os.File
 	header    progressHeader
 
 	mutex  sync.Mutex
@@ -38,13 +42,21 @@ type unfinishedBackup struct {
 }
 
 func openUnfinishedBackup(directory, clusterID string, options CreateOptions) (*unfinishedBackup, error) {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := openLockedFile(filepath.Join(directory, lockFileName), 0)
+	if err != nil {
+		return nil, err
+	}
 	b := &unfinishedBackup{
-		directory: directory, header: progressHeader{FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC()},
+		directory: directory, lock: lock,
+		header: progressHeader{FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC()},
 	}
 	data, err := os.ReadFile(filepath.Join(directory, progressFileName))
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		err = createEmptyDirectory(directory)
+		err = checkEmptyDirectory(directory)
 	case err == nil && !options.Resume:
 		err = fmt.Errorf("%s holds an unfinished backup, which --resume continues: %w", directory, os.ErrExist)
 	case err == nil:
@@ -52,12 +64,16 @@ func openUnfinishedBackup(directory, clusterID string, options CreateOptions) (*
 			err = b.saveProgress()
 		}
 	}
-	return b, err
+	if err != nil {
+		b.close()
+		return nil, err
+	}
+	return b, nil
 }
 
 // saveProgress writes the progress file anew, which drops a torn last line, and opens it for addPiece.
 func (b *unfinishedBackup) saveProgress() (err error) {
-	b.close()
+	b.file.Close() // accepts a nil file
 	path := filepath.Join(b.directory, progressFileName)
 	if err := replaceFile(path, b.encodeProgress); err != nil {
 		return err
@@ -79,15 +95,19 @@ func (b *unfinishedBackup) startOver(captured *capturedCluster, startedAt time.T
 	return err
 }
 
-func (b *unfinishedBackup) close() { b.file.Close() } // accepts a nil file
+func (b *unfinishedBackup) close() {
+	b.file.Close()
+	os.Remove(b.lock.Name())
+	b.lock.Close()
+}
 
-func createEmptyDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
-		return err
-	}
+// checkEmptyDirectory accepts the files of a backup that was killed before it had saved any progress.
+func checkEmptyDirectory(directory string) error {
 	entries, err := os.ReadDir(directory)
-	if len(entries) > 0 {
-		return fmt.Errorf("backup directory %s is not empty: %w", directory, os.ErrExist)
+	for _, entry := range entries {
+		if name := entry.Name(); name != lockFileName && name != progressFileName+temporarySuffix {
+			return fmt.Errorf("backup directory %s is not empty: %w", directory, os.ErrExist)
+		}
 	}
 	return err
 }

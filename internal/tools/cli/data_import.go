@@ -1,10 +1,12 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
@@ -46,9 +48,8 @@ import after all lines before it have been written.`,
 	command.Flags().BoolVar(&settings.Overwrite, "overwrite", false, "replace existing records that differ")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
-		if _, err := os.Stat(path + backup.UnfinishedExportSuffix); err == nil {
-			return newUsageError("%s is an unfinished export; complete it with 'export --resume', or delete %[1]s%s",
-				path, backup.UnfinishedExportSuffix)
+		if err := checkExportFinished(path); err != nil {
+			return err
 		}
 		input, err := openInput(command, path)
 		if err != nil {
@@ -79,6 +80,18 @@ import after all lines before it have been written.`,
 		})
 	}
 	return command
+}
+
+// checkExportFinished looks for the marker of an unfinished export beside path, and beside the file that it links to.
+func checkExportFinished(path string) error {
+	target, _ := filepath.EvalSymlinks(path) // Opening the file reports an error.
+	for _, name := range []string{path, cmp.Or(target, path)} {
+		if _, err := os.Stat(name + backup.UnfinishedExportSuffix); err == nil {
+			return newUsageError("%s is an unfinished export; complete it with 'export --resume', or delete %[1]s%s",
+				name, backup.UnfinishedExportSuffix)
+		}
+	}
+	return nil
 }
 
 func explainImportError(err error, summary importSummary) error {

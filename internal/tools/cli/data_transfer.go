@@ -62,7 +62,8 @@ func classifyTransferError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrCorrupt):
 		return withExitCode(exitViolation, err)
-	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch):
+	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch),
+		errors.Is(err, backup.ErrInUse):
 		return withExitCode(exitConflict, err)
 	case errors.Is(err, fs.ErrNotExist):
 		return withExitCode(exitUsage, err)

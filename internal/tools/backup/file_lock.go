@@ -1,0 +1,42 @@
+package backup
+
+import (
+	"errors"
+	"fmt"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+// ErrInUse means that another command works on the same backup, export, checkpoint or restore.
+var ErrInUse = errors.New("in use by another command")
+
+// openLockedFile opens path for reading and writing, and holds its exclusive lock until the file is closed.
+func openLockedFile(path string, flags int) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|flags, fileMode)
+	if err != nil {
+		return nil, err
+	}
+	if err := lockFile(file); err != nil {
+		file.Close()
+		return nil, fmt.Errorf("lock %s: %w", path, err)
+	}
+	return file, nil
+}
+
+func lockFile(file *os.File) error {
+	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		return ErrInUse
+	} else if err != nil {
+		return err
+	}
+	locked, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	// The previous holder may have deleted the file after it was opened here.
+	if current, err := os.Stat(file.Name()); err != nil || !os.SameFile(locked, current) {
+		return ErrInUse
+	}
+	return nil
+}
