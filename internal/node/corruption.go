@@ -29,9 +29,14 @@ func (s *replicaSet) MarkCorrupt(r *replica.Replica, err error) {
 	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
 	s.announceCorruption(s.shared.Catalog.Get(r.ShardID()))
 	if path := health.FindCorruptFile(err); path != "" {
-		for _, other := range s.list() {
-			other.VerifyLink(path)
-		}
+		s.verifyLinks(path)
+	}
+}
+
+// verifyLinks makes each replica check its own link, if it has one, to the damaged table at path.
+func (s *replicaSet) verifyLinks(path string) {
+	for _, r := range s.list() {
+		r.VerifyLink(path)
 	}
 }
 

@@ -90,6 +90,7 @@ func (n *Node) Start() (err error) {
 	n.diskVersion.Store(identity.FormatVersion)
 	n.replicas = newReplicaSet(n)
 	shared.LifeCycle = n.replicas
+	shared.Engine.SetDamagedLinkHook(n.replicas.verifyLinks)
 	shared.Health = leadership.NewMonitor(shared.NodeID)
 	shared.Peers = peers.NewTracker(peers.Options{
 		ClockID: options.ClockID, GetHealth: shared.Health.GetSample,

@@ -23,7 +23,24 @@ func (s *Store) WriteCheckpoint(directory string) (index ids.Index, err error) {
 	if err == nil {
 		index, err = s.checkCheckpointState(state, minIndex)
 	}
-	return index, s.db.Health.ObserveResult(&s.checkpointFailures, err)
+	s.diagnoseWriteError(err)
+	return index, err
+}
+
+// diagnoseWriteError takes the result of making new files from the store. Those may be
+// bad although the store is intact, so only its own MANIFEST and state row decide.
+func (s *Store) diagnoseWriteError(err error) {
+	if !IsCorruption(err) && !health.IsMediaError(err) {
+		return
+	}
+	s.db.Diagnose(err, func() error {
+		minIndex := s.DurableIndex()
+		state, err := s.engine.shared.ReadCheckpointState(s.Directory())
+		if err == nil {
+			_, err = s.checkCheckpointState(state, minIndex)
+		}
+		return err
+	})
 }
 
 func (s *Store) checkCheckpointState(encoded []byte, minIndex ids.Index) (ids.Index, error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/database"
+	"github.com/finchline/splitkv/internal/storage/health"
 )
 
 // CutByLink creates a store in directory with the durable rows in spans, which
@@ -20,11 +21,12 @@ func (s *Store) CutByLink(directory string, spans []keys.Span) (*Store, error) {
 	if err == nil {
 		child, err = s.engine.newStore(db)
 	}
-	if IsCorruption(err) {
-		s.db.Health.ReportCorruption(err)
-	}
+	s.diagnoseWriteError(err)
 	return child, err
 }
+
+// RecordCutResult takes the result of one attempt at a cut that is retried until it succeeds.
+func (s *Store) RecordCutResult(err error) { s.db.Health.RecordResult(health.Cut, err) }
 
 // FindKeyOutside returns the key of a row outside spans, or nil if there is
 // none. Unlike Scan, it also sees what a child's files hold outside its range.

@@ -114,6 +114,12 @@ func (e *Engine) Close() {
 	e.shared.BlockCache.Unref()
 }
 
+// SetDamagedLinkHook makes onDamagedLink receive the path of each table
+// that a checkpoint or a staging store failed to read, and that a store in service may share.
+func (e *Engine) SetDamagedLinkHook(onDamagedLink func(path string)) {
+	e.shared.OnDamagedLink.Store(&onDamagedLink)
+}
+
 // ScheduleCompactions starts those that the time or the disk's free space now
 // call for. It does not block, and should be called several times a second.
 func (e *Engine) ScheduleCompactions(diskFreeBytes int64) {

@@ -72,7 +72,6 @@ type flusher struct {
 	// Only the running flush uses these fields.
 	writer     rowtable.Writer
 	retryCount int
-	failures   health.FailureCounter
 }
 
 // flushAttempt is one attempt to flush the oldest sealed tables. It writes its
@@ -197,8 +196,9 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 	default:
 		delay := minFlushRetryDelay << min(s.flusher.retryCount, maxFlushRetryShift)
 		s.flusher.retryCount++
-		s.engine.options.Logger.Warn("flush failed", "directory", s.Directory(), "retry_delay", delay,
-			"error", s.db.Health.ObserveResult(&s.flusher.failures, err))
+		s.engine.options.Logger.Warn("flush failed", "directory", s.Directory(), "retry_delay", delay, "error", err)
+		s.db.Health.RecordResult(health.Flush, err)
+		s.diagnoseWriteError(err)
 		s.engine.options.Runtime.After(delay, s.restartFlush)
 	}
 	return err == nil
@@ -265,7 +265,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 // completeFlush replaces the flushed memory tables with the new files.
 func (s *Store) completeFlush(record stateRecord, generation rowcache.Generation) {
 	s.flusher.retryCount = 0
-	s.flusher.failures = health.FailureCounter{}
+	s.db.Health.RecordResult(health.Flush, nil)
 	s.mu.Lock()
 	s.durable = record
 	if s.isClosed {

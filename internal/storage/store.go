@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"sync"
 
@@ -22,7 +23,7 @@ const maxPrefetchedEffectBytes = 256 << 10
 type Hooks struct {
 	// OnDurable reports that a Seal is durable and its table has left memory.
 	OnDurable func(Mark)
-	// OnCorruption reports damage that a read or a compaction found.
+	// OnCorruption reports that the store's own files are damaged, or stay unreadable.
 	OnCorruption func(error)
 }
 
@@ -36,12 +37,11 @@ type Store struct {
 	engine *Engine
 	db     *database.DB
 
-	queue              ioQueue
-	flusher            flusher
-	cacheGate          rowcache.Gate
-	sampler            rowSampler
-	garbage            garbageCollector
-	checkpointFailures health.FailureCounter
+	queue     ioQueue
+	flusher   flusher
+	cacheGate rowcache.Gate
+	sampler   rowSampler
+	garbage   garbageCollector
 
 	mu         sync.Mutex
 	mark       Mark
@@ -80,6 +80,23 @@ func (s *Store) SetHooks(hooks Hooks) {
 		hooks.OnDurable(mark)
 	}
 	s.db.Health.SetHook(hooks.OnCorruption)
+}
+
+// GetFailure returns the error of an operation that the store needs and keeps retrying, or nil.
+func (s *Store) GetFailure() error {
+	monitor := &s.db.Health
+	s.mu.Lock()
+	isFrozen := s.buffer.IsFrozen()
+	s.mu.Unlock()
+	if isFrozen {
+		return cmp.Or(monitor.GetFailure(health.Read), monitor.GetFailure(health.Cut))
+	}
+	err := cmp.Or(monitor.GetFailure(health.Read), monitor.GetFailure(health.Flush))
+	// A compaction that no write waits for may never be retried.
+	if err == nil && s.db.Compactions.GetPressure() > 0 {
+		return monitor.GetFailure(health.Compaction)
+	}
+	return err
 }
 
 // DurableState returns the mark and state of the last durable Seal. Until its

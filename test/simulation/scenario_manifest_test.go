@@ -8,7 +8,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 var eachCut = map[string]pb.Cut{"link": pb.Cut_CUT_LINK, "copy": pb.Cut_CUT_COPY}
@@ -49,22 +48,6 @@ func TestSplitRebuildsReplicaWithDamagedManifest(t *testing.T) {
 		s.waitForChildren(s.Split(splitKey, cut))
 		s.waitForParentDeletion(s.Machines...)
 		s.waitForFailpoint(s.follower, "snapshot.install.after")
-	})
-}
-
-func TestCutThatKeepsFailingEndsInRebuild(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		release := s.follower.Stall("checkpoint.before")
-		split := s.Split(splitKey, pb.Cut_CUT_LINK)
-		occupyDirectory := func(m *Machine, _ string) {
-			s.NoError(m.Disk.MkdirAll(scenarioLayout.Store(catalog.NameStore(ids.ShardID(split.RightId), 0)), 0o700))
-		}
-		occupyDirectory(s.follower, "")
-		cancel := s.OnEachFailpoint(s.follower, "checkpoint.before", occupyDirectory)
-		release()
-		s.WaitUntil("the parent counts as corrupt", func() bool { return s.findUnavailableReason(s.follower, s.parentID) != "" })
-		cancel()
-		s.waitForParentDeletion(s.Machines...)
 	})
 }
 

@@ -25,6 +25,8 @@ type Disk struct {
 	OnSync func(path string) error
 	// OnFull, if set, runs before a create or write that may not fit, with no lock held.
 	OnFull func(path string)
+	// OnAccess, if set, runs before each "create", "mkdir" and "read", with no lock held. An error fails the operation.
+	OnAccess func(operation, path string) error
 
 	mu        sync.Mutex // Pebble closes files from its own goroutines
 	root      *inode
@@ -125,8 +127,20 @@ func (d *Disk) checkSpace(name string, byteCount int) {
 	}
 }
 
+func (d *Disk) checkAccess(operation, name string) error {
+	if d.OnAccess != nil {
+		if err := d.OnAccess(operation, name); err != nil {
+			return &fs.PathError{Op: operation, Path: name, Err: err}
+		}
+	}
+	return nil
+}
+
 // Create implements vfs.FS.
 func (d *Disk) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := d.checkAccess("create", name); err != nil {
+		return nil, err
+	}
 	d.checkSpace(name, 1)
 	n := &inode{}
 	if err := d.withInode("create", path.Dir(name), func(*inode) error { return d.addEntry(name, n) }); err != nil {
@@ -224,6 +238,9 @@ func (d *Disk) ReuseForWrite(oldName, newName string, _ vfs.DiskWriteCategory) (
 
 // MkdirAll implements vfs.FS.
 func (d *Disk) MkdirAll(name string, _ fs.FileMode) error {
+	if err := d.checkAccess("mkdir", name); err != nil {
+		return err
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	prefix := "/"

@@ -46,6 +46,9 @@ func (f *file) Read(buffer []byte) (int, error) {
 }
 
 func (f *file) ReadAt(buffer []byte, offset int64) (byteCount int, err error) {
+	if err := f.disk.checkAccess("read", f.path); err != nil {
+		return 0, err
+	}
 	err = f.withInode("read", func(n *inode) error {
 		byteCount = n.readAt(buffer, offset)
 		return nil

@@ -40,7 +40,7 @@ func (r *Replica) prepareVerification(
 		if err != nil {
 			r.logger.Error("verification failed", "id", id, "error", err.Error())
 			result.Error = err.Error()
-			if isCorruption(err) || errors.Is(err, storage.ErrClosed) {
+			if !errors.Is(err, split.ErrMismatch) {
 				result.Index = 0 // not a mismatch: the check could not run
 			}
 		}

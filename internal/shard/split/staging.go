@@ -15,7 +15,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage"
-	"github.com/finchline/splitkv/internal/storage/health"
 )
 
 // Child is the location and key range of one child's store.
@@ -73,8 +72,7 @@ type Staging struct {
 	// resumeCompactions is set while the parent's compactions are deferred.
 	resumeCompactions func()
 
-	activationFailures health.FailureCounter
-	warmingCount       atomic.Int32 // children whose table index is loading
+	warmingCount atomic.Int32 // children whose table index is loading
 
 	mu             sync.Mutex
 	progress       Progress

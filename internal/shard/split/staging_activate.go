@@ -1,7 +1,6 @@
 package split
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -19,8 +18,8 @@ type StateEncoder func() []byte
 // Discard deletes all else that was staged.
 //
 // In StageReady it does no I/O and calls done before it returns. Otherwise it
-// cuts the parent's files anew by link, and retries until that succeeds, the
-// parent counts as corrupt, or the staging is closed.
+// cuts the parent's files anew by link, and retries until that succeeds or the
+// staging is closed. The parent reports damage to its own files through its hooks.
 func (s *Staging) Activate(states []StateEncoder, done func(children []*storage.Store, err error)) {
 	// Under the lock, no failed replay can let a table leave the parent's
 	// memory between the check and Freeze.
@@ -77,6 +76,7 @@ func (s *Staging) activateByLink(handover *storage.Handover, states []StateEncod
 	if err == nil {
 		err = s.linkChildren(func(index int) bool { return states[index] != nil })
 	}
+	s.options.Parent.RecordCutResult(err)
 	if err == nil {
 		children := s.handOver(handover, states)
 		s.releaseChildren(states)
@@ -84,10 +84,6 @@ func (s *Staging) activateByLink(handover *storage.Handover, states []StateEncod
 		return
 	}
 	s.stopAndRemove()
-	if err = s.activationFailures.Observe(err); storage.IsCorruption(err) {
-		done(nil, fmt.Errorf("cut the frozen parent: %w", err))
-		return
-	}
 	s.options.Logger.Warn("cutting the frozen parent failed", "retry_delay", activationRetryDelay, "error", err)
 	s.options.Runtime.After(activationRetryDelay, func() {
 		s.options.Parent.PostIO(func() { s.activateByLink(handover, states, done) })

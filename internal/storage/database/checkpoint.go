@@ -2,7 +2,6 @@ package database
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -97,16 +96,13 @@ func ComplementSpans(spans []keys.Span) (gaps []keys.Span) {
 	return append(gaps, keys.Span{Start: start, End: tablefile.RowSpan.End})
 }
 
-// ReadCheckpointState returns the state row of the checkpoint in directory, which it leaves unchanged.
-func (s *Shared) ReadCheckpointState(directory string) (_ []byte, err error) {
-	d := s.newDB(directory, Mode{PauseCompactions: true})
-	options := d.newPebbleOptions(false)
-	options.ReadOnly = true
-	if d.pebble, err = pebble.Open(directory, options); err != nil {
-		return nil, fmt.Errorf("open checkpoint %s: %w", directory, cmp.Or(s.findDamagedOptionsFile(directory), err))
-	}
-	state, err := d.ReadState()
-	return state, errors.Join(err, d.pebble.Close(), s.FS.Remove(s.FS.PathJoin(directory, "LOCK")))
+// ReadCheckpointState returns the state row that the files in directory hold.
+func (s *Shared) ReadCheckpointState(directory string) (state []byte, err error) {
+	err = s.Inspect(directory, func(d *DB) (err error) {
+		state, err = d.ReadState()
+		return err
+	})
+	return state, err
 }
 
 // WriteEmpty writes the files of an empty database to the root of fs.

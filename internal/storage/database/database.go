@@ -4,15 +4,16 @@ package database
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -34,6 +35,8 @@ type Shared struct {
 	CompactionBudget *compaction.Budget
 	// Deterministic turns off Pebble's background work, for a simulation.
 	Deterministic bool
+	// OnDamagedLink, if set, receives the path of a table that a database which is not in service failed to read.
+	OnDamagedLink atomic.Pointer[func(path string)]
 
 	// PebbleGetCount counts the reads that a table index declined.
 	PebbleGetCount, CompactedBytes atomic.Uint64
@@ -51,11 +54,13 @@ type DB struct {
 	directory string
 	pebble    *pebble.DB
 	// referenceCount counts the owner, each View and each running Use.
-	referenceCount     atomic.Int64
-	onCompaction       atomic.Pointer[func()] // nil until Start
-	compactionFailures health.FailureCounter
-	stats              fileStats
-	lastIndex          sharedIndex
+	referenceCount atomic.Int64
+	onCompaction   atomic.Pointer[func()] // nil until Start
+	// readError is the latest error in reading a table that no diagnosis has seen.
+	readError    atomic.Pointer[error]
+	isDiagnosing atomic.Bool
+	stats        fileStats
+	lastIndex    sharedIndex
 
 	mu          sync.Mutex
 	ingestCount uint64 // ingestions begun
@@ -86,11 +91,41 @@ func (s *Shared) Open(directory string, mode Mode) (_ *DB, err error) {
 		}
 	}
 	d := s.newDB(directory, mode)
-	if d.pebble, err = pebble.Open(directory, d.newPebbleOptions(mode.Create)); err != nil {
-		return nil, cmp.Or(s.findDamagedOptionsFile(directory), err)
+	options := d.newPebbleOptions(mode.Create)
+	var hasManifestWriter atomic.Bool
+	options.EventListener.ManifestCreated = func(pebble.ManifestCreateInfo) { hasManifestWriter.Store(true) }
+	if d.pebble, err = pebble.Open(directory, options); err != nil {
+		return nil, s.classifyOpenError(directory, err)
+	}
+	// Pebble starts a MANIFEST only if it finds the empty WAL of the last Open, which
+	// a crash or an error may have interrupted. Until it has, its checkpoints get an empty one.
+	if !hasManifestWriter.Load() {
+		if err := d.pebble.Flush(); err != nil {
+			d.CloseUnused()
+			return nil, err
+		}
 	}
 	return d, nil
 }
+
+// Inspect passes read the database that the files in directory describe. It changes
+// no file, and another DB may have them open. read must create no View.
+func (s *Shared) Inspect(directory string, read func(*DB) error) (err error) {
+	d := s.newDB(directory, Mode{PauseCompactions: true})
+	options := d.newPebbleOptions(false)
+	options.FS, options.ReadOnly = unlockedFS{tablefile.CheckedFS{FS: s.FS}}, true
+	options.EventListener.DataCorruption = func(pebble.DataCorruptionInfo) {} // the read returns it too
+	if d.pebble, err = pebble.Open(directory, options); err != nil {
+		return fmt.Errorf("open %s: %w", directory, s.classifyOpenError(directory, err))
+	}
+	defer d.CloseUnused()
+	return read(d)
+}
+
+// unlockedFS takes no lock, and so creates no LOCK file.
+type unlockedFS struct{ vfs.FS }
+
+func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), nil }
 
 // Start makes d keep its statistics, and call onCompaction after each compaction.
 func (d *DB) Start(onCompaction func()) {

@@ -15,7 +15,8 @@ import (
 
 func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 	options := tablefile.NewPebbleOptions()
-	options.FS, options.Cache, options.FileCache = tablefile.BufferedFS{FS: d.FS}, d.BlockCache, d.FileCache
+	options.FS = tablefile.BufferedFS{FS: &tablefile.CheckedFS{FS: d.FS, OnReadError: d.handleReadError}}
+	options.Cache, options.FileCache = d.BlockCache, d.FileCache
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{d.Shared, d.directory}
 	for level := range options.Levels {
@@ -28,10 +29,14 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 			// Pebble may hold its locks here.
 			err := health.NewTableError(info.Path, info.Details)
 			d.Runtime.Go(func() { d.Health.ReportCorruption(err) })
+			d.reportSharedTable(info.Path)
 		},
 		CompactionEnd: func(info pebble.CompactionInfo) {
 			if !errors.Is(info.Err, pebble.ErrCancelledCompaction) {
-				d.Runtime.Go(func() { _ = d.Health.ObserveResult(&d.compactionFailures, info.Err) }) // Pebble logs it
+				d.Health.RecordResult(health.Compaction, info.Err) // Pebble logs it
+			}
+			if pebble.IsCorruptionError(info.Err) { // only its reads have such errors
+				d.Runtime.Go(func() { d.Health.ReportCorruption(info.Err) })
 			}
 			if info.Err != nil {
 				d.Compactions.CountFailure()
@@ -50,9 +55,12 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 	return options
 }
 
-// findDamagedOptionsFile explains a failed Open. Pebble's OPTIONS file has no
-// checksum, so Pebble reports damage to it as a mismatch of settings.
-func (s *Shared) findDamagedOptionsFile(directory string) error {
+// classifyOpenError marks the damage for which pebble.Open returns a plain error: a table
+// of the wrong size, and a mismatch of the settings in the OPTIONS file, which has no checksum.
+func (s *Shared) classifyOpenError(directory string, openErr error) error {
+	if strings.Contains(openErr.Error(), "object size mismatch") {
+		return fmt.Errorf("%w: %w", health.ErrCorruption, openErr)
+	}
 	options := tablefile.NewPebbleOptions()
 	options.EnsureDefaults()
 	names, _ := s.FS.List(directory) // the caller has an error to report already
@@ -66,7 +74,7 @@ func (s *Shared) findDamagedOptionsFile(directory string) error {
 			}
 		}
 	}
-	return nil
+	return openErr
 }
 
 type pebbleLogger struct {

@@ -2,10 +2,10 @@ package database
 
 import (
 	"errors"
-	"io/fs"
 	"slices"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
 )
 
@@ -54,9 +54,23 @@ func (d *DB) VerifyLink(path string, spans []keys.Span) error {
 }
 
 func (d *DB) verifyTable(name string, spans []keys.Span) error {
-	err := tablefile.Verify(d.FS, d.Logger, d.FS.PathJoin(d.directory, name), spans)
-	if errors.Is(err, fs.ErrNotExist) { // a compaction has deleted the file
-		return nil
+	path := d.FS.PathJoin(d.directory, name)
+	readFile := func() error { return d.ignoreObsoleteTable(path, tablefile.Verify(d.FS, d.Logger, path, spans)) }
+	err := readFile()
+	if err != nil && !health.IsCorruption(err) && !errors.Is(err, health.ErrClosed) {
+		d.Diagnose(err, readFile)
 	}
 	return err
+}
+
+// ignoreObsoleteTable returns readErr, the result of a read of the table at
+// path, unless a compaction has replaced the table, and so may have deleted it.
+func (d *DB) ignoreObsoleteTable(path string, readErr error) error {
+	if readErr == nil {
+		return nil
+	}
+	if names, err := d.listLiveTables(); err != nil || !slices.Contains(names, d.FS.PathBase(path)) {
+		return err
+	}
+	return readErr
 }

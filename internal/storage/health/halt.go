@@ -3,6 +3,7 @@ package health
 import (
 	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -18,6 +19,7 @@ var ErrHalted = errors.New("storage halted after a fatal error")
 type HaltingFS struct {
 	vfs.FS
 	onFailure      func(error)
+	haltOnce       sync.Once
 	halted         atomic.Bool
 	readErrorCount atomic.Int64
 }
@@ -33,11 +35,11 @@ func (h *HaltingFS) IsHalted() bool { return h.halted.Load() }
 // GetReadErrorCount reveals the failed reads that Pebble ignores.
 func (h *HaltingFS) GetReadErrorCount() int64 { return h.readErrorCount.Load() }
 
-// Halt refuses all further changes.
+// Halt refuses all further changes. Every caller waits for onFailure, which
+// usually ends the process, so that none returns its error to Pebble first.
 func (h *HaltingFS) Halt(err error) {
-	if !h.halted.Swap(true) {
-		h.onFailure(err)
-	}
+	h.halted.Store(true)
+	h.haltOnce.Do(func() { h.onFailure(err) })
 }
 
 // Create implements vfs.FS.
@@ -58,7 +60,10 @@ func (h *HaltingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, erro
 // OpenDir implements vfs.FS.
 func (h *HaltingFS) OpenDir(name string) (vfs.File, error) {
 	file, err := h.FS.OpenDir(name)
-	return h.wrapFile(name, file, err)
+	if err != nil {
+		return nil, err
+	}
+	return &haltingFile{File: file, fs: h, name: name, isDirectory: true}, nil
 }
 
 // Link implements vfs.FS.
@@ -89,8 +94,9 @@ func (h *HaltingFS) wrapFile(name string, file vfs.File, err error) (vfs.File, e
 
 type haltingFile struct {
 	vfs.File
-	fs   *HaltingFS
-	name string
+	fs          *HaltingFS
+	name        string
+	isDirectory bool
 }
 
 func (f *haltingFile) ReadAt(buffer []byte, offset int64) (int, error) {
@@ -105,8 +111,9 @@ func (f *haltingFile) Sync() error     { return f.checkSync(f.File.Sync()) }
 func (f *haltingFile) SyncData() error { return f.checkSync(f.File.SyncData()) }
 
 // checkSync lets a full disk pass, because a retry rewrites the whole file.
+// That does not hold for a directory, where Pebble panics at any error.
 func (f *haltingFile) checkSync(err error) error {
-	if err != nil && !errors.Is(err, syscall.ENOSPC) {
+	if err != nil && (f.isDirectory || !errors.Is(err, syscall.ENOSPC)) {
 		f.fs.Halt(fmt.Errorf("sync %s: %w", f.name, err))
 	}
 	return err

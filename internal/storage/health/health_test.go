@@ -7,27 +7,43 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/sim"
 )
 
-func TestOnlyRepeatedFailuresAreReportedAsCorruption(t *testing.T) {
+func TestFailuresAreNeverReportedAsCorruption(t *testing.T) {
 	var monitor Monitor
-	var counter FailureCounter
-	observeResults := func(err error, count int) {
-		for range count {
-			require.False(t, IsCorruption(monitor.ObserveResult(&counter, err)))
-		}
+	monitor.SetHook(func(err error) { t.Error(err) })
+	for range 1000 {
+		monitor.RecordResult(Flush, syscall.EIO)
 	}
-	observeResults(syscall.EIO, maxFailureCount-1)
-	observeResults(nil, 1)
-	observeResults(syscall.EIO, maxFailureCount-1)
-	observeResults(syscall.ENOSPC, maxFailureCount)
-	require.True(t, IsCorruption(monitor.ObserveResult(&counter, syscall.EIO)))
+	monitor.RecordResult(Cut, nil)
+	require.ErrorIs(t, monitor.GetFailure(Flush), syscall.EIO)
+	monitor.RecordResult(Flush, nil)
+	require.NoError(t, monitor.GetFailure(Flush))
+}
 
+func TestCorruptionThatPrecedesHookIsReportedOnce(t *testing.T) {
+	var monitor Monitor
+	monitor.ReportCorruption(syscall.EIO)
 	var reported []error
 	monitor.SetHook(func(err error) { reported = append(reported, err) })
 	monitor.ReportCorruption(ErrCorruption)
-	require.Len(t, reported, 1)
-	require.ErrorIs(t, reported[0], syscall.EIO)
+	require.Equal(t, []error{syscall.EIO}, reported)
+}
+
+func TestFullDiskHaltsOnlyInSyncOfDirectory(t *testing.T) {
+	disk := sim.NewDisk()
+	disk.OnSync = func(string) error { return syscall.ENOSPC }
+	fs := NewHaltingFS(disk, func(error) {})
+	file, err := fs.Create("/table", vfs.WriteCategoryUnspecified)
+	require.NoError(t, err)
+	require.Error(t, file.Sync())
+	require.False(t, fs.IsHalted())
+	directory, err := fs.OpenDir("/")
+	require.NoError(t, err)
+	require.Error(t, directory.Sync())
+	require.True(t, fs.IsHalted())
 }
 
 func TestHaltedFileSystemKeepsItsFiles(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
@@ -23,7 +24,7 @@ func Verify(fs vfs.FS, logger *slog.Logger, path string, spans []keys.Span) erro
 	if !strings.HasSuffix(path, ".sst") {
 		return nil
 	}
-	file, err := fs.Open(path)
+	file, err := CheckedFS{FS: fs}.Open(path)
 	if err != nil {
 		return err
 	}
@@ -33,7 +34,7 @@ func Verify(fs vfs.FS, logger *slog.Logger, path string, spans []keys.Span) erro
 	}
 	reader, err := sstable.NewReader(context.Background(), readable, sstable.ReaderOptions{})
 	if err != nil {
-		return health.NewTableError(path, errors.Join(err, readable.Close()))
+		return errors.Join(classifyError(path, err), readable.Close())
 	}
 	defer reader.Close() // it was only read
 	checksumErr := reader.ValidateBlockChecksums()
@@ -41,10 +42,20 @@ func Verify(fs vfs.FS, logger *slog.Logger, path string, spans []keys.Span) erro
 		return nil
 	}
 	if err := readReachableBlocks(reader, spans); err != nil {
-		return health.NewTableError(path, err)
+		return classifyError(path, err)
 	}
-	logger.Warn("table is damaged outside its store's range", "path", path, "error", checksumErr.Error())
+	if health.IsCorruption(checksumErr) {
+		logger.Warn("table is damaged outside its store's range", "path", path, "error", checksumErr.Error())
+	}
 	return nil
+}
+
+// classifyError leaves an I/O error as it is, because it says nothing about the file's content.
+func classifyError(path string, err error) error {
+	if _, isIOError := errors.AsType[syscall.Errno](err); isIOError {
+		return err
+	}
+	return health.NewTableError(path, err)
 }
 
 // readReachableBlocks reads the indexes, the filters, the rows in spans and the state row.

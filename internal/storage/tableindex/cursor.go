@@ -1,6 +1,10 @@
 package tableindex
 
 import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"math/bits"
 	"slices"
 	"sync"
 
@@ -32,7 +36,7 @@ func (r *blockReader) readBlock(handle block.Handle, readAheadBytes uint64) ([]b
 		}
 	}
 	data := r.buffer[handle.Offset-r.bufferOffset:]
-	err := block.ValidateChecksum(block.ChecksumTypeCRC32c, data[:size], handle)
+	err := ValidateChecksum(data[:size])
 	data, compression := data[:handle.Length], block.CompressionIndicator(data[handle.Length])
 	switch {
 	case err != nil || compression == block.NoCompressionIndicator:
@@ -46,6 +50,19 @@ func (r *blockReader) readBlock(handle block.Handle, readAheadBytes uint64) ([]b
 	}
 	r.decompressed = slices.Grow(r.decompressed[:0], length)[:length]
 	return r.decompressed, block.DecompressInto(compression, data, r.decompressed)
+}
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// ValidateChecksum checks data, a block with its trailer. After a mismatch,
+// block.ValidateChecksum would compute up to 327,680 more checksums, to name a flipped bit.
+func ValidateChecksum(data []byte) error {
+	const maskRotation, maskDelta = 17, 0xa282ead8 // of the table format
+	end := len(data) - crc32.Size
+	if bits.RotateLeft32(crc32.Checksum(data[:end], castagnoliTable), maskRotation)+maskDelta != binary.LittleEndian.Uint32(data[end:]) {
+		return errors.New("crc32c checksum mismatch")
+	}
+	return nil
 }
 
 func (r *blockReader) openBlock(handle block.Handle, readAheadBytes uint64) error {

@@ -104,18 +104,30 @@ func (t *loadedTable) readMetadata() error {
 	return t.readBlockIndex(indexHandle, attributes.Has(sstable.AttributeTwoLevelIndex))
 }
 
-// readFooter must precede sstable.NewReader, which panics if a varint of the footer overflows.
+// readFooter must precede sstable.NewReader; see DecodeFooter.
 // Reader.Layout has these handles too, but allocates ten times the loaded size.
 func (t *loadedTable) readFooter(fileBytes int64) (metaindex, index block.Handle, err error) {
 	footer := make([]byte, TableFormat.FooterSize())
 	if err := t.readAt(footer, uint64(max(fileBytes-int64(len(footer)), 0))); err != nil {
 		return metaindex, index, err
 	}
-	footer = footer[1:] // the checksum type
+	return DecodeFooter(footer)
+}
+
+var errInvalidFooter = errors.New("the table's footer is invalid")
+
+// DecodeFooter returns the handles in the footer with which data ends. The footer has
+// no checksum, and sstable.NewReader panics at a later version or a varint that overflows.
+func DecodeFooter(data []byte) (metaindex, index block.Handle, err error) {
+	magic, version := TableFormat.AsTuple()
+	if len(data) < TableFormat.FooterSize() || !bytes.HasSuffix(data, append(binary.LittleEndian.AppendUint32(nil, version), magic...)) {
+		return metaindex, index, errInvalidFooter
+	}
+	footer := data[len(data)-TableFormat.FooterSize()+1:] // after the checksum type
 	for _, field := range []*uint64{&metaindex.Offset, &metaindex.Length, &index.Offset, &index.Length} {
 		value, width := binary.Uvarint(footer)
 		if width <= 0 {
-			return metaindex, index, errUnsupported
+			return metaindex, index, errInvalidFooter
 		}
 		*field, footer = value, footer[width:]
 	}
