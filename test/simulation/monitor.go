@@ -3,6 +3,7 @@ package simulation
 import (
 	"maps"
 	"slices"
+	"weak"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -34,7 +35,9 @@ type voteKey struct{ term, voterID uint64 }
 
 type observedLeader struct {
 	replicaID uint64
-	last      ids.EntryID
+	// process is weak, so that the monitor retains no dead node.
+	process weak.Pointer[incarnation]
+	last    ids.EntryID
 }
 
 type observedEntry struct {
@@ -42,7 +45,7 @@ type observedEntry struct {
 	previous ids.EntryID
 }
 
-func (m *monitor) observeMessage(message *peerpb.ReplicaMessage) {
+func (m *monitor) observeMessage(sender *incarnation, message *peerpb.ReplicaMessage) {
 	raft := message.GetRaft()
 	if raft == nil {
 		return
@@ -66,22 +69,29 @@ func (m *monitor) observeMessage(message *peerpb.ReplicaMessage) {
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
 		if shard.leaders[term] == nil {
 			m.cluster.Logf("shard %d: replica %d leads term %d", shardID, message.FromReplicaId, term)
-			shard.leaders[term] = &observedLeader{replicaID: message.FromReplicaId}
+			shard.leaders[term] = &observedLeader{replicaID: message.FromReplicaId, process: weak.Make(sender)}
 		}
 		leader := shard.leaders[term]
 		if leader.replicaID != message.FromReplicaId {
 			m.cluster.Failf("replicas %d and %d of shard %d both lead term %d",
 				leader.replicaID, message.FromReplicaId, shardID, term)
 		}
-		shard.addEntries(leader, raft)
+		if leader.process != weak.Make(sender) {
+			m.cluster.Failf("two processes of replica %d of shard %d lead term %d", leader.replicaID, shardID, term)
+		}
+		m.addEntries(shardID, leader, raft)
 		m.commitEntries(shardID, leader, ids.Index(raft.Commit))
 	}
 }
 
-func (s *observedShard) addEntries(leader *observedLeader, raft *peerpb.Raft) {
+func (m *monitor) addEntries(shardID ids.ShardID, leader *observedLeader, raft *peerpb.Raft) {
+	s := m.shards[shardID]
 	last := ids.EntryID{Term: ids.Term(raft.LogTerm), Index: ids.Index(raft.Index)}
 	for _, entry := range raft.Entries {
 		id := ids.EntryID{Term: ids.Term(entry.Term), Index: ids.Index(entry.Index)}
+		if known, exists := s.entries[id]; exists && (known.previous != last || !known.EqualVT(entry)) {
+			m.cluster.Failf("shard %d has two different entries at index %d of term %d", shardID, id.Index, id.Term)
+		}
 		s.entries[id], last = observedEntry{entry, last}, id
 	}
 	if leader.last.Less(last) {

@@ -53,6 +53,8 @@ type Network struct {
 	cluster *Cluster
 	links   map[[2]*Machine]*link
 	filters []*Filter
+
+	durability durabilityChecker
 }
 
 // Congestion slows one direction of a link. The zero value does not.
@@ -134,7 +136,8 @@ func (n *Network) send(from *incarnation, to ids.NodeID, message *peerpb.Message
 	}
 	packet := &Packet{From: from.machine, To: target, fromID: from.machine.ID, toID: to, data: data}
 	packet.Message = n.decodePacket(packet)
-	c.monitor.observeMessage(packet.Message.Replica)
+	c.monitor.observeMessage(from, packet.Message.Replica)
+	n.durability.checkPacket(packet)
 
 	for _, filter := range n.filters {
 		if filter.match(packet) {

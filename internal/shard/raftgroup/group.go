@@ -106,6 +106,7 @@ type Group struct {
 	raft    *raft.RawNode
 	storage storage
 	votes   jointVotes
+	retry   candidateRetry
 
 	// output is the last one returned.
 	output Output
@@ -121,7 +122,8 @@ func New(options Options) *Group {
 	// A commit index is not synced by itself, so the store may be ahead of it.
 	initial.Commit = max(initial.Commit, options.Applied.Entry.Index)
 	g := &Group{id: options.ID, storage: storage{options.Log, initial, options.Applied}}
-	g.output.Status = Status{Term: initial.Term, Commit: initial.Commit}
+	g.storage.initial.Commit = g.storage.inferCommit(initial.Commit)
+	g.output.Status = Status{Term: initial.Term, Commit: g.storage.initial.Commit}
 	if options.IsAppointed {
 		g.storage.initial.Term-- // acceptAppointment raises it again
 	}
@@ -160,6 +162,7 @@ func (g *Group) Step(message *raftpb.Message) {
 	if g.permitVote(message) {
 		g.step(message)
 	}
+	g.countRetryGrant(message)
 }
 
 // step ignores Raft's errors: each means that a message was dropped, which the protocol tolerates.
@@ -193,9 +196,15 @@ func (g *Group) TakeOutput() *Output {
 	if !raft.IsEmptyHardState(ready.HardState) {
 		output.Term, output.Commit = ids.Term(ready.GetTerm()), ids.Index(ready.GetCommit())
 	}
+	var voteRequests []*raftpb.Message
 	for _, message := range ready.Messages {
 		switch message.GetType() {
-		case raftpb.MsgStorageAppend:
+		case raftpb.MsgVote:
+			// Raft delays only the candidate's own vote, and the others can be a quorum without it. After a
+			// crash it could then lead the term again, or count votes that were granted to a longer log.
+			voteRequests = append(voteRequests, message)
+		case raftpb.MsgStorageAppend: // It follows the Ready's other messages, and holds their term.
+			message.Responses = append(message.Responses, voteRequests...)
 			output.Append = g.describeAppend(message, ready.MustSync)
 		case raftpb.MsgStorageApply:
 			output.Committed = Committed{message.Entries, message.Responses}

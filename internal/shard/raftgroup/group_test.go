@@ -117,6 +117,57 @@ func TestIncomingVoterCollectsItsVotesTwice(t *testing.T) {
 	}
 }
 
+func TestCandidateRequestsVotesOnlyOnceItsTermIsDurable(t *testing.T) {
+	s := newTestShard(t, 0, voter, voter, voter)
+	candidate := s.members[0]
+	candidate.isSyncStalled = true
+	candidate.Campaign()
+	s.runUntilIdle()
+	require.Zero(t, s.sentCounts[raftpb.MsgVote])
+	candidate.isSyncStalled = false
+	s.runUntilIdle()
+	require.Equal(t, candidate.id, s.members[1].GetStatus().LeaderID)
+}
+
+func TestCandidateCountsVoteThatArrivesAfterItsTimeout(t *testing.T) {
+	for _, role := range []pb.Replica_Role{voter, pb.Replica_ROLE_INCOMING} {
+		s := newTestShard(t, 0, role, voter)
+		s.members[1].isSyncStalled = true
+		for range 3 {
+			s.members[0].Campaign()
+			s.runUntilIdle()
+		}
+		s.members[1].isSyncStalled = false
+		s.runUntilIdle()
+		require.Equal(t, Status{Term: firstEntry.Term + 1, Commit: firstEntry.Index + 1, LeaderID: 1}, s.members[0].GetStatus())
+	}
+}
+
+func TestCandidateStartsNextTermAfterSplitVote(t *testing.T) {
+	s := newTestShard(t, 0, voter, voter)
+	s.members[0].CampaignAtOnce()
+	s.members[1].CampaignAtOnce()
+	s.runUntilIdle()
+	s.members[0].Campaign()
+	s.runUntilIdle()
+	require.Equal(t, Status{Term: firstEntry.Term + 2, Commit: firstEntry.Index + 1, LeaderID: 1}, s.members[0].GetStatus())
+}
+
+func TestMemberWithTwoChangesBeyondStoredCommitIndexDoesNotCampaign(t *testing.T) {
+	s := newTestShard(t, 0, voter, voter, voter)
+	m := s.members[0]
+	for index := firstEntry.Index + 1; index <= firstEntry.Index+2; index++ {
+		require.NoError(t, m.log.Append([]*raftpb.Entry{
+			{Term: new(uint64(firstEntry.Term)), Index: new(uint64(index)), Type: new(raftpb.EntryConfChangeV2)},
+		}))
+	}
+	m.Group = New(Options{ID: m.id, Log: m.log, Applied: m.storage.applied, Logger: slog.New(slog.DiscardHandler)})
+	m.Campaign()
+	s.runUntilIdle()
+	require.Zero(t, s.sentCounts[raftpb.MsgPreVote])
+	require.Equal(t, firstEntry.Index+1, m.GetStatus().Commit)
+}
+
 func TestLeaderStepsDownInItsOwnTerm(t *testing.T) {
 	s := newTestShard(t, 1, voter, voter, voter)
 	s.runUntilIdle()

@@ -40,19 +40,7 @@ func (g *Group) permitVote(message *raftpb.Message) bool {
 	}
 	v.firstRound[message.GetFrom()] = true
 	if v.isSecondRound = status.Config.Voters.VoteResult(v.firstRound) == quorum.VoteWon; v.isSecondRound {
-		g.repeatVoteRequests()
+		g.requestVotes(raftpb.MsgVote, v.term, func(member *pb.Replica) bool { return v.firstRound[member.ReplicaId] })
 	}
 	return false
-}
-
-func (g *Group) repeatVoteRequests() {
-	last := g.storage.LastEntry()
-	for _, member := range g.storage.applied.Shard.Replicas {
-		if member.ReplicaID() != g.id && g.votes.firstRound[member.ReplicaId] {
-			g.outbox = append(g.outbox, &raftpb.Message{
-				Type: new(raftpb.MsgVote), To: new(member.ReplicaId), Term: new(uint64(g.votes.term)),
-				LogTerm: new(uint64(last.Term)), Index: new(uint64(last.Index)),
-			})
-		}
-	}
 }

@@ -82,7 +82,7 @@ func (e *electionDriver) campaignAfter(delay time.Duration, isNeeded func() bool
 func (e *electionDriver) campaign() {
 	r := e.replica
 	e.scheduleRetry()
-	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() {
+	if !r.recovery.isActive() && r.applied.Shard.FindReplica(r.id).IsVoter() && !r.group.raft.HasUnsyncedVote() {
 		r.shared.Counters.Campaigns.Add(1)
 		r.group.raft.Campaign()
 	}
@@ -95,6 +95,9 @@ func (e *electionDriver) scheduleRetry() {
 
 func (e *electionDriver) tick() {
 	r := e.replica
+	if r.group.leaderID == 0 && r.group.raft.HasUnsyncedVote() { // The timeout is for the other members.
+		return
+	}
 	decision := e.timer.Tick(func() int { return countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode)) })
 	if decision.MustWakeMembers {
 		r.sendWakes(&peerpb.Wake{})

@@ -25,11 +25,15 @@ type Installation struct {
 	Name  string
 	Store *storage.Store
 	State *State
+
+	onDurable func()
 }
 
 // Install offers a snapshot to Raft. Unless done gets an error, the replica
-// has taken ownership of the store.
+// has taken ownership of the store, and a restart finds it: the leader takes
+// that result for an acknowledgement of the snapshot's index.
 func (r *Replica) Install(installation *Installation, done func(error)) {
+	installation.onDurable = func() { done(nil) }
 	r.queue.Post(func() {
 		sender := ids.ReplicaID(installation.Offer.FromReplicaId)
 		message := raftgroup.DecodeMessage(sender, r.id, &peerpb.Raft{Type: int32(raftpb.MsgSnap), Term: installation.Offer.LeaderTerm})
@@ -44,9 +48,7 @@ func (r *Replica) Install(installation *Installation, done func(error)) {
 		if r.group.incoming != nil {
 			r.group.incoming = nil
 			done(errSnapshotIgnored)
-			return
 		}
-		done(nil)
 	})
 }
 
@@ -65,7 +67,7 @@ func (r *Replica) installSnapshot(installation *Installation, write raftlog.Writ
 	}
 
 	write.Reset = &state.Entry
-	r.shared.Catalog.Update(func() { synced(); removeOldStore() }, func(batch *catalog.Batch) {
+	r.shared.Catalog.Update(func() { synced(); installation.onDurable(); removeOldStore() }, func(batch *catalog.Batch) {
 		batch.Edit(r.shardID, func(record *statepb.Catalog) {
 			record.Directory = installation.Name
 			record.MarkDurable()

@@ -118,6 +118,8 @@ func (b *Batch) Edit(shard ids.ShardID, edit func(*statepb.Catalog)) {
 // Create replaces the record of a shard, and starts the shard's log after the
 // committed entry start. A term and vote that the log already holds are kept,
 // and so are the entries that follow start, which may be acknowledged writes.
+// The commit index stays with them: it keeps the replica from campaigning
+// among members that those entries have replaced.
 func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 	shard := record.Shard.ShardID()
 	group := b.catalog.log.Group(shard)
@@ -126,11 +128,18 @@ func (b *Batch) Create(record *statepb.Catalog, start ids.EntryID) {
 		hardState = raftlog.HardState{Term: start.Term}
 	}
 	hardState.Commit = start.Index
+	previous := b.Get(shard).GetShard()
 	b.catalog.records[shard] = record
-	b.Edit(shard, func(*statepb.Catalog) {})
+	b.Edit(shard, func(record *statepb.Catalog) {
+		if previous.GetGeneration() > record.Shard.Generation {
+			record.Shard = previous
+		}
+	})
 	write := raftlog.Write{Shard: shard, HardState: &hardState}
 	if term, err := group.Term(uint64(start.Index)); err != nil || ids.Term(term) != start.Term {
 		write.Reset = &start
+	} else {
+		hardState.Commit = max(start.Index, group.HardState().Commit)
 	}
 	b.Write(write)
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -95,6 +96,20 @@ func TestCreateNeverForgetsAVote(t *testing.T) {
 		})
 		require.Equal(t, expected, f.log.Group(2).HardState(), "start term %d", startTerm)
 	}
+}
+
+func TestCreateKeepsCommitIndexAndDescriptorOfKeptLog(t *testing.T) {
+	f, start := openFixture(t, 1, sim.NewDisk()), ids.EntryID{Term: 1, Index: 1}
+	f.updateDurably(func(batch *Batch) {
+		batch.Create(newRecord(2, statepb.Catalog_STATE_DAMAGED), start)
+		batch.Edit(2, func(record *statepb.Catalog) { record.Shard.Generation = 4 })
+		batch.Write(raftlog.Write{
+			Shard: 2, Entries: []*raftpb.Entry{{Term: new(uint64(1)), Index: new(uint64(2))}}, HardState: &raftlog.HardState{Term: 1, Commit: 2},
+		})
+	})
+	f.updateDurably(func(batch *Batch) { batch.Create(newRecord(2, statepb.Catalog_STATE_ACTIVE), start) })
+	require.EqualValues(t, 2, f.log.Group(2).HardState().Commit)
+	require.EqualValues(t, 4, f.Get(2).Shard.Generation)
 }
 
 func TestEditIsVisibleAtOnceAndLeavesEarlierRecordsUnchanged(t *testing.T) {

@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"math/rand/v2"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/sim"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+// durabilityChecker compares each vote request, vote and acknowledgement of a snapshot
+// with the log that its sender would find after a power loss. So no crash has to hit the window.
+type durabilityChecker struct {
+	// offers holds the last offer of each transfer that has not been acknowledged.
+	offers map[uint64]*peerpb.SnapshotOffer
+}
+
+func (d *durabilityChecker) checkPacket(p *Packet) {
+	c, message, snapshot := p.From.cluster, p.Message.Replica, p.Message.Snapshot
+	switch messageType := raftpb.MessageType(message.GetRaft().GetType()); {
+	case messageType == raftpb.MsgVote || messageType == raftpb.MsgVoteResp && !message.Raft.Reject:
+		term, candidate := ids.Term(message.Raft.Term), ids.ReplicaID(message.ToReplicaId)
+		if messageType == raftpb.MsgVote {
+			candidate = ids.ReplicaID(message.FromReplicaId)
+		}
+		if stored, isKnown := p.From.readHardState(message.ShardId); isKnown &&
+			(stored.Term < term || stored.Term == term && stored.Vote != candidate) {
+			c.Failf("%s sent %v in term %d of shard %d, and its log holds %+v", p.From.Name, messageType, term, message.ShardId, stored)
+		}
+	case snapshot.GetOffer() != nil:
+		if d.offers == nil {
+			d.offers = map[uint64]*peerpb.SnapshotOffer{}
+		}
+		d.offers[snapshot.TransferId] = snapshot.Offer
+	case snapshot.GetEnd() != nil && snapshot.End.Error == "" && d.offers[snapshot.TransferId] != nil:
+		offer := d.offers[snapshot.TransferId]
+		delete(d.offers, snapshot.TransferId)
+		if stored, isKnown := p.From.readHardState(offer.Shard.Id); isKnown && uint64(stored.Commit) < offer.Index {
+			c.Failf("%s acknowledged a snapshot at index %d of shard %d, and its log holds %+v", p.From.Name, offer.Index, offer.Shard.Id, stored)
+		}
+	}
+}
+
+// readHardState reads a copy of the disk, outside the cluster's scheduler. isKnown is false if a fault has damaged the log.
+func (m *Machine) readHardState(shardID uint64) (_ raftlog.HardState, isKnown bool) {
+	log, err := raftlog.Open(raftlog.Options{
+		FS:        m.Disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(uint64(m.cluster.Elapsed()), 0))),
+		Directory: catalog.Layout(dataDirectory).Log(), Runtime: sim.NewScheduler(0).NewProcess("inspector"),
+	})
+	if err != nil {
+		return raftlog.HardState{}, false
+	}
+	return log.Group(ids.ShardID(shardID)).HardState(), true
+}
