@@ -204,7 +204,7 @@ const (
 	// No leader of the owning shard could be reached.
 	Failure_REASON_UNAVAILABLE Failure_Reason = 3
 	Failure_REASON_DISK_FULL   Failure_Reason = 4
-	// The WriteID's deadline has passed; a retry cannot succeed.
+	// The WriteID's deadline has passed; a retry with that deadline cannot succeed.
 	Failure_REASON_DEADLINE_PASSED   Failure_Reason = 5
 	Failure_REASON_PERMISSION_DENIED Failure_Reason = 6
 )
@@ -855,7 +855,8 @@ type WriteID struct {
 	// The client will retry no sequence below this one.
 	Watermark uint64 `protobuf:"varint,4,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	// Cluster time after which no attempt is accepted; at most 2 minutes ahead, and
-	// the same in every attempt. A read that begins 3 s after it settles the write.
+	// the same in every attempt, unless all earlier ones were rejected. A read that
+	// begins 3 s after it settles the write.
 	DeadlineMicros int64 `protobuf:"varint,5,opt,name=deadline_micros,json=deadlineMicros,proto3" json:"deadline_micros,omitempty"`
 	// Must be set once the outcome of any earlier attempt is unknown.
 	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
@@ -1281,7 +1282,9 @@ type Failure struct {
 	RetryDelayMs uint32                 `protobuf:"varint,3,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	// With REASON_OVERLOADED: the cause is recent and may pass, so keep retrying,
 	// with backoff, until the deadline. Without it, retry only a small share of requests.
-	Transient     bool `protobuf:"varint,4,opt,name=transient,proto3" json:"transient,omitempty"`
+	Transient bool `protobuf:"varint,4,opt,name=transient,proto3" json:"transient,omitempty"`
+	// With REASON_DEADLINE_PASSED: a cluster time that the shard's clocks have reached.
+	LogTimeMicros int64 `protobuf:"varint,5,opt,name=log_time_micros,json=logTimeMicros,proto3" json:"log_time_micros,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1342,6 +1345,13 @@ func (x *Failure) GetTransient() bool {
 		return x.Transient
 	}
 	return false
+}
+
+func (x *Failure) GetLogTimeMicros() int64 {
+	if x != nil {
+		return x.LogTimeMicros
+	}
+	return 0
 }
 
 type WriteResponse struct {
@@ -2027,8 +2037,10 @@ type ResponseBatch struct {
 	Responses []*Response            `protobuf:"bytes,1,rep,name=responses,proto3" json:"responses,omitempty"`
 	// The cluster's clock, for WriteID deadlines.
 	ClusterTimeMicros int64 `protobuf:"varint,2,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// No majority of clocks confirms that time, as on a node that has just started.
+	ClusterTimeUnconfirmed bool `protobuf:"varint,3,opt,name=cluster_time_unconfirmed,json=clusterTimeUnconfirmed,proto3" json:"cluster_time_unconfirmed,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *ResponseBatch) Reset() {
@@ -2073,6 +2085,13 @@ func (x *ResponseBatch) GetClusterTimeMicros() int64 {
 		return x.ClusterTimeMicros
 	}
 	return 0
+}
+
+func (x *ResponseBatch) GetClusterTimeUnconfirmed() bool {
+	if x != nil {
+		return x.ClusterTimeUnconfirmed
+	}
+	return false
 }
 
 type Replica struct {
@@ -2372,11 +2391,13 @@ func (x *GetRoutesRequest) GetLimit() uint32 {
 }
 
 type GetRoutesResponse struct {
-	state             protoimpl.MessageState `protogen:"open.v1"`
-	Routes            []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
-	ClusterTimeMicros int64                  `protobuf:"varint,2,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Routes []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	// These are as in ResponseBatch.
+	ClusterTimeMicros      int64 `protobuf:"varint,2,opt,name=cluster_time_micros,json=clusterTimeMicros,proto3" json:"cluster_time_micros,omitempty"`
+	ClusterTimeUnconfirmed bool  `protobuf:"varint,3,opt,name=cluster_time_unconfirmed,json=clusterTimeUnconfirmed,proto3" json:"cluster_time_unconfirmed,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *GetRoutesResponse) Reset() {
@@ -2421,6 +2442,13 @@ func (x *GetRoutesResponse) GetClusterTimeMicros() int64 {
 		return x.ClusterTimeMicros
 	}
 	return 0
+}
+
+func (x *GetRoutesResponse) GetClusterTimeUnconfirmed() bool {
+	if x != nil {
+		return x.ClusterTimeUnconfirmed
+	}
+	return false
 }
 
 var File_api_splitkv_v1_kv_proto protoreflect.FileDescriptor
@@ -2520,12 +2548,13 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xd1\x02\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xf9\x02\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs\x12\x1c\n" +
-	"\ttransient\x18\x04 \x01(\bR\ttransient\"\xb3\x01\n" +
+	"\ttransient\x18\x04 \x01(\bR\ttransient\x12&\n" +
+	"\x0flog_time_micros\x18\x05 \x01(\x03R\rlogTimeMicros\"\xb3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -2591,10 +2620,11 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x06weight\x18\x03 \x01(\rR\x06weight\"o\n" +
 	"\fRequestBatch\x12/\n" +
 	"\brequests\x18\x01 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"s\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xad\x01\n" +
 	"\rResponseBatch\x122\n" +
 	"\tresponses\x18\x01 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\"\xb1\x02\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
+	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed\"\xb1\x02\n" +
 	"\aReplica\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x17\n" +
@@ -2626,10 +2656,11 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x10GetRoutesRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"n\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xa8\x01\n" +
 	"\x11GetRoutesResponse\x12)\n" +
 	"\x06routes\x18\x01 \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12.\n" +
-	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros*x\n" +
+	"\x13cluster_time_micros\x18\x02 \x01(\x03R\x11clusterTimeMicros\x128\n" +
+	"\x18cluster_time_unconfirmed\x18\x03 \x01(\bR\x16clusterTimeUnconfirmed*x\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fOUTCOME_APPLIED\x10\x01\x12\x14\n" +

@@ -423,6 +423,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.Message = m.Message
 	r.RetryDelayMs = m.RetryDelayMs
 	r.Transient = m.Transient
+	r.LogTimeMicros = m.LogTimeMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -686,6 +687,7 @@ func (m *ResponseBatch) CloneVT() *ResponseBatch {
 	}
 	r := new(ResponseBatch)
 	r.ClusterTimeMicros = m.ClusterTimeMicros
+	r.ClusterTimeUnconfirmed = m.ClusterTimeUnconfirmed
 	if rhs := m.Responses; rhs != nil {
 		tmpContainer := make([]*Response, len(rhs))
 		for k, v := range rhs {
@@ -818,6 +820,7 @@ func (m *GetRoutesResponse) CloneVT() *GetRoutesResponse {
 	}
 	r := new(GetRoutesResponse)
 	r.ClusterTimeMicros = m.ClusterTimeMicros
+	r.ClusterTimeUnconfirmed = m.ClusterTimeUnconfirmed
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*Route, len(rhs))
 		for k, v := range rhs {
@@ -1299,6 +1302,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 	if this.Transient != that.Transient {
 		return false
 	}
+	if this.LogTimeMicros != that.LogTimeMicros {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1717,6 +1723,9 @@ func (this *ResponseBatch) EqualVT(that *ResponseBatch) bool {
 	if this.ClusterTimeMicros != that.ClusterTimeMicros {
 		return false
 	}
+	if this.ClusterTimeUnconfirmed != that.ClusterTimeUnconfirmed {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1889,6 +1898,9 @@ func (this *GetRoutesResponse) EqualVT(that *GetRoutesResponse) bool {
 		}
 	}
 	if this.ClusterTimeMicros != that.ClusterTimeMicros {
+		return false
+	}
+	if this.ClusterTimeUnconfirmed != that.ClusterTimeUnconfirmed {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2770,6 +2782,11 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LogTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeMicros))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Transient {
 		i--
 		if m.Transient {
@@ -3502,6 +3519,16 @@ func (m *ResponseBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ClusterTimeUnconfirmed {
+		i--
+		if m.ClusterTimeUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.ClusterTimeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
 		i--
@@ -3797,6 +3824,16 @@ func (m *GetRoutesResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ClusterTimeUnconfirmed {
+		i--
+		if m.ClusterTimeUnconfirmed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.ClusterTimeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ClusterTimeMicros))
@@ -4176,6 +4213,9 @@ func (m *Failure) SizeVT() (n int) {
 	if m.Transient {
 		n += 2
 	}
+	if m.LogTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogTimeMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4460,6 +4500,9 @@ func (m *ResponseBatch) SizeVT() (n int) {
 	if m.ClusterTimeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
 	}
+	if m.ClusterTimeUnconfirmed {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4583,6 +4626,9 @@ func (m *GetRoutesResponse) SizeVT() (n int) {
 	}
 	if m.ClusterTimeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ClusterTimeMicros))
+	}
+	if m.ClusterTimeUnconfirmed {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6871,6 +6917,25 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Transient = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMicros", wireType)
+			}
+			m.LogTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8818,6 +8883,26 @@ func (m *ResponseBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterTimeUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9573,6 +9658,26 @@ func (m *GetRoutesResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterTimeUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11827,6 +11932,25 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Transient = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMicros", wireType)
+			}
+			m.LogTimeMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogTimeMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13766,6 +13890,26 @@ func (m *ResponseBatch) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterTimeUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14513,6 +14657,26 @@ func (m *GetRoutesResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ClusterTimeUnconfirmed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ClusterTimeUnconfirmed = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -141,6 +141,10 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	default:
 		e.evaluateLoad(write, response)
 	}
+	if response.Failure == staleOperands {
+		setRefusalOutcome(id.isInDoubt, response)
+		return nil
+	}
 	// A write that changed nothing needs no result, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
 	if id.sequence != 0 && (response.Outcome == pb.Outcome_OUTCOME_APPLIED || id.isInDoubt) {
@@ -160,8 +164,9 @@ func (e *Evaluator) refuseWriteID(id *writeID, acknowledged bool, response *pb.R
 		}
 	case deadline < e.entry.LogTime:
 		response.Failure = &pb.Failure{
-			Reason:  pb.Failure_REASON_DEADLINE_PASSED,
-			Message: fmt.Sprintf("write deadline passed %v ago", e.entry.LogTime.Sub(deadline)),
+			Reason:        pb.Failure_REASON_DEADLINE_PASSED,
+			Message:       fmt.Sprintf("write deadline passed %v ago", e.entry.LogTime.Sub(deadline)),
+			LogTimeMicros: int64(e.entry.LogTime),
 		}
 	case deadline > e.ttlBase.Add(pb.MaxWriteDeadline+deadlineSlack):
 		response.Failure = &pb.Failure{
@@ -173,11 +178,16 @@ func (e *Evaluator) refuseWriteID(id *writeID, acknowledged bool, response *pb.R
 	default:
 		return false
 	}
+	setRefusalOutcome(id.isInDoubt || acknowledged, response)
+	return true
+}
+
+// setRefusalOutcome is for a refusal that is not logged, and so says nothing about other attempts.
+func setRefusalOutcome(mayHaveApplied bool, response *pb.Response) {
 	response.Outcome = pb.Outcome_OUTCOME_REJECTED
-	if id.isInDoubt || acknowledged {
+	if mayHaveApplied {
 		response.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 	}
-	return true
 }
 
 // evaluateIdempotentTxn keeps the result in a row of the transaction's

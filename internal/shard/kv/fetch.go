@@ -27,10 +27,11 @@ type Write struct {
 	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
 	RequestTime ids.Timestamp
 	// operands holds the record of each condition, and then of each mutation that reads one.
-	// A load has that of each conditional record.
+	// A load has that of each conditional record. They end early if their values pass pb.MaxStoredOperandBytes.
 	operands []record
-	// isOversized says that operands ends with the one that passed pb.MaxStoredOperandBytes.
-	isOversized bool
+	// droppedBytes is nil unless a transaction's fetch passed that limit. It has the size of
+	// each value that was dropped, by its index in operands.
+	droppedBytes map[int]int
 	// idempotency is nil without an idempotency key.
 	idempotency *idempotencyRow
 }
@@ -129,8 +130,12 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget) (err error) {
 				return err
 			}
 		}
-		if operandBytes += len(write.operands[index].value); operandBytes > pb.MaxStoredOperandBytes {
-			write.operands, write.isOversized = write.operands[:index+1], true
+		if operandBytes += len(write.operands[index].value); operandBytes > pb.MaxStoredOperandBytes && write.request.GetLoad() == nil {
+			retainedBytes := write.dropExpiringValues(index+1, operandBytes)
+			f.rowBytes, operandBytes = f.rowBytes-operandBytes+retainedBytes, retainedBytes
+		}
+		if operandBytes > pb.MaxStoredOperandBytes {
+			write.operands = write.operands[:index+1]
 			break
 		}
 	}

@@ -3,6 +3,7 @@ package kv
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 
@@ -121,4 +122,65 @@ func TestCloneOfRetryTableCopiesOnlyChangedSessions(t *testing.T) {
 	require.Less(t, testing.AllocsPerRun(1, func() {
 		require.NoError(t, table.Clone().Apply(appendResult(nil, clientID{low: 1}, 1, stored), logTime.Add(time.Minute)))
 	}), 20.0)
+}
+
+// newLargeValueTest stores a largest value with each of expiries, and returns a transaction that needs
+// the keys for which isAbsent holds to be absent, and keeps the values of the others.
+func newLargeValueTest(s *testShard, expiries []ids.Timestamp, isAbsent func(index int) bool) *pb.TxnRequest {
+	txn := newHold("p#seat", 0)
+	for index, expiry := range expiries {
+		key := fmt.Append(nil, "p#", index)
+		s.rows[string(keys.AppendRecordKey(nil, key))] = append(AppendRecordHeader(nil, 1<<40, expiry), largestRow[2:]...)
+		if isAbsent(index) {
+			txn.Conditions = append(txn.Conditions, &pb.Condition{Kind: pb.Condition_KIND_ABSENT, Key: key})
+		} else {
+			txn.Mutations = append(txn.Mutations, &pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL, Key: key})
+		}
+	}
+	return txn
+}
+
+func TestOnlyPresentValuesCountAgainstOperandLimit(t *testing.T) {
+	for liveCount := range 11 {
+		for _, liveTTL := range []time.Duration{0, time.Hour} {
+			s := newTestShard(t)
+			// Log time is zero, so the rows expire only with the entry that evaluates the transaction.
+			expiries, liveExpiry := slices.Repeat([]ids.Timestamp{s.now}, 10), ids.Timestamp(0)
+			if liveTTL > 0 {
+				liveExpiry = s.now.Add(liveTTL)
+			}
+			expiries = append(expiries, slices.Repeat([]ids.Timestamp{liveExpiry}, liveCount)...)
+			write := s.fetch(newLargeValueTest(s, expiries, func(index int) bool { return index < 10 }))
+			retainedBytes := 0
+			for _, operand := range write.operands {
+				retainedBytes += len(operand.value)
+			}
+			require.LessOrEqual(t, retainedBytes, pb.MaxStoredOperandBytes+pb.MaxValueBytes)
+
+			response := s.evaluate(write)
+			if liveCount*pb.MaxValueBytes > pb.MaxStoredOperandBytes {
+				require.Equal(t, pb.Failure_REASON_INVALID, response.Failure.GetReason())
+				continue
+			}
+			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, response.Outcome, "%d live values: %v", liveCount, response.Failure)
+			for index := range liveCount {
+				require.Len(t, s.get(fmt.Sprint("p#", 10+index)).Value, pb.MaxValueBytes)
+			}
+		}
+	}
+}
+
+func TestUnappliedDeletionsDoNotMakeTransactionInvalid(t *testing.T) {
+	s := newTestShard(t)
+	txn, deletion := newLargeValueTest(s, make([]ids.Timestamp, 12), func(int) bool { return true }), &pb.TxnRequest{}
+	for _, condition := range txn.Conditions {
+		deletion.Mutations = append(deletion.Mutations, &pb.Mutation{Kind: pb.Mutation_KIND_DELETE, Key: condition.Key})
+	}
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(deletion).Outcome)
+	txn.WriteId = s.newWriteID(1, true)
+	refusal := s.execute(txn)
+	require.True(t, refusal.Failure.GetTransient())
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, refusal.Outcome)
+	s.applyAll()
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(txn).Outcome)
 }

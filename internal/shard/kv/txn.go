@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 	"strconv"
 	"time"
@@ -11,19 +10,13 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-var oversizedOperands = &pb.Failure{
-	Reason: pb.Failure_REASON_INVALID,
-	Message: fmt.Sprintf("the stored values that the transaction tests or keeps exceed %d bytes; use fewer keys",
-		pb.MaxStoredOperandBytes),
-}
-
 func (e *Evaluator) getTTLBase(write *Write) ids.Timestamp {
 	return max(e.ttlBase, write.RequestTime.Add(expiryGrace))
 }
 
 func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
-	if write.isOversized {
-		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, oversizedOperands
+	if failure := e.checkOperands(write); failure != nil {
+		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
 		return
 	}
 	setConflict := func(key []byte, current record) {
