@@ -37,7 +37,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 		c.stats.RelayedAttemptCount++
 	}
 	inDoubt := call.retry.BeginAttempt()
-	if call.retry.IsWrite {
+	if call.Request.IsWrite() {
 		c.stats.WriteAttemptCount++
 		c.updateWriteID(call, inDoubt, now)
 	}
@@ -52,15 +52,15 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.schedule.wakeCallAt(call, now+checkDelay)
 }
 
-// updateWriteID changes only Watermark and InDoubt after the first attempt.
+// updateWriteID changes only Watermark and InDoubt once an attempt may have applied.
 func (c *Client) updateWriteID(call *call, inDoubt bool, now time.Duration) {
 	id := &call.writeID
 	if id.Sequence == 0 {
 		id.ClientHigh, id.ClientLow, id.Sequence = c.idHigh, c.idLow, c.window.BeginWrite()
-		id.DeadlineMicros = int64(c.clusterEpoch.Add(call.deadline + deadlineSlack))
 		id.SentMicros, id.ClockId = int64(c.wallEpoch.Add(now)), uint32(bootid.GetClockID())
 	}
-	id.Watermark, id.InDoubt = c.window.GetWatermark(), inDoubt
+	c.assignWriteDeadline(call)
+	id.DeadlineMicros, id.Watermark, id.InDoubt = int64(call.writeDeadline), c.window.GetWatermark(), inDoubt
 }
 
 // startInternalCall starts a probe or a query for routes.
@@ -122,7 +122,7 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 	if !c.config.NaiveRetries {
 		decision = call.retry.FitDeadline(decision, call.getTimeout(), call.deadline-now)
 	}
-	if decision.Result != nil {
+	if decision.Result != nil && !c.renewWriteDeadline(call, decision.Result, now) {
 		c.finishCall(call, decision.Result)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
@@ -30,6 +31,8 @@ type call struct {
 	start, deadline time.Duration
 	retry           retry.State
 	writeID         pb.WriteID
+	// writeDeadline is the deadline of the next attempt's writeID, or zero before the first.
+	writeDeadline ids.Timestamp
 
 	// The current attempt; connection is nil if there is none.
 	connection *connection

@@ -109,8 +109,8 @@ type Client struct {
 	window        retry.Window
 	budget        retry.Budget
 	limits        retry.InFlightLimits
-	clusterEpoch  ids.Timestamp // the cluster's time when readClock returned zero
-	wallEpoch     ids.Timestamp // the same by the local wall clock, which no node can mislead
+	clusterTime   timeReading
+	wallEpoch     ids.Timestamp // the local wall clock when readClock returned zero, which no node can mislead
 	lastDialError error
 	stats         Stats
 }

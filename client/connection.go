@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
@@ -60,12 +59,10 @@ func (c *Client) checkLiveness(connection *connection, now time.Duration) {
 	}
 }
 
-func (c *Client) recordContact(connection *connection, clusterTimeMicros int64, receivedAt time.Duration) {
+func (c *Client) recordContact(connection *connection, reading timeReading, isPrompt bool) {
 	connection.unansweredSince, connection.pingedAt = 0, 0
 	c.wallEpoch = readWallEpoch()
-	if clusterTimeMicros != 0 {
-		c.clusterEpoch = ids.Timestamp(clusterTimeMicros).Add(-receivedAt)
-	}
+	c.clusterTime.update(reading, isPrompt)
 }
 
 // dropConnection closes connection and retries its attempts, all now in doubt.

@@ -154,7 +154,7 @@ func (c *Client) markReady(added *connection, address string, socket *greetedSoc
 	}
 	node, now := c.selector.AddNode(address), readClock()
 	added.node, c.lastDialError = node, nil
-	c.recordContact(added, socket.greeting.ClusterTimeMicros, now)
+	c.recordContact(added, readBatchTime(&socket.greeting, now), true)
 	c.connections = append(c.connections, make([]*connection, max(0, node.Index+1-len(c.connections)))...)
 	c.connections[node.Index] = added
 	for _, address := range socket.MemberAddresses {

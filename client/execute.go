@@ -9,7 +9,6 @@ import (
 	"slices"
 	"sort"
 	"strings"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -46,7 +45,7 @@ func (c *Client) execute(ctx context.Context, request *pb.Request) (*pb.Response
 	}
 	err := convertOutcome(ctx, response)
 	if unknown, ok := errors.AsType[*UnknownError](err); ok {
-		unknown.SettledAt = time.Now().Add(call.deadline - readClock() + deadlineSlack + pb.SettleDelay)
+		unknown.SettledAt = c.getSettleTime(call)
 	}
 	return response, err
 }

@@ -10,10 +10,9 @@ import (
 
 // receivedBatch is the result of one read from a connection: responses, or the error that ends it.
 type receivedBatch struct {
-	connection        *connection
-	responses         []*pb.Response
-	clusterTimeMicros int64
-	receivedAt        time.Duration
+	connection *connection
+	responses  []*pb.Response
+	time       timeReading
 	// sentBatchSize is a sample of the number of requests in the connection's batches, or zero.
 	sentBatchSize int
 	err           error
@@ -74,7 +73,7 @@ func (c *Client) handleBatch(batch receivedBatch, now time.Duration) {
 		if batch.sentBatchSize > 0 {
 			c.selector.RecordBatch(batch.sentBatchSize)
 		}
-		c.recordContact(connection, batch.clusterTimeMicros, batch.receivedAt)
+		c.recordContact(connection, batch.time, batch.isPrompt())
 		c.handleResponses(connection, batch.responses, now)
 	}
 }

@@ -53,13 +53,6 @@ func (c *Client) LoadIf(
 	return conflictingKeys, err
 }
 
-// GetClusterTime returns the present by the clock of the node that responded last.
-func (c *Client) GetClusterTime() time.Time {
-	c.mutex.Lock()
-	defer c.unlock()
-	return c.clusterEpoch.Add(readClock()).Time()
-}
-
 // loadByShard validates and sorts records, and calls loadPart, in parallel across shards, until all are handled.
 func (c *Client) loadByShard(records []Record, loadPart func([]*pb.Record) (*pb.Response, error)) error {
 	order := sortByKey(len(records), func(index int) string { return records[index].Key })

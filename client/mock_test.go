@@ -45,6 +45,9 @@ type mockNode struct {
 	sockets sync.Map
 	// routes, if set, answers queries for routes. Otherwise the node is of a release that knows none.
 	routes atomic.Pointer[routing.Table]
+	// clockError is added to the node's time, which is confirmed unless isTimeUnconfirmed.
+	clockError        atomic.Int64
+	isTimeUnconfirmed atomic.Bool
 }
 
 // exchange is one attempt as a node received it.
@@ -119,7 +122,8 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 	send := func(batch *pb.ResponseBatch) {
 		sendMutex.Lock()
 		defer sendMutex.Unlock()
-		if batch.ClusterTimeMicros = mockClusterTime.UnixMicro(); !n.paused.Load() {
+		batch.ClusterTimeMicros = mockClusterTime.Add(time.Duration(n.clockError.Load())).UnixMicro()
+		if batch.ClusterTimeUnconfirmed = n.isTimeUnconfirmed.Load(); !n.paused.Load() {
 			_ = conn.Send(batch) // The client may have gone.
 		}
 	}

@@ -32,8 +32,8 @@ func (c *Client) startReceiving(connection *connection) error {
 			now := readClock()
 			sentBatchSize, mustFlush := sender.countResponses(&batch.ResponseBatch, now)
 			c.deliverBatch(receivedBatch{
-				connection: connection, responses: batch.Responses, clusterTimeMicros: batch.ClusterTimeMicros,
-				receivedAt: now, sentBatchSize: sentBatchSize,
+				connection: connection, responses: batch.Responses, time: readBatchTime(&batch.ResponseBatch, now),
+				sentBatchSize: sentBatchSize,
 			})
 			if mustFlush {
 				sender.flush()

@@ -238,6 +238,7 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 		case message.Capture != nil:
 			n.receiveCaptureMessage(from, message.Capture)
 		case message.Directory != nil:
+			n.shared.Peers.RequestClusterTime(from)
 			n.directory.Receive(from, message.Directory)
 		case message.NewerDiskEpoch != 0:
 			n.handleNewerEpoch(from, diskEpoch(message.NewerDiskEpoch))
@@ -290,6 +291,11 @@ func (n *Node) Directory() *directory.Service { return n.directory }
 
 // ClusterTime estimates the present from the clocks of the node and its peers.
 func (n *Node) ClusterTime() ids.Timestamp { return n.shared.Peers.ClusterTime() }
+
+// ReadClusterTime returns ClusterTime, and whether a majority of some shard's clocks confirms it.
+func (n *Node) ReadClusterTime() (now ids.Timestamp, isConfirmed bool) {
+	return n.shared.Peers.ReadClusterTime()
+}
 
 // Drain hands the node's leaderships to other nodes, and runs done when none
 // that can move is left, or after a timeout.

@@ -62,8 +62,8 @@ func newFakeNode(splitKeys ...string) *fakeNode {
 	return n
 }
 
-func (n *fakeNode) Routes() *routing.Table     { return n.routes }
-func (n *fakeNode) ClusterTime() ids.Timestamp { return testClusterTime }
+func (n *fakeNode) Routes() *routing.Table                 { return n.routes }
+func (n *fakeNode) ReadClusterTime() (ids.Timestamp, bool) { return testClusterTime, true }
 
 func (n *fakeNode) WithAddresses(route *pb.Route) *pb.Route {
 	return &pb.Route{Shard: route.Shard, Addresses: []string{"node:1"}}

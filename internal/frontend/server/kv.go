@@ -36,7 +36,8 @@ func (k *kvService) GetRoutes(_ context.Context, request *pb.GetRoutesRequest) (
 	if err := validate(&pb.Request{Scan: &pb.ScanRequest{Start: request.Start, End: request.End}}); err != nil {
 		return nil, err
 	}
-	response := &pb.GetRoutesResponse{ClusterTimeMicros: int64(node.ClusterTime())}
+	now, isConfirmed := node.ReadClusterTime()
+	response := &pb.GetRoutesResponse{ClusterTimeMicros: int64(now), ClusterTimeUnconfirmed: !isConfirmed}
 	for _, route := range node.Routes().List(keys.Range{Start: request.Start, End: request.End}) {
 		response.Routes = append(response.Routes, node.WithAddresses(route))
 		if len(response.Routes) == int(request.Limit) {

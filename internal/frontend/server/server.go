@@ -52,7 +52,7 @@ type Node interface {
 	CountBatchedRequests() int64
 	Routes() *routing.Table
 	WithAddresses(*pb.Route) *pb.Route
-	ClusterTime() ids.Timestamp
+	ReadClusterTime() (now ids.Timestamp, isConfirmed bool)
 }
 
 // Peers serves connections from other nodes.

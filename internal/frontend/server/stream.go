@@ -83,7 +83,8 @@ func (s *stream) hasRequests() bool { return len(s.requests.undecoded) > 0 }
 func (s *stream) admitRequests(execute executeFunc) error {
 	var transit time.Duration
 	if s.requests.sentTime != 0 {
-		transit = admission.MeasureTransit(s.requests.sentTime, s.node.ClusterTime())
+		now, _ := s.node.ReadClusterTime()
+		transit = admission.MeasureTransit(s.requests.sentTime, now)
 	}
 	encodedBytes, err := s.requests.decodePart(transit)
 	if err != nil {
@@ -134,7 +135,8 @@ func (s *stream) sendResponses() error {
 	if isDue, err := s.window.takeResponses(batch); !isDue {
 		return err
 	}
-	s.isSending, batch.ClusterTimeMicros = true, int64(s.node.ClusterTime())
+	now, isConfirmed := s.node.ReadClusterTime()
+	s.isSending, batch.ClusterTimeMicros, batch.ClusterTimeUnconfirmed = true, int64(now), !isConfirmed
 	return s.conn.Send(&batch.ResponseBatch)
 }
 

@@ -325,6 +325,8 @@ func (m *Ping) CloneVT() *Ping {
 	r.RequestNanos = m.RequestNanos
 	r.NeedsReply = m.NeedsReply
 	r.ClockId = m.ClockId
+	r.EarliestClusterMicros = m.EarliestClusterMicros
+	r.LatestClusterMicros = m.LatestClusterMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1271,6 +1273,12 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.ClockId != that.ClockId {
+		return false
+	}
+	if this.EarliestClusterMicros != that.EarliestClusterMicros {
+		return false
+	}
+	if this.LatestClusterMicros != that.LatestClusterMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2963,6 +2971,16 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LatestClusterMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestClusterMicros))
+		i--
+		dAtA[i] = 0x78
+	}
+	if m.EarliestClusterMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarliestClusterMicros))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.ClockId != 0 {
 		i -= 4
@@ -4766,6 +4784,12 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.ClockId != 0 {
 		n += 5
+	}
+	if m.EarliestClusterMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarliestClusterMicros))
+	}
+	if m.LatestClusterMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestClusterMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7736,6 +7760,44 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestClusterMicros", wireType)
+			}
+			m.EarliestClusterMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestClusterMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestClusterMicros", wireType)
+			}
+			m.LatestClusterMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestClusterMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13120,6 +13182,44 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ClockId = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarliestClusterMicros", wireType)
+			}
+			m.EarliestClusterMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarliestClusterMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestClusterMicros", wireType)
+			}
+			m.LatestClusterMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestClusterMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -43,25 +43,3 @@ func combineReadings(readings map[ids.NodeID]timeBounds, voterCount int) (_ time
 	slices.Sort(highs)
 	return timeBounds{lows[len(lows)-1-maxWrongCount], highs[maxWrongCount]}, true
 }
-
-// ClusterTime estimates the present from the median of the known clocks. Expiry does not depend on it.
-func (t *Tracker) ClusterTime() ids.Timestamp {
-	if offset := ids.Timestamp(t.clusterOffset.Load()); offset != 0 {
-		return offset.Add(t.Runtime.Elapsed())
-	}
-	return t.Runtime.Now()
-}
-
-func (t *Tracker) updateClusterOffsetLocked(elapsed time.Duration) {
-	offsets := []ids.Timestamp{t.Runtime.Now().Add(-elapsed)}
-	for _, p := range t.peers {
-		if p.clockOffset != 0 && p.isLive() {
-			offsets = append(offsets, p.clockOffset)
-		}
-	}
-	// Two clocks cannot outvote each other, so the last estimate stands.
-	if len(offsets) >= 3 {
-		slices.Sort(offsets)
-		t.clusterOffset.Store(int64(offsets[len(offsets)/2]))
-	}
-}

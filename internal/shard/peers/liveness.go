@@ -104,8 +104,8 @@ func (t *Tracker) Tick(interval time.Duration) {
 	t.mu.Lock()
 	defer t.unlock()
 	now := t.Runtime.Elapsed()
-	if now/summaryInterval != t.lastTickTime/summaryInterval || t.clusterOffset.Load() == 0 {
-		t.updateClusterOffsetLocked(now)
+	if now/summaryInterval != t.lastTickTime/summaryInterval || t.clusterTime.Load() == nil {
+		t.updateClusterTimeLocked(now)
 		t.updateQueueingDelayLocked()
 	}
 	t.lastTickTime, t.campaignCredit = now, min(t.campaignCredit+interval, maxCampaignCredit)

@@ -90,6 +90,7 @@ func (t *Tracker) HasAnsweredSince(node ids.NodeID, stamp time.Duration) bool {
 // sendReplyLocked adds a request, so that the peer's next ping completes a round trip for this node too.
 func (t *Tracker) sendReplyLocked(to ids.NodeID, p *peer) {
 	ping := t.newPing(p, p.urgentRequest, t.stampPingLocked())
+	t.addClusterTime(ping)
 	p.urgentRequest = nil
 	t.runAfterUnlock(func() { t.Send(to, ping) })
 }
@@ -157,8 +158,9 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 	if p.referenceCount > 0 && (p.isSuspected || p.bootID != ping.BootId) {
 		t.runAfterUnlock(func() { t.OnChange(from) })
 	}
-	p.isSuspected, p.silence, p.watchedSilence, p.bootID, p.clockOffset = false, 0, 0, ping.BootId, wall.Add(-received)
-	p.clockID = ids.ClockID(ping.ClockId)
+	p.isSuspected, p.silence, p.watchedSilence, p.bootID = false, 0, 0, ping.BootId
+	p.clock, p.clockID = newReading(wall, received-roundTrip, received), ids.ClockID(ping.ClockId)
+	t.adoptClusterTimeLocked(ping, received-roundTrip, received)
 	p.answeredStamp = max(p.answeredStamp, sent)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))
 }

@@ -38,8 +38,8 @@ type Tracker struct {
 	bootID     uint64
 	isDraining atomic.Bool
 	isDiskFull atomic.Bool
-	// clusterOffset is cluster time minus the monotonic clock, if known.
-	clusterOffset atomic.Int64
+	// clusterTime is nil until a majority has confirmed one.
+	clusterTime atomic.Pointer[clusterTime]
 
 	mu    sync.RWMutex
 	peers map[ids.NodeID]*peer
@@ -47,7 +47,7 @@ type Tracker struct {
 	transients map[ids.NodeID]*peer
 	// lastTickTime, queueingDelay and campaignCredit are as of the last Tick.
 	lastTickTime, queueingDelay, campaignCredit time.Duration
-	lastPingTime                                time.Duration
+	lastPingTime, nextTimeRequest               time.Duration
 	voterSets                                   map[string]*voterSet
 	rounds                                      []*round // in order of their start
 	// afterUnlock holds the sends and callbacks that must not run under mu.
@@ -67,12 +67,12 @@ type peer struct {
 	// watchedSilence is the part of silence for which a watch has lasted.
 	watchedSilence, remainingWatch time.Duration
 	exchange
-	// clockOffset is the wall clock of the last reply minus the local monotonic clock, or zero.
-	clockOffset ids.Timestamp
-	clockID     ids.ClockID
-	roundTrips  roundTrips
-	isDraining  bool
-	isDiskFull  bool
+	// clock brackets the wall clock of the last reply.
+	clock      timeBounds
+	clockID    ids.ClockID
+	roundTrips roundTrips
+	isDraining bool
+	isDiskFull bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.

@@ -1,0 +1,107 @@
+package peers
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+const (
+	// maxConfirmedWidth is the widest that the bounds of a confirmed cluster time may be.
+	maxConfirmedWidth = 2 * time.Second
+	// A node whose own shards have not confirmed the time for clusterTimeLifetime asks another node.
+	clusterTimeLifetime = 5 * time.Second
+)
+
+// clusterTime is what a majority of some shard's clocks has shown, here or to another node.
+// The bounds widen with age and with each hop, so nodes that only copy each other confirm nothing.
+type clusterTime struct {
+	bounds timeBounds
+	// updateTime is Runtime.Elapsed when this node learned the bounds.
+	updateTime time.Duration
+}
+
+func (b timeBounds) isConfirmedAt(elapsed time.Duration) bool {
+	earliest, latest := b.getAt(elapsed)
+	return latest.Sub(earliest) <= maxConfirmedWidth
+}
+
+// ClusterTime estimates the present. It is the node's own clock only until a
+// majority has confirmed a time once. Expiry does not depend on it.
+func (t *Tracker) ClusterTime() ids.Timestamp {
+	now, _ := t.ReadClusterTime()
+	return now
+}
+
+// ReadClusterTime returns ClusterTime, and whether a majority of some shard's clocks confirms it.
+func (t *Tracker) ReadClusterTime() (now ids.Timestamp, isConfirmed bool) {
+	known, elapsed := t.clusterTime.Load(), t.Runtime.Elapsed()
+	if known == nil {
+		return t.Runtime.Now(), false
+	}
+	earliest, _ := known.bounds.getAt(known.updateTime)
+	return earliest.Add(elapsed - known.updateTime), known.bounds.isConfirmedAt(elapsed)
+}
+
+// updateClusterTimeLocked counts clocks by shard, because many peers may share one machine's clock.
+func (t *Tracker) updateClusterTimeLocked(elapsed time.Duration) {
+	var results []timeBounds
+	readings, own := make(map[ids.NodeID]timeBounds), newReading(t.Runtime.Now(), elapsed, t.Runtime.Elapsed())
+	for _, set := range t.voterSets {
+		clear(readings)
+		for _, node := range set.nodes {
+			if p := t.peers[node]; node == t.Self {
+				readings[node] = own
+			} else if p != nil && p.bootID != 0 && p.isLive() {
+				readings[node] = p.clock
+			}
+		}
+		if result, ok := combineReadings(readings, len(set.nodes)); ok && result.isConfirmedAt(elapsed) {
+			results = append(results, result)
+		}
+	}
+	if len(results) > 0 {
+		slices.SortFunc(results, func(a, b timeBounds) int { return cmp.Or(cmp.Compare(a.low, b.low), cmp.Compare(a.high, b.high)) })
+		t.clusterTime.Store(&clusterTime{results[len(results)/2], elapsed})
+	}
+}
+
+func (t *Tracker) needsClusterTime(elapsed time.Duration) bool {
+	known := t.clusterTime.Load()
+	return known == nil || elapsed-known.updateTime >= clusterTimeLifetime
+}
+
+// RequestClusterTime pings node, to which a connection exists, if this node's own shards do not tell the time.
+func (t *Tracker) RequestClusterTime(node ids.NodeID) {
+	elapsed := t.Runtime.Elapsed()
+	if !t.needsClusterTime(elapsed) {
+		return
+	}
+	t.mu.Lock()
+	defer t.unlock()
+	if elapsed >= t.nextTimeRequest {
+		t.nextTimeRequest = elapsed + pingInterval
+		t.sendPingLocked(node, t.findOrAddPeerLocked(node), t.stampPingLocked())
+	}
+}
+
+func (t *Tracker) addClusterTime(reply *peerpb.Ping) {
+	if known := t.clusterTime.Load(); known != nil {
+		earliest, latest := known.bounds.getAt(t.Runtime.Elapsed())
+		reply.EarliestClusterMicros, reply.LatestClusterMicros = int64(earliest), int64(latest)
+	}
+}
+
+// adoptClusterTimeLocked takes a reply that was made between the monotonic times sent and received.
+func (t *Tracker) adoptClusterTimeLocked(reply *peerpb.Ping, sent, received time.Duration) {
+	bounds := timeBounds{
+		newReading(ids.Timestamp(reply.EarliestClusterMicros), sent, received).low,
+		newReading(ids.Timestamp(reply.LatestClusterMicros), sent, received).high,
+	}
+	if reply.EarliestClusterMicros != 0 && t.needsClusterTime(received) && bounds.isConfirmedAt(received) {
+		t.clusterTime.Store(&clusterTime{bounds, received})
+	}
+}

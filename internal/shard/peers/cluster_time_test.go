@@ -1,0 +1,50 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+// readTimeAmong returns the error of the cluster time of node 1, whose shards' other voters are the pairs.
+// Only the nodes in skews answer.
+func readTimeAmong(skews map[ids.NodeID]time.Duration, pairs ...[2]uint64) (timeError time.Duration, isConfirmed bool) {
+	clock := &manualClock{elapsed: time.Second, skew: skews[1]}
+	tracker := NewTracker(Options{Runtime: clock, Self: 1, Send: func(ids.NodeID, *peerpb.Ping) {}, OnChange: func(ids.NodeID) {}})
+	for _, pair := range pairs {
+		shard := &pb.Shard{}
+		for _, node := range []uint64{1, pair[0], pair[1]} {
+			shard.Replicas = append(shard.Replicas, &pb.Replica{NodeId: node, Role: pb.Replica_ROLE_VOTER})
+		}
+		tracker.Replace(nil, shard)
+	}
+	for node, skew := range skews {
+		tracker.Receive(node, &peerpb.Ping{
+			BootId: 1, IsReply: true, RequesterBootId: 1, SentNanos: int64(clock.elapsed), WallMicros: int64(trueEpoch.Add(clock.elapsed + skew)),
+		})
+	}
+	tracker.Tick(0)
+	now, isConfirmed := tracker.ReadClusterTime()
+	return now.Sub(trueEpoch.Add(clock.elapsed)).Abs(), isConfirmed
+}
+
+func TestManyPeersOnOneWrongClockDoNotMoveClusterTime(t *testing.T) {
+	skews := map[ids.NodeID]time.Duration{2: 0, 3: time.Hour, 4: time.Hour, 5: time.Hour}
+	timeError, isConfirmed := readTimeAmong(skews, [2]uint64{2, 3}, [2]uint64{2, 4}, [2]uint64{2, 5})
+	require.True(t, isConfirmed)
+	require.Less(t, timeError, time.Millisecond)
+}
+
+func TestOneClockConfirmsNoClusterTime(t *testing.T) {
+	_, isConfirmed := readTimeAmong(nil)
+	require.False(t, isConfirmed, "without a replica")
+	_, isConfirmed = readTimeAmong(nil, [2]uint64{2, 3})
+	require.False(t, isConfirmed, "before any reply")
+	_, isConfirmed = readTimeAmong(map[ids.NodeID]time.Duration{2: time.Hour}, [2]uint64{2, 3})
+	require.False(t, isConfirmed, "against one other clock")
+}
