@@ -13,6 +13,10 @@ const (
 	// A log of over minIdleLogBytes is idle if it takes idleLogTimeout to write a quarter of that.
 	minIdleLogBytes = 64 << 20
 	idleLogTimeout  = 2 * time.Minute
+	// Entries are rewritten only if the log is minLogRewriteGain times their size, which bounds the copies' share of all writes.
+	minLogRewriteGain = 4
+	// A rewrite holds its entries twice, in the part of the memory budget that has no pool.
+	rewriteMemoryDivisor = 12
 )
 
 // logTruncator bounds the size of the node's Raft log.
@@ -70,7 +74,26 @@ func (t *logTruncator) releaseLog() {
 		} else if record := t.node.shared.Catalog.Get(blocker.Shard); record.GetState() == statepb.Catalog_STATE_DAMAGED &&
 			retention != replica.RetainForAll {
 			t.node.replicas.requestLogRelease(record)
-			t.node.replicas.rewriteCorruptReplicaLog(blocker.Shard)
+		}
+	}
+	t.rewriteBlockers(2 * max(keepBytes, flushBytes, config.LogRetainBytes/maxRetentionFactor/2))
+}
+
+// rewriteBlockers moves the entries that still pin segments older than the newest keepBytes to
+// the end of the log. That needs nothing of their replicas, which may have no quorum or no store.
+func (t *logTruncator) rewriteBlockers(keepBytes int64) {
+	log := t.node.shared.Log
+	blockers, totalBytes := log.ListBlockers(keepBytes), int64(0)
+	for _, blocker := range blockers {
+		totalBytes += log.Group(blocker.Shard).BytesAfter(0)
+	}
+	if minLogRewriteGain*totalBytes > log.UsedBytes() {
+		return
+	}
+	maxBytes := min(t.node.shared.Budget.Limits.MemoryBytes/rewriteMemoryDivisor, t.node.diskFreeBytes.Load()/2)
+	for _, blocker := range blockers {
+		if log.PendingBytes()+log.Group(blocker.Shard).BytesAfter(0) <= maxBytes {
+			log.RewriteEntries(blocker.Shard)
 		}
 	}
 }

@@ -28,5 +28,6 @@
 // Only live entries pin a segment. When the oldest segments hold none, the log
 // appends a checkpoint of every group's metadata, hard state and truncation
 // point. Once that is durable, it renames those segments for reuse, because
-// overwriting allocated blocks changes no file system metadata to sync.
+// overwriting allocated blocks changes no file system metadata to sync. Entries
+// that must stay for long are appended again, by RewriteEntries.
 package raftlog

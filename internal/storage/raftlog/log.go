@@ -127,14 +127,17 @@ type Log struct {
 // done runs after the sync, in order, on the log's task, and must be cheap. If
 // it is nil, the record joins the next sync, within about 100 ms.
 func (l *Log) Append(done func(), writes ...Write) {
-	r := record{done: done, mutations: make([]mutation, len(writes))}
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.appendLocked(done, writes)
+}
+
+func (l *Log) appendLocked(done func(), writes []Write) {
 	if l.isClosed {
 		return
 	}
 	l.position++
-	r.position = l.position
+	r := record{position: l.position, done: done, mutations: make([]mutation, len(writes))}
 	for i := range writes {
 		m := l.getGroup(writes[i].Shard).applyWrite(&writes[i])
 		r.mutations[i] = m

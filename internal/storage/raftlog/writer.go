@@ -71,6 +71,10 @@ func (w *writer) prepareBatch() bool {
 }
 
 func (w *writer) encodeBatch() {
+	// A buffer that grew by appends would take several times the size of a large record.
+	if len(w.records) == 1 && w.records[0].byteCount > 2*maxBatchBytes {
+		w.buffer = make([]byte, 0, roundUpToBlock(w.records[0].byteCount+blockBytes))
+	}
 	buffer, extents := append(w.buffer[:0], zeroBlock[:batchHeaderBytes]...), w.extents[:0]
 	for _, r := range w.records {
 		for i := range r.mutations {

@@ -1,0 +1,27 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/finchline/splitkv/internal/node"
+)
+
+func TestShardWithoutQuorumDoesNotPinNodesLog(t *testing.T) {
+	const logRetainBytes, valueBytes, writeCount = 128 << 10, 64 << 10, 100
+	runScenario(t, func(s *scenario) {
+		split := s.completeSplit()
+		s.waitForParentDeletion(s.Machines...)
+		s.transferLeader(split.LeftId, s.leader)
+		s.executeThrough(s.leader, NewPut(leftKey, "committed"))
+		partition := s.Network.Drop(matchShards(split.LeftId))
+		s.sendOnce(s.leader, NewPut(leftKey, "uncommitted"))
+
+		for range writeCount {
+			s.executeThrough(s.leader, NewPut(rightKey, string(make([]byte, valueBytes))))
+			s.RunFor(100 * time.Millisecond)
+		}
+		s.Less(s.leader.Node().Stats().LogBytes, int64(writeCount*valueBytes/2))
+		partition.Release()
+	}, withNodeOptions(func(options *node.Options) { options.Config.LogRetainBytes = logRetainBytes }))
+}
