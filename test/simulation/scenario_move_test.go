@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -20,6 +21,13 @@ func (s *scenario) recordOffers() map[uint64]*peerpb.SnapshotOffer {
 		return false
 	})
 	return offers
+}
+
+func listSenders(offers map[uint64]*peerpb.SnapshotOffer) (senders []ids.NodeID) {
+	for _, offer := range offers {
+		senders = append(senders, offer.Shard.FindReplica(ids.ReplicaID(offer.FromReplicaId)).NodeID())
+	}
+	return senders
 }
 
 var withSlowSnapshots = withNodeOptions(func(o *node.Options) { o.Config.SnapshotBytesPerSecond = 16 << 10 })
@@ -46,13 +54,45 @@ func TestBusyLeaderLeavesTheSnapshotToAFollower(t *testing.T) {
 					s.After(500*time.Millisecond, s.other.Kill)
 					expectedSenders = append(expectedSenders, s.leader.ID)
 				}
-				s.moveReplica(s.parentID, s.other, s.spare)
-				var senders []ids.NodeID
-				for _, offer := range offers {
-					senders = append(senders, offer.Shard.FindReplica(ids.ReplicaID(offer.FromReplicaId)).NodeID())
-				}
-				s.ElementsMatch(expectedSenders, senders)
+				s.moveReplica(s.parentID, s.follower, s.spare)
+				s.ElementsMatch(expectedSenders, listSenders(offers))
 			}, withNodeCount(4), withSlowSnapshots)
+		})
+	}
+}
+
+func TestReplacedReplicaIsNotTheSourceOfItsReplacement(t *testing.T) {
+	getLeader := func(s *scenario) *Machine { return s.leader }
+	for name, test := range map[string]struct {
+		version ids.ClusterVersion
+		prepare func(*scenario) (replaced *Machine)
+	}{
+		"idle leader":                 {ids.ClusterVersion2, getLeader},
+		"leader at cluster version 1": {ids.ClusterVersion1, getLeader},
+		"least busy follower": {ids.ClusterVersion2, func(s *scenario) *Machine {
+			s.leader.CPUUtilization, s.follower.CPUUtilization = 0.6, 0.5
+			s.StartWorkload()
+			return s.other
+		}},
+		"leader after the first snapshot has failed": {ids.ClusterVersion2, func(s *scenario) *Machine {
+			var firstTransferID uint64
+			s.Network.Drop(func(p *Packet) bool {
+				firstTransferID = cmp.Or(firstTransferID, p.Message.Snapshot.GetTransferId())
+				return p.Message.Snapshot != nil && p.Message.Snapshot.TransferId == firstTransferID
+			})
+			return s.leader
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				replaced := test.prepare(s)
+				s.RunFor(5 * time.Second)
+				offers := s.recordOffers()
+				s.moveReplica(s.parentID, replaced, s.spare)
+				s.Equal(test.version, s.leader.Node().GetClusterVersion())
+				s.NotEmpty(offers)
+				s.NotContains(listSenders(offers), replaced.ID)
+			}, withNodeCount(4), func(o *Options) { o.InitialVersion = test.version })
 		})
 	}
 }

@@ -106,10 +106,28 @@ func TestLearnerNamesItsSource(t *testing.T) {
 	}
 	require.EqualValues(t, 1, restartMove(0))
 	f.progressByNode = map[uint64]Progress{1: {CPUUtilization: 0.9}, 2: {}, 3: {IsCurrent: true, CPUUtilization: 0.3}}
-	require.EqualValues(t, 3, restartMove(0), "a busy leader chooses a current follower")
+	require.EqualValues(t, 1, restartMove(0), "the only current follower is being replaced")
 	require.EqualValues(t, 2, restartMove(2))
+	f.progressByNode[2] = Progress{IsCurrent: true, CPUUtilization: 0.4}
+	require.EqualValues(t, 2, restartMove(0), "a busy leader chooses a current follower")
 	f.ClusterVersion = ids.ClusterVersion1
 	require.Zero(t, restartMove(2), "release 1 does not know the field")
+}
+
+func TestReplacedLeaderNamesTheMostAvailableFollower(t *testing.T) {
+	idle := Progress{IsLive: true, HasResponded: true, CPUUtilization: 0.5}
+	for name, followers := range map[string]map[uint64]Progress{
+		"down":    {2: {HasResponded: true}, 3: idle},
+		"missing": {2: {IsLive: true, IsMissing: true}, 3: idle},
+		"lagging": {2: idle, 3: {IsLive: true, HasResponded: true, IsCurrent: true, CPUUtilization: 0.9}},
+		"busy":    {2: {IsLive: true, HasResponded: true, CPUUtilization: 0.9}, 3: idle},
+	} {
+		f := startMove(t, 1)
+		require.NoError(t, f.applyMove(&peerpb.Move{Cancel: true}))
+		f.progressByNode = followers
+		require.NoError(t, f.applyMove(&peerpb.Move{FromNodeId: 1, ToNodeId: 4}))
+		require.EqualValues(t, 3, f.Shard.FindReplicaOnNode(4).SourceReplicaId, "node 2 is %s", name)
+	}
 }
 
 func TestLearnersCatchUpSideBySideAndSwapOneAtATime(t *testing.T) {

@@ -12,6 +12,7 @@ package membership
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -73,7 +74,7 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 	case target != nil:
 		return nil, fmt.Errorf("shard %d already has a replica on node %d", shard.Id, to)
 	case to != 0:
-		return []*Change{addLearner(shard, to, from.ReplicaID(), chooseSource(view, ids.NodeID(move.SourceNodeId)))}, nil
+		return []*Change{addLearner(shard, to, from.ReplicaID(), chooseSource(view, from.ReplicaID(), ids.NodeID(move.SourceNodeId)))}, nil
 	}
 	if change := enterJoint(view, nil, from); change != nil {
 		return []*Change{change}, nil
@@ -90,8 +91,8 @@ func CanYield(view View) bool {
 }
 
 // chooseSource returns the voter that sends a learner its store: the one on requestedNode, if any.
-// A snapshot costs its sender CPU, so a leader otherwise leaves it to a follower that has clearly more.
-func chooseSource(view View, requestedNode ids.NodeID) ids.ReplicaID {
+// Otherwise it is one of listSources. A snapshot costs its sender CPU, so a leader leaves it to a follower that has clearly more.
+func chooseSource(view View, replaced ids.ReplicaID, requestedNode ids.NodeID) ids.ReplicaID {
 	const minCPUAdvantage = 0.2
 	if view.ClusterVersion < ids.ClusterVersion2 {
 		return 0
@@ -99,13 +100,46 @@ func chooseSource(view View, requestedNode ids.NodeID) ids.ReplicaID {
 	if requested := view.Shard.FindReplicaOnNode(requestedNode); requested.IsVoter() {
 		return requested.ReplicaID()
 	}
+	sources := listSources(view.Shard, replaced)
+	if replaced == view.Self && len(sources) > 0 {
+		return slices.MinFunc(sources, func(a, b *pb.Replica) int {
+			return cmp.Compare(rankSource(view.GetProgress(a)), rankSource(view.GetProgress(b)))
+		}).ReplicaID()
+	}
 	source, limit := view.Self, view.GetProgress(view.Shard.FindReplica(view.Self)).CPUUtilization-minCPUAdvantage
-	for _, member := range view.Shard.Replicas {
-		if progress := view.GetProgress(member); member.IsVoter() && progress.IsCurrent && progress.CPUUtilization < limit {
+	for _, member := range sources {
+		if progress := view.GetProgress(member); progress.IsCurrent && progress.CPUUtilization < limit {
 			source, limit = member.ReplicaID(), progress.CPUUtilization
 		}
 	}
 	return source
+}
+
+// listSources returns the voters other than replaced. A replica is also moved
+// away because its rows are wrong, and a snapshot of it would keep them.
+func listSources(shard *pb.Shard, replaced ids.ReplicaID) []*pb.Replica {
+	return slices.DeleteFunc(slices.Clone(shard.Replicas), func(member *pb.Replica) bool {
+		return !member.IsVoter() || member.ReplicaID() == replaced
+	})
+}
+
+// rankSource is lower for a better source. No follower of an idle shard counts as current.
+func rankSource(progress Progress) float64 {
+	switch {
+	case progress.IsCurrent:
+		return progress.CPUUtilization
+	case progress.IsLive && progress.HasResponded:
+		return 1 + progress.CPUUtilization
+	default:
+		return math.Inf(1)
+	}
+}
+
+// CanSendSnapshot reports whether leader may send a snapshot to member. If member
+// replaces it, it must be the only voter, or the source that the move asked for.
+func CanSendSnapshot(shard *pb.Shard, leader ids.ReplicaID, member *pb.Replica) bool {
+	return ids.ReplicaID(member.ReplacesReplicaId) != leader || ids.ReplicaID(member.SourceReplicaId) == leader ||
+		len(listSources(shard, leader)) == 0
 }
 
 // Mover continues the moves of one leader. Its zero value is ready for use.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/membership"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 )
 
@@ -65,6 +66,10 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 	state, member := &f.get(id).snapshot, r.applied.Shard.FindReplica(id)
 	if state.isRunning() || member == nil || l.now < state.nextTime {
 		return state.isRunning()
+	}
+	if !membership.CanSendSnapshot(r.applied.Shard, r.id, member) {
+		l.transfer.handOver() // The next leader sends it.
+		return false
 	}
 	f.snapshotTargets = append(f.snapshotTargets, id)
 	state.minIndex = r.applied.Entry.Index
