@@ -9,6 +9,8 @@ import (
 	"slices"
 	"sort"
 	"strings"
+	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,14 +26,22 @@ const (
 	maxUnroutedKeyCount = 256
 )
 
+// SettleDelay is how long after the end of its timeout a write is settled; see UnknownError.SettledAt.
+// The last second covers a monotonic clock that runs fast.
+const SettleDelay = deadlineSlack + pb.SettleDelay + time.Second
+
 // execute is the blocking form of Submit. The response is never nil.
 func (c *Client) execute(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+	return c.executeWithin(ctx, request, c.getTimeout(ctx))
+}
+
+func (c *Client) executeWithin(ctx context.Context, request *pb.Request, timeout time.Duration) (*pb.Response, error) {
 	if err := ctx.Err(); err != nil {
 		rejection := newRejection(ReasonUnavailable, err.Error())
 		return rejection, convertOutcome(ctx, rejection)
 	}
 	result := make(chan *pb.Response, 1)
-	call := c.startCall(request, c.getTimeout(ctx), func(response *pb.Response) { result <- response })
+	call := c.startCall(request, timeout, func(response *pb.Response) { result <- response })
 	var response *pb.Response
 	select {
 	case response = <-result:
@@ -50,13 +60,16 @@ func (c *Client) execute(ctx context.Context, request *pb.Request) (*pb.Response
 	return response, err
 }
 
-// executeByShard covers ascending keys with requests, in parallel across
-// shards. executePart sends keys[start:end] and returns the length of the prefix
-// that the shard handled, which is short if the cached route was stale.
-func (c *Client) executeByShard(keys [][]byte, executePart func(start, end int) (int, error)) error {
+// executeByShard covers ascending keys with requests, in parallel across shards and within one
+// timeout. executePart sends keys[start:end] and returns the length of the prefix that the shard
+// handled, which is short if the cached route was stale.
+func (c *Client) executeByShard(
+	ctx context.Context, keys [][]byte, executePart func(start, end int, timeout time.Duration) (int, error),
+) error {
+	deadline := readClock() + min(c.getTimeout(ctx), maxReadTimeout)
 	executeAll := func(start, end int) error {
 		for start < end {
-			handledCount, err := executePart(start, start+c.countShardKeys(keys[start:end]))
+			handledCount, err := executePart(start, start+c.countShardKeys(keys[start:end]), deadline-readClock())
 			if err != nil {
 				return err
 			}
@@ -72,12 +85,26 @@ func (c *Client) executeByShard(keys [][]byte, executePart func(start, end int) 
 	}
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(maxParallelParts)
+	var mutex sync.Mutex
+	var lastUnknown *UnknownError
 	for next := 0; next < len(keys) && failed.Err() == nil; {
 		start, end := next, next+c.countShardKeys(keys[next:])
-		group.Go(func() error { return executeAll(start, end) })
+		group.Go(func() error {
+			err := executeAll(start, end)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if unknown, ok := errors.AsType[*UnknownError](err); ok && (lastUnknown == nil || unknown.SettledAt.After(lastUnknown.SettledAt)) {
+				lastUnknown = unknown
+			}
+			return err
+		})
 		next = end
 	}
-	return group.Wait()
+	// The error must cover every part that may still apply.
+	if err := group.Wait(); lastUnknown == nil {
+		return err
+	}
+	return lastUnknown
 }
 
 // countShardKeys returns how many of the ascending keys to send with the first.

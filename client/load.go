@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -19,11 +18,10 @@ const maxLoadBytes = 1 << 20
 // new version above its given Version, and keeps its ExpiresAt.
 //
 // Load is not atomic: after any error except an invalid record's, some records
-// may have been written. If others write the same keys, use LoadIf.
+// may have been written. If others write the same keys, use LoadIf or LoadEach.
 func (c *Client) Load(ctx context.Context, records []Record) error {
-	return c.loadByShard(records, func(part []*pb.Record) (*pb.Response, error) {
-		return c.execute(ctx, &pb.Request{Load: &pb.LoadRequest{Records: part}})
-	})
+	_, err := c.LoadEach(ctx, records, nil)
+	return err
 }
 
 // LoadIf is like Load, but writes a record only if its key has the version in
@@ -32,36 +30,95 @@ func (c *Client) Load(ctx context.Context, records []Record) error {
 func (c *Client) LoadIf(
 	ctx context.Context, records []Record, expectedVersions map[string]uint64,
 ) (conflictingKeys []string, err error) {
-	var mutex sync.Mutex
-	err = c.loadByShard(records, func(part []*pb.Record) (*pb.Response, error) {
-		load := &pb.LoadRequest{ConditionalRecords: part, ExpectedVersions: make([]uint64, len(part))}
-		for index, record := range part {
-			load.ExpectedVersions[index] = expectedVersions[string(record.Key)]
+	versions := make([]uint64, len(records))
+	for index, record := range records {
+		versions[index] = expectedVersions[record.Key]
+	}
+	results, err := c.LoadEach(ctx, records, versions)
+	for index, result := range results {
+		if result.Outcome == pb.Outcome_OUTCOME_CONFLICT {
+			conflictingKeys = append(conflictingKeys, records[index].Key)
 		}
-		response, err := c.execute(ctx, &pb.Request{Load: load})
-		mutex.Lock()
-		defer mutex.Unlock()
-		for _, index := range response.ConflictingIndexes {
-			if int(index) >= len(part) {
-				return response, fmt.Errorf("node reported a conflict at index %d of %d records", index, len(part))
-			}
-			conflictingKeys = append(conflictingKeys, string(part[index].Key))
-		}
-		return response, err
-	})
+	}
 	slices.Sort(conflictingKeys)
-	return conflictingKeys, err
+	return slices.Compact(conflictingKeys), err
 }
 
-// loadByShard validates and sorts records, and calls loadPart, in parallel across shards, until all are handled.
-func (c *Client) loadByShard(records []Record, loadPart func([]*pb.Record) (*pb.Response, error)) error {
+// LoadResult is the outcome of one record of a load.
+type LoadResult struct {
+	// Outcome is rejected for a record that was not sent.
+	Outcome pb.Outcome
+	// Version is the one that the shard assigned to the record's request, if Outcome is applied or a conflict.
+	Version uint64
+}
+
+// LoadEach is like Load if expectedVersions is nil, and otherwise like LoadIf, with one version
+// for each record. Also after an error, it returns the result of each record's key, so that the
+// caller can repeat only the rejected records. Repeating any other could undo a later write.
+func (c *Client) LoadEach(ctx context.Context, records []Record, expectedVersions []uint64) ([]LoadResult, error) {
+	results := slices.Repeat([]LoadResult{{Outcome: pb.Outcome_OUTCOME_REJECTED}}, len(records))
+	if expectedVersions != nil && len(expectedVersions) != len(records) {
+		return results, newInvalidError(fmt.Errorf("load has %d expectedVersions for %d records", len(expectedVersions), len(records)))
+	}
+	sorted, positions, err := sortRecords(records)
+	if err != nil || len(sorted) == 0 {
+		return results, err
+	}
+	keys, sortedVersions := make([][]byte, len(sorted)), make([]uint64, len(sorted))
+	for position, record := range sorted {
+		keys[position] = record.Key
+	}
+	for index, version := range expectedVersions {
+		sortedVersions[positions[index]] = version
+	}
+	sortedResults := slices.Clone(results[:len(sorted)])
+	err = c.executeByShard(ctx, keys, func(start, end int, timeout time.Duration) (int, error) {
+		part := limitLoad(sorted[start:end])
+		end = start + len(part)
+		load := &pb.LoadRequest{Records: part}
+		if expectedVersions != nil {
+			load = &pb.LoadRequest{ConditionalRecords: part, ExpectedVersions: sortedVersions[start:end]}
+		}
+		response, err := c.executeWithin(ctx, &pb.Request{Load: load}, timeout)
+		return int(response.LoadedCount), cmp.Or(err, fillLoadResults(sortedResults[start:end], response))
+	})
+	for index, position := range positions {
+		results[index] = sortedResults[position]
+	}
+	return results, err
+}
+
+// fillLoadResults sets the results of one request's records, except those that its shard did not handle.
+func fillLoadResults(results []LoadResult, response *pb.Response) error {
+	result := LoadResult{Outcome: pb.Outcome_OUTCOME_UNKNOWN}
+	switch response.Outcome {
+	case pb.Outcome_OUTCOME_REJECTED:
+		return nil
+	case pb.Outcome_OUTCOME_APPLIED:
+		results, result = results[:min(int(response.LoadedCount), len(results))], LoadResult{response.Outcome, response.Version}
+	}
+	for index := range results {
+		results[index] = result
+	}
+	for _, index := range response.ConflictingIndexes {
+		if int(index) >= len(results) {
+			return fmt.Errorf("node reported a conflict at index %d of %d records", index, len(results))
+		}
+		results[index].Outcome = pb.Outcome_OUTCOME_CONFLICT
+	}
+	return nil
+}
+
+// sortRecords validates the last record of each key, and returns those in key order.
+// positions has, for each of records, the index of its key in sorted.
+func sortRecords(records []Record) (sorted []*pb.Record, positions []int, _ error) {
 	order := sortByKey(len(records), func(index int) string { return records[index].Key })
-	keys := make([][]byte, 0, len(records))
-	sorted := make([]*pb.Record, 0, len(records))
+	sorted, positions = make([]*pb.Record, 0, len(records)), make([]int, len(records))
 	storage := make([]pb.Record, len(records))
 	now := time.Now()
 	for position, index := range order {
 		record := &records[index]
+		positions[index] = len(sorted)
 		if position+1 < len(order) && records[order[position+1]].Key == record.Key {
 			continue
 		}
@@ -70,20 +127,14 @@ func (c *Client) loadByShard(records []Record, loadPart func([]*pb.Record) (*pb.
 		var err error
 		converted.ExpiresAtMicros, err = pb.ConvertExpiry(record.ExpiresAt)
 		if err = cmp.Or(err, pb.ValidateLoadedVersion(record.Version, now)); err != nil {
-			return newInvalidError(fmt.Errorf("key %.100q: %w", record.Key, err))
+			return nil, nil, newInvalidError(fmt.Errorf("key %.100q: %w", record.Key, err))
 		}
 		if err := pb.ValidateRecord(converted.Key, converted.Value); err != nil {
-			return newInvalidError(err)
+			return nil, nil, newInvalidError(err)
 		}
-		keys, sorted = append(keys, converted.Key), append(sorted, converted)
+		sorted = append(sorted, converted)
 	}
-	if len(sorted) == 0 {
-		return nil
-	}
-	return c.executeByShard(keys, func(start, end int) (int, error) {
-		response, err := loadPart(limitLoad(sorted[start:end]))
-		return int(response.LoadedCount), err
-	})
+	return sorted, positions, nil
 }
 
 // limitLoad returns the longest prefix within maxLoadBytes, or the first record.

@@ -59,8 +59,8 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 		return nil, newInvalidError(err)
 	}
 	records := make([]Record, len(keys))
-	err := c.executeByShard(sorted, func(start, end int) (int, error) {
-		response, err := c.execute(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: sorted[start:end]}})
+	err := c.executeByShard(ctx, sorted, func(start, end int, timeout time.Duration) (int, error) {
+		response, err := c.executeWithin(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: sorted[start:end]}}, timeout)
 		for offset, record := range response.Records[:min(len(response.Records), end-start)] {
 			index := order[start+offset]
 			records[index] = convertRecord(record)

@@ -2,7 +2,11 @@ package client
 
 import (
 	"context"
+	"crypto/rand"
+	"errors"
 	"fmt"
+	"math"
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -12,25 +16,77 @@ import (
 // no record. Before a copy of another cluster is loaded, a random version keeps a
 // condition on one of that cluster's versions from matching a new record.
 func (c *Client) RaiseVersions(ctx context.Context, version uint64) error {
-	const firstKey = "\x00"
-	isRaised := map[string]bool{"": true, firstKey: true}
-	for starts := []string{firstKey}; len(starts) > 0; {
-		// The load of an expired record raises its shard's counter, whether or not the key exists.
-		records := make([]Record, len(starts))
-		for index, start := range starts {
-			records[index] = Record{Key: start, Version: version, ExpiresAt: time.UnixMicro(1)}
+	if err := c.visitShardStarts(func(starts []string) error {
+		_, err := c.takeVersions(ctx, starts, version)
+		if rejected, ok := errors.AsType[*RejectedError](err); ok && rejected.Reason == ReasonInvalid {
+			return c.raiseVersionsUnconditionally(ctx, starts, version)
 		}
-		if _, err := c.LoadIf(ctx, records, nil); err != nil {
-			return fmt.Errorf("raise the versions of all shards: %w", err)
+		return err
+	}); err != nil {
+		return fmt.Errorf("raise the versions of all shards: %w", err)
+	}
+	return nil
+}
+
+// GetLastVersion returns at least the highest version that any shard had assigned
+// before the call. It writes to every shard's log, but changes no record.
+func (c *Client) GetLastVersion(ctx context.Context) (lastVersion uint64, _ error) {
+	if err := c.visitShardStarts(func(starts []string) error {
+		results, err := c.takeVersions(ctx, starts, 0)
+		for _, result := range results {
+			lastVersion = max(lastVersion, result.Version)
+		}
+		return err
+	}); err != nil {
+		return 0, fmt.Errorf("read the versions of all shards: %w", err)
+	}
+	return lastVersion, nil
+}
+
+// visitShardStarts passes the first key of every shard to send, which must send a request for each.
+func (c *Client) visitShardStarts(send func(starts []string) error) error {
+	const firstKey = "\x00"
+	isVisited := map[string]bool{"": true, firstKey: true}
+	for starts := []string{firstKey}; len(starts) > 0; {
+		if err := send(starts); err != nil {
+			return err
 		}
 		// The responses have corrected the routes, so no shard is missed, even if one splits meanwhile.
 		starts = nil
 		for _, route := range c.selector.Routes.List(keys.Range{}) {
 			for _, boundary := range []string{string(route.Shard.Start), string(route.Shard.End)} {
-				if !isRaised[boundary] {
-					starts, isRaised[boundary] = append(starts, boundary), true
+				if !isVisited[boundary] {
+					starts, isVisited[boundary] = append(starts, boundary), true
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// takeVersions makes the shards of starts assign a version above version, with loads whose conditions fail.
+func (c *Client) takeVersions(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
+	records := make([]Record, len(starts))
+	for index, start := range starts {
+		records[index] = Record{Key: start, Version: version}
+	}
+	return c.LoadEach(ctx, records, slices.Repeat([]uint64{math.MaxUint64}, len(records)))
+}
+
+// raiseVersionsUnconditionally serves nodes of cluster version 1, which have no conditional
+// load. It loads an expired record at an unused key just after each of starts.
+func (c *Client) raiseVersionsUnconditionally(ctx context.Context, starts []string, version uint64) error {
+	suffix := "\x00\x00" + rand.Text()
+	records := make([]Record, len(starts))
+	for index, start := range starts {
+		records[index] = Record{Key: start + suffix, Version: version, ExpiresAt: time.UnixMicro(1)}
+	}
+	if err := c.Load(ctx, records); err != nil {
+		return err
+	}
+	for _, start := range starts {
+		if route := c.selector.Routes.Lookup([]byte(start + suffix)); route == nil || !route.Shard.Range().Contains([]byte(start)) {
+			return fmt.Errorf("found no unused key in the shard that starts at %.100q; upgrade every node first", start)
 		}
 	}
 	return nil
