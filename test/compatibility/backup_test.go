@@ -1,8 +1,10 @@
 package compatibility_test
 
 import (
+	"encoding/json"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/google/renameio/v2"
@@ -25,4 +27,18 @@ func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
 		require.Contains(t, harness.RunOn(t, cluster, "backup", directory, "--per-shard").RequireSuccess(t), "backed up 1 records")
 		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
 	}
+}
+
+func TestImportStartsEpochOnReleasedNodes(t *testing.T) {
+	cluster := harness.StartCluster(t, localcluster.Options{
+		NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b"), SplitKeys: [][]byte{[]byte("seat")},
+	})
+	harness.RunOn(t, cluster, "put", "seat", "sold").RequireSuccess(t)
+	path := filepath.Join(t.TempDir(), "input")
+	require.NoError(t, os.WriteFile(path, []byte(`{"key":"order","value":"paid"}`), 0o600))
+	harness.RunOn(t, cluster, "import", path, "--overwrite").RequireSuccess(t)
+	require.Equal(t, 2, strings.Count(harness.RunOn(t, cluster, "export").RequireSuccess(t), "\n"))
+	var result struct{ Version uint64 }
+	require.NoError(t, json.Unmarshal([]byte(harness.RunOn(t, cluster, "put", "seat/1", "cart", "-o", "json").RequireSuccess(t)), &result))
+	require.Greater(t, result.Version, uint64(1<<36))
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -12,6 +13,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -172,27 +174,47 @@ func TestBackupIsConsistentWhileShardsSplitAndLeadersFail(t *testing.T) {
 
 	target := startCluster(t, 1)
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
-	requireRestored := func() {
-		records := scanAll(t, connect(t, target.Endpoints()...))
-		require.Len(t, records, 100_000+2*len(load.counts))
-		for pair := range slices.Chunk(records[:2*len(load.counts)], 2) {
-			require.Equal(t, pair[0].Value, pair[1].Value, "the backup tore a transaction")
-			count, err := strconv.Atoi(string(pair[0].Value))
-			require.NoError(t, err)
-			require.GreaterOrEqual(t, count, 10, "the backup lacks an earlier write")
-		}
+	records := scanAll(t, connect(t, target.Endpoints()...))
+	require.Len(t, records, 100_000+2*len(load.counts))
+	for pair := range slices.Chunk(records[:2*len(load.counts)], 2) {
+		require.Equal(t, pair[0].Value, pair[1].Value, "the backup tore a transaction")
+		count, err := strconv.Atoi(string(pair[0].Value))
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, count, 10, "the backup lacks an earlier write")
 	}
-	requireRestored()
 	harness.RunOn(t, target, "delete", getCounterKey(3, "a")).RequireSuccess(t)
 	harness.RunOn(t, target, "restore", directory, "--resume").RequireFailure(t, exitConflict, "no unfinished restore")
+}
 
-	// With the marker, the target looks like that of an interrupted restore.
+// failingStore fails every load after the first successCount that hold records of a backup.
+type failingStore struct {
+	*client.Client
+	successCount atomic.Int64
+}
+
+func (s *failingStore) LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
+	if len(records) > 1 && s.successCount.Add(-1) < 0 {
+		return nil, io.ErrUnexpectedEOF
+	}
+	return s.Client.LoadEach(ctx, records, expectedVersions)
+}
+
+func TestResumedRestoreWritesOnlyUnwrittenRecords(t *testing.T) {
+	source, target := startCluster(t, 1), startCluster(t, 1, "order/2", "order/c")
+	path, _ := writeImportFile(t, 12_000)
+	harness.RunOn(t, source, "import", path).RequireSuccess(t)
+	directory := createBackup(t, source)
 	verified, err := backup.Verify(t.Context(), directory, new(backup.Progress))
 	require.NoError(t, err)
-	_, err = connect(t, target.Endpoints()...).Put(t.Context(), "\x00unfinished-restore/"+verified.Manifest.SHA256, nil)
-	require.NoError(t, err)
-	harness.RunOn(t, target, "restore", directory, "--resume").RequireSuccess(t)
-	requireRestored()
+	store := &failingStore{Client: connect(t, target.Endpoints()...)}
+	store.successCount.Store(1)
+	require.ErrorIs(t, verified.Restore(t.Context(), store, new(backup.Progress)), io.ErrUnexpectedEOF)
+
+	expected := clearVersions(scanAll(t, connect(t, source.Endpoints()...)))
+	require.NoError(t, store.Delete(t.Context(), expected[0].Key, client.IfPresent()))
+	splitAt(t, target, "order/8")
+	harness.RunOn(t, target, "restore", directory, "--resume").RequireFailure(t, exitConflict, expected[0].Key)
+	require.Equal(t, expected[1:], clearVersions(scanAll(t, store.Client)))
 }
 
 // BenchmarkTransfer runs each command once on 510 MB. Use -benchtime 1x.

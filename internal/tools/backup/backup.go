@@ -9,6 +9,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -31,12 +32,27 @@ import (
 // Store is the part of client.Client that this package uses.
 type Store interface {
 	Load(ctx context.Context, records []client.Record) error
-	LoadIf(ctx context.Context, records []client.Record, expectedVersions map[string]uint64) ([]string, error)
+	LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error)
+	GetLastVersion(ctx context.Context) (uint64, error)
 	RaiseVersions(ctx context.Context, version uint64) error
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
 	GetClusterTime() time.Time
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
+}
+
+// ErrMissingKeys means that a command did not write absent keys, because that might have undone their deletion.
+var ErrMissingKeys = errors.New("another client may have deleted their keys, which stay absent")
+
+func notifyMissingKey(notify func(string), key string) {
+	if notify != nil {
+		notify(fmt.Sprintf("key %q stays absent, because another client may have deleted it", key))
+	}
+}
+
+// hasEqualContent ignores the versions, which a load changes.
+func hasEqualContent(a, b client.Record) bool {
+	return bytes.Equal(a.Value, b.Value) && min(a.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros) == min(b.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)
 }
 
 // Progress counts an operation's finished work. It may be read meanwhile.
@@ -54,10 +70,11 @@ func (p *Progress) add(recordCount, byteCount int) {
 }
 
 // repeatWhileOverloaded makes bulk work yield to a busy cluster rather than fail.
+// request must be harmless to repeat after a part of it has applied; users' records need loadAtMostOnce.
 func repeatWhileOverloaded(ctx context.Context, request func() error) error {
 	return adminclient.Poll(ctx, func() (bool, error) {
 		err := request()
-		if rejected, ok := errors.AsType[*client.RejectedError](err); ok && rejected.Reason == client.ReasonOverloaded {
+		if isRejected(err, client.ReasonOverloaded) {
 			return false, nil
 		}
 		return true, err
@@ -68,14 +85,42 @@ func loadRecords(ctx context.Context, store Store, records []client.Record) erro
 	return repeatWhileOverloaded(ctx, func() error { return store.Load(ctx, records) })
 }
 
-func loadRecordsIf(
-	ctx context.Context, store Store, records []client.Record, expectedVersions map[string]uint64,
-) (conflictingKeys []string, err error) {
+func isRejected(err error, reasons ...client.Reason) bool {
+	rejected, ok := errors.AsType[*client.RejectedError](err)
+	return ok && slices.Contains(reasons, rejected.Reason)
+}
+
+// submitRequest executes a request for which the client has no blocking method.
+func submitRequest(ctx context.Context, store Store, request *pb.Request) (*pb.Response, error) {
+	timeout := maxLoadTimeout
+	if deadline, ok := ctx.Deadline(); ok {
+		timeout = time.Until(deadline)
+	}
+	responses := make(chan *pb.Response, 1)
+	store.Submit(request, timeout, func(response *pb.Response) { responses <- response })
+	select {
+	case <-ctx.Done():
+		if request.IsWrite() {
+			return nil, &client.UnknownError{Message: ctx.Err().Error()}
+		}
+		return nil, ctx.Err()
+	case response := <-responses:
+		switch response.Outcome {
+		case pb.Outcome_OUTCOME_APPLIED:
+			return response, nil
+		case pb.Outcome_OUTCOME_UNKNOWN:
+			return nil, &client.UnknownError{Message: response.Failure.GetMessage()}
+		}
+		return nil, &client.RejectedError{Reason: response.Failure.GetReason(), Message: response.Failure.GetMessage()}
+	}
+}
+
+func getLastVersion(ctx context.Context, store Store) (version uint64, err error) {
 	err = repeatWhileOverloaded(ctx, func() error {
-		conflictingKeys, err = store.LoadIf(ctx, records, expectedVersions)
+		version, err = store.GetLastVersion(ctx)
 		return err
 	})
-	return conflictingKeys, explainLoadError(err)
+	return version, explainLoadError(err)
 }
 
 func raiseVersions(ctx context.Context, store Store, version uint64) error {

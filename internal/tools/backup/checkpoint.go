@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -10,25 +11,36 @@ import (
 	"os"
 )
 
-const checkpointVersion = 2
+const checkpointVersion = 3
 
 // ErrResumeMismatch means that an import or export would continue the work of
 // one that had other arguments, or ran on another cluster.
 var ErrResumeMismatch = errors.New("cannot resume")
 
-// checkpoint describes an import, and the prefix of its input that has been applied.
+// inputSpan identifies consecutive lines of an input.
+type inputSpan struct {
+	LineCount int    `json:"line_count"`
+	ByteCount int64  `json:"byte_count"`
+	CRC32     uint32 `json:"crc32"`
+}
+
+// checkpoint describes an import, and the prefix of its input that has been handled.
 type checkpoint struct {
 	FormatVersion int    `json:"format_version"`
 	ClusterID     string `json:"cluster_id"`
 	Overwrite     bool   `json:"overwrite"`
-	LineCount     int    `json:"line_count"`
-	ByteCount     int64  `json:"byte_count"`
-	CRC32         uint32 `json:"crc32"`
-	Omissions
+	inputSpan
+	ExpiredCount int64 `json:"expired_count"`
+	// Started is the chunk after the prefix. No later line has been sent.
+	Started inputSpan `json:"started"`
+	// JournalByteCount bytes of the key journal belong to the prefix, and the rest to Started.
+	JournalByteCount  int64 `json:"journal_byte_count"`
+	HasMaxLoadTimeout bool  `json:"has_max_load_timeout"`
 }
 
-// readCheckpoint returns the empty prefix if path is empty or does not exist.
-// So it does for a checkpoint that does not name its cluster, as in format version 1.
+func (c *checkpoint) isEmpty() bool { return c.ByteCount == 0 && c.Started.ByteCount == 0 }
+
+// readCheckpoint returns the empty prefix if path does not exist, or has format version 1, which names no cluster.
 func readCheckpoint(path, clusterID string, overwrite bool) (checkpoint, error) {
 	empty := checkpoint{FormatVersion: checkpointVersion, ClusterID: clusterID, Overwrite: overwrite}
 	data, err := os.ReadFile(path)
@@ -40,10 +52,17 @@ func readCheckpoint(path, clusterID string, overwrite bool) (checkpoint, error) 
 	var saved checkpoint
 	switch err := json.Unmarshal(data, &saved); {
 	case err != nil || saved.FormatVersion < 1 || saved.FormatVersion > checkpointVersion ||
-		min(int64(saved.LineCount), saved.ByteCount, saved.ExpiredCount, saved.ConflictCount) < 0:
+		min(int64(saved.LineCount), saved.ByteCount, saved.ExpiredCount, saved.Started.ByteCount, saved.JournalByteCount) < 0 ||
+		saved.Started.ByteCount > maxLineBytes:
 		return empty, fmt.Errorf("%s is not an import checkpoint of format version 1 to %d", path, checkpointVersion)
-	case saved.ClusterID == "" || saved.ByteCount == 0:
+	case saved.FormatVersion == 2:
+		return empty, fmt.Errorf("%w: %s has format version 2, which does not record the lines that were sent; "+
+			"finish the import with the release that began it, or delete the file to start over", ErrResumeMismatch, path)
+	case saved.FormatVersion == 1 || saved.isEmpty():
 		return empty, nil
+	case saved.ClusterID == "":
+		return empty, fmt.Errorf("%w: %s records an import through nodes that report no cluster ID; delete it to start over",
+			ErrResumeMismatch, path)
 	case saved.ClusterID != clusterID:
 		return empty, fmt.Errorf("%w: %s records an import into cluster %q, but this is cluster %q; delete it to start over",
 			ErrResumeMismatch, path, saved.ClusterID, clusterID)
@@ -61,20 +80,28 @@ func (c *checkpoint) save(path string) error {
 	return replaceFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(c) })
 }
 
-func (c *checkpoint) addLines(data []byte, lineCount int) {
-	c.LineCount += lineCount
-	c.ByteCount += int64(len(data))
-	c.CRC32 = crc32.Update(c.CRC32, crc32.IEEETable, data)
+func (s *inputSpan) addLines(data []byte, lineCount int) {
+	s.LineCount += lineCount
+	s.ByteCount += int64(len(data))
+	s.CRC32 = crc32.Update(s.CRC32, crc32.IEEETable, data)
 }
 
-// skipPrefix passes the applied prefix to readAll, rather than seeking, to
-// support pipes and to prove that this is the same input.
-func (c *checkpoint) skipPrefix(input io.Reader, readAll func(io.Reader) error) error {
-	digest, prefix := crc32.NewIEEE(), &io.LimitedReader{R: input, N: c.ByteCount}
-	err := readAll(io.TeeReader(prefix, digest))
-	if err == nil && (prefix.N > 0 || digest.Sum32() != c.CRC32) {
-		return fmt.Errorf("%w: the first %d lines differ from those that the checkpoint records; delete it to start over",
-			ErrResumeMismatch, c.LineCount)
+// skipPrefix reads the prefix, and returns the lines of the started chunk. It does
+// not seek, to support pipes and to prove that this is the same input.
+func (c *checkpoint) skipPrefix(input io.Reader) (startedLines []byte, _ error) {
+	copySpan := func(output io.Writer, span inputSpan) error {
+		digest := crc32.NewIEEE()
+		byteCount, err := io.Copy(io.MultiWriter(output, digest), io.LimitReader(input, span.ByteCount))
+		if err == nil && (byteCount < span.ByteCount || digest.Sum32() != span.CRC32) {
+			return fmt.Errorf("%w: the first %d lines differ from those that the checkpoint records; delete it to start over",
+				ErrResumeMismatch, c.LineCount+c.Started.LineCount)
+		}
+		return err
 	}
-	return err
+	if err := copySpan(io.Discard, c.inputSpan); err != nil {
+		return nil, err
+	}
+	var started bytes.Buffer
+	err := copySpan(&started, c.Started)
+	return started.Bytes(), err
 }

@@ -32,7 +32,7 @@ func TestRepeatedImportsDoNotAccumulateOffsets(t *testing.T) {
 		require.Greater(t, version, lastVersion)
 		lastVersion = version
 	}
-	require.Less(t, lastVersion, uint64(41+2*minImportOffset+importCount))
+	require.Less(t, lastVersion, uint64(41+2*minImportOffset+importCount*(importVersionStep+1)))
 }
 
 func TestImportStartsEpochInShardsThatItDoesNotWrite(t *testing.T) {

@@ -56,6 +56,21 @@ func (c *expiryChecker) removeExpired(ctx context.Context, records []client.Reco
 	}), nil
 }
 
+// listDeleted returns those of records, whose keys a read has found absent, that have not expired.
+func (c *expiryChecker) listDeleted(ctx context.Context, records []client.Record) ([]client.Record, error) {
+	// maxExpiryDelay is how much later than a record's shard the probe's shard may see an expiry.
+	const maxExpiryDelay = time.Second
+	records, err := c.removeExpired(ctx, records)
+	limit := c.store.GetClusterTime().Add(maxExpiryDelay)
+	if !slices.ContainsFunc(records, func(record client.Record) bool { return !record.ExpiresAt.IsZero() && record.ExpiresAt.Before(limit) }) {
+		return records, err
+	}
+	if err := waitUntil(ctx, time.Now().Add(maxExpiryDelay)); err != nil {
+		return nil, err
+	}
+	return c.removeExpired(ctx, records)
+}
+
 // probeExpiry writes an unused key with the given expiry, and reports whether its shard finds it absent.
 func (c *expiryChecker) probeExpiry(ctx context.Context, expiry time.Time) (hasPassed bool, err error) {
 	key := expiryProbePrefix + rand.Text()

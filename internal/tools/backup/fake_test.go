@@ -30,6 +30,9 @@ type fakeCluster struct {
 	id           string
 	captures     map[uint64]*fakeCluster
 	logTime      time.Time
+	results      []*pb.IdempotencyResult
+	// injectFault runs under mutex for each shard's part of a load. An UnknownError may come with isApplied.
+	injectFault func(part []client.Record) (isApplied bool, err error)
 	// clockOffset is the error of GetClusterTime.
 	clockOffset time.Duration
 }
@@ -73,23 +76,6 @@ func (c *fakeCluster) listRecords(start, end string) []client.Record {
 	return records
 }
 
-func (c *fakeCluster) Load(_ context.Context, records []client.Record) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if err := c.beforeLoad(); err != nil {
-		return err
-	}
-	for _, record := range records {
-		start, _ := c.findShard(record.Key)
-		record.Version = max(c.lastVersions[start], record.Version) + 1
-		c.lastVersions[start], c.records[record.Key] = record.Version, record
-		if !record.ExpiresAt.IsZero() && !record.ExpiresAt.After(c.logTime) {
-			delete(c.records, record.Key)
-		}
-	}
-	return nil
-}
-
 func (c *fakeCluster) RaiseVersions(_ context.Context, version uint64) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -125,8 +111,17 @@ func (c *fakeCluster) ListRoutes(_ context.Context, span keys.Range) ([]*pb.Rout
 	return routes, nil
 }
 
-func (c *fakeCluster) Submit(*pb.Request, time.Duration, func(*pb.Response)) {
-	panic("a fakeCluster has no idempotency results")
+func (c *fakeCluster) Submit(request *pb.Request, _ time.Duration, done func(*pb.Response)) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
+	if request.GetRoutes != nil {
+		response.Routes, _ = c.ListRoutes(context.Background(), keys.Range{Start: request.GetRoutes.Start, End: request.GetRoutes.End})
+	} else {
+		c.results = append(c.results, request.Load.IdempotencyResults...)
+		response.LoadedCount = uint32(len(request.Load.IdempotencyResults))
+	}
+	done(response)
 }
 
 // leaderNodeID leads every shard, although ListRoutes names another node.
@@ -190,6 +185,9 @@ func (c *fakeCluster) ReadShard(
 			}
 			message = &pb.ReadShardResponse{}
 		}
+	}
+	if len(request.Start) == 0 {
+		message.IdempotencyResults = c.results
 	}
 	return visit(message)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
@@ -50,7 +49,8 @@ func FuzzResumeExport(f *testing.F) {
 	f.Add([]byte(firstLine), []byte{})
 	f.Fuzz(func(t *testing.T, content, marker []byte) {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export")
-		require.NoError(t, cluster.Load(t.Context(), []client.Record{{Key: "a", Value: []byte("1")}, {Key: "b", Value: []byte("2")}}))
+		cluster.putValue("a", "1")
+		cluster.putValue("b", "2")
 		require.NoError(t, os.WriteFile(path, content, fileMode))
 		if len(marker) > 0 {
 			require.NoError(t, os.WriteFile(path+UnfinishedExportSuffix, marker, fileMode))

@@ -1,19 +1,24 @@
 package backup
 
 import (
-	"bufio"
+	"cmp"
 	"context"
-	"crypto/sha256"
-	"encoding/binary"
 	"errors"
-	"io"
+	"fmt"
+	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
-	"github.com/finchline/splitkv/internal/tools/recordjson"
+)
+
+const (
+	// importVersionStep is the count of other writes to a shard after which its counter
+	// no longer proves that an import's load has not applied.
+	importVersionStep = 1 << 20
+	// maxConditionalRounds loads of a line are conditional under --overwrite, so that one which
+	// outlives its command replaces no later record. A key that keeps changing needs an unconditional one.
+	maxConditionalRounds = 4
 )
 
 // LineStore is the part of client.Client that import and export use.
@@ -22,154 +27,234 @@ type LineStore interface {
 	ClusterID() string
 }
 
-// lineLoader writes the records of an import. Calls for disjoint keys may run concurrently.
+// importLine is the last unexpired line of a chunk for one key.
+type importLine struct {
+	client.Record
+	state keyState
+}
+
+// setHandled records the line's result, given the key's record.
+func (l *importLine) setHandled(status keyStatus, version uint64, expiry time.Time) {
+	if l.state = (keyState{status: status, version: version}); !expiry.IsZero() {
+		l.state.expiryMicros = expiry.UnixMicro()
+	}
+}
+
+// listLastLines returns the last record of each key, in key order.
+func listLastLines(records []client.Record) []*importLine {
+	storage, lines := make([]importLine, len(records)), make([]*importLine, 0, len(records))
+	for index, record := range slices.Backward(records) {
+		storage[index].Record = record
+		lines = append(lines, &storage[index])
+	}
+	slices.SortStableFunc(lines, func(a, b *importLine) int { return cmp.Compare(a.Key, b.Key) })
+	return slices.CompactFunc(lines, func(a, b *importLine) bool { return a.Key == b.Key })
+}
+
+func filterLines(lines []*importLine, isSelected func(keyState) bool) []*importLine {
+	return slices.DeleteFunc(slices.Clone(lines), func(line *importLine) bool { return !isSelected(line.state) })
+}
+
+// lineLoader writes the chunks of an import, one after the other.
 type lineLoader struct {
-	store  LineStore
-	expiry expiryChecker
+	store     Store
+	state     *importState
+	expiry    expiryChecker
+	overwrite bool
 	// offset is added to the input's versions, not to the shards' counters, so
 	// repeated and resumed imports of one input do not accumulate offsets.
-	offset epochOffset
-	// lines holds a digest of each record of the input so far. The last line for a key wins, so
-	// an existing record that equals one of them may be replaced. It is nil if any record may.
-	lines *digestSet
-}
-
-func newLineLoader(store LineStore, overwrite bool) (loader *lineLoader, err error) {
-	if loader = (&lineLoader{store: store, expiry: expiryChecker{store: store}, offset: drawEpochOffset(minImportOffset)}); !overwrite {
-		loader.lines, err = newDigestSet()
-	}
-	return loader, err
-}
-
-func (l *lineLoader) close() {
-	if l.lines != nil {
-		l.lines.close()
-	}
-}
-
-type recordDigest [16]byte
-
-// hashRecord ignores the version, which a load changes.
-func hashRecord(record client.Record) recordDigest {
-	content := binary.BigEndian.AppendUint64(make([]byte, 0, 512), uint64(min(record.ExpiresAt.UnixMicro(), pb.MaxExpiryMicros)))
-	content = binary.AppendUvarint(content, uint64(len(record.Key)))
-	digest := sha256.Sum256(append(append(content, record.Key...), record.Value...))
-	return recordDigest(digest[:])
-}
-
-func (l *lineLoader) addLines(records ...client.Record) error {
-	digests := make([]byte, 0, len(records)*len(recordDigest{}))
-	for _, record := range records {
-		digest := hashRecord(record)
-		digests = append(digests, digest[:]...)
-	}
-	return l.lines.addDigests(digests)
-}
-
-func containsKey(index *pebble.DB, key []byte) (bool, error) {
-	_, closer, err := index.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return false, nil
-	} else if err != nil {
-		return false, err
-	}
-	return true, closer.Close()
-}
-
-// addImportedLines reads all of input, which an earlier run has imported.
-func (l *lineLoader) addImportedLines(input io.Reader) error {
-	if l.lines == nil {
-		_, err := io.Copy(io.Discard, input)
-		return err
-	}
-	scanner := bufio.NewScanner(input)
-	scanner.Buffer(make([]byte, chunkBytes), 2*maxLineBytes)
-	for scanner.Scan() {
-		// A line that does not parse is blank, or fails the checkpoint's checksum.
-		if record, err := recordjson.ParseRecord(scanner.Bytes()); err == nil {
-			if err := l.addLines(record); err != nil {
-				return err
-			}
-		}
-	}
-	return scanner.Err()
-}
-
-// loadRecords skips an expired record, because writing it would delete its key.
-func (l *lineLoader) loadRecords(ctx context.Context, all []client.Record) (omissions Omissions, err error) {
-	records, err := l.expiry.removeExpired(ctx, all)
-	if err != nil {
-		return omissions, err
-	}
-	localTime := time.Now()
-	omissions.ExpiredCount = int64(len(all) - len(records))
-	for index := range records {
-		records[index].Version = l.offset.raiseVersion(records[index].Version, localTime)
-	}
-	if l.lines == nil {
-		return omissions, loadRecords(ctx, l.store, records)
-	}
-	err = l.addLines(records...)
-	for expectedVersions := map[string]uint64{}; err == nil && len(records) > 0; {
-		var conflictingKeys []string
-		conflictingKeys, err = loadRecordsIf(ctx, l.store, records, expectedVersions)
-		if err != nil || len(conflictingKeys) == 0 {
-			break
-		}
-		records, err = l.resolveConflicts(ctx, records, conflictingKeys, expectedVersions, &omissions)
-	}
-	return omissions, err
+	offset         epochOffset
+	isEpochStarted bool
+	// lastVersion is the highest counter that a shard has reported.
+	lastVersion uint64
+	// hasOldRelease means that a node refuses conditional loads.
+	hasOldRelease bool
 }
 
 // startEpoch covers the keys that the input lacks: they may have existed in its source.
-func (l *lineLoader) startEpoch(ctx context.Context) error {
-	err := raiseVersions(ctx, l.store, uint64(l.offset))
-	if l.lines == nil && errors.Is(err, errOldRelease) {
+// It raises the counters, so the loads of an earlier run must be resolved first.
+func (l *lineLoader) startEpoch(ctx context.Context) (err error) {
+	if l.isEpochStarted {
 		return nil
+	}
+	l.isEpochStarted = true
+	l.lastVersion, err = getLastVersion(ctx, l.store)
+	if err := l.acceptOldRelease(ctx, err); err != nil {
+		return err
+	}
+	l.lastVersion = max(l.lastVersion, uint64(l.offset))
+	return raiseVersions(ctx, l.store, uint64(l.offset))
+}
+
+// acceptOldRelease returns err, unless unconditional loads can avoid it.
+func (l *lineLoader) acceptOldRelease(ctx context.Context, err error) error {
+	if !l.overwrite || !errors.Is(err, errOldRelease) {
+		return err
+	}
+	l.hasOldRelease = true
+	return l.state.extendLoadTimeout(ctx)
+}
+
+// loadChunk returns the count of imported lines. It skips an expired one, because writing it would delete its key.
+func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount int, err error) {
+	records, err := l.expiry.removeExpired(ctx, next.records)
+	if err != nil {
+		return 0, err
+	}
+	lines := listLastLines(records)
+	if err := errors.Join(l.state.index.readStates(lines), l.state.startChunk(next)); err != nil {
+		return 0, err
+	}
+	isOmitted := func(state keyState) bool { return state.status.isOmitted() }
+	previousOmittedCount := len(filterLines(lines, isOmitted))
+	if lines, err = l.state.resumeLines(lines); err != nil {
+		return 0, err
+	}
+	if err := l.resolveEarlierLoads(ctx, filterLines(lines, isSent)); err != nil {
+		return 0, err
+	}
+	if err := l.startEpoch(ctx); err != nil {
+		return 0, err
+	}
+	for round := 0; ; round++ {
+		pending := filterLines(lines, func(state keyState) bool { return state.isPending })
+		if len(pending) == 0 {
+			break
+		}
+		if err := l.loadLines(ctx, pending, l.hasOldRelease || l.overwrite && round >= maxConditionalRounds); err != nil {
+			if sent := filterLines(lines, isSent); len(sent) > 0 {
+				err = fmt.Errorf("%d keys of lines %d to %d, from %.100q to %.100q, may have been written: %w",
+					len(sent), l.state.LineCount+1, l.state.LineCount+next.lineCount, sent[0].Key, sent[len(sent)-1].Key, err)
+			}
+			return 0, err
+		}
+	}
+	if err := l.state.finishChunk(ctx, next, lines); err != nil {
+		return 0, err
+	}
+	l.state.ExpiredCount += int64(len(next.records) - len(records))
+	return len(records) + previousOmittedCount - len(filterLines(lines, isOmitted)), nil
+}
+
+func isSent(state keyState) bool { return state.sentVersion != 0 }
+
+// resolveEarlierLoads handles the lines that an earlier run sent without learning the outcome.
+// Those that are proved unwritten stay pending.
+func (l *lineLoader) resolveEarlierLoads(ctx context.Context, lines []*importLine) error {
+	if len(lines) == 0 {
+		return nil
+	}
+	if err := waitForEarlierLoads(ctx, l.state.getLoadTimeout()); err != nil {
+		return err
+	}
+	records := make([]client.Record, len(lines))
+	for index, line := range lines {
+		records[index] = client.Record{Key: line.Key, Version: line.state.sentVersion}
+	}
+	isUnwritten, err := proveUnwritten(ctx, l.store, records)
+	if err != nil {
+		return err
+	}
+	for index, line := range lines {
+		if isUnwritten[index] {
+			line.state.sentVersion = 0
+		}
+	}
+	return errors.Join(l.compareLines(ctx, filterLines(lines, isSent)), l.state.journalStates(lines))
+}
+
+// loadLines makes one attempt to handle each of lines. Without --overwrite, a key
+// that another client has written or deleted is only compared from then on.
+func (l *lineLoader) loadLines(ctx context.Context, lines []*importLine, isUnconditional bool) error {
+	writable := filterLines(lines, func(state keyState) bool { return l.overwrite || state.status <= keyOwned })
+	err := l.acceptOldRelease(ctx, l.sendLines(ctx, writable, isUnconditional))
+	if err == nil {
+		err = l.compareLines(ctx, filterLines(lines, func(state keyState) bool { return state.isPending }))
+	}
+	return errors.Join(err, l.state.journalStates(lines))
+}
+
+// sendLines gives all lines one Version. A chunk fits one request to each shard, which therefore assigns the next.
+func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUnconditional bool) error {
+	now := time.Now()
+	version := min(l.lastVersion, pb.GetMaxLoadedVersion(now))
+	for _, line := range lines {
+		version = max(version, l.offset.raiseVersion(line.Version, now))
+	}
+	version = epochOffset(importVersionStep).raiseVersion(version, now)
+	records := make([]client.Record, len(lines))
+	var expectedVersions []uint64
+	for index, line := range lines {
+		records[index] = line.Record
+		records[index].Version, line.state.sentVersion = version, version
+		if !isUnconditional {
+			expectedVersions = append(expectedVersions, line.state.version)
+		}
+	}
+	if err := l.state.journalStates(lines); err != nil {
+		return err
+	}
+	results, err := loadAtMostOnce(ctx, l.store, l.state, records, expectedVersions)
+	for index, result := range results {
+		l.lastVersion = max(l.lastVersion, version, result.Version)
+		if line := lines[index]; result.Outcome == pb.Outcome_OUTCOME_APPLIED {
+			line.setHandled(keyOwned, result.Version, line.ExpiresAt)
+		} else if result.Outcome != pb.Outcome_OUTCOME_UNKNOWN {
+			line.state.sentVersion = 0
+		}
 	}
 	return err
 }
 
-// resolveConflicts reads the existing records of conflictingKeys. It returns
-// those of records that may replace them, and sets their expectedVersions.
-func (l *lineLoader) resolveConflicts(
-	ctx context.Context, records []client.Record, conflictingKeys []string, expectedVersions map[string]uint64, omissions *Omissions,
-) (replacements []client.Record, err error) {
-	index, err := l.lines.getIndex()
+// compareLines reads the keys of pending lines whose loads have settled. It handles each
+// line, or leaves it pending with the version that it may replace.
+func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) error {
+	keys, linesByKey := make([]string, len(lines)), make(map[string]*importLine, len(lines))
+	for index, line := range lines {
+		keys[index], linesByKey[line.Key] = line.Key, line
+	}
+	// vanished holds the records that absent keys had, or may have had.
+	var vanished []client.Record
+	if err := visitRecords(ctx, l.store, keys, func(current client.Record) error {
+		switch line := linesByKey[current.Key]; {
+		case current.Version != 0:
+			l.compareLine(line, current)
+		case isSent(line.state):
+			vanished = append(vanished, line.Record)
+		case l.overwrite || line.state.status == keyUnseen:
+			line.state = keyState{isPending: true}
+		default:
+			vanished = append(vanished, client.Record{Key: line.Key, ExpiresAt: convertExpiry(line.state.expiryMicros)})
+		}
+		return nil
+	}); err != nil {
+		return err
+	}
+	deleted, err := l.expiry.listDeleted(ctx, vanished)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	lastByKey := make(map[string]client.Record, len(records))
-	for _, record := range records {
-		lastByKey[record.Key] = record
+	for _, record := range vanished {
+		line := linesByKey[record.Key]
+		line.state = keyState{isPending: !isSent(line.state)}
 	}
-	err = visitRecords(ctx, l.store, conflictingKeys, func(current client.Record) error {
-		record, digest := lastByKey[current.Key], hashRecord(current)
-		isInInput, err := containsKey(index, digest[:])
-		if err != nil {
-			return err
-		}
-		if current.Version == 0 || isInInput && digest != hashRecord(record) {
-			replacements, expectedVersions[record.Key] = append(replacements, record), current.Version
-		}
-		return setKept(index, current.Key, digest, current.Version != 0 && !isInInput, omissions)
-	})
-	return replacements, err
+	for _, record := range deleted {
+		linesByKey[record.Key].state = keyState{status: keyMissing}
+	}
+	return nil
 }
 
-// setKept counts an existing record once, and only until a later line proves to
-// equal it. An interrupted import may have written lines beyond its checkpoint.
-func setKept(index *pebble.DB, key string, digest recordDigest, isKept bool, omissions *Omissions) error {
-	const keptSuffix = 1
-	marker := append(digest[:], keptSuffix)
-	switch wasKept, err := containsKey(index, marker); {
-	case err != nil || isKept == wasKept:
-		return err
-	case isKept:
-		omissions.add(Omissions{ConflictCount: 1, ConflictingKey: []byte(key)})
-		return index.Set(marker, nil, pebble.NoSync)
+func (l *lineLoader) compareLine(line *importLine, current client.Record) {
+	state, isEqual := &line.state, hasEqualContent(current, line.Record)
+	isUnwritten := !isSent(*state) || current.Version <= state.sentVersion || current.Version == state.version
+	switch {
+	case isUnwritten && (l.overwrite || state.status == keyOwned && current.Version == state.version):
+		state.version, state.sentVersion = current.Version, 0
+	case !isUnwritten && isEqual && current.Version == state.sentVersion+1:
+		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
+	case isEqual:
+		line.setHandled(keyEqual, current.Version, current.ExpiresAt)
 	default:
-		omissions.add(Omissions{ConflictCount: -1})
-		return index.Delete(marker, pebble.NoSync)
+		line.setHandled(keyDiffering, current.Version, current.ExpiresAt)
 	}
 }

@@ -1,11 +1,11 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
+	"strings"
+	"sync"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -17,12 +17,16 @@ var ErrNotEmpty = errors.New("the cluster is not empty")
 
 // CheckEmpty returns ErrNotEmpty if store holds a record.
 func CheckEmpty(ctx context.Context, store Store) error {
+	return checkEmptyExcept(ctx, store, func(string) bool { return false })
+}
+
+func checkEmptyExcept(ctx context.Context, store Store, isIgnored func(key string) bool) error {
 	for start := ""; ; {
 		page, err := scanPage(ctx, store, start, "", 1)
 		if err != nil {
 			return err
 		}
-		if len(page.Records) > 0 {
+		if len(page.Records) > 0 && !isIgnored(page.Records[0].Key) {
 			return fmt.Errorf("%w: it holds key %.100q", ErrNotEmpty, page.Records[0].Key)
 		}
 		if start = page.NextStart; start == "" {
@@ -38,29 +42,86 @@ func (b *Verified) Restore(ctx context.Context, store Store, progress *Progress)
 	if err := CheckEmpty(ctx, store); err != nil {
 		return err
 	}
-	epochStart := b.drawEpochStart()
-	if err := raiseVersions(ctx, store, epochStart); err != nil {
-		return err
+	run := b.newRestoreRun(store, progress)
+	if err := run.marker.takeOwnership(ctx); err != nil {
+		return explainLoadError(err)
 	}
-	if err := loadRecords(ctx, store, []client.Record{{Key: b.getMarkerKey()}}); err != nil {
-		return err
-	}
-	return b.restoreBlocks(ctx, store, progress, func(ctx context.Context, next block) error {
-		return next.restore(ctx, store, epochStart)
-	})
+	return run.finishRestore(ctx)
 }
 
 // getMarkerKey returns the key that exists while a restore of this backup is unfinished.
 func (b *Verified) getMarkerKey() string { return "\x00unfinished-restore/" + b.Manifest.SHA256 }
 
-// restoreBlocks calls restore for each block, and then deletes the marker.
-func (b *Verified) restoreBlocks(
-	ctx context.Context, store Store, progress *Progress, restore func(context.Context, block) error,
-) error {
-	if err := b.visitBlocks(ctx, progress, restore); err != nil {
+// restoreRun is one command's part of a restore.
+type restoreRun struct {
+	backup   *Verified
+	store    Store
+	progress *Progress
+	marker   *restoreMarker
+	expiry   expiryChecker
+	// mayHaveRecords means that an earlier run has reached the records.
+	mayHaveRecords bool
+
+	missingMutex sync.Mutex
+	missingCount int
+}
+
+func (b *Verified) newRestoreRun(store Store, progress *Progress) *restoreRun {
+	return &restoreRun{
+		backup: b, store: store, progress: progress, marker: &restoreMarker{store: store, key: b.getMarkerKey()},
+		expiry: expiryChecker{store: store},
+	}
+}
+
+func (r *restoreRun) isOwnKey(key string) bool {
+	return key == r.marker.key || strings.HasPrefix(key, expiryProbePrefix)
+}
+
+// finishRestore requires that the run owns the marker, and that no load of an earlier run can apply.
+func (r *restoreRun) finishRestore(ctx context.Context) error {
+	deleteMarker := func() error { return r.marker.updateValue(ctx, pastExpiry, func(*markerValue) {}) }
+	if r.mayHaveRecords = r.marker.getValue().Versions != (versionPlan{}); !r.mayHaveRecords {
+		if err := r.prepareCluster(ctx); errors.Is(err, ErrNotEmpty) || errors.Is(err, errOldRelease) {
+			return errors.Join(err, deleteMarker())
+		} else if err != nil {
+			return err
+		}
+	}
+	if err := r.restoreRecords(ctx); err != nil {
 		return err
 	}
-	return loadRecords(ctx, store, []client.Record{{Key: b.getMarkerKey(), ExpiresAt: pastExpiry}})
+	if err := deleteMarker(); err != nil || r.missingCount == 0 {
+		return err
+	}
+	return fmt.Errorf("restored all but %d records: %w", r.missingCount, ErrMissingKeys)
+}
+
+// prepareCluster starts the epoch and restores the idempotency results. They precede every record,
+// so a retry is either replayed, or leaves a record that the second check finds.
+func (r *restoreRun) prepareCluster(ctx context.Context) error {
+	// Another restore may have begun, or even finished, before the marker was written.
+	if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
+		return err
+	}
+	lastVersion, err := getLastVersion(ctx, r.store)
+	if err != nil {
+		return err
+	}
+	epochStart := max(r.backup.drawEpochStart(), lastVersion)
+	if err := raiseVersions(ctx, r.store, epochStart); err != nil {
+		return err
+	}
+	if r.backup.hasResults.Load() {
+		if err := r.backup.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
+			return r.loadIdempotencyResults(ctx, next.results)
+		}); err != nil {
+			return err
+		}
+		if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
+			return err
+		}
+	}
+	return r.marker.updateValue(ctx, time.Time{}, func(value *markerValue) { value.Versions = newVersionPlan(epochStart) })
 }
 
 // drawEpochStart returns the version above which a restored cluster continues.
@@ -76,63 +137,38 @@ func (b *Verified) drawEpochStart() uint64 {
 	return drawEpochOffset(minRestoreOffset).raiseVersion(lastVersion, time.Now())
 }
 
-// getExpiry limits the expiry, because a backup of format version 1 may hold a later one than a load accepts.
-func getExpiry(record *pb.Record) time.Time {
-	if record.ExpiresAtMicros == 0 {
+// convertExpiry limits the expiry, because a backup of format version 1 may hold a later one than a load accepts.
+func convertExpiry(micros int64) time.Time {
+	if micros == 0 {
 		return time.Time{}
 	}
-	return time.UnixMicro(min(record.ExpiresAtMicros, pb.MaxExpiryMicros))
+	return time.UnixMicro(min(micros, pb.MaxExpiryMicros))
 }
 
-func convertRecords(records []*pb.Record, version uint64) []client.Record {
+func convertRecords(records []*pb.Record) []client.Record {
 	converted := make([]client.Record, len(records))
 	for index, record := range records {
-		converted[index] = client.Record{Key: string(record.Key), Value: record.Value, Version: version, ExpiresAt: getExpiry(record)}
+		converted[index] = client.Record{Key: string(record.Key), Value: record.Value, ExpiresAt: convertExpiry(record.ExpiresAtMicros)}
 	}
 	return converted
 }
 
-func (b block) restore(ctx context.Context, store Store, epochStart uint64) error {
-	if len(b.records) == 0 {
-		return loadIdempotencyResults(ctx, store, b.results)
-	}
-	converted := convertRecords(b.records, epochStart)
-	conflictingKeys, err := loadRecordsIf(ctx, store, converted, nil)
-	if err != nil {
+// loadIdempotencyResults may write a result twice, which is harmless: no client can change or delete one.
+func (r *restoreRun) loadIdempotencyResults(ctx context.Context, results []*pb.IdempotencyResult) error {
+	loadPrefix := func(ctx context.Context) error {
+		response, err := submitRequest(ctx, r.store, &pb.Request{Load: &pb.LoadRequest{IdempotencyResults: results}})
+		if err == nil && response.LoadedCount == 0 {
+			return errors.New("the node loaded none")
+		}
+		results = results[response.GetLoadedCount():]
 		return err
 	}
-	// A load that was repeated meets its own records.
-	return visitRecords(ctx, store, conflictingKeys, func(current client.Record) error {
-		index, _ := slices.BinarySearchFunc(converted, current, func(a, b client.Record) int { return cmp.Compare(a.Key, b.Key) })
-		if expected := converted[index]; current.Version == 0 && !expected.ExpiresAt.IsZero() ||
-			current.Version != 0 && hashRecord(current) == hashRecord(expected) {
-			return nil
-		}
-		return fmt.Errorf("%w: another client wrote key %.100q during the restore", ErrNotEmpty, current.Key)
-	})
-}
-
-func loadIdempotencyResults(ctx context.Context, store Store, results []*pb.IdempotencyResult) error {
-	loadPrefix := func() error {
-		responses := make(chan *pb.Response, 1)
-		request := &pb.Request{Load: &pb.LoadRequest{IdempotencyResults: results}}
-		store.Submit(request, time.Minute, func(response *pb.Response) { responses <- response })
-		select {
-		case <-ctx.Done():
-			return ctx.Err()
-		case response := <-responses:
-			if response.Outcome == pb.Outcome_OUTCOME_UNKNOWN {
-				return &client.UnknownError{Message: response.Failure.GetMessage()}
-			} else if response.LoadedCount == 0 {
-				return &client.RejectedError{Reason: response.Failure.GetReason(), Message: response.Failure.GetMessage()}
-			}
-			results = results[response.LoadedCount:]
-			return nil
-		}
-	}
 	for len(results) > 0 {
-		if err := repeatWhileOverloaded(ctx, loadPrefix); err != nil {
-			return fmt.Errorf("restore idempotency keys, which nodes of cluster version 1 refuse: %w", err)
+		if err := repeatUnderLease(ctx, r.marker, loadPrefix, func(ctx context.Context) error {
+			_, err := scanPage(ctx, r.store, string(results[0].Partition), "", 1) // An outage of the shard ends the retries.
+			return err
+		}); err != nil {
+			return fmt.Errorf("restore idempotency keys: %w", err)
 		}
 	}
 	return nil

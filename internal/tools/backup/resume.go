@@ -1,7 +1,7 @@
 package backup
 
 import (
-	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -9,71 +9,69 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// Resume finishes a Restore that was interrupted. It compares store with the backup,
-// and writes nothing if store holds any other record, or if that Restore has finished:
-// a missing record has then been deleted.
+// Resume finishes a Restore that was interrupted, and ends one that still runs. It compares store
+// with the backup, and writes nothing if store holds any other record, or if that Restore has
+// finished: a missing record has then been deleted.
 func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) error {
-	// A restore has raised every shard's versions before it writes its first record.
-	if err := b.Restore(ctx, store, progress); !errors.Is(err, ErrNotEmpty) {
+	if err := CheckEmpty(ctx, store); err == nil {
+		return b.Restore(ctx, store, progress)
+	} else if !errors.Is(err, ErrNotEmpty) {
 		return err
 	}
-	markerKey, isUnfinished := b.getMarkerKey(), false
-	if err := visitRecords(ctx, store, []string{markerKey}, func(marker client.Record) error {
-		isUnfinished = marker.Version != 0
-		return nil
-	}); err != nil {
+	run := b.newRestoreRun(store, progress)
+	if err := run.marker.readValue(ctx); err != nil {
 		return err
 	}
-	expiry := expiryChecker{store: store}
+	isUnfinished := run.marker.version != 0
 	if err := b.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
-		missing, err := next.listMissingRecords(ctx, store, markerKey)
+		if next.results != nil {
+			return nil
+		}
+		missing, err := run.listMissingRecords(ctx, next.span, convertRecords(next.records))
 		if err != nil || isUnfinished {
 			return err
 		}
-		unexpired, err := expiry.removeExpired(ctx, convertRecords(missing, 0))
-		if len(unexpired) > 0 {
-			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, unexpired[0].Key)
+		deleted, err := run.expiry.listDeleted(ctx, missing)
+		if len(deleted) > 0 {
+			return fmt.Errorf("%w: it lacks key %.100q, but holds no unfinished restore of this backup", ErrNotEmpty, deleted[0].Key)
 		}
 		return err
 	}); err != nil || !isUnfinished {
 		return err
 	}
-	epochStart := b.drawEpochStart()
-	return b.restoreBlocks(ctx, store, progress, func(ctx context.Context, next block) (err error) {
-		if next.records, err = next.listMissingRecords(ctx, store, markerKey); err != nil {
-			return err
-		}
-		return next.restore(ctx, store, epochStart)
-	})
+	if err := run.marker.takeOwnership(ctx); err != nil {
+		return err
+	}
+	if err := waitForEarlierLoads(ctx, run.marker.getLoadTimeout()); err != nil {
+		return err
+	}
+	return run.finishRestore(ctx)
 }
 
-// listMissingRecords returns ErrNotEmpty if store holds a record in the block's span that the block lacks.
-func (b block) listMissingRecords(ctx context.Context, store Store, markerKey string) (missing []*pb.Record, _ error) {
-	if b.results != nil {
-		return nil, nil
-	}
-	remaining := b.records
-	for start := string(b.span.Start); ; {
-		page, err := scanPage(ctx, store, start, string(b.span.End), pb.MaxScanLimit)
+// listMissingRecords returns those of records that the store lacks, or ErrNotEmpty if it holds another in span.
+func (r *restoreRun) listMissingRecords(ctx context.Context, span keys.Range, records []client.Record) (missing []client.Record, _ error) {
+	for start := string(span.Start); ; {
+		page, err := scanPage(ctx, r.store, start, string(span.End), pb.MaxScanLimit)
 		if err != nil {
 			return nil, err
 		}
 		for _, stored := range page.Records {
-			if stored.Key == markerKey {
+			index, isFound := slices.BinarySearchFunc(records, stored.Key, func(record client.Record, key string) int {
+				return cmp.Compare(record.Key, key)
+			})
+			if !isFound && r.isOwnKey(stored.Key) {
 				continue
 			}
-			index, isFound := slices.BinarySearchFunc(remaining, []byte(stored.Key), func(record *pb.Record, key []byte) int {
-				return bytes.Compare(record.Key, key)
-			})
-			if !isFound || !bytes.Equal(stored.Value, remaining[index].Value) || !stored.ExpiresAt.Equal(getExpiry(remaining[index])) {
+			if !isFound || !hasEqualContent(stored, records[index]) {
 				return nil, fmt.Errorf("%w: its record with key %.100q is not from this backup", ErrNotEmpty, stored.Key)
 			}
-			missing, remaining = append(missing, remaining[:index]...), remaining[index+1:]
+			missing, records = append(missing, records[:index]...), records[index+1:]
 		}
 		if start = page.NextStart; start == "" {
-			return append(missing, remaining...), nil
+			return append(missing, records...), nil
 		}
 	}
 }

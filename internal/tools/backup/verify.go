@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,8 +18,12 @@ const parallelBlockCount = 4
 
 // Verified is a backup whose every byte has been checked.
 type Verified struct {
-	Manifest  *Manifest
-	directory string
+	Manifest *Manifest
+	// Notify, if set, receives a message for each key that a restore leaves absent.
+	Notify func(message string)
+
+	directory  string
+	hasResults atomic.Bool
 }
 
 // Verify reads the whole backup in directory. It needs no cluster.
@@ -28,7 +33,12 @@ func Verify(ctx context.Context, directory string, progress *Progress) (*Verifie
 		return nil, err
 	}
 	backup := &Verified{Manifest: manifest, directory: directory}
-	if err := backup.visitBlocks(ctx, progress, func(context.Context, block) error { return nil }); err != nil {
+	if err := backup.visitBlocks(ctx, progress, func(_ context.Context, next block) error {
+		if next.results != nil {
+			backup.hasResults.Store(true)
+		}
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	return backup, nil
@@ -44,26 +54,14 @@ type block struct {
 
 // visitBlocks calls visit for every block, in parallel and in no order. The records' spans tile the key space.
 func (b *Verified) visitBlocks(ctx context.Context, progress *Progress, visit func(context.Context, block) error) error {
-	root, err := os.OpenRoot(b.directory) // A manifest cannot name a file outside it.
-	if err != nil {
-		return err
-	}
-	defer root.Close()
-	for _, piece := range b.Manifest.Pieces {
-		progress.TotalBytes.Add(int64(piece.ByteCount))
-	}
+	b.addTotalBytes(progress)
 	pieces, ctx := errgroup.WithContext(ctx)
 	pieces.SetLimit(parallelPieceCount)
 	for _, piece := range b.Manifest.Pieces {
 		pieces.Go(func() error {
-			file, err := root.Open(piece.File)
-			if err != nil {
-				return fmt.Errorf("%w: %w", ErrCorrupt, err)
-			}
-			defer file.Close()
 			blocks, ctx := errgroup.WithContext(ctx)
 			blocks.SetLimit(parallelBlockCount)
-			startVisit := func(next block) {
+			err := b.visitPiece(ctx, piece, func(next block) error {
 				blocks.Go(func() error {
 					if err := visit(ctx, next); err != nil {
 						return err
@@ -71,27 +69,47 @@ func (b *Verified) visitBlocks(ctx context.Context, progress *Progress, visit fu
 					progress.add(len(next.records), next.byteCount)
 					return nil
 				})
-			}
-			// A block's span ends at the first key of the next.
-			last := block{span: piece.getRange()}
-			err = readPiece(file, &piece, func(content *pb.LoadRequest, byteCount int) error {
-				if len(content.IdempotencyResults) > 0 {
-					startVisit(block{results: content.IdempotencyResults})
-				}
-				records := content.Records
-				if len(last.records) > 0 && len(records) > 0 {
-					last.span.End = records[0].Key
-					startVisit(last)
-					last = block{span: keys.Range{Start: records[0].Key, End: piece.End}}
-				}
-				last.records, last.byteCount = append(last.records, records...), last.byteCount+byteCount
-				return ctx.Err()
+				return nil
 			})
-			if err == nil {
-				startVisit(last)
-			}
 			return cmp.Or(blocks.Wait(), err)
 		})
 	}
 	return pieces.Wait()
+}
+
+func (b *Verified) addTotalBytes(progress *Progress) {
+	for _, piece := range b.Manifest.Pieces {
+		progress.TotalBytes.Add(int64(piece.ByteCount))
+	}
+}
+
+// visitPiece calls visit for every block of piece, with the records in key order.
+func (b *Verified) visitPiece(ctx context.Context, piece Piece, visit func(block) error) error {
+	file, err := os.OpenInRoot(b.directory, piece.File) // A manifest cannot name a file outside it.
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	defer file.Close()
+	// A block's span ends at the first key of the next.
+	last := block{span: piece.getRange()}
+	if err := readPiece(file, &piece, func(content *pb.LoadRequest, byteCount int) error {
+		if len(content.IdempotencyResults) > 0 {
+			if err := visit(block{results: content.IdempotencyResults}); err != nil {
+				return err
+			}
+		}
+		records := content.Records
+		if len(last.records) > 0 && len(records) > 0 {
+			last.span.End = records[0].Key
+			if err := visit(last); err != nil {
+				return err
+			}
+			last = block{span: keys.Range{Start: records[0].Key, End: piece.End}}
+		}
+		last.records, last.byteCount = append(last.records, records...), last.byteCount+byteCount
+		return ctx.Err()
+	}); err != nil {
+		return err
+	}
+	return visit(last)
 }

@@ -71,6 +71,7 @@ number of nodes and shards. It stops if another client writes a key of the backu
 			if _, err := runTransfer(command, "verified", verify); err != nil {
 				return err
 			}
+			verified.Notify = newProgressPrinter(command).printNotice
 			summary, err := runTransfer(command, "restored", func(progress *backup.Progress) error {
 				if *resume {
 					return verified.Resume(ctx, store, progress)

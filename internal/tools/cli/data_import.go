@@ -38,8 +38,9 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 
 Use "key_base64" and "value_base64" for binary data. The last line for a key
 wins, and expired records are skipped. If a key already has a different record,
-that is kept, the rest is imported, and the exit code is 5. A bad line stops the
-import after all lines before it have been written.`,
+or another client deletes it between two of its lines, it is left as it is, the
+rest is imported, and the exit code is 5. A bad line stops the import after all
+lines before it have been written.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	var settings backup.ImportOptions
@@ -57,6 +58,7 @@ import after all lines before it have been written.`,
 		}
 		defer input.Close()
 		return options.withClient(command.Context(), bulkClientConfig, func(store *client.Client) (err error) {
+			settings.Notify = newProgressPrinter(command).printNotice
 			var summary importSummary
 			summary.transferSummary, err = runTransfer(command, "imported", func(progress *backup.Progress) (err error) {
 				if file, ok := input.(*os.File); ok {
@@ -71,12 +73,7 @@ import after all lines before it have been written.`,
 				return explainImportError(err, summary)
 			}
 			err = options.printResult(command, summary, func(output io.Writer) { fmt.Fprintln(output, summary) })
-			if err == nil && summary.ConflictCount > 0 {
-				return withExitCode(exitConflict, fmt.Errorf(
-					"kept %s existing records that differ from the input, such as %.100q; --overwrite replaces them",
-					humanize.Comma(summary.ConflictCount), summary.ConflictingKey))
-			}
-			return err
+			return cmp.Or(err, explainOmissions(summary.Omissions, settings))
 		})
 	}
 	return command
@@ -90,6 +87,27 @@ func checkExportFinished(path string) error {
 			return newUsageError("%s is an unfinished export; complete it with 'export --resume', or delete %[1]s%s",
 				name, backup.UnfinishedExportSuffix)
 		}
+	}
+	return nil
+}
+
+// explainOmissions returns nil if the cluster holds the last unexpired line of every key.
+func explainOmissions(omissions backup.Omissions, settings backup.ImportOptions) error {
+	var conflictErr, missingErr error
+	if omissions.ConflictCount > 0 {
+		advice := "--overwrite replaces them"
+		if settings.Overwrite {
+			advice = "another client may have written them after this import did"
+		}
+		conflictErr = fmt.Errorf("kept %s existing records that differ from the input, such as %.100q; %s",
+			humanize.Comma(omissions.ConflictCount), omissions.ConflictingKey, advice)
+	}
+	if omissions.MissingCount > 0 {
+		missingErr = fmt.Errorf("did not write %s records: %w; a new import writes them",
+			humanize.Comma(omissions.MissingCount), backup.ErrMissingKeys)
+	}
+	if err := errors.Join(conflictErr, missingErr); err != nil {
+		return withExitCode(exitConflict, err)
 	}
 	return nil
 }

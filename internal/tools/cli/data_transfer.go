@@ -63,7 +63,7 @@ func classifyTransferError(err error) error {
 	case errors.Is(err, backup.ErrCorrupt):
 		return withExitCode(exitViolation, err)
 	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch),
-		errors.Is(err, backup.ErrInUse):
+		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys):
 		return withExitCode(exitConflict, err)
 	case errors.Is(err, fs.ErrNotExist):
 		return withExitCode(exitUsage, err)

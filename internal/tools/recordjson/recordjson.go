@@ -74,6 +74,11 @@ func WriteLine(output io.Writer, record client.Record) (int, error) {
 	return output.Write(append(line, '\n'))
 }
 
+// IsBlank reports whether line holds only white space, after an optional byte order mark.
+func IsBlank(line []byte) bool {
+	return len(bytes.TrimSpace(bytes.TrimPrefix(line, byteOrderMark))) == 0
+}
+
 // ParseRecord decodes one record, and checks it against the cluster's limits.
 func ParseRecord(line []byte) (client.Record, error) {
 	var encoded Record

@@ -1,0 +1,103 @@
+package backup
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/client"
+)
+
+const (
+	restoreMarkerVersion  = 1
+	minRestoreLoadTimeout = 5 * time.Second
+)
+
+var errMarkerLost = fmt.Errorf("the restore of this backup is %w", ErrInUse)
+
+// markerValue is the JSON value of the key that exists while a restore is unfinished.
+type markerValue struct {
+	FormatVersion int `json:"format_version"`
+	// Owner identifies the only run that may write.
+	Owner             string `json:"owner"`
+	HasMaxLoadTimeout bool   `json:"has_max_load_timeout"`
+	// Versions is zero until the idempotency results are restored, and records may be written.
+	Versions versionPlan `json:"versions"`
+}
+
+// restoreMarker is one run's hold on that key, and its loadLease. It is safe for concurrent use.
+type restoreMarker struct {
+	store Store
+	key   string
+
+	mutex   sync.Mutex
+	value   markerValue
+	version uint64 // zero if the key is absent
+}
+
+func (m *restoreMarker) readValue(ctx context.Context) error {
+	return visitRecords(ctx, m.store, []string{m.key}, func(record client.Record) error {
+		m.version = record.Version
+		if m.version != 0 && (json.Unmarshal(record.Value, &m.value) != nil || m.value.FormatVersion != restoreMarkerVersion) {
+			return fmt.Errorf("%w: another release began this restore; finish it with that release", ErrResumeMismatch)
+		}
+		return nil
+	})
+}
+
+// updateValue changes the marker, unless another run has. With pastExpiry, it deletes it.
+func (m *restoreMarker) updateValue(ctx context.Context, expiry time.Time, update func(*markerValue)) error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	value := m.value
+	update(&value)
+	encoded, _ := json.Marshal(value) // cannot fail
+	return repeatWhileOverloaded(ctx, func() error {
+		results, err := m.store.LoadEach(ctx, []client.Record{{Key: m.key, Value: encoded, ExpiresAt: expiry}}, []uint64{m.version})
+		if err != nil {
+			return err
+		}
+		if results[0].Outcome != pb.Outcome_OUTCOME_APPLIED {
+			return errMarkerLost
+		}
+		m.value, m.version = value, results[0].Version
+		return nil
+	})
+}
+
+func (m *restoreMarker) takeOwnership(ctx context.Context) error {
+	return m.updateValue(ctx, time.Time{}, func(value *markerValue) { value.FormatVersion, value.Owner = restoreMarkerVersion, rand.Text() })
+}
+
+func (m *restoreMarker) getValue() markerValue {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.value
+}
+
+func (m *restoreMarker) getLoadTimeout() time.Duration {
+	if m.getValue().HasMaxLoadTimeout {
+		return maxLoadTimeout
+	}
+	return minRestoreLoadTimeout
+}
+
+func (m *restoreMarker) extendLoadTimeout(ctx context.Context) error {
+	return m.updateValue(ctx, time.Time{}, func(value *markerValue) { value.HasMaxLoadTimeout = true })
+}
+
+func (m *restoreMarker) checkOwnership(ctx context.Context) error {
+	records, err := m.store.BatchGet(ctx, m.key)
+	if err != nil {
+		return err
+	}
+	var current markerValue
+	if json.Unmarshal(records[0].Value, &current) != nil || current.Owner != m.getValue().Owner {
+		return errMarkerLost
+	}
+	return nil
+}
