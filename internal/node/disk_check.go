@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -24,6 +25,8 @@ import (
 //   - Other nodes know the highest epoch of any copy, wherever it ran (peer_epochs.go).
 //   - A replica that lists no other voter has nobody to recover from, and asks
 //     every node of which there is any sign (other_members.go).
+//
+// A release of cluster version 1 makes none of these checks in full, so its peers make their own (earlier_release.go).
 
 // diskEpoch orders the histories of a node's disk. It grows by a random step,
 // so that two copies of one disk do not reach the same value.
@@ -92,9 +95,10 @@ func (n *Node) checkDisk() error {
 	}
 	records := n.shared.Catalog
 	epoch, position, isKnown := detector.Load()
-	// A release of version 1 may have run on a copy, and it neither updates this detector nor announces an epoch.
-	isKnown = isKnown && ids.DecodeClusterVersion(records.Identity().FormatVersion) >= ids.ClusterVersion2
-	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition())
+	// A release of version 1 does not update this detector. Until the cluster version
+	// has risen, some peer may still accept such a release on a copy of this disk.
+	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()) &&
+		directory.DecodeSavedVersion(records.Identity().DirectoryState) >= ids.ClusterVersion2
 	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs)
 	n.detectorPeer = detector.LoadPeer()
 
@@ -106,7 +110,7 @@ func (n *Node) checkDisk() error {
 		if len(records.Shards()) > 0 {
 			n.options.Logger.Warn("the machine restarted or the disk is an old copy; replicas will consult their peers before they vote")
 		}
-		n.beginEpochLocked(c.epoch)
+		n.beginEpochLocked(max(c.epoch, diskEpoch(records.Identity().HighestDiskEpoch), diskEpoch(epoch)))
 	}
 	c.announcedEpoch.Store(uint64(c.epoch))
 	return nil
@@ -118,7 +122,9 @@ func (n *Node) beginEpochLocked(floor diskEpoch) {
 	epoch, shards := floor+1+diskEpoch(n.options.Runtime.Uint64()%maxEpochStep), n.shared.Catalog.Shards()
 	n.diskCheck.epoch = epoch
 	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-		batch.EditIdentity(func(identity *statepb.Identity) { identity.DiskEpoch = uint64(epoch) })
+		batch.EditIdentity(func(identity *statepb.Identity) {
+			identity.DiskEpoch, identity.HighestDiskEpoch = uint64(epoch), uint64(epoch)
+		})
 		for _, shard := range shards {
 			if !isTombstone(batch.Get(shard)) {
 				batch.Edit(shard, func(record *statepb.Catalog) { record.Recovering = true })

@@ -11,8 +11,9 @@ import (
 // GetClusterVersion returns the version whose commands and formats the started node may use.
 func (n *Node) GetClusterVersion() ids.ClusterVersion { return n.directory.GetClusterVersion() }
 
-func (h directoryHost) GetDiskVersion() ids.ClusterVersion {
-	return ids.DecodeClusterVersion(h.diskVersion.Load())
+// GetDiskVersion returns the lowest cluster version that the release of this node, and of each peer, must know.
+func (n *Node) GetDiskVersion() ids.ClusterVersion {
+	return ids.DecodeClusterVersion(n.diskVersion.Load())
 }
 
 func (h directoryHost) RaiseDiskVersion(version ids.ClusterVersion) {
@@ -22,8 +23,28 @@ func (h directoryHost) RaiseDiskVersion(version ids.ClusterVersion) {
 		h.options.OnFailure(fmt.Errorf("the cluster requires version %d, but this release knows only up to %d; upgrade the node",
 			version, h.options.MaxClusterVersion))
 	default:
+		if h.GetDiskVersion() < ids.ClusterVersion2 {
+			// A release of version 1 may have lowered a peer's epoch. Pings have corrected that
+			// between nodes that share a shard. Any others would first meet during a repair.
+			h.peerEpochs.retainPeers(h.collectShardMembers())
+		}
 		h.shared.Catalog.Update(func() { h.diskVersion.Store(uint32(version)) }, func(batch *catalog.Batch) {
-			batch.EditIdentity(func(identity *statepb.Identity) { identity.FormatVersion = uint32(version) })
+			batch.EditIdentity(func(identity *statepb.Identity) {
+				identity.FormatVersion, identity.PeerEpochs = uint32(version), h.peerEpochs.encode()
+			})
 		})
 	}
+}
+
+// collectShardMembers returns the set of nodes that share a shard with this one.
+func (n *Node) collectShardMembers() map[ids.NodeID]bool {
+	members := make(map[ids.NodeID]bool)
+	for _, shard := range n.shared.Catalog.Shards() {
+		if record := n.shared.Catalog.Get(shard); !isTombstone(record) {
+			for _, member := range record.Shard.Replicas {
+				members[member.NodeID()] = true
+			}
+		}
+	}
+	return members
 }

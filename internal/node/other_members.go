@@ -78,6 +78,16 @@ func (n *Node) answerDescriptorQuery(from ids.NodeID, query *peerpb.DescriptorEx
 	})
 }
 
+// queryEarlierRelease gets the answer to query from a release of cluster version 1, which ignores the query itself.
+func (n *Node) queryEarlierRelease(peer ids.NodeID, query *peerpb.DescriptorExchange) {
+	shard := ids.ShardID(query.ShardId)
+	n.gateway.QueryDescriptor(peer, shard, func(descriptor *pb.Shard) {
+		if r := n.replicas.get(shard); r != nil {
+			r.ReceiveDescriptor(peer, &peerpb.DescriptorExchange{ShardId: query.ShardId, Nonce: query.Nonce, Shard: descriptor})
+		}
+	})
+}
+
 func hasMemberBesides(shard *pb.Shard, node ids.NodeID) bool {
 	return slices.ContainsFunc(shard.Replicas, func(member *pb.Replica) bool { return member.NodeID() != node })
 }

@@ -20,10 +20,12 @@ import (
 type peerEpochs struct {
 	mu               sync.RWMutex
 	highest, durable map[ids.NodeID]diskEpoch
+	// rollbacks holds the peers in highest whose last message had no epoch.
+	rollbacks map[ids.NodeID]*peerRollback
 }
 
 func newPeerEpochs(stored []*statepb.PeerEpoch) *peerEpochs {
-	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch)}
+	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch), rollbacks: make(map[ids.NodeID]*peerRollback)}
 	p.markDurable(stored)
 	p.highest = maps.Clone(p.durable)
 	return p
@@ -32,13 +34,14 @@ func newPeerEpochs(stored []*statepb.PeerEpoch) *peerEpochs {
 // recordEpoch returns the highest epoch that peer had announced before, or zero.
 func (p *peerEpochs) recordEpoch(peer ids.NodeID, epoch diskEpoch) diskEpoch {
 	p.mu.RLock()
-	previous := p.highest[peer]
+	previous, rollback := p.highest[peer], p.rollbacks[peer]
 	p.mu.RUnlock()
-	if epoch > previous {
+	if epoch > previous || rollback != nil {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		previous = p.highest[peer]
 		p.highest[peer] = max(previous, epoch)
+		delete(p.rollbacks, peer)
 	}
 	return previous
 }
@@ -55,6 +58,15 @@ func (p *peerEpochs) markDurable(stored []*statepb.PeerEpoch) {
 	for _, entry := range stored {
 		p.durable[ids.NodeID(entry.NodeId)] = diskEpoch(entry.DiskEpoch)
 	}
+}
+
+// retainPeers deletes the epochs of the nodes that are not in peers.
+func (p *peerEpochs) retainPeers(peers map[ids.NodeID]bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	isOther := func(peer ids.NodeID, _ diskEpoch) bool { return !peers[peer] }
+	maps.DeleteFunc(p.highest, isOther)
+	maps.DeleteFunc(p.durable, isOther)
 }
 
 // encode returns the highest epochs, in the order of their nodes.
@@ -78,7 +90,7 @@ func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
 func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	epoch := diskEpoch(message.DiskEpoch)
 	if epoch == 0 {
-		return true
+		return n.checkMessageWithoutEpoch(from, message)
 	}
 	switch previous := n.peerEpochs.recordEpoch(from, epoch); {
 	case previous > epoch:
@@ -87,6 +99,7 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	case previous < epoch:
 		n.diskCheck.storePeer(from)
 	}
+	n.observeLeaderConfirmation(message.Replica)
 	if message.Replica.GetRecoveryQuery() == nil || n.peerEpochs.isDurable(from, epoch) {
 		return true
 	}

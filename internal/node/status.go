@@ -97,6 +97,9 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 		route, reason := &pb.Route{Shard: record.Shard}, ""
 		if r := n.replicas.get(shard); r != nil {
 			route, reason = r.View().Route(), r.View().RecoveryReason
+			if view := r.View(); reason == "" && view.Leader == 0 && !view.IsFrozen {
+				reason = n.describeRollbackWait(shard)
+			}
 		} else if record.State == statepb.Catalog_STATE_DAMAGED {
 			reason = fmt.Sprintf("the store on node %d is corrupt, and waits for a snapshot", n.shared.NodeID)
 		}

@@ -31,6 +31,9 @@ type incarnation struct {
 
 // Send implements node.Network.
 func (i *incarnation) Send(to ids.NodeID, message *peerpb.Message) bool {
+	if i.machine.MaxClusterVersion < ids.ClusterVersion2 {
+		message.DiskEpoch = 0
+	}
 	return i.machine.cluster.Network.send(i, to, message)
 }
 

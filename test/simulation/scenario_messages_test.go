@@ -113,7 +113,15 @@ func (s *scenario) injectReplicaMessage(from, to *Machine, message *peerpb.Repli
 	shard := s.FindRoute(splitKey).Shard // children keep the parent's replica IDs
 	message.FromReplicaId = shard.FindReplicaOnNode(from.ID).ReplicaId
 	message.ToReplicaId = shard.FindReplicaOnNode(to.ID).ReplicaId
-	to.Call(func(n *node.Node) { n.Receive(from.ID, []*peerpb.Message{{Replica: message}}) })
+	to.Call(func(n *node.Node) {
+		n.Receive(from.ID, []*peerpb.Message{{DiskEpoch: getDiskEpoch(from), Replica: message}})
+	})
+}
+
+// getDiskEpoch returns the epoch without which a message from m counts as that of an earlier release.
+func getDiskEpoch(m *Machine) uint64 {
+	epoch, _, _ := m.detector.Load()
+	return epoch
 }
 
 // beginHeldSplit begins a link split that cannot cut over until release is called.

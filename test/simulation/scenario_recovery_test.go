@@ -211,7 +211,7 @@ func (s *scenario) forgetVote(shard *pb.Shard, lastVoter *Machine) (finishElecti
 	newTerm := s.Network.Drop(parent.from(s.follower).to(s.leader))
 	s.forgetPackets()
 	s.other.Call(func(n *node.Node) {
-		n.Receive(s.other.ID, []*peerpb.Message{{Replica: &peerpb.ReplicaMessage{
+		n.Receive(s.other.ID, []*peerpb.Message{{DiskEpoch: getDiskEpoch(s.other), Replica: &peerpb.ReplicaMessage{
 			ShardId: s.parentID, FromReplicaId: candidateID, ToReplicaId: candidateID,
 			Raft: &peerpb.Raft{Type: int32(raftpb.MsgTimeoutNow)},
 		}}})

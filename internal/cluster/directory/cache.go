@@ -61,7 +61,9 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 		case entry.Route != nil:
 			c.options.Routes.Update(entry.Route)
 		case entry.Settings != nil:
-			c.settings.Store(entry.Settings)
+			if c.settings.Swap(entry.Settings).GetVersion() != entry.Settings.Version {
+				c.nextSaveTime = 0 // Until the version is saved, a restart counts as a reboot.
+			}
 			c.options.Host.RaiseDiskVersion(ids.DecodeClusterVersion(entry.Settings.TargetVersion))
 		}
 	}

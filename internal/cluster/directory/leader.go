@@ -37,6 +37,8 @@ type leader struct {
 	// nextRoundTime is when placement runs next, unless a report is urgent.
 	nextRoundTime    time.Duration
 	isRoundScheduled bool
+	// upgradeReadyTime is since when decideUpgrade has allowed a step, or zero.
+	upgradeReadyTime time.Duration
 }
 
 func startLeader(service *Service, term ids.Term) *leader {
@@ -130,11 +132,7 @@ func (l *leader) tick() {
 	if !l.isReady() {
 		return
 	}
-	if next, _ := l.decideUpgrade(); next != nil {
-		l.service.options.Logger.Info("upgrading the cluster", "target_version", next.TargetVersion,
-			"version", ids.DecodeClusterVersion(next.Version))
-		l.setSettings(next)
-	}
+	l.advanceUpgrade(now)
 	if !l.isRoundScheduled && (now >= l.nextRoundTime || l.controller.HasPressure()) {
 		l.runRound()
 	}

@@ -20,6 +20,18 @@ func (g *Gateway) ExecuteCommand(command *peerpb.Command, done func(*peerpb.Comm
 	g.attemptCommand(command, g.Runtime.Elapsed()+commandTimeout, 0, done)
 }
 
+// QueryDescriptor asks node, and not the leader, for its descriptor of shard. onReply
+// does not run if the reply is lost, or if node knows the shard as split, or not at all.
+func (g *Gateway) QueryDescriptor(node ids.NodeID, shard ids.ShardID, onReply func(*pb.Shard)) {
+	g.forwarder.send(&forward{node: node, onResult: func(result *peerpb.CommandResult) {
+		if descriptor := result.GetStatus().GetRoute().GetShard(); descriptor != nil {
+			onReply(descriptor)
+		}
+	}}, &peerpb.Forward{Command: &peerpb.Command{
+		ShardId: uint64(shard), Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}},
+	}})
+}
+
 func (g *Gateway) attemptCommand(
 	command *peerpb.Command, deadline time.Duration, rejectionCount int, done func(*peerpb.CommandResult),
 ) {

@@ -600,14 +600,16 @@ type Identity struct {
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
 	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	NodeId        uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	// Grows whenever the disk may be an old copy.
+	// Changes whenever the disk may be an old copy. A release of cluster version 1 draws it at random; later ones raise it.
 	DiskEpoch uint64 `protobuf:"varint,4,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// What the directory service needs to start while the system shard is down.
 	DirectoryState []byte `protobuf:"bytes,5,opt,name=directory_state,json=directoryState,proto3" json:"directory_state,omitempty"`
 	// The highest disk_epoch that each other node has announced.
-	PeerEpochs    []*PeerEpoch `protobuf:"bytes,6,rep,name=peer_epochs,json=peerEpochs,proto3" json:"peer_epochs,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PeerEpochs []*PeerEpoch `protobuf:"bytes,6,rep,name=peer_epochs,json=peerEpochs,proto3" json:"peer_epochs,omitempty"`
+	// The floor of the next disk_epoch. Earlier releases preserve it as an unknown field.
+	HighestDiskEpoch uint64 `protobuf:"fixed64,7,opt,name=highest_disk_epoch,json=highestDiskEpoch,proto3" json:"highest_disk_epoch,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -680,6 +682,13 @@ func (x *Identity) GetPeerEpochs() []*PeerEpoch {
 		return x.PeerEpochs
 	}
 	return nil
+}
+
+func (x *Identity) GetHighestDiskEpoch() uint64 {
+	if x != nil {
+		return x.HighestDiskEpoch
+	}
+	return 0
 }
 
 type PeerEpoch struct {
@@ -794,7 +803,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rSTATE_RETIRED\x10\x04\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x06\x12\x18\n" +
-	"\x14STATE_PENDING_FROZEN\x10\a\"\xef\x01\n" +
+	"\x14STATE_PENDING_FROZEN\x10\a\"\x9d\x02\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -804,7 +813,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"disk_epoch\x18\x04 \x01(\x04R\tdiskEpoch\x12'\n" +
 	"\x0fdirectory_state\x18\x05 \x01(\fR\x0edirectoryState\x12<\n" +
 	"\vpeer_epochs\x18\x06 \x03(\v2\x1b.splitkv.state.v1.PeerEpochR\n" +
-	"peerEpochs\"C\n" +
+	"peerEpochs\x12,\n" +
+	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\"C\n" +
 	"\tPeerEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +

@@ -235,6 +235,7 @@ func (m *Identity) CloneVT() *Identity {
 	r.ClusterId = m.ClusterId
 	r.NodeId = m.NodeId
 	r.DiskEpoch = m.DiskEpoch
+	r.HighestDiskEpoch = m.HighestDiskEpoch
 	if rhs := m.DirectoryState; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -646,6 +647,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 				return false
 			}
 		}
+	}
+	if this.HighestDiskEpoch != that.HighestDiskEpoch {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1219,6 +1223,12 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HighestDiskEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HighestDiskEpoch))
+		i--
+		dAtA[i] = 0x39
+	}
 	if len(m.PeerEpochs) > 0 {
 		for iNdEx := len(m.PeerEpochs) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PeerEpochs[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1572,6 +1582,9 @@ func (m *Identity) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HighestDiskEpoch != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2909,6 +2922,16 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestDiskEpoch", wireType)
+			}
+			m.HighestDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4333,6 +4356,16 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HighestDiskEpoch", wireType)
+			}
+			m.HighestDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HighestDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

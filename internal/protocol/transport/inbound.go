@@ -42,6 +42,16 @@ func (t *Transport) CheckHello(hello *peerpb.Hello) error {
 	case hello.Lane != "" && !slices.Contains(laneNames[:], hello.Lane):
 		return status.Errorf(codes.InvalidArgument, "hello names lane %.64q, which this release lacks", hello.Lane)
 	}
+	return t.checkPeerRelease(ids.NodeID(hello.FromNodeId), hello.MaxClusterVersion)
+}
+
+// checkPeerRelease refuses a release that can run only on an outdated copy of
+// peer's data directory. Such a process must not take over peer's address either.
+func (t *Transport) checkPeerRelease(peer ids.NodeID, maxClusterVersion uint32) error {
+	if known, required := ids.DecodeClusterVersion(maxClusterVersion), t.handler.GetDiskVersion(); known < required {
+		return status.Errorf(codes.FailedPrecondition,
+			"the release of node %d knows cluster version %d, but the cluster requires %d; upgrade the node", peer, known, required)
+	}
 	return nil
 }
 

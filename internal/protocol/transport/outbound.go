@@ -161,6 +161,9 @@ func (l *lane) dial(timeout time.Duration) (*connection, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := t.checkPeerRelease(l.peer.id, uint32(conn.ReachedMaxVersion)); err != nil {
+		return nil, errors.Join(err, conn.Close())
+	}
 	t.options.Credentials.WatchConnection(conn.Conn)
 	c := t.newConnection(conn, l.peer)
 	c.isDialed, c.isDuplex = true, conn.ReachedMaxVersion >= ids.ClusterVersion2

@@ -38,6 +38,8 @@ type testNode struct {
 	received  chan *peerpb.Message
 	downCount atomic.Int64
 	lossCount atomic.Int64
+
+	diskVersion ids.ClusterVersion
 }
 
 func newTestNode(t testing.TB, address string, credentials *security.NodeCredentials) *testNode {
@@ -75,6 +77,7 @@ func (n *testNode) Receive(_ ids.NodeID, messages []*peerpb.Message) {
 
 func (n *testNode) NotifyPeerDown(ids.NodeID)                  { n.downCount.Add(1) }
 func (n *testNode) NotifyRequestsLost(ids.NodeID)              { n.lossCount.Add(1) }
+func (n *testNode) GetDiskVersion() ids.ClusterVersion         { return n.diskVersion }
 func (n *testNode) LearnAddress(id ids.NodeID, address string) { n.book.Store(id, address) }
 
 func (n *testNode) GetAddress(id ids.NodeID) string {
@@ -453,4 +456,18 @@ func TestBreakOfSupersededConnectionReportsLostRequests(t *testing.T) {
 	require.NoError(t, superseded.Close())
 	waitUntil(t, func() bool { return second.lossCount.Load() > 0 })
 	require.Zero(t, second.downCount.Load())
+}
+
+func TestHandshakeRefusesReleaseBelowDiskVersion(t *testing.T) {
+	first, second := newPair(t, nil)
+	second.diskVersion = ids.MaxClusterVersion + 1
+	first.start(1)
+	second.start(2)
+	_, err := first.getPeer(2).lanes[0].dial(time.Minute)
+	require.ErrorContains(t, err, "the release of node 1 knows cluster version")
+	require.Empty(t, second.GetAddress(1))
+
+	second.LearnAddress(1, first.address)
+	_, err = second.getPeer(1).lanes[0].dial(time.Minute)
+	require.ErrorContains(t, err, "the release of node 1 knows cluster version")
 }

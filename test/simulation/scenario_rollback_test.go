@@ -1,0 +1,205 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/raftlog"
+)
+
+// installReleases restarts machines one at a time. Automation is frozen, so the cluster version stays.
+func (s *scenario) installReleases(version ids.ClusterVersion, machines ...*Machine) {
+	for _, m := range machines {
+		m.InstallRelease(version)
+		s.waitForRecovery(m, uint64(ids.SystemShard))
+		s.waitForRecovery(m, s.parentID)
+	}
+	s.transferLeader(s.parentID, s.leader)
+}
+
+func (s *scenario) raiseClusterVersion() {
+	s.SetAutomation(true)
+	for _, m := range s.Machines {
+		s.WaitUntil("every node uses the new version", func() bool { return isUpgraded(m) })
+	}
+	s.SetAutomation(false)
+}
+
+// overwriteDiskEpoch stores epoch as a release of version 1 does after a reboot. It leaves m stopped.
+func (s *scenario) overwriteDiskEpoch(m *Machine, epoch uint64) {
+	reboot(m)
+	options := s.newNodeOptions(m).Log
+	options.FS, options.Directory, options.Runtime = m.Disk, scenarioLayout.Log(), s.NewProcess("earlier release")
+	log, err := raftlog.Open(options)
+	s.NoError(err)
+	records, err := catalog.Load(log, ids.ClusterVersion1)
+	s.NoError(err)
+	isClosed := false
+	records.Update(func() { log.Close(func(error) { isClosed = true }) }, func(batch *catalog.Batch) {
+		batch.EditIdentity(func(identity *statepb.Identity) { identity.DiskEpoch = epoch })
+	})
+	s.WaitUntil("the log is closed", func() bool { return isClosed })
+}
+
+func TestEarlierReleaseOnPreUpgradeCopyElectsNoLeader(t *testing.T) {
+	runScenarios(t, map[string]bool{"version 1": false, "version 2": true}, func(s *scenario, isVersionRaised bool) {
+		returnToOriginal := s.follower.Migrate()
+		s.follower.Start()
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		if isVersionRaised {
+			s.raiseClusterVersion()
+		}
+		s.Network.Isolate(s.other)
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.leader.Kill()
+
+		// The earlier release ignores the directory's version, and its own detector confirms the copy.
+		s.Network.Drop(func(packet *Packet) bool {
+			return packet.Message.Directory != nil && packet.To.MaxClusterVersion == ids.ClusterVersion1
+		})
+		returnToOriginal()
+		s.follower.InstallRelease(ids.ClusterVersion1)
+		s.follower.Start()
+		s.RunFor(100 * time.Millisecond)
+		s.follower.Call(func(n *node.Node) { n.ConfirmDisk() })
+		s.waitForRecovery(s.follower, s.parentID)
+		s.Network.Heal()
+
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.requireUndecided(read, 5*time.Second)
+		if !isVersionRaised {
+			s.Contains(s.findUnavailableReason(s.other, s.parentID), "has returned to an earlier release")
+		}
+		s.follower.InstallRelease(ids.MaxClusterVersion)
+		s.leader.Start()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	}, withFirstClusterVersion)
+}
+
+func TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved(t *testing.T) {
+	runScenarios(t, nameVariants("leader restarts", "follower restarts", "both restart"), func(s *scenario, variant string) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		s.installReleases(ids.ClusterVersion1, s.follower)
+		survivor, failed := s.leader, s.other
+		if variant == "follower restarts" {
+			survivor, failed = failed, survivor
+		}
+		if variant == "both restart" {
+			failed.InstallRelease(ids.MaxClusterVersion)
+		}
+		s.installReleases(ids.MaxClusterVersion, survivor)
+		s.RunFor(time.Second)
+		failed.Kill()
+		s.put(leftKey, "1")
+	}, withFirstClusterVersion)
+}
+
+func TestConfirmDiskCountsRolledBackNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		s.installReleases(ids.ClusterVersion1, s.follower)
+		s.other.Kill()
+		s.leader.InstallRelease(ids.MaxClusterVersion)
+		s.RunFor(2 * time.Second)
+		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() })
+		s.put(leftKey, "1")
+	}, withFirstClusterVersion)
+}
+
+func TestMarkedDiskRecoversUntilClusterVersionRises(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		s.transferLeader(uint64(ids.SystemShard), s.leader)
+		s.RunFor(2 * time.Second)
+		restartIsolated := func() (unavailableReason string) {
+			s.Network.Isolate(s.follower)
+			defer s.Network.Heal()
+			s.follower.InstallRelease(ids.MaxClusterVersion)
+			s.RunFor(100 * time.Millisecond)
+			return s.findUnavailableReason(s.follower, s.parentID)
+		}
+
+		releaseLog := s.other.Stall("raftlog.before-sync")
+		s.SetAutomation(true)
+		s.WaitUntil("the disk is marked", func() bool { return s.follower.Node().GetDiskVersion() == ids.MaxClusterVersion })
+		s.RunFor(time.Second)
+		s.Contains(restartIsolated(), "may be out of date")
+		releaseLog()
+
+		s.raiseClusterVersion()
+		s.waitForRecovery(s.follower, s.parentID)
+		s.RunFor(time.Second)
+		s.Empty(restartIsolated())
+	}, withFirstClusterVersion)
+}
+
+func TestRollbackDoesNotLowerDiskEpoch(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		refusals := s.Network.Drop(func(packet *Packet) bool { return packet.Message.NewerDiskEpoch != 0 })
+		for _, epoch := range []uint64{1 << 63, 1} {
+			s.overwriteDiskEpoch(s.follower, epoch)
+			s.follower.Start()
+			s.RunFor(2 * time.Second)
+			s.Empty(refusals.Packets)
+		}
+	}, withFirstClusterVersion)
+}
+
+func TestUpgradeDropsEpochsOfNodesThatShareNoShard(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+		s.WaitUntil("the replica has moved", func() bool { return len(s.listStores(s.other, s.parentID)) == 0 })
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.spare, s.other))
+		s.WaitUntil("the replica has returned", func() bool { return len(s.listStores(s.spare, s.parentID)) == 0 })
+		countEpochs := func() (epochCount int) {
+			for _, m := range s.Machines {
+				records, err := catalog.Load(s.openLogCopy(m), ids.MaxClusterVersion)
+				s.NoError(err)
+				epochCount += len(records.Identity().PeerEpochs)
+			}
+			return epochCount
+		}
+		initialCount := countEpochs()
+		s.raiseClusterVersion()
+		s.Less(countEpochs(), initialCount)
+	}, withFirstClusterVersion, withNodeCount(4))
+}
+
+func TestFailedNodeKeepsRollbackPossible(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		s.transferLeader(uint64(ids.SystemShard), s.leader)
+		s.RunFor(2 * time.Second)
+		s.other.Kill()
+		s.RunFor(100 * time.Millisecond)
+		s.SetAutomation(true)
+		s.requireNoUpgrade()
+	}, withFirstClusterVersion)
+}
+
+func TestSoleVoterConsultsNodesOfEarlierRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Network.Drop(func(packet *Packet) bool { return packet.Message.DescriptorQuery != nil })
+		joiner := s.AddMachine()
+		joiner.InstallRelease(ids.ClusterVersion1)
+		joiner.Start()
+		s.RunFor(3 * time.Second)
+		backup := s.leader.Disk.Clone()
+		s.leader.InstallRelease(ids.MaxClusterVersion)
+		s.requireValue(leftKey, "")
+
+		s.growFromOneNode()
+		s.leader.RestoreDisk(backup)
+		replicaMessages := s.Network.Drop(func(packet *Packet) bool { return packet.To == s.leader && packet.Message.Replica != nil })
+		s.leader.Start()
+		s.False(s.RunUntil(func() bool { return s.getLeaderStatus(s.leader, s.parentID) != nil }, 3*time.Second))
+		replicaMessages.Release()
+		s.requireValue(leftKey, "1")
+	}, withFirstClusterVersion, withNodeCount(1))
+}
