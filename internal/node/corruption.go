@@ -1,21 +1,18 @@
 package node
 
 import (
+	"errors"
 	"fmt"
-	"math"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
-
-// minRewriteGain is the least ratio of the node's log to the entries that
-// rewriteCorruptReplicaLog copies, which bounds the copies' share of all writes.
-const minRewriteGain = 4
 
 // MarkCorrupt implements replica.LifeCycle.
 func (s *replicaSet) MarkCorrupt(r *replica.Replica, err error) {
@@ -23,14 +20,35 @@ func (s *replicaSet) MarkCorrupt(r *replica.Replica, err error) {
 		s.node.options.OnFailure(fmt.Errorf("the only replica of shard %d is corrupt: %w", r.ShardID(), err))
 		return
 	}
+	if errors.Is(err, kv.ErrMalformed) {
+		s.recordWrongRows(r.ShardID())
+	}
 	if !s.destroy(r, statepb.Catalog_STATE_DAMAGED) {
 		return
 	}
-	s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", r.ShardID(), "error", err)
+	s.reportDamage(r.ShardID(), err)
 	s.announceCorruption(s.shared.Catalog.Get(r.ShardID()))
 	if path := health.FindCorruptFile(err); path != "" {
 		s.verifyLinks(path)
 	}
+}
+
+func (s *replicaSet) reportDamage(shard ids.ShardID, cause error) {
+	if health.IsMediaError(cause) {
+		s.shared.Logger.Error("store is unreadable; waiting for a snapshot, or for its files to verify", "shard", shard, "error", cause)
+	} else {
+		s.shared.Logger.Error("store is corrupt; waiting for a snapshot", "shard", shard, "error", cause)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.getDamageReportLocked(shard).cause = cause
+}
+
+// recordWrongRows rules out the reinstatement of a replica whose damage no checksum shows.
+func (s *replicaSet) recordWrongRows(shard ids.ShardID) {
+	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		batch.Edit(shard, func(record *statepb.Catalog) { record.Damage = statepb.Catalog_DAMAGE_ROWS })
+	})
 }
 
 // verifyLinks makes each replica check its own link, if it has one, to the damaged table at path.
@@ -42,13 +60,12 @@ func (s *replicaSet) verifyLinks(path string) {
 
 // MarkLineageCorrupt implements replica.LifeCycle.
 func (s *replicaSet) MarkLineageCorrupt(shard ids.ShardID, err error) {
+	s.recordWrongRows(shard)
 	if r := s.get(shard); r != nil {
 		s.MarkCorrupt(r, err)
 	}
-	for _, child := range s.shared.Catalog.Shards() {
-		if ids.ShardID(s.shared.Catalog.Get(child).ParentId) == shard {
-			s.MarkLineageCorrupt(child, err)
-		}
+	for _, child := range s.listChildRecords(shard) {
+		s.MarkLineageCorrupt(child.Shard.ShardID(), err)
 	}
 }
 
@@ -68,32 +85,17 @@ func (s *replicaSet) requestLogRelease(record *statepb.Catalog) {
 
 // releaseCorruptReplicaLog handles a reply to requestLogRelease. An entry that committed
 // without the damaged replica shows that a quorum of others holds all earlier ones.
+// The caller holds s.mu.
 func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.RecoveryReply) {
 	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-		if batch.Get(shard).GetState() != statepb.Catalog_STATE_DAMAGED || !reply.ConfirmedLeader {
+		if batch.Get(shard).GetState() != statepb.Catalog_STATE_DAMAGED || s.changing[shard] || !reply.ConfirmedLeader {
 			return
 		}
 		if lastIndex := s.shared.Log.Group(shard).LastEntry().Index; reply.Nonce == uint64(lastIndex) {
 			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: lastIndex})
-		}
-	})
-}
-
-// rewriteCorruptReplicaLog appends a damaged replica's entries again, so that they
-// pin no old segment while the shard has no quorum to release them. It blocks.
-func (s *replicaSet) rewriteCorruptReplicaLog(shard ids.ShardID) {
-	record, log := s.shared.Catalog.Get(shard), s.shared.Log.Group(shard)
-	if byteCount := log.BytesAfter(0); minRewriteGain*byteCount > s.shared.Log.DiskBytes() ||
-		2*byteCount > s.shared.Host.GetResourceSignals().DiskFreeBytes {
-		return
-	}
-	first, _ := log.FirstIndex()
-	entries, err := log.Entries(first, uint64(log.LastEntry().Index)+1, math.MaxUint64)
-	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-		// Any other change of a damaged replica's log replaces its record, or truncates it.
-		if currentFirst, _ := log.FirstIndex(); err == nil && currentFirst == first && batch.Get(shard) == record &&
-			record.State == statepb.Catalog_STATE_DAMAGED {
-			batch.Write(raftlog.Write{Shard: shard, Entries: entries})
+			if mayNeedParent(batch.Get(shard)) { // The parent can no longer rebuild it, and pins the log too.
+				batch.Edit(shard, func(record *statepb.Catalog) { record.Damage = statepb.Catalog_DAMAGE_FILES })
+			}
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -105,5 +106,20 @@ func (n *Node) getUnhealthyReason() string {
 	if n.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes {
 		return "its disk is full"
 	}
+	if failure := n.replicas.storeFailure.Load(); failure != nil {
+		return *failure
+	}
 	return n.shared.Health.GetSlowReason()
+}
+
+// updateStoreFailure reports whether any running replica's store is failing.
+func (s *replicaSet) updateStoreFailure() (isFailing bool) {
+	for _, r := range s.list() {
+		if err := r.GetStoreFailure(); err != nil {
+			s.storeFailure.Store(new(fmt.Sprintf("its store of shard %d is failing: %.300q", r.ShardID(), err)))
+			return true
+		}
+	}
+	s.storeFailure.Store(nil)
+	return false
 }

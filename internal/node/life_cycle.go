@@ -18,7 +18,7 @@ import (
 //	              |                     v       v
 //	cutover -> PENDING -> ACTIVE -> FROZEN -> RETIRED
 //	snapshot ----------->  |  ^
-//	                       v  | snapshot
+//	                       v  | snapshot, or see reinstatement.go
 //	               DAMAGED, REMOVED
 //
 // A restart opens only the ACTIVE and FROZEN stores. A frozen replica replays its
@@ -30,7 +30,18 @@ func isTombstone(record *statepb.Catalog) bool {
 }
 
 func setState(batch *catalog.Batch, shard ids.ShardID, state statepb.Catalog_State) {
-	batch.Edit(shard, func(record *statepb.Catalog) { record.State = state })
+	batch.Edit(shard, func(record *statepb.Catalog) {
+		switch {
+		case record.Damage == statepb.Catalog_DAMAGE_ROWS:
+		case state != statepb.Catalog_STATE_DAMAGED:
+			record.Damage = statepb.Catalog_DAMAGE_UNSPECIFIED
+		case record.IsPending():
+			record.Damage = statepb.Catalog_DAMAGE_PENDING
+		default:
+			record.Damage = statepb.Catalog_DAMAGE_FILES
+		}
+		record.State = state
+	})
 	if isTombstone(batch.Get(shard)) {
 		batch.Write(raftlog.Write{Shard: shard, Clear: true})
 	}
@@ -56,7 +67,10 @@ func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cu
 					Recovering: parentRecord.Recovering || uint64(cutover.Index) <= parentRecord.RecoveredThroughIndex,
 				}, cutover)
 			}
-			needed[index] = batch.Get(child.ShardID()).IsPending() && s.running[child.ShardID()] == nil
+			if s.canRebuildLocked(batch.Get(child.ShardID()), cutover.Index) {
+				setState(batch, child.ShardID(), statepb.Catalog_STATE_PENDING)
+			}
+			needed[index] = batch.Get(child.ShardID()).IsPending() && s.running[child.ShardID()] == nil && !s.changing[child.ShardID()]
 		}
 	})
 	s.mu.Unlock()
@@ -71,6 +85,10 @@ func (s *replicaSet) StartChild(options replica.Options) {
 	shard := options.State.Shard.ShardID()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if record := s.shared.Catalog.Get(shard); record.IsPending() && record.Damage == statepb.Catalog_DAMAGE_ROWS {
+		s.shared.Catalog.Update(nil, func(batch *catalog.Batch) { setState(batch, shard, statepb.Catalog_STATE_DAMAGED) })
+		s.shared.Runtime.Go(s.abandonOrphanedChildren)
+	}
 	if !s.shared.Catalog.Get(shard).IsPending() {
 		options.Store.Close(s.beginTaskLocked())
 		return
@@ -86,10 +104,8 @@ func (s *replicaSet) StartChild(options replica.Options) {
 // children let it retire, so an ancestor outlasts its pending descendants at any depth.
 func (s *replicaSet) Retire(parent *replica.Replica) {
 	records := s.shared.Catalog
-	for _, shard := range records.Shards() {
-		if record := records.Get(shard); record.IsPending() && ids.ShardID(record.ParentId) == parent.ShardID() {
-			return
-		}
+	if s.isNeededByChild(parent.ShardID()) {
+		return
 	}
 	records.Update(nil, func(batch *catalog.Batch) {
 		if hasMissedCutover(batch, parent.ShardID(), parent) {
@@ -175,17 +191,18 @@ func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, d
 // removeCorruptReplica forgets a damaged replica that its shard no longer needs.
 func (s *replicaSet) removeCorruptReplica(shard ids.ShardID, state statepb.Catalog_State) {
 	s.mu.Lock()
-	if s.closed || s.changing[shard] || s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_DAMAGED {
+	if s.closed || s.changing[shard] || s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_DAMAGED || s.isNeededByChild(shard) {
 		s.mu.Unlock()
 		return
 	}
 	s.changing[shard] = true
+	delete(s.damageReports, shard)
 	endTask := s.beginTaskLocked()
 	s.mu.Unlock()
 	s.recordEnd(shard, state, endTask)
 }
 
-// abandonOrphanedChildren leaves to a snapshot each child that waits for a
+// abandonOrphanedChildren marks as damaged each child that waits for a
 // parent that is gone. A child has a higher ID than its parent, so one pass reaches every depth.
 func (s *replicaSet) abandonOrphanedChildren() {
 	s.mu.Lock()

@@ -75,8 +75,9 @@ func (n *Node) measureDisk() {
 	if usage, err := n.shared.FS.GetDiskUsage(string(n.shared.Layout)); err == nil {
 		n.diskFreeBytes.Store(int64(usage.AvailBytes))
 		n.diskTotalBytes.Store(int64(usage.TotalBytes))
-		n.shared.Peers.SetDiskFull(int64(usage.AvailBytes) < n.shared.Config.DiskReserveBytes)
 	}
+	// Peers treat a failing store like a full disk: they hand the node no leadership.
+	n.shared.Peers.SetDiskFull(n.replicas.updateStoreFailure() || n.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes)
 }
 
 // scheduleBackgroundIO tells compactions how much space is left, and the disk how far they and flushes are behind.

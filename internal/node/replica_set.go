@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -19,6 +20,8 @@ import (
 type replicaSet struct {
 	node   *Node
 	shared *replica.Shared
+	// storeFailure describes the first failing store, or is nil.
+	storeFailure atomic.Pointer[string]
 
 	// mu is taken before the catalog's lock.
 	mu      sync.RWMutex
@@ -27,6 +30,9 @@ type replicaSet struct {
 	// changing holds the shards whose replica is being created or destroyed.
 	changing map[ids.ShardID]bool
 	parked   parkedMessages
+	// damageReports has no entry for a running replica.
+	damageReports   map[ids.ShardID]*damageReport
+	inspectionCount int
 	// taskCount counts the work on stores that close must wait for.
 	taskCount int
 	onClosed  func()
@@ -36,7 +42,7 @@ type replicaSet struct {
 func newReplicaSet(n *Node) *replicaSet {
 	return &replicaSet{
 		node: n, shared: n.shared, running: make(map[ids.ShardID]*replica.Replica),
-		changing: make(map[ids.ShardID]bool),
+		changing: make(map[ids.ShardID]bool), damageReports: make(map[ids.ShardID]*damageReport),
 	}
 }
 
@@ -80,6 +86,7 @@ func (s *replicaSet) startLocked(options replica.Options) {
 	}
 	r := replica.Start(s.shared, options)
 	s.running[r.ShardID()], s.sorted = r, nil
+	delete(s.damageReports, r.ShardID())
 	s.node.routes.Update(r.View().Route())
 	s.parked.deliver(r.ShardID(), r.ID(), r.Receive)
 }
@@ -105,6 +112,9 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 	shard := ids.ShardID(message.ShardId)
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if message.Absence.GetReason() == peerpb.Absence_REASON_MISSING && s.shared.Catalog.Get(shard).GetState() == statepb.Catalog_STATE_DAMAGED {
+		s.getDamageReportLocked(shard).missingMembers[ids.ReplicaID(message.FromReplicaId)] = true
+	}
 	if r := s.running[shard]; r != nil || message.Absence != nil || s.closed {
 		return r
 	}

@@ -6,7 +6,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
-// removeStaleReplicas destroys the replicas that collector finds.
+// removeStaleReplicas destroys the replicas that collector finds, and attends to the damaged ones.
 func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 	var candidates []replicagc.Replica
 	var running []*replica.Replica
@@ -19,6 +19,7 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 			candidate.Applied = r.View().Shard
 		case candidate.Record.State == statepb.Catalog_STATE_DAMAGED:
 			s.announceCorruption(candidate.Record)
+			s.inspectIfDue(candidate.Record)
 		default:
 			continue
 		}

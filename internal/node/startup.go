@@ -25,6 +25,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/internal/storage/health"
 )
 
 // maxParallelStores are created or opened at a time, because each waits for a series of fsyncs.
@@ -151,19 +152,20 @@ func (n *Node) Start() (err error) {
 }
 
 // openStores opens every store that the catalog lists as usable. One that is
-// corrupt, or does not fit its log, is left for a snapshot to replace.
+// corrupt or unreadable, or does not fit its log, is marked as damaged.
 func (n *Node) openStores() (opened []replica.Options, _ error) {
 	records := n.shared.Catalog
 	for _, record := range n.listUsableRecords() {
 		shard := record.Shard.ShardID()
-		options, err := n.openStore(shard, record)
+		options, err := n.openStore(record, n.preparedStores[shard])
+		delete(n.preparedStores, shard)
 		switch {
 		case err == nil:
 			opened = append(opened, options)
-		case !isCorruption(err) || len(record.Shard.Replicas) == 1:
+		case !n.isDamaged(record, err) || len(record.Shard.Replicas) == 1:
 			return opened, fmt.Errorf("open store of shard %d: %w", shard, err)
 		default:
-			n.options.Logger.Error("store is corrupt; waiting for a snapshot", "shard", shard, "error", err)
+			n.replicas.reportDamage(shard, err)
 			records.Update(nil, func(batch *catalog.Batch) { setState(batch, shard, statepb.Catalog_STATE_DAMAGED) })
 		}
 	}
@@ -173,17 +175,26 @@ func (n *Node) openStores() (opened []replica.Options, _ error) {
 
 var errStoreMismatch = errors.New("the store does not fit the log")
 
-func isCorruption(err error) bool {
-	return storage.IsCorruption(err) || errors.Is(err, errStoreMismatch)
+// isDamaged reports whether openErr comes from the store's own files. An open also
+// writes, so after an I/O error a read alone decides.
+func (n *Node) isDamaged(record *statepb.Catalog, openErr error) bool {
+	if health.IsMediaError(openErr) {
+		_, openErr = n.shared.Engine.ReadMark(n.shared.Layout.Store(record.Directory))
+	}
+	return storage.IsCorruption(openErr) || health.IsMediaError(openErr) || errors.Is(openErr, errStoreMismatch)
 }
 
-func (n *Node) openStore(shard ids.ShardID, record *statepb.Catalog) (options replica.Options, err error) {
-	if options = n.preparedStores[shard]; options.Store != nil {
-		delete(n.preparedStores, shard)
-	} else if options.Store, err = n.shared.Engine.Open(n.shared.Layout.Store(record.Directory)); err != nil {
-		return options, err
+// openStore opens the store of record, unless options has it, and checks that the log continues from it.
+func (n *Node) openStore(record *statepb.Catalog, options replica.Options) (_ replica.Options, err error) {
+	shard := record.Shard.ShardID()
+	if options.Store == nil {
+		if options.Store, err = n.shared.Engine.Open(n.shared.Layout.Store(record.Directory)); err != nil {
+			return options, err
+		}
 	}
-	if options.State, err = replica.LoadState(options.Store); err == nil {
+	if record.Damage == statepb.Catalog_DAMAGE_ROWS {
+		err = fmt.Errorf("%w: an earlier process found wrong rows", health.ErrCorruption)
+	} else if options.State, err = replica.LoadState(options.Store); err == nil {
 		entry := options.State.Entry
 		if term, logErr := n.shared.Log.Group(shard).Term(uint64(entry.Index)); logErr != nil ||
 			ids.Term(term) != entry.Term || options.State.Shard.ShardID() != shard {
@@ -192,7 +203,7 @@ func (n *Node) openStore(shard ids.ShardID, record *statepb.Catalog) (options re
 		}
 	}
 	if err != nil {
-		options.Store.Close(func() {})
+		options.Store.CloseUnused()
 	}
 	return options, err
 }

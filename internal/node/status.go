@@ -1,8 +1,6 @@
 package node
 
 import (
-	"fmt"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
@@ -101,7 +99,7 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 				reason = n.describeRollbackWait(shard)
 			}
 		} else if record.State == statepb.Catalog_STATE_DAMAGED {
-			reason = fmt.Sprintf("the store on node %d is corrupt, and waits for a snapshot", n.shared.NodeID)
+			reason = n.replicas.describeDamage(shard)
 		}
 		if reason != "" {
 			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: reason})

@@ -195,6 +195,21 @@ func (e *Engine) VerifyFile(path string, spans []keys.Span) error {
 	return tablefile.Verify(e.shared.FS, e.options.Logger, path, spans)
 }
 
+// ReadMark returns the durable mark of the store in directory. It changes no file.
+func (e *Engine) ReadMark(directory string) (Mark, error) {
+	encoded, err := e.shared.ReadCheckpointState(directory)
+	if err != nil {
+		return Mark{}, err
+	}
+	record, err := decodeStateRecord(encoded)
+	return record.mark, err
+}
+
+// VerifyDirectory checks every block of the closed store in directory, until isCanceled. It changes no file.
+func (e *Engine) VerifyDirectory(directory string, isCanceled func() bool) error {
+	return e.shared.VerifyDirectory(directory, isCanceled)
+}
+
 // Open opens the store or checkpoint in directory. If its files are missing
 // or damaged, the error satisfies IsCorruption.
 func (e *Engine) Open(directory string) (*Store, error) {

@@ -50,6 +50,7 @@ type Machine struct {
 	slowdown    Slowdown
 	isPowerOff  bool
 	stalls      []*string // prefixes of failpoints
+	accessHook  func(operation, path string) error
 	// syncsUntilFailure, if positive, counts down to a failed sync.
 	syncsUntilFailure int
 	isLogCorrupt      bool
@@ -95,6 +96,7 @@ func (m *Machine) openNode() *incarnation {
 	i.process.ClockOffset, i.process.OnFailpoint = m.clockOffset, i.handleFailpoint
 	i.process.MaxTaskDelay = cmp.Or(c.options.MaxTaskDelay, i.process.MaxTaskDelay)
 	m.Disk.OnSync, m.Disk.OnFull = i.beforeSync, func(path string) { i.exitIfManifest(path, syscall.ENOSPC) }
+	m.setAccessHook(m.accessHook)
 
 	options := c.newNodeOptions(m)
 	options.FS, options.Runtime = m.Disk, i.process

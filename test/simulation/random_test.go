@@ -99,6 +99,10 @@ func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	default:
 		c.RunFor(faultDuration)
 	}
+	return c, healAndCheck(t, c)
+}
+
+func healAndCheck(t *testing.T, c *Cluster) Report {
 	c.Heal()
 	isThin := func() bool {
 		writeCount, readCount := c.History.CountApplied()
@@ -113,7 +117,7 @@ func runRandomFaults(t *testing.T, seed uint64) (*Cluster, Report) {
 	report := c.Check()
 	require.GreaterOrEqual(t, report.WriteCount, minWriteCount, "traffic was too thin")
 	require.GreaterOrEqual(t, report.ReadCount, minReadCount, "traffic was too thin")
-	return c, report
+	return report
 }
 
 func TestRandomFaults(t *testing.T) {
@@ -121,6 +125,22 @@ func TestRandomFaults(t *testing.T) {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			c, report := runRandomFaults(t, seed)
 			t.Logf("%v simulated, %d relayed attempts: %+v", c.Elapsed().Round(time.Second), c.RelayedAttemptCount, report)
+		})
+	}
+}
+
+func TestRandomCorrelatedFaults(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
+		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
+			c := NewCluster(t, drawOptions(seed))
+			c.StartWorkload()
+			c.scheduleUpgrades(faultDuration)
+			c.startBackups(2 * time.Second)
+			c.startOperator(1500 * time.Millisecond)
+			c.startTransientFaults(4 * time.Second)
+			c.startCorrelatedFaults()
+			c.RunFor(faultDuration)
+			healAndCheck(t, c)
 		})
 	}
 }

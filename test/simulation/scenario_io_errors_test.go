@@ -16,16 +16,20 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-// injectErrors fails each access of machines whose operation and path match pattern, until clearErrors is called or the process ends.
+// injectErrors fails each access of machines whose operation and path match pattern, until any clearErrors is called or the process ends.
 func (s *scenario) injectErrors(pattern string, err error, machines ...*Machine) (clearErrors func()) {
 	expression, errorCount := regexp.MustCompile(pattern), 0
 	for _, m := range machines {
+		earlier := m.Disk.OnAccess
 		m.Disk.OnAccess = func(operation, name string) error {
-			if !expression.MatchString(operation + " " + name) {
-				return nil
+			if expression.MatchString(operation + " " + name) {
+				errorCount++
+				return err
 			}
-			errorCount++
-			return err
+			if earlier != nil {
+				return earlier(operation, name)
+			}
+			return nil
 		}
 	}
 	return func() {
@@ -186,4 +190,21 @@ func TestDamageThatCopyCutFindsIsRepaired(t *testing.T) {
 		s.executeCommandThrough(s.leader, command)
 		s.waitForFailpoint(s.follower, "snapshot.install.after")
 	}, withLargeTables)
+}
+
+func TestLeaderThatCannotFlushHandsOver(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		clearErrors := s.injectErrors("^create "+s.listStores(s.leader, s.parentID)[0]+"/", syscall.ENOSPC, s.leader)
+		s.putRows(12)
+		s.RunFor(time.Second)
+		s.Nil(s.getLeaderStatus(s.leader, s.parentID))
+		s.Contains(s.leader.Node().GetLoad().UnhealthyReason, syscall.ENOSPC.Error())
+		_, err := s.ExecuteCommand(&peerpb.Command{
+			ShardId: s.parentID, Action: &peerpb.Command_TransferLeaderNodeId{TransferLeaderNodeId: uint64(s.leader.ID)},
+		})
+		s.ErrorContains(err, "failing")
+		clearErrors()
+		s.transferLeader(s.parentID, s.leader)
+		s.Empty(s.leader.Node().GetLoad().UnhealthyReason)
+	})
 }

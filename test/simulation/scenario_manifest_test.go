@@ -12,6 +12,15 @@ import (
 
 var eachCut = map[string]pb.Cut{"link": pb.Cut_CUT_LINK, "copy": pb.Cut_CUT_COPY}
 
+// waitForRepair returns once m has replaced a stopped replica. The log can
+// also rebuild one whose MANIFEST describes an older, intact state.
+func (s *scenario) waitForRepair(m *Machine) {
+	s.WaitUntil(m.Name+" repairs a replica", func() bool {
+		return s.failpointCounts[m]["snapshot.install.after"]+s.failpointCounts[m]["reinstate.before"] > 0
+	})
+	s.waitUntilHealthy()
+}
+
 func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
 	runScenarios(t, eachCut, func(s *scenario, cut pb.Cut) {
 		s.replaceManifest(s.leader, s.listStores(s.leader, s.parentID)[0])
@@ -22,7 +31,7 @@ func TestSplitRebuildsReplicaWithReplacedManifest(t *testing.T) {
 		s.waitForParentDeletion(s.Machines...)
 		s.requireValue(leftKey, "0")
 		s.requireValue(rightKey, "0")
-		s.waitForFailpoint(s.leader, "snapshot.install.after")
+		s.waitForRepair(s.leader)
 	})
 }
 
@@ -37,7 +46,7 @@ func TestReplicaWithReplacedManifestSendsEveryRow(t *testing.T) {
 		s.requireValue(leftKey, "1")
 		// A cut finds the replaced file, as a restart would not.
 		s.completeSplit()
-		s.waitForFailpoint(s.leader, "snapshot.install.after")
+		s.waitForRepair(s.leader)
 	}, withNodeCount(4))
 }
 
@@ -62,7 +71,11 @@ func TestChildThatDiffersFromItsParentIsRebuilt(t *testing.T) {
 		s.NoError(s.leader.Disk.Remove(path.Join(directory, "1-0")))
 		s.NoError(s.leader.Disk.Link(path.Join(directory, "0-0"), path.Join(directory, "1-0")))
 		s.splitIDs = nil // the mismatch is expected
+		snapshots := s.Network.Drop(isSnapshot)
 		release()
+		s.RunFor(20 * time.Second)
+		s.NotEmpty(s.findUnavailableReason(s.leader, split.RightId), "files that verify do not clear wrong rows")
+		snapshots.Release()
 		s.waitForFailpoint(s.leader, "snapshot.install.after")
 		s.Contains(s.leader.Node().GetVerification(split.Id).Error, "differs from its parent")
 		s.Equal(1, s.countSnapshots(s.leader))

@@ -39,7 +39,7 @@ const (
 	Catalog_STATE_RETIRED Catalog_State = 4
 	// Tombstone: the replica left the shard. Only a higher replica ID may follow.
 	Catalog_STATE_REMOVED Catalog_State = 5
-	// The store is corrupt. Its files stay until a snapshot replaces them.
+	// The store is corrupt or unreadable. Its files stay until they verify, or a snapshot replaces them.
 	Catalog_STATE_DAMAGED Catalog_State = 6
 	// A pending child that has created children in turn. At start-up, it is built
 	// again like any pending child, and then replays its own cutover. Cluster version 2.
@@ -95,6 +95,63 @@ func (x Catalog_State) Number() protoreflect.EnumNumber {
 // Deprecated: Use Catalog_State.Descriptor instead.
 func (Catalog_State) EnumDescriptor() ([]byte, []int) {
 	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4, 0}
+}
+
+// What, besides a snapshot, returns a damaged replica to service.
+type Catalog_Damage int32
+
+const (
+	// Not damaged, or marked by a release that records no Damage.
+	Catalog_DAMAGE_UNSPECIFIED Catalog_Damage = 0
+	// Its files, once they verify.
+	Catalog_DAMAGE_FILES Catalog_Damage = 1
+	// Also its parent's files: it was a pending child.
+	Catalog_DAMAGE_PENDING Catalog_Damage = 2
+	// Nothing: it has wrong rows with valid checksums.
+	Catalog_DAMAGE_ROWS Catalog_Damage = 3
+)
+
+// Enum value maps for Catalog_Damage.
+var (
+	Catalog_Damage_name = map[int32]string{
+		0: "DAMAGE_UNSPECIFIED",
+		1: "DAMAGE_FILES",
+		2: "DAMAGE_PENDING",
+		3: "DAMAGE_ROWS",
+	}
+	Catalog_Damage_value = map[string]int32{
+		"DAMAGE_UNSPECIFIED": 0,
+		"DAMAGE_FILES":       1,
+		"DAMAGE_PENDING":     2,
+		"DAMAGE_ROWS":        3,
+	}
+)
+
+func (x Catalog_Damage) Enum() *Catalog_Damage {
+	p := new(Catalog_Damage)
+	*p = x
+	return p
+}
+
+func (x Catalog_Damage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Catalog_Damage) Descriptor() protoreflect.EnumDescriptor {
+	return file_internal_protocol_statepb_state_proto_enumTypes[1].Descriptor()
+}
+
+func (Catalog_Damage) Type() protoreflect.EnumType {
+	return &file_internal_protocol_statepb_state_proto_enumTypes[1]
+}
+
+func (x Catalog_Damage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Catalog_Damage.Descriptor instead.
+func (Catalog_Damage) EnumDescriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{4, 1}
 }
 
 // Applied is the replicated state that is not a row, as of one log index.
@@ -489,8 +546,10 @@ type Catalog struct {
 	// For a replica that retired without reaching its cutover: the disk epoch in which
 	// it did, if it had recovered. In that epoch, the disk has forgotten no descendant.
 	MissedCutoverEpoch uint64 `protobuf:"fixed64,10,opt,name=missed_cutover_epoch,json=missedCutoverEpoch,proto3" json:"missed_cutover_epoch,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Earlier releases ignore it.
+	Damage        Catalog_Damage `protobuf:"varint,11,opt,name=damage,proto3,enum=splitkv.state.v1.Catalog_Damage" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Catalog) Reset() {
@@ -591,6 +650,13 @@ func (x *Catalog) GetMissedCutoverEpoch() uint64 {
 		return x.MissedCutoverEpoch
 	}
 	return 0
+}
+
+func (x *Catalog) GetDamage() Catalog_Damage {
+	if x != nil {
+		return x.Damage
+	}
+	return Catalog_DAMAGE_UNSPECIFIED
 }
 
 // Identity is a node's durable record of itself.
@@ -779,7 +845,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\n" +
 	"SplitAbort\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xc7\x04\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"\xda\x05\n" +
 	"\aCatalog\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x125\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x1f.splitkv.state.v1.Catalog.StateR\x05state\x12\x1d\n" +
@@ -794,7 +860,8 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x17recovered_through_index\x18\b \x01(\x04R\x15recoveredThroughIndex\x12'\n" +
 	"\x05shard\x18\t \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x120\n" +
 	"\x14missed_cutover_epoch\x18\n" +
-	" \x01(\x06R\x12missedCutoverEpoch\"\xa8\x01\n" +
+	" \x01(\x06R\x12missedCutoverEpoch\x128\n" +
+	"\x06damage\x18\v \x01(\x0e2 .splitkv.state.v1.Catalog.DamageR\x06damage\"\xa8\x01\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x11\n" +
@@ -803,7 +870,12 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\rSTATE_RETIRED\x10\x04\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x05\x12\x11\n" +
 	"\rSTATE_DAMAGED\x10\x06\x12\x18\n" +
-	"\x14STATE_PENDING_FROZEN\x10\a\"\x9d\x02\n" +
+	"\x14STATE_PENDING_FROZEN\x10\a\"W\n" +
+	"\x06Damage\x12\x16\n" +
+	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
+	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
+	"\vDAMAGE_ROWS\x10\x03\"\x9d\x02\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -832,37 +904,39 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_statepb_state_proto_rawDescData
 }
 
-var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(Catalog_State)(0),            // 0: splitkv.state.v1.Catalog.State
-	(*Applied)(nil),               // 1: splitkv.state.v1.Applied
-	(*Control)(nil),               // 2: splitkv.state.v1.Control
-	(*SplitCommit)(nil),           // 3: splitkv.state.v1.SplitCommit
-	(*SplitAbort)(nil),            // 4: splitkv.state.v1.SplitAbort
-	(*Catalog)(nil),               // 5: splitkv.state.v1.Catalog
-	(*Identity)(nil),              // 6: splitkv.state.v1.Identity
-	(*PeerEpoch)(nil),             // 7: splitkv.state.v1.PeerEpoch
-	(*v1.Shard)(nil),              // 8: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 9: splitkv.v1.Split
-	(*v1.SetCopyRateRequest)(nil), // 10: splitkv.v1.SetCopyRateRequest
+	(Catalog_Damage)(0),           // 1: splitkv.state.v1.Catalog.Damage
+	(*Applied)(nil),               // 2: splitkv.state.v1.Applied
+	(*Control)(nil),               // 3: splitkv.state.v1.Control
+	(*SplitCommit)(nil),           // 4: splitkv.state.v1.SplitCommit
+	(*SplitAbort)(nil),            // 5: splitkv.state.v1.SplitAbort
+	(*Catalog)(nil),               // 6: splitkv.state.v1.Catalog
+	(*Identity)(nil),              // 7: splitkv.state.v1.Identity
+	(*PeerEpoch)(nil),             // 8: splitkv.state.v1.PeerEpoch
+	(*v1.Shard)(nil),              // 9: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 10: splitkv.v1.Split
+	(*v1.SetCopyRateRequest)(nil), // 11: splitkv.v1.SetCopyRateRequest
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	8,  // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	9,  // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	9,  // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
-	3,  // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
-	4,  // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	8,  // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	10, // 6: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	9,  // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	10, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	10, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	4,  // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
+	5,  // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
+	9,  // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	11, // 6: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
 	0,  // 7: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	8,  // 8: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
-	7,  // 9: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	9,  // 8: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	1,  // 9: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
+	8,  // 10: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -883,7 +957,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,

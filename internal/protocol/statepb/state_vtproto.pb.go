@@ -208,6 +208,7 @@ func (m *Catalog) CloneVT() *Catalog {
 	r.VoteFloorTerm = m.VoteFloorTerm
 	r.RecoveredThroughIndex = m.RecoveredThroughIndex
 	r.MissedCutoverEpoch = m.MissedCutoverEpoch
+	r.Damage = m.Damage
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -598,6 +599,9 @@ func (this *Catalog) EqualVT(that *Catalog) bool {
 		return false
 	}
 	if this.MissedCutoverEpoch != that.MissedCutoverEpoch {
+		return false
+	}
+	if this.Damage != that.Damage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1115,6 +1119,11 @@ func (m *Catalog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Damage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Damage))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.MissedCutoverEpoch != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.MissedCutoverEpoch))
@@ -1549,6 +1558,9 @@ func (m *Catalog) SizeVT() (n int) {
 	}
 	if m.MissedCutoverEpoch != 0 {
 		n += 9
+	}
+	if m.Damage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Damage))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2714,6 +2726,25 @@ func (m *Catalog) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MissedCutoverEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			m.Damage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Damage |= Catalog_Damage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4147,6 +4178,25 @@ func (m *Catalog) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MissedCutoverEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			m.Damage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Damage |= Catalog_Damage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -83,10 +83,10 @@ type LifeCycle interface {
 	// IsAbsentFromSuccessors reports whether other shards own all of shard's keys,
 	// and none lists its replica id on node.
 	IsAbsentFromSuccessors(shard *pb.Shard, id ids.ReplicaID, node ids.NodeID) bool
-	// MarkCorrupt stops a replica whose store is corrupt, so that peers rebuild it.
+	// MarkCorrupt stops a replica whose store is corrupt or unreadable, until its files verify or peers rebuild it.
 	MarkCorrupt(replica *Replica, err error)
 	// MarkLineageCorrupt is MarkCorrupt for the replica of shard, and for each
-	// one that local cutovers have built from it.
+	// one that local cutovers have built from it. Their rows are wrong, so only peers can rebuild them.
 	MarkLineageCorrupt(shard ids.ShardID, err error)
 	// RemoveDirectory deletes, in the background, a store that no record claims.
 	RemoveDirectory(path string)

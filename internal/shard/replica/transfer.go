@@ -36,7 +36,7 @@ func (t *leaderTransfer) start(node ids.NodeID, done func(error)) {
 	case r.shared.Health.IsSlow(node) && !r.shared.Health.IsSlow(r.shared.NodeID):
 		done(status.Errorf(codes.FailedPrecondition, "node %d is slower than its peers, and takes no leadership", node))
 	case r.shared.Peers.IsLive(node) && !r.shared.Peers.HasDiskSpace(node) && !r.shared.isDiskFull():
-		done(status.Errorf(codes.FailedPrecondition, "the disk of node %d is full", node))
+		done(status.Errorf(codes.FailedPrecondition, "the disk of node %d is full or failing", node))
 	case t.GetTarget() != 0 && t.GetTarget() != member.ReplicaID():
 		done(status.Errorf(codes.FailedPrecondition, "shard %d is already changing its leader", r.shardID))
 	default:
@@ -100,9 +100,9 @@ func (t *leaderTransfer) tick() {
 	case t.GetTarget() != 0:
 	case l.shared.Peers.IsDraining(l.shared.NodeID):
 		t.handOver()
-	case l.stall.IsStoreStalled(), l.shared.isDiskFull() && l.hasVoterWithDiskSpace():
+	case l.stall.IsStoreStalled(), (l.shared.isDiskFull() || r.GetStoreFailure() != nil) && l.hasVoterWithDiskSpace():
 		if t.handOver(); t.GetTarget() != 0 {
-			r.logger.Info("transferring leadership, as the disk is stalled or full", "node", l.group.findNode(t.GetTarget()),
+			r.logger.Info("transferring leadership, as the disk is stalled, full or failing", "node", l.group.findNode(t.GetTarget()),
 				"unapplied_count", l.group.commit-r.applied.Entry.Index)
 		}
 	case l.shared.Health.IsSlow(l.shared.NodeID):

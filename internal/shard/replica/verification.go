@@ -112,3 +112,6 @@ func (a *applier) startChecksum(id uint64) {
 func (r *Replica) VerifyLink(path string) {
 	r.shared.Runtime.Go(func() { r.handleStoreError(r.store.Load().VerifyLink(path, r.View().Shard.Range().Spans())) })
 }
+
+// GetStoreFailure returns the GetFailure of the replica's store.
+func (r *Replica) GetStoreFailure() error { return r.store.Load().GetFailure() }

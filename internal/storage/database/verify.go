@@ -1,6 +1,7 @@
 package database
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -25,11 +26,23 @@ func (d *DB) listLiveTables() (names []string, err error) {
 
 // VerifyFiles runs tablefile.Verify on each of the store's tables.
 func (d *DB) VerifyFiles(spans []keys.Span) error {
+	return d.verifyTables(spans, func() bool { return false })
+}
+
+// VerifyDirectory checks every block of the database in directory. It changes no file.
+func (s *Shared) VerifyDirectory(directory string, isCanceled func() bool) error {
+	return s.Inspect(directory, func(d *DB) error { return d.verifyTables([]keys.Span{tablefile.RowSpan}, isCanceled) })
+}
+
+func (d *DB) verifyTables(spans []keys.Span, isCanceled func() bool) error {
 	names, err := d.listLiveTables()
 	if err != nil {
 		return err
 	}
 	for _, name := range names {
+		if isCanceled() {
+			return context.Canceled
+		}
 		if err := d.verifyTable(name, spans); err != nil {
 			return err
 		}
