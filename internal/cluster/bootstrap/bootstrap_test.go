@@ -249,3 +249,40 @@ func FuzzDecodeRecord(f *testing.F) {
 		}
 	})
 }
+
+func TestConcurrentInitsThatShareOneFounderFoundOneCluster(t *testing.T) {
+	for range 3 {
+		nodes, _, _ := startNodes(t, 7)
+		var group sync.WaitGroup
+		var successCount atomic.Int64
+		for index, node := range nodes[1:4] {
+			// Each init has a join address of its own, so only the reservation can exclude the others.
+			node.options.JoinAddresses = []string{nodes[index+4].address}
+		}
+		for _, node := range nodes[1:4] {
+			group.Go(func() {
+				if _, err := node.Init(t.Context(), &pb.InitClusterRequest{Addresses: []string{nodes[0].address}}); err == nil {
+					successCount.Add(1)
+				}
+			})
+		}
+		group.Wait()
+		require.Positive(t, successCount.Load())
+		for _, node := range nodes {
+			require.Contains(t, []string{"", nodes[0].record.Load().ClusterId}, node.record.Load().ClusterId)
+		}
+	}
+}
+
+func TestInterruptedInitLeavesNoPlanThatAnotherNodeWouldMiss(t *testing.T) {
+	nodes, lowest, _ := startNodes(t, 3)
+	first, common, second := nodes[lowest], nodes[(lowest+1)%3], nodes[(lowest+2)%3]
+	first.options.JoinAddresses, second.options.JoinAddresses = []string{common.address}, []string{common.address}
+	common.failedMethod.Store(formationpb.Formation_Found_FullMethodName)
+	_, err := first.Init(t.Context(), &pb.InitClusterRequest{})
+	require.ErrorContains(t, err, "injected failure")
+	common.failedMethod.Store("")
+	_, err = second.Init(t.Context(), &pb.InitClusterRequest{})
+	require.NoError(t, err)
+	require.Empty(t, first.record.Load().ClusterId)
+}

@@ -44,7 +44,7 @@ func (s *Service) callPart(
 		return s.runStep(ctx, addresses[0], request)
 	}
 	if request.GetDescribe() != nil {
-		if _, err := s.waitForDescription(ctx, addresses[0]); err != nil {
+		if _, err := s.waitForDescription(ctx, addresses[0], nil); err != nil {
 			return nil, err
 		}
 	}
@@ -67,16 +67,18 @@ func (s *Service) runStep(
 		_, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Complete, step.Complete)
 		return nil, err
 	default:
-		description, err := s.waitForDescription(ctx, address)
+		description, err := s.waitForDescription(ctx, address, request.GetDescribe().GetReservation())
 		return &formationpb.BroadcastResponse{Descriptions: []*formationpb.Description{description}}, err
 	}
 }
 
-func (s *Service) waitForDescription(ctx context.Context, address string) (*formationpb.Description, error) {
+func (s *Service) waitForDescription(
+	ctx context.Context, address string, reservation *formationpb.Reservation,
+) (*formationpb.Description, error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	return callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Describe,
-		&formationpb.DescribeRequest{}, grpc.WaitForReady(true))
+		&formationpb.DescribeRequest{Reservation: reservation}, grpc.WaitForReady(true))
 }
 
 // mergeResponses keeps one copy of each Founding, which every founder may hold.

@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,13 +18,38 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/formationpb"
 )
 
-const clusterIDLength = 16
+const (
+	clusterIDLength = 16
+	// Inits that have each reserved some of the other's founders try again after a random delay.
+	maxInitRetryDelay = 500 * time.Millisecond
+)
 
 // Init founds a cluster on request.Addresses, this node and its join
 // addresses, or completes the founding that an earlier Init left unfinished.
 func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
-	descriptions, err := s.describeAll(ctx,
-		slices.Concat(request.Addresses, []string{s.options.Self.Address}, s.options.JoinAddresses))
+	for {
+		response, err := s.tryInit(ctx, request)
+		if status.Code(err) != codes.Aborted {
+			return response, err
+		}
+		select {
+		case <-time.After(mathrand.N(maxInitRetryDelay)):
+		case <-ctx.Done():
+			return nil, status.Error(codes.Unavailable, status.Convert(err).Message())
+		}
+	}
+}
+
+func (s *Service) tryInit(ctx context.Context, request *pb.InitClusterRequest) (*pb.InitClusterResponse, error) {
+	reservation := &formationpb.Reservation{InitId: rand.Text(), Address: s.options.Self.Address}
+	s.runningInits.Store(reservation.InitId, nil)
+	defer s.runningInits.Delete(reservation.InitId)
+	all, err := s.describeAll(ctx,
+		slices.Concat(request.Addresses, []string{s.options.Self.Address}, s.options.JoinAddresses), reservation)
+	if err != nil {
+		return nil, err
+	}
+	descriptions, err := listDistinctNodes(all)
 	if err != nil {
 		return nil, err
 	}
@@ -37,8 +64,7 @@ func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb
 	addresses := listFounderAddresses(founding, plan, descriptions)
 	found := &formationpb.BroadcastRequest_Found{Found: founding}
 	complete := &formationpb.BroadcastRequest_Complete{Complete: &formationpb.CompleteRequest{ClusterId: founding.ClusterId}}
-	// Concurrent Inits of the same nodes meet at the lowest disk ID, where all but one are refused.
-	arbiter := slices.Index(founding.DiskIds, slices.Min(founding.DiskIds))
+	arbiter := chooseArbiter(founding, all[len(request.Addresses)+1:], all[:len(request.Addresses)], all)
 	for index, step := range []*formationpb.BroadcastRequest{
 		{Addresses: addresses[arbiter : arbiter+1], Step: found},
 		{Addresses: addresses, Step: found},
@@ -55,20 +81,49 @@ func (s *Service) Init(ctx context.Context, request *pb.InitClusterRequest) (*pb
 	}, nil
 }
 
-// describeAll returns one description for each distinct node, in the order of addresses.
-func (s *Service) describeAll(ctx context.Context, addresses []string) ([]*formationpb.Description, error) {
+// chooseArbiter returns the index of the founder that stores the plan first: the lowest disk ID
+// in the first of groups that has a founder. An Init through another node must ask it too, or
+// would miss the plan of one that was interrupted.
+func chooseArbiter(founding *formationpb.Founding, groups ...[]*formationpb.Description) int {
+	for _, group := range groups {
+		var diskIDs []string
+		for _, description := range group {
+			if diskID := description.Record.GetDiskId(); slices.Contains(founding.DiskIds, diskID) {
+				diskIDs = append(diskIDs, diskID)
+			}
+		}
+		if len(diskIDs) > 0 {
+			return slices.Index(founding.DiskIds, slices.Min(diskIDs))
+		}
+	}
+	return 0
+}
+
+// describeAll reserves the nodes at addresses, and returns one description for each address.
+func (s *Service) describeAll(
+	ctx context.Context, addresses []string, reservation *formationpb.Reservation,
+) ([]*formationpb.Description, error) {
 	all, err := s.Broadcast(ctx, &formationpb.BroadcastRequest{
-		Addresses: addresses, Step: &formationpb.BroadcastRequest_Describe{Describe: &formationpb.DescribeRequest{}},
+		Addresses: addresses,
+		Step:      &formationpb.BroadcastRequest_Describe{Describe: &formationpb.DescribeRequest{Reservation: reservation}},
 	})
 	if err != nil {
 		// That the cluster exists is the better explanation, whoever is down.
 		if record := s.record.Load(); record.ClusterId != "" && record.Founding == nil {
 			return nil, newAlreadyInitializedError(s.options.Self.Address, record.ClusterId)
 		}
+		if status.Code(err) == codes.Aborted {
+			return nil, err
+		}
 		return nil, status.Errorf(codes.Unavailable, "every founding node must answer: %s", status.Convert(err).Message())
 	}
+	return all.Descriptions, nil
+}
+
+// listDistinctNodes returns the first description of each node.
+func listDistinctNodes(descriptions []*formationpb.Description) ([]*formationpb.Description, error) {
 	var distinct []*formationpb.Description
-	for _, description := range all.Descriptions {
+	for _, description := range descriptions {
 		diskID, address := description.Record.GetDiskId(), description.Node.GetAddress()
 		index := slices.IndexFunc(distinct, func(other *formationpb.Description) bool {
 			return other.Record.GetDiskId() == diskID || other.Node.GetAddress() == address

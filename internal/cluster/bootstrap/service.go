@@ -68,6 +68,9 @@ type Service struct {
 	options Options
 	record  atomic.Pointer[formationpb.Record]
 	retries retrySchedule
+	// reservation is that of the last Init that asked for this node. runningInits has the IDs of this node's own.
+	reservation  atomic.Pointer[formationpb.Reservation]
+	runningInits sync.Map
 
 	// mu serializes every step toward membership, so that a node cannot both found and join.
 	mu       sync.Mutex
@@ -132,11 +135,16 @@ func (s *Service) saveCluster(clusterID string, founding *formationpb.Founding) 
 }
 
 // Describe implements formationpb.FormationServer.
-func (s *Service) Describe(_ context.Context, request *formationpb.DescribeRequest) (*formationpb.Description, error) {
+func (s *Service) Describe(ctx context.Context, request *formationpb.DescribeRequest) (*formationpb.Description, error) {
+	if err := s.reserve(ctx, request.GetReservation()); err != nil {
+		return nil, err
+	}
 	node := s.options.Self.CloneVT()
 	node.Id = uint64(s.options.Member.GetID())
 	record := s.record.Load()
-	description := &formationpb.Description{Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles}
+	description := &formationpb.Description{
+		Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles, RunningInitIds: s.listRunningInits(),
+	}
 	if request.GetOmitsFounding() {
 		description.Record = &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId}
 		if record.ClusterId == "" {

@@ -257,6 +257,8 @@ func (x *Founding) GetDiskIds() []string {
 type DescribeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	OmitsFounding bool                   `protobuf:"varint,1,opt,name=omits_founding,json=omitsFounding,proto3" json:"omits_founding,omitempty"`
+	// Reserves an empty node for one init. The call is aborted while another init has it.
+	Reservation   *Reservation `protobuf:"bytes,2,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -298,6 +300,66 @@ func (x *DescribeRequest) GetOmitsFounding() bool {
 	return false
 }
 
+func (x *DescribeRequest) GetReservation() *Reservation {
+	if x != nil {
+		return x.Reservation
+	}
+	return nil
+}
+
+type Reservation struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	InitId string                 `protobuf:"bytes,1,opt,name=init_id,json=initId,proto3" json:"init_id,omitempty"`
+	// The node that runs the init.
+	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Reservation) Reset() {
+	*x = Reservation{}
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Reservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Reservation) ProtoMessage() {}
+
+func (x *Reservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
+func (*Reservation) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Reservation) GetInitId() string {
+	if x != nil {
+		return x.InitId
+	}
+	return ""
+}
+
+func (x *Reservation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
 type Description struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Record *Record                `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
@@ -306,14 +368,15 @@ type Description struct {
 	// The process's limit on open files; zero if unknown.
 	MaxOpenFiles uint64 `protobuf:"varint,3,opt,name=max_open_files,json=maxOpenFiles,proto3" json:"max_open_files,omitempty"`
 	// From a node that belongs to no cluster: how long a caller that wants to join waits before it asks again.
-	RetryDelayMs  uint32 `protobuf:"varint,4,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RetryDelayMs   uint32   `protobuf:"varint,4,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
+	RunningInitIds []string `protobuf:"bytes,5,rep,name=running_init_ids,json=runningInitIds,proto3" json:"running_init_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -325,7 +388,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[5]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -338,7 +401,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Description) GetRecord() *Record {
@@ -369,6 +432,13 @@ func (x *Description) GetRetryDelayMs() uint32 {
 	return 0
 }
 
+func (x *Description) GetRunningInitIds() []string {
+	if x != nil {
+		return x.RunningInitIds
+	}
+	return nil
+}
+
 type FoundResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver's disk is none of the founders', and nothing changed.
@@ -379,7 +449,7 @@ type FoundResponse struct {
 
 func (x *FoundResponse) Reset() {
 	*x = FoundResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -391,7 +461,7 @@ func (x *FoundResponse) String() string {
 func (*FoundResponse) ProtoMessage() {}
 
 func (x *FoundResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[6]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -404,7 +474,7 @@ func (x *FoundResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FoundResponse.ProtoReflect.Descriptor instead.
 func (*FoundResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *FoundResponse) GetIsOtherDisk() bool {
@@ -423,7 +493,7 @@ type CompleteRequest struct {
 
 func (x *CompleteRequest) Reset() {
 	*x = CompleteRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -435,7 +505,7 @@ func (x *CompleteRequest) String() string {
 func (*CompleteRequest) ProtoMessage() {}
 
 func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[7]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -448,7 +518,7 @@ func (x *CompleteRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteRequest.ProtoReflect.Descriptor instead.
 func (*CompleteRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CompleteRequest) GetClusterId() string {
@@ -466,7 +536,7 @@ type CompleteResponse struct {
 
 func (x *CompleteResponse) Reset() {
 	*x = CompleteResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -478,7 +548,7 @@ func (x *CompleteResponse) String() string {
 func (*CompleteResponse) ProtoMessage() {}
 
 func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[8]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -491,7 +561,7 @@ func (x *CompleteResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompleteResponse.ProtoReflect.Descriptor instead.
 func (*CompleteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{9}
 }
 
 type BroadcastRequest struct {
@@ -509,7 +579,7 @@ type BroadcastRequest struct {
 
 func (x *BroadcastRequest) Reset() {
 	*x = BroadcastRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -521,7 +591,7 @@ func (x *BroadcastRequest) String() string {
 func (*BroadcastRequest) ProtoMessage() {}
 
 func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[9]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -534,7 +604,7 @@ func (x *BroadcastRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastRequest.ProtoReflect.Descriptor instead.
 func (*BroadcastRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BroadcastRequest) GetAddresses() []string {
@@ -610,7 +680,7 @@ type BroadcastResponse struct {
 
 func (x *BroadcastResponse) Reset() {
 	*x = BroadcastResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -622,7 +692,7 @@ func (x *BroadcastResponse) String() string {
 func (*BroadcastResponse) ProtoMessage() {}
 
 func (x *BroadcastResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[10]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -635,7 +705,7 @@ func (x *BroadcastResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BroadcastResponse.ProtoReflect.Descriptor instead.
 func (*BroadcastResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BroadcastResponse) GetDescriptions() []*Description {
@@ -659,7 +729,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[11]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -671,7 +741,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[11]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -684,7 +754,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetNode() *v1.Node {
@@ -728,7 +798,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[12]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -740,7 +810,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[12]
+	mi := &file_internal_protocol_formationpb_formation_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -753,7 +823,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_formationpb_formation_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinResponse) GetFounding() *Founding {
@@ -804,14 +874,19 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04plan\x18\x02 \x01(\fR\x04plan\x12\x19\n" +
-	"\bdisk_ids\x18\x03 \x03(\tR\adiskIds\"8\n" +
+	"\bdisk_ids\x18\x03 \x03(\tR\adiskIds\"}\n" +
 	"\x0fDescribeRequest\x12%\n" +
-	"\x0eomits_founding\x18\x01 \x01(\bR\romitsFounding\"\xb5\x01\n" +
+	"\x0eomits_founding\x18\x01 \x01(\bR\romitsFounding\x12C\n" +
+	"\vreservation\x18\x02 \x01(\v2!.splitkv.formation.v1.ReservationR\vreservation\"@\n" +
+	"\vReservation\x12\x17\n" +
+	"\ainit_id\x18\x01 \x01(\tR\x06initId\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xdf\x01\n" +
 	"\vDescription\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.splitkv.formation.v1.RecordR\x06record\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12$\n" +
 	"\x0emax_open_files\x18\x03 \x01(\x04R\fmaxOpenFiles\x12$\n" +
-	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\"3\n" +
+	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\x12(\n" +
+	"\x10running_init_ids\x18\x05 \x03(\tR\x0erunningInitIds\"3\n" +
 	"\rFoundResponse\x12\"\n" +
 	"\ris_other_disk\x18\x01 \x01(\bR\visOtherDisk\"0\n" +
 	"\x0fCompleteRequest\x12\x1d\n" +
@@ -858,50 +933,52 @@ func file_internal_protocol_formationpb_formation_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_formationpb_formation_proto_rawDescData
 }
 
-var file_internal_protocol_formationpb_formation_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_formationpb_formation_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_formationpb_formation_proto_goTypes = []any{
 	(*DialBackRequest)(nil),   // 0: splitkv.formation.v1.DialBackRequest
 	(*DialBackResponse)(nil),  // 1: splitkv.formation.v1.DialBackResponse
 	(*Record)(nil),            // 2: splitkv.formation.v1.Record
 	(*Founding)(nil),          // 3: splitkv.formation.v1.Founding
 	(*DescribeRequest)(nil),   // 4: splitkv.formation.v1.DescribeRequest
-	(*Description)(nil),       // 5: splitkv.formation.v1.Description
-	(*FoundResponse)(nil),     // 6: splitkv.formation.v1.FoundResponse
-	(*CompleteRequest)(nil),   // 7: splitkv.formation.v1.CompleteRequest
-	(*CompleteResponse)(nil),  // 8: splitkv.formation.v1.CompleteResponse
-	(*BroadcastRequest)(nil),  // 9: splitkv.formation.v1.BroadcastRequest
-	(*BroadcastResponse)(nil), // 10: splitkv.formation.v1.BroadcastResponse
-	(*JoinRequest)(nil),       // 11: splitkv.formation.v1.JoinRequest
-	(*JoinResponse)(nil),      // 12: splitkv.formation.v1.JoinResponse
-	(*v1.Node)(nil),           // 13: splitkv.v1.Node
+	(*Reservation)(nil),       // 5: splitkv.formation.v1.Reservation
+	(*Description)(nil),       // 6: splitkv.formation.v1.Description
+	(*FoundResponse)(nil),     // 7: splitkv.formation.v1.FoundResponse
+	(*CompleteRequest)(nil),   // 8: splitkv.formation.v1.CompleteRequest
+	(*CompleteResponse)(nil),  // 9: splitkv.formation.v1.CompleteResponse
+	(*BroadcastRequest)(nil),  // 10: splitkv.formation.v1.BroadcastRequest
+	(*BroadcastResponse)(nil), // 11: splitkv.formation.v1.BroadcastResponse
+	(*JoinRequest)(nil),       // 12: splitkv.formation.v1.JoinRequest
+	(*JoinResponse)(nil),      // 13: splitkv.formation.v1.JoinResponse
+	(*v1.Node)(nil),           // 14: splitkv.v1.Node
 }
 var file_internal_protocol_formationpb_formation_proto_depIdxs = []int32{
 	3,  // 0: splitkv.formation.v1.Record.founding:type_name -> splitkv.formation.v1.Founding
-	2,  // 1: splitkv.formation.v1.Description.record:type_name -> splitkv.formation.v1.Record
-	13, // 2: splitkv.formation.v1.Description.node:type_name -> splitkv.v1.Node
-	4,  // 3: splitkv.formation.v1.BroadcastRequest.describe:type_name -> splitkv.formation.v1.DescribeRequest
-	3,  // 4: splitkv.formation.v1.BroadcastRequest.found:type_name -> splitkv.formation.v1.Founding
-	7,  // 5: splitkv.formation.v1.BroadcastRequest.complete:type_name -> splitkv.formation.v1.CompleteRequest
-	5,  // 6: splitkv.formation.v1.BroadcastResponse.descriptions:type_name -> splitkv.formation.v1.Description
-	13, // 7: splitkv.formation.v1.JoinRequest.node:type_name -> splitkv.v1.Node
-	3,  // 8: splitkv.formation.v1.JoinResponse.founding:type_name -> splitkv.formation.v1.Founding
-	4,  // 9: splitkv.formation.v1.Formation.Describe:input_type -> splitkv.formation.v1.DescribeRequest
-	3,  // 10: splitkv.formation.v1.Formation.Found:input_type -> splitkv.formation.v1.Founding
-	7,  // 11: splitkv.formation.v1.Formation.Complete:input_type -> splitkv.formation.v1.CompleteRequest
-	11, // 12: splitkv.formation.v1.Formation.Join:input_type -> splitkv.formation.v1.JoinRequest
-	9,  // 13: splitkv.formation.v1.Formation.Broadcast:input_type -> splitkv.formation.v1.BroadcastRequest
-	0,  // 14: splitkv.formation.v1.Formation.DialBack:input_type -> splitkv.formation.v1.DialBackRequest
-	5,  // 15: splitkv.formation.v1.Formation.Describe:output_type -> splitkv.formation.v1.Description
-	6,  // 16: splitkv.formation.v1.Formation.Found:output_type -> splitkv.formation.v1.FoundResponse
-	8,  // 17: splitkv.formation.v1.Formation.Complete:output_type -> splitkv.formation.v1.CompleteResponse
-	12, // 18: splitkv.formation.v1.Formation.Join:output_type -> splitkv.formation.v1.JoinResponse
-	10, // 19: splitkv.formation.v1.Formation.Broadcast:output_type -> splitkv.formation.v1.BroadcastResponse
-	1,  // 20: splitkv.formation.v1.Formation.DialBack:output_type -> splitkv.formation.v1.DialBackResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 1: splitkv.formation.v1.DescribeRequest.reservation:type_name -> splitkv.formation.v1.Reservation
+	2,  // 2: splitkv.formation.v1.Description.record:type_name -> splitkv.formation.v1.Record
+	14, // 3: splitkv.formation.v1.Description.node:type_name -> splitkv.v1.Node
+	4,  // 4: splitkv.formation.v1.BroadcastRequest.describe:type_name -> splitkv.formation.v1.DescribeRequest
+	3,  // 5: splitkv.formation.v1.BroadcastRequest.found:type_name -> splitkv.formation.v1.Founding
+	8,  // 6: splitkv.formation.v1.BroadcastRequest.complete:type_name -> splitkv.formation.v1.CompleteRequest
+	6,  // 7: splitkv.formation.v1.BroadcastResponse.descriptions:type_name -> splitkv.formation.v1.Description
+	14, // 8: splitkv.formation.v1.JoinRequest.node:type_name -> splitkv.v1.Node
+	3,  // 9: splitkv.formation.v1.JoinResponse.founding:type_name -> splitkv.formation.v1.Founding
+	4,  // 10: splitkv.formation.v1.Formation.Describe:input_type -> splitkv.formation.v1.DescribeRequest
+	3,  // 11: splitkv.formation.v1.Formation.Found:input_type -> splitkv.formation.v1.Founding
+	8,  // 12: splitkv.formation.v1.Formation.Complete:input_type -> splitkv.formation.v1.CompleteRequest
+	12, // 13: splitkv.formation.v1.Formation.Join:input_type -> splitkv.formation.v1.JoinRequest
+	10, // 14: splitkv.formation.v1.Formation.Broadcast:input_type -> splitkv.formation.v1.BroadcastRequest
+	0,  // 15: splitkv.formation.v1.Formation.DialBack:input_type -> splitkv.formation.v1.DialBackRequest
+	6,  // 16: splitkv.formation.v1.Formation.Describe:output_type -> splitkv.formation.v1.Description
+	7,  // 17: splitkv.formation.v1.Formation.Found:output_type -> splitkv.formation.v1.FoundResponse
+	9,  // 18: splitkv.formation.v1.Formation.Complete:output_type -> splitkv.formation.v1.CompleteResponse
+	13, // 19: splitkv.formation.v1.Formation.Join:output_type -> splitkv.formation.v1.JoinResponse
+	11, // 20: splitkv.formation.v1.Formation.Broadcast:output_type -> splitkv.formation.v1.BroadcastResponse
+	1,  // 21: splitkv.formation.v1.Formation.DialBack:output_type -> splitkv.formation.v1.DialBackResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_formationpb_formation_proto_init() }
@@ -909,7 +986,7 @@ func file_internal_protocol_formationpb_formation_proto_init() {
 	if File_internal_protocol_formationpb_formation_proto != nil {
 		return
 	}
-	file_internal_protocol_formationpb_formation_proto_msgTypes[9].OneofWrappers = []any{
+	file_internal_protocol_formationpb_formation_proto_msgTypes[10].OneofWrappers = []any{
 		(*BroadcastRequest_Describe)(nil),
 		(*BroadcastRequest_Found)(nil),
 		(*BroadcastRequest_Complete)(nil),
@@ -920,7 +997,7 @@ func file_internal_protocol_formationpb_formation_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_formationpb_formation_proto_rawDesc), len(file_internal_protocol_formationpb_formation_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
