@@ -123,6 +123,12 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 		conn.Close()
 		return nil, fmt.Errorf("read first batch from %s: %w", address, err)
 	}
+	if conn.Reached.ClusterID == "" {
+		if conn.Reached, err = c.identifyOldNode(ctx, address); err != nil {
+			conn.Close()
+			return nil, err
+		}
+	}
 	return socket, nil
 }
 

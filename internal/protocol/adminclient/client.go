@@ -165,11 +165,15 @@ func (c *Client) connect(ctx context.Context, index int) error {
 	return err
 }
 
-// identifyEndpoint returns the zero Identity if the caller's role may not ask, so that its call reports that.
 func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout)
 	defer cancel()
-	node, err := pb.NewAdminClient(c.endpoints[index]).GetNode(ctx, &pb.GetNodeRequest{})
+	return IdentifyNode(ctx, c.endpoints[index])
+}
+
+// IdentifyNode asks a node of any release. It returns the zero Identity if the caller's role may not ask.
+func IdentifyNode(ctx context.Context, channel grpc.ClientConnInterface) (rpc.Identity, error) {
+	node, err := pb.NewAdminClient(channel).GetNode(ctx, &pb.GetNodeRequest{})
 	if IsTransient(err) || status.Code(err) == codes.Canceled {
 		return rpc.Identity{}, errors.New(status.Convert(err).Message())
 	}
