@@ -15,8 +15,6 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-const releasedCommit = "7744f2b"
-
 func (a *audit) waitForClusterVersion(expected ids.ClusterVersion) {
 	waitUntil(a.t, "the cluster has the expected version", func() error {
 		cluster, err := a.cluster.Admin().GetCluster(a.t.Context(), &pb.GetClusterRequest{})
@@ -31,6 +29,13 @@ func (a *audit) waitForClusterVersion(expected ids.ClusterVersion) {
 // releases moves a replica, and splits while a node fails.
 func TestRollingUpgrade(t *testing.T) {
 	t.Parallel()
+	for commit, version := range map[string]ids.ClusterVersion{"7744f2b": ids.ClusterVersion1, "729ebc2": ids.ClusterVersion2} {
+		t.Run(commit, func(t *testing.T) { runRollingUpgrade(t, commit, version) })
+	}
+}
+
+func runRollingUpgrade(t *testing.T, releasedCommit string, releasedVersion ids.ClusterVersion) {
+	t.Parallel()
 	released, installed := harness.BuildRelease(t, releasedCommit), filepath.Join(t.TempDir(), "splitkv")
 	require.NoError(t, os.Symlink(released, installed))
 	a := startAuditOfBinary(t, installed)
@@ -44,7 +49,7 @@ func TestRollingUpgrade(t *testing.T) {
 		a.startMove()
 		a.runSplit(newRandomPlan(&partition))
 		a.waitForRepair()
-		a.waitForClusterVersion(ids.ClusterVersion1)
+		a.waitForClusterVersion(releasedVersion)
 		if index == nodeCount-1 {
 			require.NoError(t, restartOn(released, 0), "a node can return until the last one is upgraded")
 			a.runSplit(splitPlan{})
@@ -56,16 +61,20 @@ func TestRollingUpgrade(t *testing.T) {
 	a.waitForClusterVersion(ids.MaxClusterVersion)
 	a.runSplit(newRandomPlan(&partition))
 
-	require.NoError(t, a.cluster.Stop(0))
-	output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
-		"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
-	require.Error(t, err)
-	require.Contains(t, string(output), "version 2")
-	a.restart(0)
+	if releasedVersion < ids.MaxClusterVersion {
+		require.NoError(t, a.cluster.Stop(0))
+		output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
+			"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), "version 2")
+		a.restart(0)
+	} else {
+		require.NoError(t, restartOn(released, 0), "a node can return to a release of the same cluster version")
+	}
 	a.waitForRepair()
 
 	// The released client and its checker, through a split that the released command begins.
-	output, err = exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
+	output, err := exec.CommandContext(harness.NewContext(t), released, "bench", "onsale",
 		"--endpoints", strings.Join(a.cluster.Endpoints(), ","), "--shard-size", "1MiB", "--connections", "4",
 		"--base-rate", "200", "--rate", "200", "--surge-at", "0s", "--split-at", "1s", "--duration", "2s").CombinedOutput()
 	require.NoError(t, err, "%s", output)
