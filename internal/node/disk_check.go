@@ -39,6 +39,7 @@ type diskCheck struct {
 	// announcedEpoch is what messages carry. It follows epoch once no replica
 	// can send anything that it decided in an earlier one.
 	announcedEpoch atomic.Uint64
+	firstPeerOnce  sync.Once
 
 	mu       sync.Mutex
 	epoch    diskEpoch
@@ -60,6 +61,9 @@ func (c *diskCheck) storePeer(peer ids.NodeID) {
 		c.detector.StorePeer(peer)
 	}
 }
+
+// storeFirstPeer makes the detector name a peer although no epoch changes, as after this machine's reboot.
+func (c *diskCheck) storeFirstPeer(peer ids.NodeID) { c.firstPeerOnce.Do(func() { c.storePeer(peer) }) }
 
 func (c *diskCheck) close() error {
 	c.mu.Lock()

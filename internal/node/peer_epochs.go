@@ -92,6 +92,7 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	if epoch == 0 {
 		return n.checkMessageWithoutEpoch(from, message)
 	}
+	n.diskCheck.storeFirstPeer(from)
 	switch previous := n.peerEpochs.recordEpoch(from, epoch); {
 	case previous > epoch:
 		n.options.Network.Send(from, &peerpb.Message{NewerDiskEpoch: uint64(previous)})

@@ -71,7 +71,7 @@ func (s *scenario) growFromOneNode() {
 
 func TestOneNodeCopyOfGrownClusterDoesNotLeadAlone(t *testing.T) {
 	variants := nameVariants("detector knows a peer", "reboot with join addresses", "original machine with join addresses", "shard has split",
-		"original machine that knew other nodes")
+		"original machine that knew other nodes", "reboot before the restore")
 	runScenarios(t, variants, func(s *scenario, variant string) {
 		if variant == "original machine that knew other nodes" {
 			s.AddMachine().Start()
@@ -84,6 +84,11 @@ func TestOneNodeCopyOfGrownClusterDoesNotLeadAlone(t *testing.T) {
 		if variant == "shard has split" {
 			s.completeSplit()
 			s.RunFor(5 * time.Second)
+		}
+		if variant == "reboot before the restore" {
+			reboot(s.leader)
+			s.leader.Start()
+			s.waitForRecovery(s.leader, s.parentID)
 		}
 		s.leader.RestoreDisk(backup)
 		switch variant {
