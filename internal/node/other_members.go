@@ -8,7 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/recovery"
-	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -44,14 +43,15 @@ func (n *Node) listUnregisteredJoinAddresses() []string {
 // checkSoleVoters makes the replicas that list no other voter recover, if there is
 // any sign of another node. No peer's
 // epoch protects such a replica, because it needs no peer for a majority.
-func (n *Node) checkSoleVoters(opened []replica.Options) {
+func (n *Node) checkSoleVoters() {
 	if len(n.listUnregisteredJoinAddresses()) == 0 && len(n.directory.ListRegisteredNodes()) <= 1 && n.detectorPeer == 0 {
 		return
 	}
+	shards := n.shared.Catalog.Shards() // Pending children are among them, although they start later.
 	n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
-		for _, options := range opened {
-			if record := batch.Get(options.State.Shard.ShardID()); recovery.IsSoleVoter(record.Shard, ids.ReplicaID(record.ReplicaId)) {
-				batch.Edit(record.Shard.ShardID(), func(record *statepb.Catalog) { record.Recovering = true })
+		for _, shard := range shards {
+			if record := batch.Get(shard); !isTombstone(record) && recovery.IsSoleVoter(record.Shard, ids.ReplicaID(record.ReplicaId)) {
+				batch.Edit(shard, func(record *statepb.Catalog) { record.Recovering = true })
 			}
 		}
 	})

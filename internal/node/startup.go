@@ -141,7 +141,7 @@ func (n *Node) Start() (err error) {
 		}
 		return err
 	}
-	n.checkSoleVoters(opened)
+	n.checkSoleVoters()
 	for _, options := range opened {
 		n.replicas.start(options)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 func TestOldCopyRecoversAfterNewerOneRanOnAnotherMachine(t *testing.T) {
@@ -132,6 +133,24 @@ func TestSoleVoterServesOnceOtherNodesKnowNoNewerDescriptor(t *testing.T) {
 		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() })
 		s.Len(s.waitForResponse(read).Records, 1)
 		s.growFromOneNode()
+	}, withNodeCount(1))
+}
+
+func TestPendingChildrenOfSoleVoterWaitForJoinAddresses(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.completeSplit()
+		s.leader.Kill()
+		s.Equal(statepb.Catalog_STATE_PENDING, s.readCatalogState(s.leader, split.LeftId))
+		s.leader.JoinAddresses = []string{"unknown"}
+		s.leader.Start()
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.requireUndecided(read, 3*time.Second)
+		s.Contains(s.findUnavailableReason(s.leader, split.LeftId), "--join addresses [unknown]")
+		s.leader.Kill()
+		s.leader.JoinAddresses = nil
+		s.leader.Start()
+		s.Len(s.waitForResponse(read).Records, 1)
+		s.growFromOneNode() // The final check learns of commits from the messages between replicas.
 	}, withNodeCount(1))
 }
 
