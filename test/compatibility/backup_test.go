@@ -25,6 +25,9 @@ func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
 		const exitConflict = 5
 		harness.RunOn(t, cluster, "backup", directory).RequireFailure(t, exitConflict, "--per-shard")
 		require.Contains(t, harness.RunOn(t, cluster, "backup", directory, "--per-shard").RequireSuccess(t), "backed up 1 records")
+		if index == 0 {
+			require.Contains(t, harness.Run(t, "restore", directory, "--verify-only").Stderr, "lacks the idempotency keys")
+		}
 		require.NoError(t, cluster.Restart(harness.NewContext(t), index))
 	}
 }

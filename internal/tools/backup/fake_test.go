@@ -148,6 +148,10 @@ func (c *fakeCluster) RetainCapture(_ context.Context, _ ids.NodeID, request *pb
 	return &pb.RetainCaptureResponse{}, nil
 }
 
+func (*fakeCluster) SendsIdempotencyResults(context.Context, ids.NodeID) (bool, error) {
+	return true, nil
+}
+
 func (c *fakeCluster) ReadShard(
 	_ context.Context, node ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,
 ) error {

@@ -19,8 +19,9 @@ import (
 
 const (
 	// formatVersion covers the manifest and the pieces.
-	formatVersion = 2
-	manifestName  = "manifest.json"
+	formatVersion               = 2
+	formatVersionWithoutResults = 1
+	manifestName                = "manifest.json"
 )
 
 // ErrCorrupt marks a backup that fails verification.
@@ -51,6 +52,13 @@ type Piece struct {
 	RecordCount int         `json:"record_count"`
 	ByteCount   int         `json:"byte_count"`
 	SHA256      string      `json:"sha256"`
+	// LacksIdempotencyResults is set only in the progress file. A manifest says it with its format version.
+	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
+}
+
+// HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, served a piece.
+func (m Manifest) HasAllIdempotencyResults() bool {
+	return m.FormatVersion > formatVersionWithoutResults
 }
 
 func (p *Piece) getRange() keys.Range { return keys.Range{Start: p.Start, End: p.End} }

@@ -68,6 +68,16 @@ func (s *ClusterSource) RetainCapture(
 	return response, err
 }
 
+// SendsIdempotencyResults implements Source.
+func (s *ClusterSource) SendsIdempotencyResults(ctx context.Context, nodeID ids.NodeID) (sends bool, err error) {
+	err = s.callNode(ctx, nodeID, func(node *adminclient.Client) error {
+		response, err := node.GetNode(ctx, &pb.GetNodeRequest{})
+		sends = ids.DecodeClusterVersion(response.GetNode().GetMaxClusterVersion()) >= ids.ClusterVersion2
+		return err
+	})
+	return sends, err
+}
+
 // ReadShard implements Source.
 func (s *ClusterSource) ReadShard(
 	ctx context.Context, nodeID ids.NodeID, request *pb.ReadShardRequest, visit func(*pb.ReadShardResponse) error,

@@ -177,6 +177,11 @@ func (b *unfinishedBackup) finish() (*Manifest, error) {
 	manifest := &Manifest{
 		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
 	}
+	for index := range manifest.Pieces {
+		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults {
+			manifest.FormatVersion, piece.LacksIdempotencyResults = formatVersionWithoutResults, false
+		}
+	}
 	if err := writeManifest(b.directory, manifest); err != nil {
 		return nil, err
 	}

@@ -1,14 +1,25 @@
 package cli
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
 const perShardWarning = "Warning: this backup read its shards at different moments, so it may hold a write without an earlier one in another shard."
+
+func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
+	if !manifest.HasAllIdempotencyResults() {
+		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of nodes of cluster version 1, "+
+			"which cannot send them. Let no client reach a restored cluster until %v after the backup ended, or a retry applies twice.",
+			pb.IdempotencyWindow))
+	}
+}
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	var createOptions backup.CreateOptions
@@ -22,7 +33,10 @@ split or move meanwhile. It needs the admin role.`,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) error {
 			createOptions.Notify = newProgressPrinter(command).printNotice
 			summary, err := runTransfer(command, "backed up", func(progress *backup.Progress) error {
-				_, err := backup.Create(command.Context(), &backup.ClusterSource{Admin: admin}, arguments[0], createOptions, progress)
+				manifest, err := backup.Create(command.Context(), &backup.ClusterSource{Admin: admin}, arguments[0], createOptions, progress)
+				if err == nil {
+					warnOfMissingResults(command, manifest)
+				}
 				return err
 			})
 			if err != nil {
@@ -42,7 +56,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		Use:   "restore DIRECTORY",
 		Short: "Restore a backup into an empty cluster",
 		Long: `Verify the backup in DIRECTORY, then write it into an empty cluster with any
-number of nodes and shards. It stops if another client writes a key of the backup.`,
+number of nodes and shards. It never replaces a record, or recreates a deleted one.`,
 		Args: cobra.ExactArgs(1),
 	}
 	verifyOnly := command.Flags().Bool("verify-only", false, "check the backup's checksums, without a cluster")
@@ -51,10 +65,14 @@ number of nodes and shards. It stops if another client writes a key of the backu
 		ctx := command.Context()
 		var verified *backup.Verified
 		verify := func(progress *backup.Progress) (err error) {
-			if verified, err = backup.Verify(ctx, arguments[0], progress); err == nil && !verified.Manifest.IsConsistent {
+			if verified, err = backup.Verify(ctx, arguments[0], progress); err != nil {
+				return err
+			}
+			if !verified.Manifest.IsConsistent {
 				newProgressPrinter(command).printNotice(perShardWarning)
 			}
-			return err
+			warnOfMissingResults(command, verified.Manifest)
+			return nil
 		}
 		if *verifyOnly {
 			summary, err := runTransfer(command, "verified", verify)
