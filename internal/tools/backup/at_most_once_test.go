@@ -282,3 +282,28 @@ func TestRestoreWritesIdempotencyResultsBeforeAnyRecord(t *testing.T) {
 	require.NoError(t, verified.Restore(t.Context(), target, new(Progress)))
 	require.Equal(t, 1, resultCount)
 }
+
+func TestExpiredLastLineRemovesOnlyTheImportsOwnRecord(t *testing.T) {
+	const expiredLines = `{"key":"own","value":"held","expires_at":"2000-01-01T00:00:00Z"}
+{"key":"existing","value":"held","expires_at":"2000-01-01T00:00:00Z"}`
+	for _, separator := range []string{"", chunkSeparator} {
+		for overwrite, expectedValues := range map[bool]map[string]string{false: {"existing": "sold"}, true: {}} {
+			cluster := newFakeCluster()
+			cluster.putValue("existing", "sold")
+			input := formatLine("own", "free") + formatLine("existing", "free") + separator + expiredLines
+			omissions, err := Import(t.Context(), cluster, strings.NewReader(input), ImportOptions{Overwrite: overwrite}, new(Progress))
+			require.NoError(t, err)
+			require.Equal(t, expectedValues, cluster.getValues())
+			require.Equal(t, Omissions{ExpiredCount: 2}, omissions)
+		}
+	}
+}
+
+func TestResumeDoesNotRefillEmptiedCluster(t *testing.T) {
+	_, verified := createVerifiedBackup(t)
+	target := newFakeCluster()
+	require.NoError(t, verified.Resume(t.Context(), target, new(Progress)))
+	clear(target.records)
+	require.ErrorIs(t, verified.Resume(t.Context(), target, new(Progress)), ErrResumeMismatch)
+	require.Empty(t, target.records)
+}

@@ -51,9 +51,12 @@ func (c *expiryChecker) removeExpired(ctx context.Context, records []client.Reco
 			candidates = candidates[:index]
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(records), func(record client.Record) bool {
-		return !record.ExpiresAt.IsZero() && record.ExpiresAt.UnixMicro() <= c.passedMicros
-	}), nil
+	return slices.DeleteFunc(slices.Clone(records), c.isKnownExpired), nil
+}
+
+// isKnownExpired reports whether an earlier removeExpired has proved record expired. It must not run concurrently with one.
+func (c *expiryChecker) isKnownExpired(record client.Record) bool {
+	return !record.ExpiresAt.IsZero() && record.ExpiresAt.UnixMicro() <= c.passedMicros
 }
 
 // listDeleted returns those of records, whose keys a read has found absent, that have not expired.

@@ -132,6 +132,8 @@ func (e unfinishedExport) checkFile(ctx context.Context, store Store, path strin
 	switch err := json.Unmarshal(data, &saved); {
 	case err != nil || saved.FormatVersion != unfinishedExportVersion:
 		return fmt.Errorf("%s%s is not of format version %d", path, UnfinishedExportSuffix, unfinishedExportVersion)
+	case saved.ClusterID == "":
+		return compareExport(ctx, store, span, content)
 	case saved.ClusterID != e.ClusterID:
 		return fmt.Errorf("%w: it is an export of cluster %q, but this is cluster %q", ErrResumeMismatch, saved.ClusterID, e.ClusterID)
 	case !bytes.Equal(saved.Start, e.Start) || !bytes.Equal(saved.End, e.End):

@@ -27,11 +27,15 @@ type LineStore interface {
 	ClusterID() string
 }
 
-// importLine is the last unexpired line of a chunk for one key.
+// importLine is the last line of a chunk for one key.
 type importLine struct {
 	client.Record
 	state keyState
+	// hasUnexpiredLine is true if any of the key's lines in the chunk is unexpired.
+	hasUnexpiredLine bool
 }
+
+func (l *importLine) isExpired() bool { return l.ExpiresAt.Equal(pastExpiry) }
 
 // setHandled records the line's result, given the key's record.
 func (l *importLine) setHandled(status keyStatus, version uint64, expiry time.Time) {
@@ -41,13 +45,21 @@ func (l *importLine) setHandled(status keyStatus, version uint64, expiry time.Ti
 }
 
 // listLastLines returns the last record of each key, in key order.
-func listLastLines(records []client.Record) []*importLine {
+func listLastLines(records []client.Record, isExpired func(client.Record) bool) []*importLine {
 	storage, lines := make([]importLine, len(records)), make([]*importLine, 0, len(records))
 	for index, record := range slices.Backward(records) {
-		storage[index].Record = record
+		if isExpired(record) {
+			record.ExpiresAt = pastExpiry
+		}
+		storage[index] = importLine{Record: record, hasUnexpiredLine: !record.ExpiresAt.Equal(pastExpiry)}
 		lines = append(lines, &storage[index])
 	}
 	slices.SortStableFunc(lines, func(a, b *importLine) int { return cmp.Compare(a.Key, b.Key) })
+	for index := len(lines) - 1; index > 0; index-- {
+		if lines[index].hasUnexpiredLine && lines[index].Key == lines[index-1].Key {
+			lines[index-1].hasUnexpiredLine = true
+		}
+	}
 	return slices.CompactFunc(lines, func(a, b *importLine) bool { return a.Key == b.Key })
 }
 
@@ -95,20 +107,23 @@ func (l *lineLoader) acceptOldRelease(ctx context.Context, err error) error {
 	return l.state.extendLoadTimeout(ctx)
 }
 
-// loadChunk returns the count of imported lines. It skips an expired one, because writing it would delete its key.
+// loadChunk returns the count of imported lines.
 func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount int, err error) {
 	records, err := l.expiry.removeExpired(ctx, next.records)
 	if err != nil {
 		return 0, err
 	}
-	lines := listLastLines(records)
+	lines := listLastLines(next.records, l.expiry.isKnownExpired)
 	if err := errors.Join(l.state.index.readStates(lines), l.state.startChunk(next)); err != nil {
 		return 0, err
 	}
 	isOmitted := func(state keyState) bool { return state.status.isOmitted() }
 	previousOmittedCount := len(filterLines(lines, isOmitted))
-	if lines, err = l.state.resumeLines(lines); err != nil {
-		return 0, err
+	for _, line := range lines {
+		line.state.isPending = true
+		if state, isResumed := l.state.resumedStates[line.Key]; isResumed {
+			line.state = state
+		}
 	}
 	if err := l.resolveEarlierLoads(ctx, filterLines(lines, isSent)); err != nil {
 		return 0, err
@@ -166,7 +181,15 @@ func (l *lineLoader) resolveEarlierLoads(ctx context.Context, lines []*importLin
 // loadLines makes one attempt to handle each of lines. Without --overwrite, a key
 // that another client has written or deleted is only compared from then on.
 func (l *lineLoader) loadLines(ctx context.Context, lines []*importLine, isUnconditional bool) error {
-	writable := filterLines(lines, func(state keyState) bool { return l.overwrite || state.status <= keyOwned })
+	for _, line := range lines {
+		// Writing an expired line deletes its key, which is right only if an earlier line was or would be written.
+		if line.isExpired() && line.state.status != keyOwned && (!l.overwrite || !line.hasUnexpiredLine) {
+			if line.state.isPending = false; line.state.status.isOmitted() {
+				line.state.status = keyEqual
+			}
+		}
+	}
+	writable := filterLines(lines, func(state keyState) bool { return state.isPending && (l.overwrite || state.status <= keyOwned) })
 	err := l.acceptOldRelease(ctx, l.sendLines(ctx, writable, isUnconditional))
 	if err == nil {
 		err = l.compareLines(ctx, filterLines(lines, func(state keyState) bool { return state.isPending }))
@@ -221,6 +244,8 @@ func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) erro
 			l.compareLine(line, current)
 		case isSent(line.state):
 			vanished = append(vanished, line.Record)
+		case line.isExpired():
+			line.setHandled(keyEqual, 0, convertExpiry(line.state.expiryMicros))
 		case l.overwrite || line.state.status == keyUnseen:
 			line.state = keyState{isPending: true}
 		default:
@@ -252,7 +277,7 @@ func (l *lineLoader) compareLine(line *importLine, current client.Record) {
 		state.version, state.sentVersion = current.Version, 0
 	case !isUnwritten && isEqual && current.Version == state.sentVersion+1:
 		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
-	case isEqual:
+	case isEqual, line.isExpired():
 		line.setHandled(keyEqual, current.Version, current.ExpiresAt)
 	default:
 		line.setHandled(keyDiffering, current.Version, current.ExpiresAt)

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
-
-	"github.com/finchline/splitkv/client"
 )
 
 // minImportLoadTimeout is the first load timeout of an import with a checkpoint.
@@ -99,27 +97,6 @@ func (s *importState) startChunk(next *chunk) error {
 	s.Started = inputSpan{}
 	s.Started.addLines(next.data, next.lineCount)
 	return s.save(s.checkpointPath)
-}
-
-// resumeLines marks lines as pending, unless an earlier run recorded their states.
-// It appends a handled line for each key whose line has expired since that run.
-func (s *importState) resumeLines(lines []*importLine) ([]*importLine, error) {
-	for _, line := range lines {
-		line.state.isPending = true
-		if state, isResumed := s.resumedStates[line.Key]; isResumed {
-			line.state = state
-			delete(s.resumedStates, line.Key)
-		}
-	}
-	var expired []*importLine
-	for key, state := range s.resumedStates {
-		if isSent(state) {
-			state.expiryMicros = pastExpiry.UnixMicro()
-		}
-		state.isPending, state.sentVersion = false, 0
-		expired = append(expired, &importLine{client.Record{Key: key}, state})
-	}
-	return append(lines, expired...), s.journalStates(expired)
 }
 
 // finishChunk needs no save: until the next one, the journal shows that each of lines is handled.

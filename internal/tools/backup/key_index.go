@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -20,6 +21,7 @@ const (
 	// keyOwned means that the import wrote keyState.version. Only that version may be replaced.
 	keyOwned
 	// keyEqual and keyDiffering mean that the key had a record that is not provably the import's.
+	// No record differs from an expired line.
 	keyEqual
 	keyDiffering
 	// keyMissing means that the key was absent, and that a client may have deleted it.
@@ -69,8 +71,9 @@ type keyIndex struct {
 	directory string
 	database  *pebble.DB
 	// health ends at the first background error. Pebble repeats a failed flush indefinitely, and stalls writes meanwhile.
-	health context.Context
-	fail   context.CancelCauseFunc
+	health  context.Context
+	fail    context.CancelCauseFunc
+	writers sync.WaitGroup
 }
 
 type quietLogger struct{ pebble.Logger }
@@ -86,7 +89,10 @@ func newKeyIndex() (*keyIndex, error) {
 	index.health, index.fail = context.WithCancelCause(context.Background())
 	options := &pebble.Options{
 		DisableWAL: true, MemTableSize: 16 << 20, MemTableStopWritesThreshold: 4, CacheSize: 128 << 20,
-		Logger: quietLogger{pebble.DefaultLogger}, EventListener: &pebble.EventListener{BackgroundError: index.fail},
+		Logger: quietLogger{pebble.DefaultLogger},
+		EventListener: &pebble.EventListener{
+			BackgroundError: index.fail, DataCorruption: func(info pebble.DataCorruptionInfo) { index.fail(info.Details) },
+		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	if index.database, err = pebble.Open(directory, options); err != nil {
@@ -113,7 +119,7 @@ func (i *keyIndex) readStates(lines []*importLine) error {
 
 func (i *keyIndex) applyBatch(ctx context.Context, batch *pebble.Batch) error {
 	result := make(chan error, 1)
-	go func() { result <- i.database.Apply(batch, pebble.NoSync) }()
+	i.writers.Go(func() { result <- i.database.Apply(batch, pebble.NoSync) })
 	select {
 	case err := <-result:
 		return errors.Join(err, ctx.Err())
@@ -140,6 +146,7 @@ func (i *keyIndex) visitOmitted(ctx context.Context, visit func(key string, stat
 
 func (i *keyIndex) close() {
 	if i.health.Err() == nil { // Close would wait for a stalled write.
+		i.writers.Wait()
 		_ = i.database.Close()
 	}
 	_ = os.RemoveAll(i.directory)

@@ -23,4 +23,6 @@ func TestKeyIndexFailsWhenItCannotFlush(t *testing.T) {
 	// This ends Pebble's retries.
 	require.NoError(t, os.Mkdir(index.directory, 0o700))
 	require.NoError(t, index.database.Flush())
+	index.writers.Wait()
+	require.NoError(t, index.database.Close())
 }

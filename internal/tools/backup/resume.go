@@ -17,7 +17,7 @@ import (
 // finished: a missing record has then been deleted.
 func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) error {
 	if err := CheckEmpty(ctx, store); err == nil {
-		return b.Restore(ctx, store, progress)
+		return b.startFirstRestore(ctx, store, progress)
 	} else if !errors.Is(err, ErrNotEmpty) {
 		return err
 	}
@@ -49,6 +49,17 @@ func (b *Verified) Resume(ctx context.Context, store Store, progress *Progress) 
 		return err
 	}
 	return run.finishRestore(ctx)
+}
+
+// startFirstRestore refuses an empty store whose version counters show that it has been restored.
+func (b *Verified) startFirstRestore(ctx context.Context, store Store, progress *Progress) error {
+	if lastVersion, err := getLastVersion(ctx, store); err != nil {
+		return err
+	} else if lastVersion >= minRestoreOffset {
+		return fmt.Errorf("%w: an earlier restore into this cluster has ended, and its records may have been deleted since; "+
+			"omit --resume to restore again", ErrResumeMismatch)
+	}
+	return b.Restore(ctx, store, progress)
 }
 
 // listMissingRecords returns those of records that the store lacks, or ErrNotEmpty if it holds another in span.
