@@ -10,9 +10,9 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
-// expiryGrace is added to each TTL. It covers the ordinary offset between
-// correct clocks, so that no record expires early by any of them.
-const expiryGrace = 100 * time.Millisecond
+// expiryGrace is added to each TTL. It covers the offset between two correct clocks,
+// each within 100 ms of the true time: one may start the TTL, and the other end it.
+const expiryGrace = 200 * time.Millisecond
 
 // deadlineSlack lets a client's estimate of cluster time run ahead.
 const deadlineSlack = 10 * time.Second

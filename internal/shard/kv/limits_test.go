@@ -184,3 +184,13 @@ func TestUnappliedDeletionsDoNotMakeTransactionInvalid(t *testing.T) {
 	s.applyAll()
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, s.execute(txn).Outcome)
 }
+
+func TestTTLCoversTheOffsetBetweenCorrectClocks(t *testing.T) {
+	const maxClockError, ttl = 100 * time.Millisecond, time.Second
+	s := newTestShard(t)
+	start := s.now
+	s.now = start.Add(-maxClockError)
+	s.execute(newHold("p#seat", ttl))
+	s.now = start.Add(ttl - time.Millisecond + maxClockError)
+	require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, s.execute(newHold("p#seat", 0)).Outcome)
+}

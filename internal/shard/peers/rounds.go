@@ -31,6 +31,8 @@ type round struct {
 	readings map[ids.NodeID]timeBounds
 	// isFinished means that nobody waits for the round. Later readings still narrow its result.
 	isFinished bool
+	// isLate means that no majority had answered within promptReplyTimeout.
+	isLate bool
 }
 
 // waiter waits for a round that starts at or after since.
@@ -72,8 +74,10 @@ func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 func (t *Tracker) addReadingLocked(node ids.NodeID, start time.Duration, reading timeBounds) {
 	index, found := slices.BinarySearchFunc(t.rounds, start, func(r *round, start time.Duration) int { return cmp.Compare(r.start, start) })
 	if found && t.Runtime.Elapsed()-start < roundTimeout {
-		t.rounds[index].readings[node] = reading
-		t.advanceRoundLocked(t.rounds[index], true)
+		r := t.rounds[index]
+		r.isLate = r.isLate || len(r.readings) <= len(r.set.nodes)/2 && t.Runtime.Elapsed()-start > promptReplyTimeout
+		r.readings[node] = reading
+		t.advanceRoundLocked(r, true)
 	}
 }
 
@@ -87,14 +91,16 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	isWide := latest.Sub(earliest) > maxClockOffset
 	set.isDisputed = set.isDisputed || isWide
 	r.isFinished = r.isFinished || !isWide || !t.expectsReadingLocked(r, elapsed)
-	// An unfinished result may be wide. It can keep known bounds alive, but must not become the only ones.
-	if r.isFinished || hasNewReading && set.isKnown(elapsed) {
-		set.update(result, r.start, elapsed)
+	isUsable := !isWide || !r.isLate || set.isKnown(elapsed) || set.acceptLateResult(r, elapsed)
+	if isUsable && (r.isFinished || hasNewReading) {
+		set.update(result, r, elapsed)
 	}
 	if !r.isFinished {
 		return
 	}
-	maps.Copy(set.checkedClocks, r.readings)
+	if isUsable {
+		maps.Copy(set.checkedClocks, r.readings)
+	}
 	set.waiters = slices.DeleteFunc(set.waiters, func(w waiter) bool {
 		if w.since > r.start {
 			return false

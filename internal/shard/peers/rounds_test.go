@@ -298,3 +298,40 @@ func TestLateReplyToAnEarlierRoundDoesNotEndTheWaitForAVoter(t *testing.T) {
 	}
 	require.LessOrEqual(t, confirmedTime.Sub(n.getTrueTime()), ClockTolerance)
 }
+
+// Node 1's clock is ahead of the bounds, so with node 3's alone it contradicts them.
+func TestClockStepBesideUnequalCorrectClocksExtendsNoTTL(t *testing.T) {
+	n := newDelayedNetwork()
+	n.clock.skew, n.skews[3] = 90*time.Millisecond, -90*time.Millisecond
+	n.runFor(3 * time.Second)
+	n.skews[3], n.replyDelays[2] = time.Hour, 3*networkStep
+	for range 300 {
+		n.runFor(networkStep)
+		_, latest, _ := n.BoundTime(n.shard)
+		require.Less(t, latest.Sub(n.getTrueTime()), maxClockOffset)
+	}
+}
+
+func TestRepliesThatWaitedForAPausedNodeDoNotDelayExpiry(t *testing.T) {
+	n := newDelayedNetwork()
+	runIdle := func(duration time.Duration) {
+		for range duration / networkStep {
+			n.clock.elapsed += networkStep
+			n.deliverNext()
+		}
+	}
+	runIdle(boundsLifetime + time.Second)
+	n.replyDelays[2], n.replyDelays[3] = 1600*time.Millisecond, 1600*time.Millisecond
+	for range 2 {
+		n.BoundTime(n.shard)
+		runIdle(roundRetryDelay)
+	}
+	runIdle(1500 * time.Millisecond)
+	n.replyDelays[2], n.replyDelays[3] = 0, 0
+	require.Less(t, n.getTrueTime().Sub(n.GetReadTime(n.shard)), ClockTolerance)
+	require.Equal(t, 9*networkStep, n.runAndCheckBounds(t, 10*networkStep))
+
+	runIdle(boundsLifetime + time.Second)
+	n.replyDelays[2], n.replyDelays[3] = time.Second, time.Second
+	require.Greater(t, n.runAndCheckBounds(t, 5*time.Second), 2500*time.Millisecond, "links that stay slow must still tell the time")
+}

@@ -27,6 +27,8 @@ type voterSet struct {
 	expiry time.Duration
 	// The starts of the last round, and of the last that changed bounds.
 	lastStart, lastUpdateStart time.Duration
+	// lateResultTime is when acceptLateResult last refused the first of a series of results.
+	lateResultTime time.Duration
 	// checkedClocks holds each voter's latest reading in a finished round.
 	checkedClocks map[ids.NodeID]timeBounds
 	// isDisputed means that a result since the start of the last round was wide.
@@ -76,19 +78,30 @@ func (t *Tracker) replaceVoterSetLocked(previous, next *pb.Shard) {
 
 func (s *voterSet) isKnown(elapsed time.Duration) bool { return s != nil && elapsed < s.expiry }
 
-// update takes the result of the round that began at start. The results of all
-// rounds are true, so it keeps their intersection, unless they contradict each other.
-func (s *voterSet) update(result timeBounds, start, elapsed time.Duration) {
+// update takes a result of r. The results of all rounds are true, so it keeps their
+// intersection, unless they contradict each other, as correct clocks that differ can.
+// An unfinished result may be wide. It can keep known bounds alive, but must not become the only ones.
+func (s *voterSet) update(result timeBounds, r *round, elapsed time.Duration) {
 	intersection := timeBounds{max(s.bounds.low, result.low), min(s.bounds.high, result.high)}
 	switch earliest, latest := intersection.getAt(elapsed); {
 	case s.isKnown(elapsed) && earliest <= latest:
 		s.bounds = intersection
-	case start >= s.lastUpdateStart:
+	case r.isFinished && r.start >= s.lastUpdateStart:
 		s.bounds = result
 	default:
 		return
 	}
-	s.expiry, s.lastUpdateStart = elapsed+boundsLifetime, max(s.lastUpdateStart, start)
+	s.expiry, s.lastUpdateStart = elapsed+boundsLifetime, max(s.lastUpdateStart, r.start)
+}
+
+// acceptLateResult reports whether a wide result, from replies that came late, may become the only
+// bounds. The replies may have waited for a pause of this node, and then a new round does better.
+// So it takes a second round, begun after the first late result, to show that the links are slow.
+func (s *voterSet) acceptLateResult(r *round, elapsed time.Duration) bool {
+	if s.lateResultTime == 0 || r.start-s.lateResultTime > boundsLifetime {
+		s.lateResultTime, s.lastStart = elapsed, 0 // The next round is due at once.
+	}
+	return r.start >= s.lateResultTime
 }
 
 // BoundTime returns a time that a correct clock among shard's voters has reached
