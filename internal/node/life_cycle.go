@@ -108,7 +108,7 @@ func (s *replicaSet) Retire(parent *replica.Replica) {
 		return
 	}
 	records.Update(nil, func(batch *catalog.Batch) {
-		if hasMissedCutover(batch, parent.ShardID(), parent) {
+		if !batch.Get(parent.ShardID()).IsFrozen() && hasMissedCutover(batch, parent.ShardID(), parent) {
 			epoch := batch.GetIdentity().DiskEpoch
 			batch.Edit(parent.ShardID(), func(record *statepb.Catalog) { record.MissedCutoverEpoch = epoch })
 		}
@@ -130,8 +130,8 @@ func (s *replicaSet) holdsShardOrAncestor(shard *pb.Shard) bool {
 }
 
 // hasMissedCutover reports whether the disk is known to have been current since
-// before shard's cutover, which it has not applied. That is the test by which
-// CreateChildren spares a child its recovery. r is nil unless the replica is running.
+// before shard's cutover. That is the test by which CreateChildren spares a child its
+// recovery. r is nil unless the replica is running. A frozen one counts, because its children may not run yet.
 func hasMissedCutover(batch *catalog.Batch, shard ids.ShardID, r *replica.Replica) bool {
 	record := batch.Get(shard)
 	if r == nil {

@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -22,6 +23,8 @@ type replicaSet struct {
 	shared *replica.Shared
 	// storeFailure describes the first failing store, or is nil.
 	storeFailure atomic.Pointer[string]
+	// confirmedRemovals maps an ids.ShardID to the ids.ReplicaID whose removal a leader has confirmed.
+	confirmedRemovals sync.Map
 
 	// mu is taken before the catalog's lock.
 	mu      sync.RWMutex
@@ -93,6 +96,9 @@ func (s *replicaSet) startLocked(options replica.Options) {
 
 func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
 	shard, to := ids.ShardID(message.ShardId), ids.ReplicaID(message.ToReplicaId)
+	if replicagc.ConfirmsRemoval(message.RecoveryReply, to) {
+		s.confirmedRemovals.Store(shard, to)
+	}
 	r := s.get(shard)
 	if r == nil {
 		r = s.handleUndeliverable(from, message)

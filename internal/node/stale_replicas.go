@@ -1,7 +1,9 @@
 package node
 
 import (
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node/replicagc"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
@@ -22,6 +24,13 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 			s.inspectIfDue(candidate.Record)
 		default:
 			continue
+		}
+		confirmedID, _ := s.confirmedRemovals.Load(shard)
+		candidate.IsRemovalConfirmed = confirmedID == ids.ReplicaID(candidate.Record.ReplicaId)
+		if newest := collector.FindUnconfirmedRemoval(candidate); newest != nil {
+			// The leader commits an entry before it replies.
+			s.sendToMembers(&statepb.Catalog{Shard: newest, ReplicaId: candidate.Record.ReplicaId},
+				&peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{}})
 		}
 		candidates, running = append(candidates, candidate), append(running, r)
 	}

@@ -45,7 +45,8 @@ func (d *durabilityChecker) checkPacket(p *Packet) {
 	}
 }
 
-// readHardState reads a copy of the disk, outside the cluster's scheduler. isKnown is false if a fault has damaged the log.
+// readHardState reads a copy of the disk, outside the cluster's scheduler.
+// isKnown is false if a fault has damaged the log, or if the replica has been deleted since.
 func (m *Machine) readHardState(shardID uint64) (_ raftlog.HardState, isKnown bool) {
 	log, err := raftlog.Open(raftlog.Options{
 		FS:        m.Disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(uint64(m.cluster.Elapsed()), 0))),
@@ -54,5 +55,7 @@ func (m *Machine) readHardState(shardID uint64) (_ raftlog.HardState, isKnown bo
 	if err != nil {
 		return raftlog.HardState{}, false
 	}
-	return log.Group(ids.ShardID(shardID)).HardState(), true
+	group := log.Group(ids.ShardID(shardID))
+	isTombstone := group.Metadata() != nil && group.HardState() == raftlog.HardState{}
+	return group.HardState(), !isTombstone
 }

@@ -1,8 +1,14 @@
 package simulation
 
 import (
+	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -56,6 +62,11 @@ func (c *Cluster) listTransientFaults() []fault {
 		crashAt("", "flush.", syncPointPrefix, syncPointPrefix+catalog.Layout(dataDirectory).Stores()),
 		crashAt("checkpoint.", "excise.", "staging.", "copy.", "run.", "replay.", "snapshot."),
 		crashAt("begin.", "abort.", "child.", "cutover.", "destroy."),
+		func(m *Machine) (undo func()) { return c.crashAfterVoteOrSnapshot(m, crash) },
+		func(*Machine) (undo func()) {
+			c.crashAfterNextMove(crash)
+			return func() {}
+		},
 		func(*Machine) (undo func()) {
 			if c.drawChance(0.6) { // at the full rate, little else would happen
 				return func() {}
@@ -125,6 +136,50 @@ func (c *Cluster) listTransientFaults() []fault {
 			return func() {}
 		},
 	}
+}
+
+// crashAfterVoteOrSnapshot slows m's log, and crashes m within one sync of a message that needs durable state.
+func (c *Cluster) crashAfterVoteOrSnapshot(m *Machine, crash fault) (undo func()) {
+	syncDelay := c.DrawDuration(0, time.Second)
+	endSlowdown := m.SlowDown(Slowdown{LogSyncDelay: syncDelay})
+	cancel := c.runAfterPacket(syncDelay, func(p *Packet) bool {
+		messageType := raftpb.MessageType(p.Message.Replica.GetRaft().GetType())
+		return p.From == m && (messageType == raftpb.MsgVote || messageType == raftpb.MsgVoteResp || p.Message.Snapshot.GetEnd() != nil)
+	}, func(*Packet) { c.After(c.drawFaultDuration()/4, crash(m)) })
+	return func() { cancel(); endSlowdown() }
+}
+
+// crashAfterNextMove crashes a shard's members while the commit of the entry that leaves joint consensus may be unsynced.
+// They stay down for longer than a removed replica takes to notice its removal.
+func (c *Cluster) crashAfterNextMove(crash fault) {
+	c.runAfterPacket(20*time.Millisecond, func(p *Packet) bool {
+		return slices.ContainsFunc(p.Message.Replica.GetRaft().GetEntries(), func(entry *peerpb.Entry) bool {
+			change := &raftpb.ConfChangeV2{}
+			return isConfigurationChange(entry) && proto.Unmarshal(entry.Data, change) == nil && change.LeaveJoint()
+		})
+	}, func(p *Packet) {
+		for _, member := range c.Routes().Get(ids.ShardID(p.Message.Replica.ShardId)).GetShard().GetReplicas() {
+			if m := c.FindMachine(member.NodeID()); m != nil {
+				c.After(maxFaultDuration+c.drawFaultDuration(), crash(m))
+			}
+		}
+	})
+}
+
+// runAfterPacket runs action up to maxDelay after the next packet that matches, unless the cluster has healed.
+func (c *Cluster) runAfterPacket(maxDelay time.Duration, match func(*Packet) bool, action func(*Packet)) (cancel func()) {
+	hasMatched := false
+	return c.Network.Drop(func(p *Packet) bool {
+		if !hasMatched && match(p) {
+			hasMatched = true
+			c.After(c.DrawDuration(0, maxDelay), func() {
+				if !c.isHealed {
+					action(p)
+				}
+			})
+		}
+		return false
+	}).Release
 }
 
 // congestLinks slows each link to and from m by a different amount.

@@ -66,6 +66,10 @@ func (m *monitor) observeMessage(sender *incarnation, message *peerpb.ReplicaMes
 				key.voterID, shardID, candidateID, message.ToReplicaId, term)
 		}
 		shard.votes[key] = message.ToReplicaId
+	case messageType == raftpb.MsgPreVote || messageType == raftpb.MsgVote:
+		if count := shard.countUnappliedChanges(raft); count > 1 {
+			m.cluster.Failf("replica %d of shard %d campaigns with %d unapplied changes of members", message.FromReplicaId, shardID, count)
+		}
 	case messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat:
 		if shard.leaders[term] == nil {
 			m.cluster.Logf("shard %d: replica %d leads term %d", shardID, message.FromReplicaId, term)
@@ -82,6 +86,21 @@ func (m *monitor) observeMessage(sender *incarnation, message *peerpb.ReplicaMes
 		m.addEntries(shardID, leader, raft)
 		m.commitEntries(shardID, leader, ids.Index(raft.Commit))
 	}
+}
+
+// countUnappliedChanges follows the log of a vote request's sender. Quorums that are two changes apart need not intersect.
+func (s *observedShard) countUnappliedChanges(request *peerpb.Raft) (count int) {
+	last := ids.EntryID{Term: ids.Term(request.LogTerm), Index: ids.Index(request.Index)}
+	for entry := s.entries[last]; entry.GetIndex() > request.Applied; entry = s.entries[entry.previous] {
+		if isConfigurationChange(entry.Entry) {
+			count++
+		}
+	}
+	return count
+}
+
+func isConfigurationChange(entry *peerpb.Entry) bool {
+	return raftpb.EntryType(entry.Type) == raftpb.EntryConfChangeV2
 }
 
 func (m *monitor) addEntries(shardID ids.ShardID, leader *observedLeader, raft *peerpb.Raft) {

@@ -81,15 +81,21 @@ func TestReplicaRebuiltFromOldSnapshotIsNotElectedByRemovedVoter(t *testing.T) {
 	}, withNodeCount(7))
 }
 
+// killUntilSnapshotIsNeeded returns the last index of m's log, once the leader has truncated its own beyond that.
+func (s *scenario) killUntilSnapshotIsNeeded(m *Machine) ids.Index {
+	m.Kill()
+	shardID := ids.ShardID(s.parentID)
+	lastIndex := s.openLogCopy(m).Group(shardID).LastEntry().Index
+	for logStart := uint64(0); logStart <= uint64(lastIndex)+1; logStart, _ = s.openLogCopy(s.leader).Group(shardID).FirstIndex() {
+		s.put(rightKey, string(make([]byte, 64<<10)))
+		s.RunFor(300 * time.Millisecond)
+	}
+	return lastIndex
+}
+
 func TestFollowerKilledAfterAcknowledgingSnapshotStillHoldsIt(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		shardID := ids.ShardID(s.parentID)
-		s.follower.Kill()
-		lastIndex := s.openLogCopy(s.follower).Group(shardID).LastEntry().Index
-		for logStart := uint64(0); logStart <= uint64(lastIndex)+1; logStart, _ = s.openLogCopy(s.leader).Group(shardID).FirstIndex() {
-			s.put(rightKey, string(make([]byte, 64<<10)))
-			s.RunFor(300 * time.Millisecond)
-		}
+		shardID, lastIndex := ids.ShardID(s.parentID), s.killUntilSnapshotIsNeeded(s.follower)
 		s.Network.Drop(matchShards(uint64(ids.SystemShard)).and(isSnapshot))
 		isAcknowledged := false
 		s.Network.Drop(isSnapshot.from(s.follower).and(func(p *Packet) bool {

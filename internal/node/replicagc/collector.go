@@ -1,6 +1,7 @@
 // Package replicagc finds a node's replicas that have left their shard, or whose
 // shard split and retired while they were away. No leader tells such a replica,
-// so the evidence is the node's routes. The package deletes nothing itself.
+// so the evidence is the node's routes, and a leader's reply to a query.
+// The package deletes nothing itself.
 package replicagc
 
 import (
@@ -9,11 +10,12 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
-// removalDelay keeps a removed replica voting while the others learn that its removal has committed.
+// removalDelay lets a stale replica finish the work that it has begun. No safety rests on it.
 const removalDelay = 5 * time.Second
 
 // Replica is one that runs, or whose store is damaged.
@@ -21,6 +23,8 @@ type Replica struct {
 	Record *statepb.Catalog
 	// Applied is the descriptor that it has applied, or nil if it is damaged.
 	Applied *pb.Shard
+	// IsRemovalConfirmed means that a leader's reply has passed ConfirmsRemoval.
+	IsRemovalConfirmed bool
 }
 
 // Removal says that the replica at Index must end in State, which is removed or retired.
@@ -59,12 +63,40 @@ func (c *Collector) Collect(replicas []Replica, now time.Duration) (removals []R
 		if !wasStale {
 			since = now
 		}
-		if staleSince[shard] = since; now-since >= delay {
+		if staleSince[shard] = since; now-since >= delay && c.FindUnconfirmedRemoval(r) == nil {
 			removals = append(removals, Removal{index, state})
 		}
 	}
 	c.staleSince = staleSince
 	return removals
+}
+
+// FindUnconfirmedRemoval returns the descriptor that has removed r, while its members may still need r.
+//
+// One that has not heard of the removal's commit, or loses that in a crash, needs r's vote
+// and r's reply to its recovery. An entry that is proposed after the commit is synced together with
+// it, so r is free once such an entry has committed. A split's entries are of that kind.
+func (c *Collector) FindUnconfirmedRemoval(r Replica) *pb.Shard {
+	newest := c.Routes.Get(r.Record.Shard.ShardID()).GetShard()
+	if newest == nil || r.IsRemovalConfirmed {
+		return nil
+	}
+	if r.Applied.GetGeneration() > newest.Generation {
+		newest = r.Applied
+	}
+	if !hasRemoved(newest, ids.ReplicaID(r.Record.ReplicaId)) {
+		return nil
+	}
+	return newest
+}
+
+// ConfirmsRemoval reports whether reply shows that a leader has proposed and committed an entry after it removed replica id.
+func ConfirmsRemoval(reply *peerpb.RecoveryReply, id ids.ReplicaID) bool {
+	return reply.GetConfirmedLeader() && hasRemoved(reply.Shard, id)
+}
+
+func hasRemoved(shard *pb.Shard, id ids.ReplicaID) bool {
+	return uint64(id) < shard.GetNextReplicaId() && shard.FindReplica(id) == nil
 }
 
 func (c *Collector) getFinalState(r Replica) (state statepb.Catalog_State, isStale bool) {
@@ -73,7 +105,7 @@ func (c *Collector) getFinalState(r Replica) (state statepb.Catalog_State, isSta
 	case r.Applied != nil && r.Applied.FindReplica(id) == nil: // No route says so once the shard has split.
 		return statepb.Catalog_STATE_REMOVED, true
 	case route != nil:
-		return statepb.Catalog_STATE_REMOVED, route.Shard.FindReplica(id) == nil && uint64(id) < route.Shard.NextReplicaId
+		return statepb.Catalog_STATE_REMOVED, hasRemoved(route.Shard, id)
 	case c.hasEstablishedSuccessors(shard):
 		return statepb.Catalog_STATE_RETIRED, true
 	default: // It may have left before the split, or the children may have had leaders that removed it.

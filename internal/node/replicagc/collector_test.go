@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
@@ -39,7 +40,7 @@ func TestReplicaEndsOnlyOnLastingEvidence(t *testing.T) {
 	} {
 		c := Collector{Self: self, Routes: routing.NewTable(), RetireTimeout: retireTimeout}
 		c.Routes.Update(test.route)
-		replicas := []Replica{{Record: &statepb.Catalog{Shard: own.Shard, ReplicaId: self}, Applied: test.applied}}
+		replicas := []Replica{{Record: &statepb.Catalog{Shard: own.Shard, ReplicaId: self}, Applied: test.applied, IsRemovalConfirmed: true}}
 		now := time.Duration(0)
 		for ; now < never; now += time.Second {
 			if removals := c.Collect(replicas, now); removals != nil {
@@ -49,4 +50,19 @@ func TestReplicaEndsOnlyOnLastingEvidence(t *testing.T) {
 		}
 		require.Equal(t, test.expectedDelay, now, name)
 	}
+}
+
+func TestRemovedReplicaStaysUntilLeaderConfirmsOrShardSplits(t *testing.T) {
+	own, next := newRoute(2, 3, 5, 1), newRoute(2, 6, 6, 1)
+	c := Collector{Self: 5, Routes: routing.NewTable()}
+	c.Routes.Update(next)
+	replicas := []Replica{{Record: &statepb.Catalog{Shard: own.Shard, ReplicaId: 5}}}
+	require.Empty(t, c.Collect(replicas, 0))
+	require.Empty(t, c.Collect(replicas, time.Hour))
+	c.Routes.Update(newRoute(3, 7, 6, 0))
+	require.Len(t, c.Collect(replicas, time.Hour), 1)
+
+	require.True(t, ConfirmsRemoval(&peerpb.RecoveryReply{Shard: next.Shard, ConfirmedLeader: true}, 5))
+	require.False(t, ConfirmsRemoval(&peerpb.RecoveryReply{Shard: next.Shard}, 5))
+	require.False(t, ConfirmsRemoval(&peerpb.RecoveryReply{Shard: own.Shard, ConfirmedLeader: true}, 5))
 }

@@ -1,6 +1,8 @@
 package raftgroup
 
 import (
+	"sort"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -17,6 +19,30 @@ func (s *storage) inferCommit(stored ids.Index) ids.Index {
 		return changes[len(changes)-2]
 	}
 	return stored
+}
+
+// FindCommittedEntry returns the last committed entry of maxTerm or an earlier term. ok is false if that is truncated.
+func (g *Group) FindCommittedEntry(maxTerm ids.Term) (_ ids.EntryID, ok bool) {
+	first, _ := g.storage.FirstIndex()
+	index := first - 1 + uint64(sort.Search(int(uint64(g.output.Commit)+1-first), func(offset int) bool {
+		term, _ := g.storage.Term(first + uint64(offset))
+		return ids.Term(term) > maxTerm
+	}))
+	term, err := g.storage.Term(index)
+	return ids.EntryID{Term: ids.Term(term), Index: ids.Index(index)}, err == nil && ids.Term(term) <= maxTerm
+}
+
+// LearnCommit takes an entry that another member knows to be committed. If that shows a
+// configuration change to be committed, the member ends any campaign, and applies the change.
+// It requires that the Group has no leader and no Output.
+func (g *Group) LearnCommit(committed ids.EntryID) {
+	// One leader wrote all entries of a term, so an earlier one of them is committed too.
+	index := min(committed.Index, g.storage.LastEntry().Index)
+	if term, err := g.storage.Term(uint64(index)); err == nil && ids.Term(term) == committed.Term &&
+		len(g.storage.listChanges(g.output.Commit, index)) > 0 {
+		// A heartbeat without a sender names no leader, and its response goes nowhere.
+		g.step(&raftpb.Message{Type: new(raftpb.MsgHeartbeat), Term: new(uint64(g.output.Term)), Commit: new(uint64(index))})
+	}
 }
 
 // listChanges returns the indexes of the configuration changes in (after, through].

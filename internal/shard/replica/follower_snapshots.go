@@ -149,5 +149,7 @@ func (f *followers) close() {
 			f.leader.replica.logger.Info("cancelling a snapshot, as the term has ended", "replica", id)
 			transfer.Cancel()
 		}
+		// Raft may still lead, and sends the member nothing until it has this report.
+		f.leader.group.raft.ReportSnapshot(id, 0)
 	}
 }

@@ -164,9 +164,13 @@ func (l *leader) proposeControl() {
 	}
 	next := l.controls[0]
 	command, _ := next.command.MarshalVT() // cannot fail
-	// A control entry needs no time, but due reads take the next entry to have raised log time.
-	if !l.beginEntry() && len(l.reads.due) > 0 {
-		return
+	// A control entry needs no time, and may be what restores a quorum of clocks.
+	// Due reads then wait for a later entry, which raises log time.
+	if !l.beginEntry() {
+		for index := range l.reads.due {
+			l.reads.due[index].minIndex = l.group.lastIndex + 2
+			l.writes.RequestEntry()
+		}
 	}
 	index := l.propose(command, next.change)
 	if index == 0 {

@@ -169,6 +169,9 @@ func (r *Replica) Receive(from ids.NodeID, message *peerpb.ReplicaMessage) {
 		switch {
 		case message.Raft != nil:
 			r.receiveRaft(sender, message.Raft)
+			r.sendCommitHint(sender, message.Raft)
+		case message.CommitHint != nil:
+			r.receiveCommitHint(message.CommitHint)
 		case message.Wake != nil:
 			r.receiveWake(sender, message.Wake)
 		case message.SplitReport != nil:

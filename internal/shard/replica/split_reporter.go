@@ -127,8 +127,8 @@ func (r *Replica) GetRetireTimeout() time.Duration {
 // PrecedesCutover reports whether the shard's cutover, if it has one, comes after index.
 func (r *Replica) PrecedesCutover(index ids.Index) bool {
 	snapshot, err := r.openSnapshot(r.store.Load())
-	if err != nil {
-		return false
+	if err != nil { // A frozen replica knows its cutover's index. Any other has zero.
+		return ids.Index(r.applier.frozenIndex.Load()) > index
 	}
 	defer snapshot.Close()
 	return snapshot.Mark().Index >= index

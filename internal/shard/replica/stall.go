@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -23,10 +24,19 @@ func (l *leader) checkProgress() {
 		}
 	}
 	l.stall.Tick(progress)
-	if l.stall.MustStepDown() && r.hasWorkingQuorumWithout(r.id) {
+	if l.stall.MustStepDown() && r.hasWorkingQuorumWithout(r.id) && !l.isRestoringQuorum() {
 		r.logger.Warn("stepping down, as the shard makes no progress", "cause", leadership.StallDescriptions[l.stall.GetCause()])
 		l.group.raft.StepDown()
 	}
+}
+
+// isRestoringQuorum reports whether entries wait for a quorum while a voter receives
+// the leader's snapshot. The end of the term would cancel that, however far it has come.
+func (l *leader) isRestoringQuorum() bool {
+	return l.stall.GetCause() == leadership.QuorumStall && slices.ContainsFunc(l.followers.snapshotTargets, func(id ids.ReplicaID) bool {
+		transfer := l.followers.get(id).snapshot.transfer
+		return l.replica.applied.Shard.FindReplica(id).IsVoter() && transfer != nil && transfer.GetIndex() != 0
+	})
 }
 
 func (l *leader) getWaitCause() leadership.StallCause {
