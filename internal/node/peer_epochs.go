@@ -18,16 +18,16 @@ import (
 // replies only once the epoch is durable here. So every majority that an older
 // copy could join has a node that refuses its messages.
 type peerEpochs struct {
-	mu               sync.RWMutex
-	highest, durable map[ids.NodeID]diskEpoch
+	mu                         sync.RWMutex
+	highest, appended, durable map[ids.NodeID]diskEpoch
 	// rollbacks holds the peers in highest whose last message had no epoch.
 	rollbacks map[ids.NodeID]*peerRollback
 }
 
 func newPeerEpochs(stored []*statepb.PeerEpoch) *peerEpochs {
 	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch), rollbacks: make(map[ids.NodeID]*peerRollback)}
-	p.markDurable(stored)
-	p.highest = maps.Clone(p.durable)
+	p.markStored(p.durable, stored)
+	p.highest, p.appended = maps.Clone(p.durable), maps.Clone(p.durable)
 	return p
 }
 
@@ -52,11 +52,18 @@ func (p *peerEpochs) isDurable(peer ids.NodeID, epoch diskEpoch) bool {
 	return p.durable[peer] >= epoch
 }
 
-func (p *peerEpochs) markDurable(stored []*statepb.PeerEpoch) {
+func (p *peerEpochs) isAppended(peer ids.NodeID, epoch diskEpoch) bool {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.appended[peer] >= epoch
+}
+
+// markStored adds stored to stage, which is p.appended or p.durable.
+func (p *peerEpochs) markStored(stage map[ids.NodeID]diskEpoch, stored []*statepb.PeerEpoch) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, entry := range stored {
-		p.durable[ids.NodeID(entry.NodeId)] = diskEpoch(entry.DiskEpoch)
+		stage[ids.NodeID(entry.NodeId)] = diskEpoch(entry.DiskEpoch)
 	}
 }
 
@@ -66,6 +73,7 @@ func (p *peerEpochs) retainPeers(peers map[ids.NodeID]bool) {
 	defer p.mu.Unlock()
 	isOther := func(peer ids.NodeID, _ diskEpoch) bool { return !peers[peer] }
 	maps.DeleteFunc(p.highest, isOther)
+	maps.DeleteFunc(p.appended, isOther)
 	maps.DeleteFunc(p.durable, isOther)
 }
 
@@ -101,18 +109,28 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 		n.diskCheck.storePeer(from)
 	}
 	n.observeLeaderConfirmation(message.Replica)
-	if message.Replica.GetRecoveryQuery() == nil || n.peerEpochs.isDurable(from, epoch) {
-		return true
+	if message.Replica.GetRecoveryQuery() != nil && !n.peerEpochs.isDurable(from, epoch) {
+		n.storePeerEpochs(func() { n.options.Runtime.Go(func() { n.Receive(from, []*peerpb.Message{message}) }) })
+		return false
 	}
+	// The log is ordered, so whatever message makes this node store, such as the end of its own recovery, follows the epoch.
+	if !n.peerEpochs.isAppended(from, epoch) {
+		n.storePeerEpochs(func() {})
+	}
+	return true
+}
+
+// storePeerEpochs appends the highest epochs to the log, and runs done once they are durable.
+func (n *Node) storePeerEpochs(done func()) {
 	var entries []*statepb.PeerEpoch
 	n.shared.Catalog.Update(func() {
-		n.peerEpochs.markDurable(entries)
-		n.options.Runtime.Go(func() { n.Receive(from, []*peerpb.Message{message}) })
+		n.peerEpochs.markStored(n.peerEpochs.durable, entries)
+		done()
 	}, func(batch *catalog.Batch) {
 		// All of a node's replicas ask at once, and the identity can be large.
 		if entries = n.peerEpochs.encode(); !slices.EqualFunc(entries, batch.GetIdentity().PeerEpochs, (*statepb.PeerEpoch).EqualVT) {
 			batch.EditIdentity(func(identity *statepb.Identity) { identity.PeerEpochs = entries })
 		}
 	})
-	return false
+	n.peerEpochs.markStored(n.peerEpochs.appended, entries)
 }

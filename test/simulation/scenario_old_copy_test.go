@@ -175,3 +175,21 @@ func TestDiskThatAnOlderReleaseCanOpenRecoversAtEachStart(t *testing.T) {
 		s.Contains(s.findUnavailableReason(s.follower, s.parentID), "confirm-disk")
 	}, func(o *Options) { o.InitialVersion = ids.ClusterVersion1 })
 }
+
+func TestRepairedNodeStoresItsPeersEpochsAgain(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.RunFor(15 * time.Second) // A later save of the directory's state would store the epochs too.
+		backup := s.other.Disk.Clone()
+		returnToOriginal := s.follower.Migrate()
+		s.follower.Start()
+		s.waitForRecovery(s.follower, s.parentID)
+		s.RunFor(5 * time.Second)
+		s.other.RestoreDisk(backup)
+		s.other.Start()
+		s.waitForRecovery(s.other, s.parentID)
+		s.RunFor(time.Second)
+		s.other.Kill()
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.requireOldCopyWaits(returnToOriginal)
+	})
+}

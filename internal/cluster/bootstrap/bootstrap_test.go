@@ -286,3 +286,13 @@ func TestInterruptedInitLeavesNoPlanThatAnotherNodeWouldMiss(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, first.record.Load().ClusterId)
 }
+
+func TestInitThatOneFounderRefusesChangesNoOther(t *testing.T) {
+	nodes, arbiter, request := startNodes(t, 3)
+	nodes[(arbiter+1)%3].options.ClusterID = "earlier"
+	_, err := nodes[0].Init(t.Context(), request)
+	require.Equal(t, codes.FailedPrecondition, status.Code(err))
+	for _, node := range nodes {
+		require.Empty(t, node.record.Load().ClusterId)
+	}
+}

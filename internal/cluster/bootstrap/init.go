@@ -2,6 +2,7 @@ package bootstrap
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	mathrand "math/rand/v2"
@@ -153,12 +154,20 @@ func selectFounding(descriptions []*formationpb.Description, splitKeys [][]byte)
 	}
 	founding := &formationpb.Founding{ClusterId: strings.ToLower(rand.Text()[:clusterIDLength])}
 	var nodes []*pb.Node
+	var refusal error
 	for _, description := range descriptions {
 		if clusterID := description.Record.GetClusterId(); clusterID != "" && clusterID != unfinished.GetClusterId() {
 			return nil, newAlreadyInitializedError(description.Node.GetAddress(), clusterID)
 		}
+		clusterID := cmp.Or(unfinished.GetClusterId(), founding.ClusterId)
+		if err := checkRequiredCluster(description.Node.GetAddress(), description.RequiredClusterId, clusterID); err != nil {
+			refusal = err
+		}
 		nodes = append(nodes, description.Node)
 		founding.DiskIds = append(founding.DiskIds, description.Record.GetDiskId())
+	}
+	if refusal != nil {
+		return nil, refusal
 	}
 	if unfinished != nil {
 		return unfinished, checkSameSplitKeys(unfinished, splitKeys)

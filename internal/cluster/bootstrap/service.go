@@ -122,12 +122,18 @@ func (s *Service) saveRecord(record *formationpb.Record) error {
 	return nil
 }
 
+func checkRequiredCluster(address, requiredID, clusterID string) error {
+	if requiredID != "" && requiredID != clusterID {
+		return status.Errorf(codes.FailedPrecondition,
+			"node %s was started with --cluster-id %s and cannot be part of cluster %s", address, requiredID, clusterID)
+	}
+	return nil
+}
+
 // saveCluster binds the data directory to a cluster.
 func (s *Service) saveCluster(clusterID string, founding *formationpb.Founding) error {
-	if expected := s.options.ClusterID; expected != "" && expected != clusterID {
-		return status.Errorf(codes.FailedPrecondition,
-			"node %s was started with --cluster-id %s and cannot be part of cluster %s",
-			s.options.Self.Address, expected, clusterID)
+	if err := checkRequiredCluster(s.options.Self.Address, s.options.ClusterID, clusterID); err != nil {
+		return err
 	}
 	record := s.record.Load().CloneVT()
 	record.ClusterId, record.Founding = clusterID, founding
@@ -144,6 +150,7 @@ func (s *Service) Describe(ctx context.Context, request *formationpb.DescribeReq
 	record := s.record.Load()
 	description := &formationpb.Description{
 		Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles, RunningInitIds: s.listRunningInits(),
+		RequiredClusterId: s.options.ClusterID,
 	}
 	if request.GetOmitsFounding() {
 		description.Record = &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId}

@@ -370,8 +370,10 @@ type Description struct {
 	// From a node that belongs to no cluster: how long a caller that wants to join waits before it asks again.
 	RetryDelayMs   uint32   `protobuf:"varint,4,opt,name=retry_delay_ms,json=retryDelayMs,proto3" json:"retry_delay_ms,omitempty"`
 	RunningInitIds []string `protobuf:"bytes,5,rep,name=running_init_ids,json=runningInitIds,proto3" json:"running_init_ids,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The only cluster of which the node may become a member, if it was started with one.
+	RequiredClusterId string `protobuf:"bytes,6,opt,name=required_cluster_id,json=requiredClusterId,proto3" json:"required_cluster_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Description) Reset() {
@@ -437,6 +439,13 @@ func (x *Description) GetRunningInitIds() []string {
 		return x.RunningInitIds
 	}
 	return nil
+}
+
+func (x *Description) GetRequiredClusterId() string {
+	if x != nil {
+		return x.RequiredClusterId
+	}
+	return ""
 }
 
 type FoundResponse struct {
@@ -880,13 +889,14 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\vreservation\x18\x02 \x01(\v2!.splitkv.formation.v1.ReservationR\vreservation\"@\n" +
 	"\vReservation\x12\x17\n" +
 	"\ainit_id\x18\x01 \x01(\tR\x06initId\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xdf\x01\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\"\x8f\x02\n" +
 	"\vDescription\x124\n" +
 	"\x06record\x18\x01 \x01(\v2\x1c.splitkv.formation.v1.RecordR\x06record\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12$\n" +
 	"\x0emax_open_files\x18\x03 \x01(\x04R\fmaxOpenFiles\x12$\n" +
 	"\x0eretry_delay_ms\x18\x04 \x01(\rR\fretryDelayMs\x12(\n" +
-	"\x10running_init_ids\x18\x05 \x03(\tR\x0erunningInitIds\"3\n" +
+	"\x10running_init_ids\x18\x05 \x03(\tR\x0erunningInitIds\x12.\n" +
+	"\x13required_cluster_id\x18\x06 \x01(\tR\x11requiredClusterId\"3\n" +
 	"\rFoundResponse\x12\"\n" +
 	"\ris_other_disk\x18\x01 \x01(\bR\visOtherDisk\"0\n" +
 	"\x0fCompleteRequest\x12\x1d\n" +
