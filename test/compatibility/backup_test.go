@@ -45,3 +45,20 @@ func TestImportStartsEpochOnReleasedNodes(t *testing.T) {
 	require.NoError(t, json.Unmarshal([]byte(harness.RunOn(t, cluster, "put", "seat/1", "cart", "-o", "json").RequireSuccess(t)), &result))
 	require.Greater(t, result.Version, uint64(1<<36))
 }
+
+func TestCheckpointIdentifiesClusterOfReleasedNodes(t *testing.T) {
+	const exitFailure, exitConflict = 1, 5
+	const line = `{"key":"seat","value":"free"}` + "\n"
+	options := localcluster.Options{NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b")}
+	cluster, other := harness.StartCluster(t, options), harness.StartCluster(t, options)
+	path := filepath.Join(t.TempDir(), "input")
+	arguments := []string{"import", path, "--overwrite", "--checkpoint", path + ".checkpoint"}
+	require.NoError(t, os.WriteFile(path, []byte(line+"{\n"), 0o600))
+	harness.RunOn(t, cluster, arguments...).RequireFailure(t, exitFailure, "line 2")
+	harness.RunOn(t, cluster, "put", "seat", "sold").RequireSuccess(t)
+
+	require.NoError(t, os.WriteFile(path, []byte(line), 0o600))
+	harness.RunOn(t, other, arguments...).RequireFailure(t, exitConflict, "but this is cluster")
+	harness.RunOn(t, cluster, arguments...).RequireSuccess(t)
+	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
+}

@@ -307,3 +307,24 @@ func TestResumeDoesNotRefillEmptiedCluster(t *testing.T) {
 	require.ErrorIs(t, verified.Resume(t.Context(), target, new(Progress)), ErrResumeMismatch)
 	require.Empty(t, target.records)
 }
+
+// delayingStore holds back its command's first load.
+type delayingStore struct {
+	*fakeCluster
+	applyDelayedLoad func()
+}
+
+func (s *delayingStore) LoadEach(_ context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
+	s.applyDelayedLoad = func() { s.applyLoad(records, expectedVersions) }
+	return nil, errInterrupted
+}
+
+func TestDelayedOverwriteReplacesNoLaterRecord(t *testing.T) {
+	store := &delayingStore{fakeCluster: newFakeCluster()}
+	_, err := Import(t.Context(), store, strings.NewReader(exportedSeat), ImportOptions{Overwrite: true}, new(Progress))
+	require.ErrorIs(t, err, errInterrupted)
+	importSeat(t, store.fakeCluster, exportedSeat, true)
+	store.putValue("seat", "sold")
+	store.applyDelayedLoad()
+	require.Equal(t, map[string]string{"seat": "sold"}, store.getValues())
+}
