@@ -13,6 +13,9 @@ import (
 // fingerprintBytes of a request's digest precede its result in an idempotency row.
 const fingerprintBytes = 16
 
+// maxIdempotencyRowBytes bounds what a transaction can store: a conflict, with the largest record.
+const maxIdempotencyRowBytes = pb.MaxValueBytes + pb.MaxKeyBytes + 1<<10
+
 // ScanIdempotencyResults visits, in order, the unexpired results of the
 // partitions from start, a partition boundary, to the end of the shard.
 func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.IdempotencyResult) (more bool)) error {
@@ -22,6 +25,9 @@ func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.Idempo
 		var stored record
 		if stored, decodeErr = decodeRecord(row); decodeErr != nil || stored.isExpired(s.Reader.LogTime) {
 			return decodeErr == nil
+		}
+		if len(stored.value) > maxIdempotencyRowBytes {
+			return true // Earlier releases let a load store such a row. It is no transaction's result.
 		}
 		partition, idempotencyKey := keys.DecodeIdempotencyKey(storeKey)
 		return visit(&pb.IdempotencyResult{
@@ -45,7 +51,7 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 		if !isIdempotencyRowValid(loaded.Result) {
 			response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, &pb.Failure{
 				Reason:  pb.Failure_REASON_INVALID,
-				Message: fmt.Sprintf("the result of idempotency key %q is malformed", loaded.IdempotencyKey),
+				Message: fmt.Sprintf("the result of idempotency key %q is malformed, or exceeds %d bytes", loaded.IdempotencyKey, maxIdempotencyRowBytes),
 			}
 			return
 		}
@@ -53,7 +59,8 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 	version := e.assignVersion()
 	for _, loaded := range results {
 		storeKey := keys.AppendIdempotencyKey(nil, loaded.Partition, loaded.IdempotencyKey)
-		e.putIdempotencyRow(hashKey(storeKey), record{version: version, expiry: ids.Timestamp(loaded.ExpiresAtMicros), value: loaded.Result})
+		expiry := min(ids.Timestamp(loaded.ExpiresAtMicros), e.ttlBase.Add(pb.IdempotencyWindow))
+		e.putIdempotencyRow(hashKey(storeKey), record{version: version, expiry: expiry, value: loaded.Result})
 	}
 	response.Outcome, response.Version, response.LoadedCount = pb.Outcome_OUTCOME_APPLIED, uint64(version), uint32(len(results))
 }
@@ -62,5 +69,5 @@ func isIdempotencyRowValid(value []byte) bool {
 	d := decoder{data: value}
 	d.readBytes(fingerprintBytes)
 	stored := d.readResult()
-	return d.err == nil && stored.fillResponse(&pb.Response{}) == nil
+	return len(value) <= maxIdempotencyRowBytes && d.err == nil && stored.fillResponse(&pb.Response{}) == nil
 }
