@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -113,4 +114,32 @@ func TestFollowerKilledAfterAcknowledgingSnapshotStillHoldsIt(t *testing.T) {
 		s.other.Kill()
 		s.put(leftKey, "1")
 	}, withShortLog)
+}
+
+// The leader's heartbeats carry a commit index that another copy of the disk has acknowledged.
+func TestOldCopyDoesNotCommitItsDivergentEntries(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Network.Isolate(s.leader)
+		for index := range 10 {
+			s.sendOnce(s.leader, NewPut(fmt.Sprint(leftKey, index), "uncommitted"))
+			s.RunFor(10 * time.Millisecond)
+		}
+		returnToOriginal := s.leader.Migrate()
+		s.Network.Heal()
+		successor := s.waitForLeader(s.parentID, s.follower, s.other)
+		s.leader.Start()
+		s.waitUntilHealthy()
+
+		returnToOriginal()
+		readCommit := func() ids.Index { return s.openLogCopy(s.leader).Group(ids.ShardID(s.parentID)).HardState().Commit }
+		commit := readCommit()
+		reports := s.Network.Hold(func(p *Packet) bool { return p.Message.NewerDiskEpoch != 0 })
+		s.leader.Start()
+		s.forgetPackets()
+		s.executeOnce(successor, NewGet(rightKey))
+		s.waitForPacket("the original gets a heartbeat", matchShards(s.parentID).ofType(raftpb.MsgHeartbeat).to(s.leader))
+		s.RunFor(200 * time.Millisecond)
+		s.Equal(commit, readCommit())
+		reports.Release()
+	})
 }

@@ -176,6 +176,11 @@ func (c *recoveryDriver) permitMessage(message *raftpb.Message) bool {
 		c.replica.logger.Warn("leader has an acknowledgement that the local log lacks; recovering", "commit", message.GetCommit())
 		c.restart()
 	}
+	// Raft takes a heartbeat's commit index unchecked, and another copy of the disk may have
+	// acknowledged it. Only a log that ends in the leader's term is known to match the leader's.
+	if message.GetType() == raftpb.MsgHeartbeat && c.replica.group.log.LastEntry().Term != ids.Term(message.GetTerm()) {
+		message.Commit = nil
+	}
 	return c.guard.PermitMessage(message)
 }
 
