@@ -56,11 +56,22 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 func (c *Client) updateWriteID(call *call, inDoubt bool, now time.Duration) {
 	id := &call.writeID
 	if id.Sequence == 0 {
-		id.ClientHigh, id.ClientLow, id.Sequence = c.idHigh, c.idLow, c.window.BeginWrite()
+		c.assignSequence(call)
 		id.SentMicros, id.ClockId = int64(c.wallEpoch.Add(now)), uint32(bootid.GetClockID())
 	}
 	c.assignWriteDeadline(call)
-	id.DeadlineMicros, id.Watermark, id.InDoubt = int64(call.writeDeadline), c.window.GetWatermark(), inDoubt
+	id.DeadlineMicros, id.Watermark, id.InDoubt = int64(call.writeDeadline), call.window.GetWatermark(), inDoubt
+}
+
+// assignSequence uses a client ID for each shard. With one watermark for all, a write that waits
+// for one shard would make the others keep every later result. A write keeps its ID if its route changes.
+func (c *Client) assignSequence(call *call) {
+	shard, id := call.GetShardID(), &call.writeID
+	if call.window = c.windows[shard]; call.window == nil {
+		call.window = &retry.Window{}
+		c.windows[shard] = call.window
+	}
+	id.ClientHigh, id.ClientLow, id.Sequence = c.idHigh, c.idLow+uint64(shard), call.window.BeginWrite()
 }
 
 // startInternalCall starts a probe or a query for routes.

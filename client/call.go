@@ -31,6 +31,8 @@ type call struct {
 	start, deadline time.Duration
 	retry           retry.State
 	writeID         pb.WriteID
+	// window assigned the sequence of writeID.
+	window *retry.Window
 	// writeDeadline is the deadline of the next attempt's writeID, or zero before the first.
 	writeDeadline ids.Timestamp
 
@@ -177,7 +179,7 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 		c.releaseRoom(call, nil, readClock())
 	}
 	if call.writeID.Sequence != 0 {
-		c.window.FinishWrite(call.writeID.Sequence)
+		call.window.FinishWrite(call.writeID.Sequence)
 	}
 	if call.Request.GetRoutes != nil {
 		now := readClock()

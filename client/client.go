@@ -89,7 +89,7 @@ type Client struct {
 	lifetime   context.Context // canceled by Close
 	cancel     context.CancelFunc
 
-	// idHigh and idLow identify the client in each WriteID.
+	// idHigh, and idLow plus a shard's ID, identify the client in each WriteID.
 	idHigh, idLow uint64
 	dialCount     atomic.Uint64
 	timer         wakeTimer
@@ -106,7 +106,7 @@ type Client struct {
 	waiting       waitQueues
 	recheck       recheckPacer
 	pendingBytes  int
-	window        retry.Window
+	windows       map[ids.ShardID]*retry.Window
 	budget        retry.Budget
 	limits        retry.InFlightLimits
 	clusterTime   timeReading
@@ -130,6 +130,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	rand.Read(id[:])
 	c := &Client{
 		config:    config,
+		windows:   map[ids.ShardID]*retry.Window{},
 		idHigh:    binary.BigEndian.Uint64(id[:8]),
 		idLow:     binary.BigEndian.Uint64(id[8:]),
 		wallEpoch: readWallEpoch(),

@@ -1,0 +1,30 @@
+package client
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaitingWriteHoldsOnlyItsShardsWatermark(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	c := cluster.connect(Config{})
+	result := submitPut(c, "a")
+	receive().respond(newApplied(cluster.newRoute(2, 1, "", "m", 0), cluster.newRoute(3, 1, "m", "", 0)))
+	waitForValue(t, result)
+
+	submitPut(c, "z")
+	waiting := receive()
+	for range 3 {
+		result, next := submitPut(c, "a"), receive()
+		require.Equal(t, next.WriteID().Sequence, next.WriteID().Watermark)
+		require.NotEqual(t, waiting.WriteID().ClientLow, next.WriteID().ClientLow)
+		next.respond(newApplied())
+		waitForValue(t, result)
+	}
+
+	redirect := newRejection(ReasonOverloaded, "busy")
+	redirect.Routes = append(redirect.Routes, cluster.newRoute(4, 2, "m", "t", 0), cluster.newRoute(5, 2, "t", "", 0))
+	waiting.respond(redirect)
+	require.True(t, waiting.WriteID().EqualVT(receive().WriteID()), "a retry at a child keeps the write's ID")
+}
