@@ -36,8 +36,8 @@ type unfinishedExport struct {
 	End           []byte `json:"end"`
 }
 
-// ExportFile exports to a new file. With resume, it continues after the last
-// whole line of an existing one, if that holds part of the same export.
+// ExportFile exports to a new file. With resume, it continues at the last
+// partition of an existing one, if that holds part of the same export.
 func ExportFile(ctx context.Context, store LineStore, span keys.Range, path string, resume bool, progress *Progress) error {
 	markerPath := path + UnfinishedExportSuffix
 	// An unfinished file never exists without its marker, whose content is written under the file's lock.
@@ -61,20 +61,18 @@ func ExportFile(ctx context.Context, store LineStore, span keys.Range, path stri
 		return err
 	}
 	content := io.NewSectionReader(file, 0, info.Size())
-	wholeBytes, lastKey, err := findLastLine(content)
+	keptBytes, lastKey, nextKey, err := findResumePoint(content)
 	if err == nil && content.Size() > 0 {
 		err = arguments.checkFile(ctx, store, path, content, lastKey)
 	}
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	if lastKey != nil {
-		span.Start = keys.Successor(lastKey)
-	}
+	span = span.Intersect(keys.Range{Start: nextKey})
 	if err := replaceFile(markerPath, func(output io.Writer) error { return json.NewEncoder(output).Encode(arguments) }); err != nil {
 		return err
 	}
-	if err := file.Truncate(wholeBytes); err != nil {
+	if err := file.Truncate(keptBytes); err != nil {
 		return err
 	}
 	if err := Export(ctx, store, span, file, progress); err != nil {
@@ -94,25 +92,39 @@ func createMarker(path string) error {
 	return errors.Join(marker.Close(), diskio.SyncDirectory(vfs.Default, filepath.Dir(path)))
 }
 
-// findLastLine returns the size of file without a torn last line, and the key of the line before that.
-func findLastLine(file *io.SectionReader) (wholeBytes int64, lastKey []byte, err error) {
-	tail, err := io.ReadAll(io.NewSectionReader(file, max(file.Size()-2*maxLineBytes, 0), 2*maxLineBytes))
+// findResumePoint returns the key of file's last whole line, and the offset and key at which to continue.
+// The last partition is exported again, because its rest, from a later scan, could tear a transaction.
+func findResumePoint(file *io.SectionReader) (keptBytes int64, lastKey, nextKey []byte, err error) {
+	tailOffset := max(file.Size()-3*maxLineBytes, 0)
+	tail, err := io.ReadAll(io.NewSectionReader(file, tailOffset, file.Size()))
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
-	end := bytes.LastIndexByte(tail, '\n')
-	torn := tail[end+1:]
-	if !bytes.HasPrefix([]byte(lineStart), torn[:min(len(torn), len(lineStart))]) {
-		return 0, nil, fmt.Errorf("%w: it ends with %.40q, which is not part of an export", ErrResumeMismatch, torn)
+	end := bytes.LastIndexByte(tail, '\n') + 1
+	if torn := tail[end:]; !bytes.HasPrefix([]byte(lineStart), torn[:min(len(torn), len(lineStart))]) {
+		return 0, nil, nil, fmt.Errorf("%w: it ends with %.40q, which is not part of an export", ErrResumeMismatch, torn)
 	}
-	if end < 0 {
-		return 0, nil, nil
+	for end > 0 {
+		start := bytes.LastIndexByte(tail[:end-1], '\n') + 1
+		if start == 0 && tailOffset > 0 && lastKey != nil {
+			break // No scan reads so large a partition from one snapshot.
+		}
+		record, err := recordjson.ParseRecord(tail[start:end])
+		if err != nil {
+			return 0, nil, nil, fmt.Errorf("%w: line at byte %d: %w", ErrResumeMismatch, tailOffset+int64(start), err)
+		}
+		key := []byte(record.Key)
+		if lastKey == nil {
+			lastKey = key
+		} else if !bytes.Equal(keys.Partition(key), keys.Partition(lastKey)) {
+			return tailOffset + int64(end), lastKey, keys.Successor(key), nil
+		}
+		end, nextKey = start, key
 	}
-	record, err := recordjson.ParseRecord(tail[bytes.LastIndexByte(tail[:end], '\n')+1 : end])
-	if err != nil {
-		return 0, nil, fmt.Errorf("%w: last line: %w", ErrResumeMismatch, err)
+	if tailOffset == 0 || lastKey == nil {
+		return 0, lastKey, nil, nil
 	}
-	return file.Size() - int64(len(torn)), []byte(record.Key), nil
+	return tailOffset + int64(end), lastKey, nextKey, nil
 }
 
 // checkFile returns an error unless the export that e describes wrote content.

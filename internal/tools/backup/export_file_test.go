@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
@@ -30,4 +31,19 @@ func TestExportThatCannotCreateItsMarkerCreatesNoFile(t *testing.T) {
 	require.NoError(t, os.Mkdir(path+UnfinishedExportSuffix, 0o700))
 	require.Error(t, ExportFile(t.Context(), newFakeCluster(), keys.Range{}, path, false, new(Progress)))
 	require.NoFileExists(t, path)
+}
+
+func TestResumedExportTearsNoTransaction(t *testing.T) {
+	cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export")
+	for _, key := range []string{"cart", "seat#1", "seat#2"} {
+		cluster.putValue(key, "free")
+	}
+	require.Error(t, ExportFile(t.Context(), interruptedStore{cluster}, keys.Range{}, path, false, new(Progress)))
+	cluster.applyLoad([]client.Record{{Key: "seat#1", Value: []byte("sold")}, {Key: "seat#2", Value: []byte("sold")}}, nil)
+	require.NoError(t, ExportFile(t.Context(), cluster, keys.Range{}, path, true, new(Progress)))
+	var expected bytes.Buffer
+	require.NoError(t, Export(t.Context(), cluster, keys.Range{}, &expected, new(Progress)))
+	actual, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Equal(t, expected.String(), string(actual))
 }

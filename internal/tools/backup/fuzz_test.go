@@ -5,12 +5,14 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
 
 const (
@@ -41,7 +43,7 @@ func FuzzImportCheckpoint(f *testing.F) {
 	})
 }
 
-// Whatever a resumed export accepts, it keeps the file's whole lines and appends the rest.
+// Whatever a resumed export accepts, it keeps the file's whole lines before its last partition and appends the rest.
 func FuzzResumeExport(f *testing.F) {
 	marker, err := json.Marshal(unfinishedExport{FormatVersion: unfinishedExportVersion, ClusterID: newFakeCluster().ClusterID()})
 	require.NoError(f, err)
@@ -62,7 +64,16 @@ func FuzzResumeExport(f *testing.F) {
 			require.Equal(t, string(content), string(exported))
 			return
 		}
-		appended, isKept := bytes.CutPrefix(exported, content[:bytes.LastIndexByte(content, '\n')+1])
+		lines := slices.Collect(bytes.Lines(content[:bytes.LastIndexByte(content, '\n')+1]))
+		getPartition := func(index int) string {
+			record, _ := recordjson.ParseRecord(lines[index])
+			return string(keys.Partition([]byte(record.Key)))
+		}
+		keptCount := len(lines)
+		for keptCount > 0 && getPartition(keptCount-1) == getPartition(len(lines)-1) {
+			keptCount--
+		}
+		appended, isKept := bytes.CutPrefix(exported, bytes.Join(lines[:keptCount], nil))
 		require.True(t, isKept)
 		require.Contains(t, []string{firstLine + secondLine, secondLine, ""}, string(appended))
 		if len(marker) == 0 {

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
@@ -49,6 +50,23 @@ func newCancelableReader(ctx context.Context, input io.Reader) io.Reader {
 		writer.CloseWithError(err)
 	}()
 	return reader
+}
+
+// verifyGzipFile checks the checksums of a compressed input that can be read twice. They follow
+// the data, so a stream would have its damaged lines imported before the damage shows.
+func verifyGzipFile(ctx context.Context, input io.Reader) error {
+	file, isFile := input.(io.ReaderAt)
+	if !isFile {
+		return nil
+	}
+	content, err := gzip.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
+	if err != nil {
+		return nil // It is a pipe, or not compressed.
+	}
+	if _, err := io.Copy(io.Discard, newCancelableReader(ctx, content)); err != nil {
+		return fmt.Errorf("verify the compressed input: %w", err)
+	}
+	return nil
 }
 
 func decompressInput(input io.Reader, progress *Progress) (io.Reader, error) {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -151,4 +152,15 @@ func TestRepeatedImportOfRepeatedKeysReportsNoConflict(t *testing.T) {
 		require.NoError(t, runImport(t, cluster, strings.NewReader(input), "", new(Progress)))
 		require.Equal(t, expectedValues, cluster.getValues())
 	}
+}
+
+func TestImportWritesNothingFromDamagedGzipFile(t *testing.T) {
+	var compressed bytes.Buffer
+	writer, err := gzip.NewWriterLevel(&compressed, gzip.NoCompression)
+	require.NoError(t, err)
+	_, err = io.WriteString(writer, formatLine("seat", "cart-1")+chunkSeparator+chunkSeparator)
+	require.NoError(t, errors.Join(err, writer.Close()))
+	cluster, damaged := newFakeCluster(), bytes.Replace(compressed.Bytes(), []byte("cart-1"), []byte("cart-3"), 1)
+	require.ErrorIs(t, runImport(t, cluster, bytes.NewReader(damaged), "", new(Progress)), gzip.ErrChecksum)
+	require.Empty(t, cluster.records)
 }

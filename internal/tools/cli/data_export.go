@@ -16,7 +16,7 @@ that import reads. An export is not a snapshot; a backup is.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)
-	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue after its last whole line")
+	resume := command.Flags().Bool("resume", false, "if FILE holds part of the same export, continue at its last partition")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		path := getPathArgument(arguments)
 		if *resume && path == "-" {
