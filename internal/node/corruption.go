@@ -87,13 +87,26 @@ func (s *replicaSet) requestLogRelease(record *statepb.Catalog) {
 // without the damaged replica shows that a quorum of others holds all earlier ones.
 // The caller holds s.mu.
 func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.RecoveryReply) {
-	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+	var discardedDirectory string
+	var removeStore func()
+	if s.isDiscardDueLocked(shard) {
+		removeStore = func() {
+			if discardedDirectory != "" {
+				s.shared.Logger.Warn("deleting a store to make space for its snapshot", "shard", shard)
+				s.RemoveDirectory(discardedDirectory)
+			}
+		}
+	}
+	s.shared.Catalog.Update(removeStore, func(batch *catalog.Batch) {
 		if batch.Get(shard).GetState() != statepb.Catalog_STATE_DAMAGED || s.changing[shard] || !reply.ConfirmedLeader {
 			return
 		}
 		if lastIndex := s.shared.Log.Group(shard).LastEntry().Index; reply.Nonce == uint64(lastIndex) {
 			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: lastIndex})
-			if mayNeedParent(batch.Get(shard)) { // The parent can no longer rebuild it, and pins the log too.
+			if removeStore != nil {
+				discardedDirectory = s.shared.Layout.Store(batch.Get(shard).Directory)
+				batch.Edit(shard, func(record *statepb.Catalog) { record.Damage = statepb.Catalog_DAMAGE_ROWS })
+			} else if mayNeedParent(batch.Get(shard)) { // The parent can no longer rebuild it, and pins the log too.
 				batch.Edit(shard, func(record *statepb.Catalog) { record.Damage = statepb.Catalog_DAMAGE_FILES })
 			}
 		}

@@ -78,6 +78,7 @@ func (n *Node) measureDisk() {
 	}
 	// Peers treat a failing store like a full disk: they hand the node no leadership.
 	n.shared.Peers.SetDiskFull(n.replicas.updateStoreFailure() || n.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes)
+	n.shared.Peers.SetDiskExhausted(n.diskFreeBytes.Load() < n.shared.GetReserveBytes(replica.AppendReserveShare))
 }
 
 // scheduleBackgroundIO tells compactions how much space is left, and the disk how far they and flushes are behind.

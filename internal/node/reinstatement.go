@@ -38,6 +38,8 @@ type damageReport struct {
 	missingMembers      map[ids.ReplicaID]bool
 	isInspecting        bool
 	nextTime, nextDelay time.Duration
+	// Until discardDeadline, a snapshot waits for the space of the store.
+	discardDeadline time.Duration
 }
 
 func (s *replicaSet) getDamageReportLocked(shard ids.ShardID) *damageReport {

@@ -42,15 +42,8 @@ func (s *replicaSet) wouldDropNewerLog(offer *peerpb.SnapshotOffer, index ids.In
 
 func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	shard, id := offer.Shard.ShardID(), ids.ReplicaID(offer.ToReplicaId)
-	needed := s.shared.Config.DiskReserveBytes
-	if len(offer.Files) == 0 {
-		needed += int64(offer.EstimatedBytes)
-	}
-	for _, file := range offer.Files {
-		needed += int64(file.Size)
-	}
-	if free := s.shared.Host.GetResourceSignals().DiskFreeBytes; free < needed {
-		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", needed, s.shared.NodeID, free)
+	if err := s.checkSnapshotSpace(offer); err != nil {
+		return err
 	}
 	// Repairing a replica that the node already holds adds no lasting store.
 	if record := s.shared.Catalog.Get(shard); record == nil || isTombstone(record) {

@@ -50,6 +50,11 @@ func (s *Store) AppliedBytes() (total, unflushed int64) {
 // GetSurgeBytes returns how much garbage the store may hold until its surge of writes has ended.
 func (s *Store) GetSurgeBytes() int64 { return s.db.Compactions.GetSurgeBytes() }
 
+// ExceedsSpareSpace reports whether the disk is too full for the store to keep garbageBytes.
+func (s *Store) ExceedsSpareSpace(garbageBytes int64) bool {
+	return s.db.Compactions.ExceedsSpareSpace(garbageBytes)
+}
+
 // FileBytes returns the size of the live table files.
 func (s *Store) FileBytes() int64 { return s.db.GetFileBytes() }
 

@@ -1131,8 +1131,10 @@ type Ping struct {
 	// In a reply that no other message carries: the bounds of the cluster's time, if the sender knows any.
 	EarliestClusterMicros int64 `protobuf:"varint,14,opt,name=earliest_cluster_micros,json=earliestClusterMicros,proto3" json:"earliest_cluster_micros,omitempty"`
 	LatestClusterMicros   int64 `protobuf:"varint,15,opt,name=latest_cluster_micros,json=latestClusterMicros,proto3" json:"latest_cluster_micros,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The sender also refuses, as a follower, entries that add rows.
+	IsDiskExhausted bool `protobuf:"varint,16,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -1268,6 +1270,13 @@ func (x *Ping) GetLatestClusterMicros() int64 {
 		return x.LatestClusterMicros
 	}
 	return 0
+}
+
+func (x *Ping) GetIsDiskExhausted() bool {
+	if x != nil {
+		return x.IsDiskExhausted
+	}
+	return false
 }
 
 // HealthSample holds the sender's recent measurements, from which its peers estimate how well it would lead.
@@ -2713,7 +2722,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
 	"\x0eREASON_RETIRED\x10\x02\x12\x16\n" +
-	"\x12REASON_NO_ANCESTOR\x10\x03\"\xbc\x04\n" +
+	"\x12REASON_NO_ANCESTOR\x10\x03\"\xe8\x04\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -2736,7 +2745,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"needsReply\x12\x19\n" +
 	"\bclock_id\x18\r \x01(\aR\aclockId\x126\n" +
 	"\x17earliest_cluster_micros\x18\x0e \x01(\x03R\x15earliestClusterMicros\x122\n" +
-	"\x15latest_cluster_micros\x18\x0f \x01(\x03R\x13latestClusterMicros\"\xf8\x01\n" +
+	"\x15latest_cluster_micros\x18\x0f \x01(\x03R\x13latestClusterMicros\x12*\n" +
+	"\x11is_disk_exhausted\x18\x10 \x01(\bR\x0fisDiskExhausted\"\xf8\x01\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +

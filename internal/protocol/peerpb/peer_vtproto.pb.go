@@ -346,6 +346,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.ClockId = m.ClockId
 	r.EarliestClusterMicros = m.EarliestClusterMicros
 	r.LatestClusterMicros = m.LatestClusterMicros
+	r.IsDiskExhausted = m.IsDiskExhausted
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1323,6 +1324,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.LatestClusterMicros != that.LatestClusterMicros {
+		return false
+	}
+	if this.IsDiskExhausted != that.IsDiskExhausted {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3070,6 +3074,18 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsDiskExhausted {
+		i--
+		if m.IsDiskExhausted {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.LatestClusterMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestClusterMicros))
@@ -4909,6 +4925,9 @@ func (m *Ping) SizeVT() (n int) {
 	}
 	if m.LatestClusterMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestClusterMicros))
+	}
+	if m.IsDiskExhausted {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8042,6 +8061,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13589,6 +13628,26 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 16:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsDiskExhausted", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsDiskExhausted = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -49,7 +49,7 @@ func (e *exchange) takeRequest(now time.Duration) *pingRequest {
 func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *peerpb.Ping {
 	ping := &peerpb.Ping{
 		BootId: t.bootID, SentNanos: int64(stamp), MaxClusterVersion: uint32(t.MaxClusterVersion),
-		IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load(),
+		IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load(), IsDiskExhausted: t.isDiskExhausted.Load(),
 	}
 	if p.lastStamp = max(p.lastStamp, stamp); request == nil {
 		return ping
@@ -124,6 +124,7 @@ func (t *Tracker) receive(from ids.NodeID, ping *peerpb.Ping, isCarried bool) {
 	t.mu.Lock()
 	defer t.unlock()
 	p, now := t.findOrAddPeerLocked(from), t.Runtime.Elapsed()
+	p.isDiskExhausted = ping.IsDiskExhausted
 	p.isDraining, p.isDiskFull, p.maxVersion = ping.IsDraining, ping.IsDiskFull, ids.ClusterVersion(ping.MaxClusterVersion)
 	request, needsReply := pingRequest{bootID: ping.BootId, stamp: ping.SentNanos, arrival: now}, !isCarried
 	if ping.IsReply {

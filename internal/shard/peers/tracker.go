@@ -35,9 +35,10 @@ type Options struct {
 // Tracker is safe for concurrent use.
 type Tracker struct {
 	Options
-	bootID     uint64
-	isDraining atomic.Bool
-	isDiskFull atomic.Bool
+	bootID          uint64
+	isDraining      atomic.Bool
+	isDiskFull      atomic.Bool
+	isDiskExhausted atomic.Bool
 	// clusterTime is nil until a majority has confirmed one.
 	clusterTime atomic.Pointer[clusterTime]
 
@@ -68,11 +69,12 @@ type peer struct {
 	watchedSilence, remainingWatch time.Duration
 	exchange
 	// clock brackets the wall clock of the last reply.
-	clock      timeBounds
-	clockID    ids.ClockID
-	roundTrips roundTrips
-	isDraining bool
-	isDiskFull bool
+	clock           timeBounds
+	clockID         ids.ClockID
+	roundTrips      roundTrips
+	isDraining      bool
+	isDiskFull      bool
+	isDiskExhausted bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
@@ -154,6 +156,21 @@ func (t *Tracker) SetDiskFull(isFull bool) {
 	if t.isDiskFull.Swap(isFull) != isFull {
 		t.announce()
 	}
+}
+
+// SetDiskExhausted tells the peers, at the next Tick, whether this node refuses entries that add rows.
+func (t *Tracker) SetDiskExhausted(isExhausted bool) {
+	if t.isDiskExhausted.Swap(isExhausted) != isExhausted {
+		t.announce()
+	}
+}
+
+// IsDiskExhausted reports whether node is another one that is live, and refuses entries that add rows.
+func (t *Tracker) IsDiskExhausted(node ids.NodeID) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	p := t.peers[node]
+	return p != nil && p.isDiskExhausted && p.isLive()
 }
 
 // HasDiskSpace reports whether node is another one that is live, and would accept client writes.

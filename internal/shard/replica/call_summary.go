@@ -15,6 +15,7 @@ type callSummary struct {
 	// cost is zero for a scan, whose cost only the leader can estimate.
 	cost                          int32
 	isWrite, setsTTL, readsRecord bool
+	onlyDeletes                   bool
 }
 
 func summarizeCalls(calls []Call) []callSummary {
@@ -27,7 +28,9 @@ func summarizeCalls(calls []Call) []callSummary {
 			s.cost = int32(signals.GetRequestCost(request, 0))
 		}
 		s.setsTTL, s.readsRecord = len(request.Txn.GetIdempotencyKey()) > 0, len(request.Txn.GetConditions()) > 0
+		s.onlyDeletes = len(request.Txn.GetMutations()) > 0
 		for _, mutation := range request.Txn.GetMutations() {
+			s.onlyDeletes = s.onlyDeletes && mutation.Kind == pb.Mutation_KIND_DELETE
 			s.setsTTL = s.setsTTL || mutation.TtlMs != 0
 			s.readsRecord = s.readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
 		}

@@ -30,6 +30,7 @@ type group struct {
 	lastIndex ids.Index
 
 	pendingSyncCount int
+	refusal          appendRefusal
 	// incoming is the snapshot that Raft is being offered.
 	incoming *Installation
 }
@@ -58,14 +59,12 @@ func (g *group) findNode(id ids.ReplicaID) ids.NodeID {
 	return g.nodes[id]
 }
 
-// hasRoomFor reports whether the node can store the entries of message. The
-// threshold is below the leaders' own, so that entries which end a split or
-// move a replica still pass after client writes have stopped.
+// hasRoomFor reports whether the node can store the entries of message.
 func (g *group) hasRoomFor(message *raftpb.Message) bool {
 	shared := g.replica.shared
 	return len(message.Entries) == 0 ||
 		shared.Log.PendingBytes() < shared.Budget.UnsyncedLogBytes && g.replica.applier.pendingAccount.HasRoom(0) &&
-			shared.Host.GetResourceSignals().DiskFreeBytes >= shared.Config.DiskReserveBytes/4
+			g.hasDiskSpaceFor(message)
 }
 
 func (g *group) processReady() {

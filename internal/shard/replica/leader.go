@@ -97,7 +97,7 @@ func newLeader(r *Replica) *leader {
 
 func (l *leader) admit(calls []Call, summaries []callSummary) {
 	l.now = l.shared.Runtime.Elapsed()
-	isDiskFull := l.shared.isDiskFull() && l.replica.shardID != ids.SystemShard
+	diskFailure, canDelete := l.checkDiskSpace()
 	l.updateAdmission()
 	for index, call := range calls {
 		summary := summaries[index]
@@ -105,8 +105,8 @@ func (l *leader) admit(calls []Call, summaries []callSummary) {
 		switch {
 		case !summary.isWrite:
 			l.reads.admit(call)
-		case isDiskFull:
-			l.reject(l.describeFullDisk(), call)
+		case diskFailure != nil && (!summary.onlyDeletes || !canDelete):
+			l.reject(diskFailure, call)
 		case !l.clockGate.holdWrite(call, summary):
 			l.writes.admit(call)
 		}

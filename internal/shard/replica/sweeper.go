@@ -15,10 +15,13 @@ const (
 	sweepStepBytes       = 256 << 10
 	maxSweepStepInterval = 30 * time.Millisecond
 	sweepSpeedRatio      = 4
-	// A sweep begins once half of the store, and at least minExpiredBytes, should have expired.
+	// A sweep begins once half of the store, and at least minExpiredBytes, should have expired,
+	// or more than the disk has space for.
 	minExpiredBytes = 4 * storage.BytesPerSample
 	// The forecast does not survive a restart or a split, so sweeps also recur at an average of sweepBytesPerSecond.
 	sweepBytesPerSecond = 1 << 20
+	// While a member's disk is full, sweeps recur and read fullDiskSweepFactor times as fast.
+	fullDiskSweepFactor = 16
 )
 
 // expiredRows estimates, on every replica, the bytes that a sweep would purge.
@@ -45,32 +48,48 @@ type sweeper struct {
 	spans []keys.Span
 	// Every row that expired through sweptTime has been purged, or soon will be.
 	sweptTime ids.Timestamp
-	// dueTime is when the next sweep begins at the latest, or zero until maintain sets it.
-	dueTime time.Duration
+	// The next sweep begins at the latest interval after waitStart. interval is zero until maintain sets both.
+	waitStart, interval time.Duration
+	// isUrgent means that a member's disk was full at the last maintain.
+	isUrgent bool
 }
 
 func (s *sweeper) maintain() {
 	l := s.leader
 	applied, expired := &l.replica.applied, &l.replica.expiredRows
 	now, storeBytes := l.shared.Runtime.Elapsed(), applied.store.DiskBytes()
-	if s.dueTime == 0 {
-		s.dueTime = now + l.shared.Config.SweepInterval + time.Duration(storeBytes/sweepBytesPerSecond)*time.Second
+	if s.interval == 0 {
+		s.waitStart, s.interval = now, l.shared.Config.SweepInterval+time.Duration(storeBytes/sweepBytesPerSecond)*time.Second
 	}
-	surgeBytes := applied.store.GetSurgeBytes()
-	isDue := now >= s.dueTime && 2*surgeBytes <= storeBytes || expired.byteCount-surgeBytes >= max((storeBytes-surgeBytes)/2, minExpiredBytes)
+	surgeBytes, waitDuration := applied.store.GetSurgeBytes(), now-s.waitStart
+	if s.isUrgent = l.hasMemberWithFullDisk(); s.isUrgent {
+		l.offerSnapshotsToExhaustedMembers()
+	}
+	// A new leader, as after a restart or a split, does not know what has expired.
+	isDue := s.isUrgent && (s.sweptTime == 0 || waitDuration >= s.interval/fullDiskSweepFactor || expired.byteCount >= minExpiredBytes) ||
+		waitDuration >= s.interval && 2*surgeBytes <= storeBytes || applied.store.ExceedsSpareSpace(expired.byteCount) ||
+		expired.byteCount-surgeBytes >= max((storeBytes-surgeBytes)/2, minExpiredBytes)
 	if len(s.spans) > 0 || applied.LatestExpiry <= s.sweptTime || !isDue {
 		return
 	}
-	s.spans, s.sweptTime, s.dueTime, expired.byteCount = applied.Shard.Range().Spans(), applied.LogTime, 0, 0
+	s.spans, s.sweptTime, s.interval, expired.byteCount = applied.Shard.Range().Spans(), applied.LogTime, 0, 0
 	// On an idle shard, only an entry advances log time.
 	l.writes.RequestEntry()
-	s.scheduleStep()
+	s.scheduleStepAfter(maxSweepStepInterval)
 }
 
 func (s *sweeper) scheduleStep() {
 	r := s.leader.replica
 	interval := MaintenanceInterval * sweepStepBytes / time.Duration(sweepSpeedRatio*r.expiredRows.recentBytes+1)
-	r.shared.Runtime.After(min(interval, maxSweepStepInterval), func() { r.post(s.step) })
+	if s.isUrgent {
+		interval = min(interval, maxSweepStepInterval/fullDiskSweepFactor)
+	}
+	s.scheduleStepAfter(min(interval, maxSweepStepInterval))
+}
+
+func (s *sweeper) scheduleStepAfter(delay time.Duration) {
+	r := s.leader.replica
+	r.shared.Runtime.After(delay, func() { r.post(s.step) })
 }
 
 func (s *sweeper) step() {
@@ -79,8 +98,8 @@ func (s *sweeper) step() {
 		return
 	}
 	l.replica.wake()
-	if !l.canPropose() || l.shared.isDiskFull() {
-		s.scheduleStep()
+	if !l.canPropose() || !l.shared.HasFreeReserve(ReclaimReserveShare) {
+		s.scheduleStepAfter(maxSweepStepInterval)
 		return
 	}
 	f, span := &fetch{}, s.spans[0]

@@ -36,14 +36,20 @@ const (
 	// maxFreeShare bounds level 0 of all of a node's stores over the disk's free space.
 	maxFreeShare = 2.0 / 3
 	// With more than shortFreeBytes, that only makes compaction urgent. Its own output lowers the free space for a while.
+	// The free space beyond it is spare, and bounds all deferred work.
 	shortFreeBytes = 1 << 30
 	// A store's recent flushes, which decay over surgeDuration, are a surge's as far as
-	// they exceed minSurgeBytes. Those of a node's stores count up to maxSurgeBytes together.
+	// they exceed minSurgeBytes. Those of a node's stores count up to maxSurgeBytes together,
+	// and up to maxSurgeShare of the spare space.
 	surgeDuration = 5 * time.Minute
 	minSurgeBytes = 256 << 20
 	maxSurgeBytes = 16 << 30
+	maxSurgeShare = 0.5
 	// MinGarbageBytes is the least space that is worth a flush or a compaction of its own.
 	MinGarbageBytes = 1 << 20
+	// Without spare space, a store still keeps garbage of shortGarbageShare of its size, up to maxShortGarbageBytes.
+	shortGarbageShare    = 1.0 / 32
+	maxShortGarbageBytes = 16 << 20
 
 	// maxExcessSeekCount seeks of scans cost about as much CPU as one compaction.
 	maxExcessSeekCount = 200_000
@@ -64,17 +70,35 @@ type Files struct {
 	LargestLevelBytes int64
 	// BaseLevelBytes is the size of the first other level that has files.
 	BaseLevelBytes int64
-	// DeletedBytes is Pebble's estimate of the rows that deletions hide. It is half of the files if all are deleted.
+	// DeletedBytes is Pebble's estimate of the rows that deletions hide. It is half of the files if all are deleted,
+	// and takes each row to have the mean size.
 	DeletedBytes int64
 }
 
 // nodeState is the part of the demand that all of a node's stores share.
 type nodeState struct {
-	// surgeExcess is the ratio by which the stores' recent flushes exceed maxSurgeBytes, if they do.
+	// surgeExcess is the ratio by which the stores' recent flushes exceed what a surge may keep, if they do.
 	surgeExcess float64
 	// diskBacklog is the size of every store's level 0 over what the disk's free space allows.
 	diskBacklog float64
+	// fileRatio is the size of every store's files over the spare space.
+	fileRatio float64
+	// isDiskShort means that there is no spare space.
+	isDiskShort bool
 }
+
+func newNodeState(recentFlushBytes float64, files Files, freeBytes int64) nodeState {
+	spareBytes := float64(max(freeBytes-shortFreeBytes, 1))
+	return nodeState{
+		surgeExcess: recentFlushBytes / min(maxSurgeBytes, maxSurgeShare*spareBytes),
+		diskBacklog: getDiskBacklog(files.LevelZeroBytes, freeBytes),
+		fileRatio:   float64(files.TotalBytes) / spareBytes,
+		isDiskShort: freeBytes <= shortFreeBytes,
+	}
+}
+
+// Garbage is the size of the rows in a store's files that newer ones hide.
+type Garbage struct{ DeletedBytes, ReplacedBytes int64 }
 
 func getDiskBacklog(levelZeroBytes, freeBytes int64) float64 {
 	free := float64(max(freeBytes, 1))
@@ -98,6 +122,14 @@ type demand struct {
 	isPaused      bool
 	isStopped     bool
 	deferralCount int
+	// noSpaceCount compactions have failed for lack of space since one last succeeded.
+	noSpaceCount int
+}
+
+// exceedsSpareSpace reports whether garbageBytes are more than the store's share of the spare space.
+func (d *demand) exceedsSpareSpace(garbageBytes int64) bool {
+	minBytes := max(min(int64(shortGarbageShare*float64(d.TotalBytes)), maxShortGarbageBytes), MinGarbageBytes)
+	return garbageBytes >= minBytes && (d.isDiskShort || float64(garbageBytes)*d.fileRatio > float64(max(d.TotalBytes, garbageBytes)))
 }
 
 func (d *demand) getSurgeBytes() int64 {
@@ -128,8 +160,12 @@ func (d *demand) getBacklog() float64 {
 	allowedBytes := maxSpaceRatio*d.LargestLevelBytes - (d.TotalBytes - d.LevelZeroBytes)
 	// Wasted space slows no write while the disk has room.
 	space := min(float64(d.LevelZeroBytes-d.getSurgeBytes())/float64(max(allowedBytes, 1)), 1)
+	diskBacklog := d.diskBacklog
+	if d.noSpaceCount > 0 { // Only deletions can make the compaction fit, and pressure would stop them.
+		diskBacklog = min(diskBacklog, healthyBacklog)
+	}
 	// Below MinDepth, no compaction would lower the backlog.
-	return min(max(d.getDepthBacklog(), space, d.diskBacklog), float64(d.Depth)/MinDepth)
+	return min(max(d.getDepthBacklog(), space, diskBacklog), float64(d.Depth)/MinDepth)
 }
 
 // getLimit returns the number of running compactions, on the whole node, below
@@ -141,6 +177,8 @@ func (d *demand) getLimit(baseLimit int) int {
 	switch {
 	case d.isPaused || d.isStopped:
 		return 0
+	case d.isDiskShort: // Nothing is deferred, and each running compaction needs space for its output.
+		return 1
 	case backlog >= urgentBacklog:
 		return baseLimit + 1 + int((backlog-urgentBacklog)/backlogPerCompaction)
 	case isDue && d.deferralCount == 0:
@@ -153,9 +191,10 @@ func (d *demand) getLimit(baseLimit int) int {
 
 // hasGarbage reports whether the files waste space that Pebble, which looks
 // only at depths and level sizes, might never reclaim.
-func (d *demand) hasGarbage() bool {
-	return d.TotalBytes >= MinGarbageBytes &&
-		(4*(d.DeletedBytes-d.getSurgeBytes()) >= d.TotalBytes || d.idleDuration >= idleTimeout && d.TotalBytes >= 2*d.LargestLevelBytes)
+func (d *demand) hasGarbage(measured Garbage) bool {
+	deletedBytes := max(d.DeletedBytes, measured.DeletedBytes)
+	return d.TotalBytes >= MinGarbageBytes && (4*(deletedBytes-d.getSurgeBytes()) >= d.TotalBytes ||
+		d.exceedsSpareSpace(deletedBytes+measured.ReplacedBytes) || d.idleDuration >= idleTimeout && d.TotalBytes >= 2*d.LargestLevelBytes)
 }
 
 func (d *demand) countFlush(byteCount int64) {

@@ -65,9 +65,9 @@ func TestDeletionsOfASurgeAreGarbageOnlyAfterIt(t *testing.T) {
 	d := newRestingDemand()
 	d.addSurge(8 * liveBytes)
 	d.DeletedBytes = 4 * liveBytes
-	require.False(t, d.hasGarbage())
+	require.False(t, d.hasGarbage(Garbage{}))
 	d.countTime(idleTimeout)
-	require.True(t, d.hasGarbage())
+	require.True(t, d.hasGarbage(Garbage{}))
 }
 
 const smallFlushBytes = 8 << 20
@@ -118,4 +118,29 @@ func TestLevelZeroSlowsWritesOnlyOnANearlyFullDisk(t *testing.T) {
 	require.Less(t, getDiskBacklog(levelZeroBytes, 4*levelZeroBytes), pacedBacklog)
 	require.InDelta(t, urgentBacklog, getDiskBacklog(levelZeroBytes, 3*shortFreeBytes), 0)
 	require.GreaterOrEqual(t, getDiskBacklog(levelZeroBytes, shortFreeBytes*3/4), float64(maxBacklog))
+}
+
+func TestFreeSpaceBoundsASurgeOutsideLevelZero(t *testing.T) {
+	d := newRestingDemand()
+	d.countFlush(8 * liveBytes)
+	for _, freeBytes := range []int64{0, shortFreeBytes, 3 * shortFreeBytes} {
+		d.nodeState = newNodeState(d.recentFlushBytes, d.Files, freeBytes)
+		require.LessOrEqual(t, d.getSurgeBytes(), max(freeBytes-shortFreeBytes, 0)/2)
+	}
+	d.nodeState = newNodeState(d.recentFlushBytes, d.Files, 100*liveBytes)
+	require.EqualValues(t, 8*liveBytes-minSurgeBytes, d.getSurgeBytes())
+}
+
+func TestFreeSpaceBoundsGarbage(t *testing.T) {
+	d, garbage := newRestingDemand(), Garbage{DeletedBytes: liveBytes / 20, ReplacedBytes: liveBytes / 20}
+	for spareBytes, expected := range map[int64]bool{-1: true, liveBytes / 11: true, liveBytes / 9: false} {
+		d.nodeState = newNodeState(0, d.Files, shortFreeBytes+spareBytes)
+		require.Equal(t, expected, d.hasGarbage(garbage), "%d spare bytes", spareBytes)
+	}
+}
+
+func TestCompactionThatDoesNotFitStopsNoDeletion(t *testing.T) {
+	d := newRestingDemand()
+	d.diskBacklog, d.noSpaceCount = 100, 1
+	require.LessOrEqual(t, d.getBacklog(), healthyBacklog)
 }

@@ -6,10 +6,12 @@
 package compaction
 
 import (
+	"errors"
 	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -20,8 +22,9 @@ import (
 const (
 	// MaxRunningCount bounds the compactions of a node, however many cores it has.
 	MaxRunningCount = 4
-	// retryDelay keeps a full disk from causing a busy loop.
-	retryDelay = time.Second
+	// retryDelay keeps a full disk from causing a busy loop. It doubles up to maxRetryShift times while space is lacking.
+	retryDelay    = time.Second
+	maxRetryShift = 5
 )
 
 // Budget limits the compactions that run on a node at once. Stores that wait
@@ -54,8 +57,8 @@ func (b *Budget) GetRunningCount() int {
 func (b *Budget) Update(diskFreeBytes int64) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	var node nodeState
-	var levelZeroBytes int64
+	var recentFlushBytes float64
+	var files Files
 	elapsed := b.runtime.Elapsed() - b.updateTime
 	b.updateTime += elapsed
 	for _, s := range b.all {
@@ -63,10 +66,11 @@ func (b *Budget) Update(diskFreeBytes int64) {
 		if s.demand.countTime(elapsed); s.demand.isPaused || s.demand.isStopped {
 			continue
 		}
-		node.surgeExcess += s.demand.recentFlushBytes / maxSurgeBytes
-		levelZeroBytes += s.demand.LevelZeroBytes
+		recentFlushBytes += s.demand.recentFlushBytes
+		files.LevelZeroBytes += s.demand.LevelZeroBytes
+		files.TotalBytes += s.demand.TotalBytes
 	}
-	node.diskBacklog = getDiskBacklog(levelZeroBytes, diskFreeBytes)
+	node := newNodeState(recentFlushBytes, files, diskFreeBytes)
 	for _, s := range b.all {
 		s.demand.nodeState = node
 		s.publishBacklogLocked()
@@ -154,6 +158,27 @@ func (s *Scheduler) GetSurgeBytes() int64 {
 	return s.demand.getSurgeBytes()
 }
 
+// IsDiskShort reports whether the disk has no space to spare for deferred work.
+func (s *Scheduler) IsDiskShort() bool {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.demand.isDiskShort
+}
+
+// ExceedsSpareSpace reports whether the disk is too full for the store to keep garbageBytes.
+func (s *Scheduler) ExceedsSpareSpace(garbageBytes int64) bool {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.demand.exceedsSpareSpace(garbageBytes)
+}
+
+// HasDeletions reports whether the store's files are known to hold any.
+func (s *Scheduler) HasDeletions() bool {
+	s.budget.mu.Lock()
+	defer s.budget.mu.Unlock()
+	return s.demand.DeletedBytes > 0
+}
+
 // IsTooDeep reports whether the depth of level 0 calls for compaction without a pause.
 func (s *Scheduler) IsTooDeep() bool {
 	s.budget.mu.Lock()
@@ -170,7 +195,7 @@ func (s *Scheduler) Inherit(parent *Scheduler, childCount int) {
 // permits that until EndReclaim.
 func (s *Scheduler) BeginReclaim() (isDue bool) {
 	s.updateDemand(func(d *demand) {
-		isDue = d.hasGarbage()
+		isDue = d.hasGarbage(Garbage{})
 		d.isReclaiming = isDue
 	})
 	return isDue
@@ -207,10 +232,19 @@ func (s *Scheduler) CountScan(depth int) {
 }
 
 // CountFailure reports a compaction that failed.
-func (s *Scheduler) CountFailure() {
-	s.updateDemand(func(d *demand) { d.isPaused = true })
-	s.budget.runtime.After(retryDelay, s.Resume)
+func (s *Scheduler) CountFailure(err error) {
+	delay := retryDelay
+	s.updateDemand(func(d *demand) {
+		if d.isPaused = true; errors.Is(err, syscall.ENOSPC) {
+			delay <<= min(d.noSpaceCount, maxRetryShift)
+			d.noSpaceCount++
+		}
+	})
+	s.budget.runtime.After(delay, s.Resume)
 }
+
+// CountSuccess reports a compaction that has written its output.
+func (s *Scheduler) CountSuccess() { s.updateDemand(func(d *demand) { d.noSpaceCount = 0 }) }
 
 func (s *Scheduler) enqueueLocked() {
 	if !slices.Contains(s.budget.waiting, s) {

@@ -39,8 +39,9 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 				d.Runtime.Go(func() { d.Health.ReportCorruption(info.Err) })
 			}
 			if info.Err != nil {
-				d.Compactions.CountFailure()
+				d.Compactions.CountFailure(info.Err)
 			} else if info.Reason != "move" {
+				d.Compactions.CountSuccess()
 				for _, table := range info.Output.Tables {
 					d.CompactedBytes.Add(table.Size)
 				}

@@ -19,7 +19,7 @@ func (b BufferedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.Fil
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return file, err
 	}
-	return newBufferedFile(file), nil
+	return newBufferedFile(&headroomFile{File: file, fs: b.FS, path: name}), nil
 }
 
 // Unwrap implements vfs.FS.

@@ -50,7 +50,8 @@ func (f *Factory) Create(fs vfs.FS, path string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	file := &tableFile{file: vfs.NewSyncingFile(newBufferedFile(created), vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
+	buffered := newBufferedFile(&headroomFile{File: created, fs: fs, path: path})
+	file := &tableFile{file: vfs.NewSyncingFile(buffered, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
 	options := f.GetWriterOptions()
 	return &Writer{
 		table: sstable.NewWriter(file, options), file: file, skipCount: &f.skipCount,

@@ -1,0 +1,91 @@
+package node
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/replica"
+	"github.com/finchline/splitkv/internal/storage/compaction"
+)
+
+// A store that is in the way of a snapshot may be deleted, and is not reinstated, until discardTimeout after the last offer.
+const discardTimeout = 5 * time.Second
+
+// checkSnapshotSpace refuses an offer, or a round of its files, that the disk has no space for.
+// Only a learner must leave the whole reserve free: a voter's shard is degraded without the snapshot.
+func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
+	record, freeBytes := s.shared.Catalog.Get(offer.Shard.ShardID()), s.shared.Host.GetResourceSignals().DiskFreeBytes
+	isVoter := offer.Shard.FindReplica(ids.ReplicaID(offer.ToReplicaId)).IsVoter()
+	neededBytes := s.shared.Config.DiskReserveBytes
+	if isVoter {
+		neededBytes = s.shared.GetReserveBytes(replica.ReclaimReserveShare)
+	}
+	for _, file := range offer.Files {
+		neededBytes += int64(file.Size)
+	}
+	if len(offer.Files) == 0 {
+		newBytes, oldBytes := int64(offer.EstimatedBytes), int64(0)
+		neededBytes += newBytes
+		if usableBytes := freeBytes - s.shared.GetReserveBytes(replica.AppendReserveShare); isVoter && usableBytes < newBytes {
+			oldBytes = s.measureStoreDirectory(record)
+			// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
+			if oldBytes-newBytes < max(oldBytes/8, compaction.MinGarbageBytes) && usableBytes < max(newBytes-oldBytes, 0) {
+				neededBytes, oldBytes = s.shared.GetReserveBytes(replica.AppendReserveShare)+max(newBytes-oldBytes, 0), 0
+			}
+		}
+		if freeBytes < neededBytes && freeBytes+oldBytes >= neededBytes {
+			s.requestDiscard(record, offer)
+		}
+	}
+	if freeBytes < neededBytes {
+		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", neededBytes, s.shared.NodeID, freeBytes)
+	}
+	return nil
+}
+
+// measureStoreDirectory returns the size of the files of record, which may be nil.
+func (s *replicaSet) measureStoreDirectory(record *statepb.Catalog) (byteCount int64) {
+	if record == nil || isTombstone(record) {
+		return 0
+	}
+	directory := s.shared.Layout.Store(record.Directory)
+	names, _ := s.shared.FS.List(directory) // files that cannot be found free no space
+	for _, name := range names {
+		if info, err := s.shared.FS.Stat(s.shared.FS.PathJoin(directory, name)); err == nil {
+			byteCount += info.Size()
+		}
+	}
+	return byteCount
+}
+
+// requestDiscard starts to delete a store whose snapshot fits only in its place. The replica first stops
+// as damaged, which is reversible. Its files stay until releaseCorruptReplicaLog has proof that others hold all of their rows.
+func (s *replicaSet) requestDiscard(record *statepb.Catalog, offer *peerpb.SnapshotOffer) {
+	shard := record.Shard.ShardID()
+	if record.ReplicaId != offer.ToReplicaId || ids.Term(offer.LeaderTerm) < s.shared.Log.Group(shard).HardState().Term ||
+		record.State != statepb.Catalog_STATE_ACTIVE && record.State != statepb.Catalog_STATE_DAMAGED {
+		return
+	}
+	s.mu.Lock()
+	report, r := s.getDamageReportLocked(shard), s.running[shard]
+	report.discardDeadline = s.shared.Runtime.Elapsed() + discardTimeout
+	if r != nil {
+		report.cause = fmt.Errorf("the disk has no space for both the store and a snapshot of %d bytes", offer.EstimatedBytes)
+		report.nextTime = report.discardDeadline
+	}
+	s.mu.Unlock()
+	if r == nil {
+		s.requestLogRelease(record)
+	} else if s.destroy(r, statepb.Catalog_STATE_DAMAGED) {
+		s.shared.Logger.Warn("stopping a lagging replica, as its snapshot needs the space of its store", "shard", shard)
+	}
+}
+
+// isDiscardDueLocked reports whether a snapshot waits for the space of the damaged replica's store.
+func (s *replicaSet) isDiscardDueLocked(shard ids.ShardID) bool {
+	report := s.damageReports[shard]
+	return report != nil && s.shared.Runtime.Elapsed() < report.discardDeadline && !s.isNeededByChild(shard)
+}
