@@ -124,3 +124,36 @@ func TestDeletedRowsAreReclaimedWithoutFurtherWrites(t *testing.T) {
 		}, time.Minute, 10*time.Millisecond)
 	}
 }
+
+func TestLargeDeletedRowsAmongSmallOnesAreReclaimedAfterARestart(t *testing.T) {
+	runtime := env.NewSystem()
+	defer runtime.Close()
+	engine := storage.NewEngine(storage.Options{FS: vfs.NewMem(), Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
+	defer engine.Close()
+	store, err := engine.Create(storeDirectory, storage.Mark{}, nil, nil)
+	require.NoError(t, err)
+	var rows, deletions []byte
+	for order := range 64 {
+		document := fmt.Append(nil, "d", order, "#document")
+		rows, deletions = storage.AppendEffect(rows, document, make([]byte, 128<<10), nil), storage.AppendEffect(deletions, document, nil, nil)
+		for seat := range 200 {
+			rows = storage.AppendEffect(rows, fmt.Append(nil, "d", order, "#seat", seat), []byte("sold"), nil)
+		}
+	}
+	flushEffects(t, store, rows, 1)
+	flushEffects(t, store, deletions, 2)
+	storagetest.WaitForCallback(store.Close)
+	store, err = engine.Open(storeDirectory)
+	require.NoError(t, err)
+	defer storagetest.WaitForCallback(store.Close)
+	require.Eventually(t, func() bool {
+		store.CollectGarbage(func() {})
+		return store.DiskBytes() < 1<<20
+	}, time.Minute, 10*time.Millisecond)
+}
+
+func flushEffects(t *testing.T, store *storage.Store, effects []byte, index ids.Index) {
+	require.NoError(t, store.Apply(effects, storage.Mark{Index: index}))
+	store.Seal(nil)
+	require.Eventually(t, func() bool { return store.DurableIndex() == index }, time.Minute, time.Millisecond)
+}

@@ -150,8 +150,17 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 		unsynced = nil
 		return s.engine.options.Runtime.RunParallel(len(files), func(index int) error { return files[index].Close() })
 	}
+	boundingSpans := attempt.observedSpans
+	// A compaction needs space for all that its inputs overlap, and one small table of deletions can span the store.
+	if s.db.Compactions.IsDiskShort() {
+		baseSpans, err := s.db.ListBaseSpans()
+		if err != nil {
+			return nil, err
+		}
+		boundingSpans = slices.Concat(boundingSpans, baseSpans)
+	}
 	tables, err := s.flusher.writer.WriteTables(rowtable.Flush{
-		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: attempt.observedSpans,
+		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: boundingSpans,
 		CreateFile: func(index int) (string, rowtable.File, error) {
 			if len(unsynced) == syncGroupCount {
 				if err := syncFiles(); err != nil {

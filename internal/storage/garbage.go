@@ -1,12 +1,19 @@
 package storage
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/finchline/splitkv/internal/storage/compaction"
+	"github.com/finchline/splitkv/internal/storage/memtable"
 )
+
+// garbageSampleCount rows give the share of garbage with a standard error of at most 6% of the files.
+const garbageSampleCount = 64
 
 // garbageCollector is the state of CollectGarbage.
 type garbageCollector struct {
@@ -15,8 +22,14 @@ type garbageCollector struct {
 	ctx    context.Context
 	cancel func()
 
-	// When the active table had sampledCount deletions, they hid meanRowBytes of the files each.
-	sampledCount, meanRowBytes int64
+	measurement atomic.Pointer[garbageMeasurement] // the latest, or nil
+}
+
+// garbageMeasurement holds while the size of the files and the number of the active table's deletions are unchanged.
+type garbageMeasurement struct {
+	fileBytes, deletionCount int64
+	// flushed is what the files hide by themselves, and unflushed what only the memory tables hide.
+	flushed, unflushed compaction.Garbage
 }
 
 // CollectGarbage starts to reclaim the space of deleted and replaced rows, which
@@ -28,40 +41,72 @@ func (s *Store) CollectGarbage(flush func()) {
 	}
 	s.engine.options.Runtime.Go(func() {
 		defer s.garbage.isRunning.Store(false)
-		if s.hasUnflushedGarbage() {
-			flush()
-		}
-		if err := s.db.CompactGarbage(s.garbage.ctx); err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
+		err := s.db.Use(func() error { return s.collectGarbage(flush) })
+		if err != nil && !errors.Is(err, ErrClosed) && s.garbage.ctx.Err() == nil {
 			s.engine.options.Logger.Warn("reclaiming space failed", "directory", s.Directory(), "error", err)
 		}
 	})
 }
 
-// hasUnflushedGarbage reports whether the active table's deletions hide a quarter of the store.
-func (s *Store) hasUnflushedGarbage() bool {
+func (s *Store) collectGarbage(flush func()) error {
+	s.db.UpdateStats() // Pebble estimates a flush's deletions some time after it
 	s.mu.Lock()
 	deletions := s.buffer.GetDeletions()
 	s.mu.Unlock()
-	g := &s.garbage
-	if deletions.Count < g.sampledCount || 4*deletions.Count > 5*g.sampledCount {
-		g.sampledCount, g.meanRowBytes = deletions.Count, s.measureMeanRowBytes(deletions.RecentKeys)
+	isDiskShort, measured := s.db.Compactions.IsDiskShort(), s.garbage.measurement.Load()
+	hadDeletions := measured != nil && measured.flushed.DeletedBytes+measured.unflushed.DeletedBytes > 0
+	if deletions.Count == 0 && !hadDeletions && !s.db.Compactions.HasDeletions() && !isDiskShort {
+		measured = &garbageMeasurement{}
+	} else if measured == nil || measured.fileBytes != s.FileBytes() || measured.deletionCount != deletions.Count {
+		measured = s.measureGarbage(deletions.Count)
 	}
-	return deletions.HiddenMemoryBytes+deletions.Count*g.meanRowBytes >= max(s.DiskBytes()/4, compaction.MinGarbageBytes)
+	s.garbage.measurement.Store(measured)
+	hiddenBytes := deletions.HiddenMemoryBytes + measured.unflushed.DeletedBytes
+	if deletions.Count > 0 &&
+		(isDiskShort || s.ExceedsSpareSpace(hiddenBytes) || hiddenBytes >= max(s.DiskBytes()/4, compaction.MinGarbageBytes)) {
+		flush()
+	}
+	return s.db.CompactGarbage(s.garbage.ctx, measured.flushed)
 }
 
-// measureMeanRowBytes counts zero for each of storeKeys that the files lack.
-func (s *Store) measureMeanRowBytes(storeKeys [][]byte) (meanBytes int64) {
+// measureGarbage looks up rows that it picks from the files in proportion to their
+// size, so the result depends neither on the sizes of other rows nor on a restart.
+func (s *Store) measureGarbage(deletionCount int64) *garbageMeasurement {
+	measured := &garbageMeasurement{fileBytes: s.FileBytes(), deletionCount: deletionCount}
 	snapshot, err := s.Snapshot()
 	if err != nil {
-		return 0
+		return &garbageMeasurement{}
 	}
 	defer snapshot.Close()
-	for _, key := range storeKeys {
-		// Pebble reports corruption by itself.
-		if value, closer, err := snapshot.files.GetReader().Get(key); err == nil {
-			meanBytes += int64((len(key) + len(value)) / len(storeKeys))
-			_ = closer.Close()
+	err = s.db.SampleRows(garbageSampleCount, func(key, sampled []byte, byteCount int64) {
+		newest, closer, err := snapshot.files.GetReader().Get(key)
+		if err != nil {
+			if errors.Is(err, pebble.ErrNotFound) {
+				measured.flushed.DeletedBytes += byteCount
+			}
+			return // Pebble reports corruption by itself.
 		}
+		defer closer.Close()
+		if !bytes.Equal(newest, sampled) {
+			measured.flushed.ReplacedBytes += byteCount
+		} else if value, found := memtable.Get(snapshot.views, key); found && len(value) == 0 {
+			measured.unflushed.DeletedBytes += byteCount
+		} else if found {
+			measured.unflushed.ReplacedBytes += byteCount
+		}
+	})
+	// A compaction may have deleted a table, and the rows of a later flush look deleted to snapshot.
+	if err != nil || !snapshot.files.IsCurrent() {
+		return &garbageMeasurement{}
 	}
-	return meanBytes
+	return measured
+}
+
+// EstimateLiveBytes returns DiskBytes without the garbage that CollectGarbage has measured.
+func (s *Store) EstimateLiveBytes() int64 {
+	m := s.garbage.measurement.Load()
+	if m == nil || s.FileBytes() < m.fileBytes {
+		return s.DiskBytes()
+	}
+	return max(s.DiskBytes()-m.flushed.DeletedBytes-m.flushed.ReplacedBytes-m.unflushed.DeletedBytes-m.unflushed.ReplacedBytes, 0)
 }

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 func TestSweepsKeepUpWithRowsThatKeepExpiring(t *testing.T) {
@@ -70,4 +72,52 @@ func TestExhaustedFollowersCommitTheWriteThatPrecedesADeletion(t *testing.T) {
 		s.executeUnrecorded(newDelete(seatKey))
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
 	})
+}
+
+const smallReserveBytes, largeRowBytes, largeRowCount = 16 << 20, 128 << 10, 32
+
+func withSmallReserve(options *node.Options) { options.Config.DiskReserveBytes = smallReserveBytes }
+
+// exhaustFollower leaves the follower with freeBytes and largeRowCount rows, behind a put and the deletion of all but liveCount of them.
+func (s *scenario) exhaustFollower(freeBytes int64, liveCount int) {
+	for index := range largeRowCount {
+		s.put(fmt.Sprint("document", index, "#"), strings.Repeat("x", largeRowBytes))
+	}
+	s.RunFor(15 * time.Second) // an idle replica flushes
+	s.follower.FillDisk(freeBytes)
+	s.RunFor(time.Second)
+	s.put(leftKey, "1")
+	for index := liveCount; index < largeRowCount; index++ {
+		s.executeThrough(s.leader, newDelete(fmt.Sprint("document", index, "#")))
+	}
+}
+
+func TestExhaustedFollowerTakesOnlyASmallerSnapshot(t *testing.T) {
+	runScenarios(t, map[string]int{"smaller": 1, "as large": largeRowCount}, func(s *scenario, liveCount int) {
+		oldStore := s.listStores(s.follower, s.parentID)[0]
+		s.exhaustFollower(3<<20, liveCount)
+		s.RunFor(30 * time.Second)
+		stores := s.listStores(s.follower, s.parentID)
+		s.Len(stores, 1)
+		s.Equal(liveCount == largeRowCount, stores[0] == oldStore)
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, s.parentID))
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestStoreYieldsItsSpaceToASnapshotOnlyAfterOthersCommit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		oldStores := s.listStores(s.follower, s.parentID)
+		replies := s.Network.Drop(func(p *Packet) bool { return p.Message.Replica.GetRecoveryReply().GetConfirmedLeader() })
+		s.exhaustFollower(1<<20, largeRowCount/2)
+		s.RunFor(40 * time.Second)
+		s.waitForInterception(replies)
+		s.Equal(oldStores, s.listStores(s.follower, s.parentID))
+
+		replies.Release()
+		s.WaitUntil("the store is deleted", func() bool { return len(s.listStores(s.follower, s.parentID)) == 0 })
+		reboot(s.follower)
+		s.follower.Start()
+		s.follower.FillDisk(1<<20 + largeRowCount*largeRowBytes) // a simulated disk returns no space by itself
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+	}, withNodeOptions(withSmallReserve))
 }

@@ -17,7 +17,7 @@ func (r *Replica) sendSnapshot(member *pb.Replica, leaderTerm ids.Term, done fun
 	a, store := r.applier, r.applied.store
 	offer := &peerpb.SnapshotOffer{
 		Shard: r.applied.Shard, FromReplicaId: uint64(r.id), ToReplicaId: member.ReplicaId, LeaderTerm: uint64(leaderTerm),
-		EstimatedBytes: uint64(store.DiskBytes()),
+		EstimatedBytes: uint64(store.EstimateLiveBytes()),
 	}
 	openStream := func(opened func(snapshot.Stream, error)) {
 		a.queue.Post(func() {

@@ -193,9 +193,9 @@ func (s *Scheduler) Inherit(parent *Scheduler, childCount int) {
 
 // BeginReclaim reports whether the store should compact all its files. If so, it
 // permits that until EndReclaim.
-func (s *Scheduler) BeginReclaim() (isDue bool) {
+func (s *Scheduler) BeginReclaim(measured Garbage) (isDue bool) {
 	s.updateDemand(func(d *demand) {
-		isDue = d.hasGarbage(Garbage{})
+		isDue = d.hasGarbage(measured)
 		d.isReclaiming = isDue
 	})
 	return isDue

@@ -1,18 +1,21 @@
 package database
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
+	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
 // reclaimStepBytes of the last level are compacted at a time, which bounds the
-// extra space, and how long other stores and Close wait.
+// extra space, and how long other stores and Close wait. A short disk takes one table at a time.
 const reclaimStepBytes = 256 << 20
 
 // fileStats is the latest reading of the files.
@@ -55,14 +58,9 @@ func (d *DB) EstimateBytes(span keys.Span) (uint64, error) {
 	return d.pebble.EstimateDiskUsage(span.Start, span.End)
 }
 
-// CompactGarbage moves every row to the last level, if that frees enough space.
-func (d *DB) CompactGarbage(ctx context.Context) error {
-	return d.Use(func() error { return d.compactGarbage(ctx) })
-}
-
-func (d *DB) compactGarbage(ctx context.Context) error {
-	d.UpdateStats() // Pebble estimates a flush's deletions some time after it
-	if !d.Compactions.BeginReclaim() {
+// CompactGarbage moves every row to the last level, if that frees enough space. The caller must keep d open.
+func (d *DB) CompactGarbage(ctx context.Context, measured compaction.Garbage) error {
+	if !d.Compactions.BeginReclaim(measured) {
 		return nil
 	}
 	defer d.Compactions.EndReclaim()
@@ -71,13 +69,63 @@ func (d *DB) compactGarbage(ctx context.Context) error {
 		return err
 	}
 	start, stepBytes := tablefile.RowSpan.Start, uint64(0)
+	isDiskShort := d.Compactions.IsDiskShort()
 	for _, table := range levels[len(levels)-1] {
-		if stepBytes += table.Size; stepBytes >= reclaimStepBytes && tablefile.RowSpan.Contains(table.Largest.UserKey) {
-			if err := d.pebble.Compact(ctx, start, table.Largest.UserKey, false); err != nil {
+		last := table.Largest.UserKey
+		stepBytes += table.Size
+		if (isDiskShort || stepBytes >= reclaimStepBytes) && tablefile.RowSpan.Contains(last) && bytes.Compare(start, last) < 0 {
+			if err := d.pebble.Compact(ctx, start, last, false); err != nil {
 				return err
 			}
-			start, stepBytes = keys.Successor(table.Largest.UserKey), 0
+			start, stepBytes = keys.Successor(last), 0
 		}
 	}
 	return d.pebble.Compact(ctx, start, tablefile.StateSpan.End, false)
+}
+
+// ListBaseSpans returns the key range of each table in the level that level 0 is compacted into. The caller must keep d open.
+func (d *DB) ListBaseSpans() (spans []keys.Span, err error) {
+	levels, err := d.pebble.SSTables()
+	for level := 1; level < len(levels) && spans == nil; level++ {
+		for _, table := range levels[level] {
+			spans = append(spans, keys.Span{Start: table.Smallest.UserKey, End: keys.Successor(table.Largest.UserKey)})
+		}
+	}
+	return spans, err
+}
+
+// SampleRows visits the rows at sampleCount evenly spaced bytes of the tables, whether or not
+// newer rows hide them. Each stands for byteCount. It blocks on I/O, and the caller must keep d open.
+func (d *DB) SampleRows(sampleCount int, visit func(key, value []byte, byteCount int64)) error {
+	levels, err := d.pebble.SSTables()
+	if err != nil {
+		return err
+	}
+	strideBytes := uint64(d.GetFileBytes())/uint64(sampleCount) + 1
+	// Each sample has a random offset in its stride, which could otherwise match a period of the rows.
+	var strideStart, tableStart uint64
+	offset := d.Runtime.Uint64() % strideBytes
+	for _, table := range slices.Concat(levels...) {
+		var positions []float64
+		for offset < tableStart+table.Size {
+			positions = append(positions, float64(offset-tableStart)/float64(table.Size))
+			strideStart += strideBytes
+			offset = strideStart + d.Runtime.Uint64()%strideBytes
+		}
+		if tableStart += table.Size; positions == nil {
+			continue
+		}
+		file, err := d.FS.Open(d.FS.PathJoin(d.directory, table.BackingSSTNum.String()+".sst"))
+		if err == nil {
+			err = tableindex.SampleRows(file, table, positions, func(key, value []byte) {
+				if tablefile.RowSpan.Contains(key) {
+					visit(key, value, int64(strideBytes))
+				}
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }

@@ -49,6 +49,13 @@ func (v *View) Renew() *View {
 	return v.db.newViewLocked()
 }
 
+// IsCurrent reports whether no ingestion has begun since v.
+func (v *View) IsCurrent() bool {
+	v.db.mu.Lock()
+	defer v.db.mu.Unlock()
+	return v.ingestCount == v.db.ingestCount
+}
+
 // Get calls visit if there is a row of key, and may call it with nil for a deleted one.
 // The value is valid only during the call.
 func (v *View) Get(key []byte, visit func(value []byte)) error {

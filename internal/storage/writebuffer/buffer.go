@@ -47,7 +47,7 @@ type Buffer[Attachment any] struct {
 	sealed      []*Sealed[Attachment] // oldest first
 	sealedViews []memtable.View       // newest first
 	totalBytes  int64                 // cumulative
-	deletions   deletionLog
+	deletions   rowCounts             // the committed ones of the active table
 	isFrozen    bool
 
 	byteCount atomic.Int64
@@ -63,7 +63,7 @@ func New[Attachment any](budget *Budget) *Buffer[Attachment] {
 // Put adds a row, or a deletion if value is empty. key must not change before Commit.
 func (b *Buffer[_]) Put(key, value []byte) {
 	b.active.Put(key, value)
-	b.uncommitted.countRow(key, value)
+	b.uncommitted.countRow(value)
 }
 
 // Commit shows the rows that were put to later calls of AppendViews.
@@ -100,7 +100,7 @@ func (b *Buffer[_]) addBytes(byteCount int64) {
 // Seal queues the active table for a flush, and starts an empty one.
 func (b *Buffer[A]) Seal(attachment A) {
 	b.setSealed(append(b.sealed, &Sealed[A]{[]memtable.View{b.activeView}, b.activeBytes, attachment}))
-	b.active, b.activeView, b.deletions = memtable.New(b.active.KeyCount()), memtable.View{}, deletionLog{}
+	b.active, b.activeView, b.deletions = memtable.New(b.active.KeyCount()), memtable.View{}, rowCounts{}
 	b.setActiveBytes(0)
 }
 
