@@ -4,9 +4,11 @@ import (
 	"fmt"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 )
@@ -69,8 +71,15 @@ func (s *replicaSet) requestDiscard(record *statepb.Catalog, offer *peerpb.Snaps
 		record.State != statepb.Catalog_STATE_ACTIVE && record.State != statepb.Catalog_STATE_DAMAGED {
 		return
 	}
+	r := s.get(shard)
+	// The leader may still need this replica's responses to serve reads.
+	if r != nil && !raftgroup.HasQuorum(offer.Shard, func(member *pb.Replica) bool {
+		return member.ReplicaId != record.ReplicaId && !s.shared.Peers.IsDown(member.NodeID())
+	}) {
+		return
+	}
 	s.mu.Lock()
-	report, r := s.getDamageReportLocked(shard), s.running[shard]
+	report := s.getDamageReportLocked(shard)
 	report.discardDeadline = s.shared.Runtime.Elapsed() + discardTimeout
 	if r != nil {
 		report.cause = fmt.Errorf("the disk has no space for both the store and a snapshot of %d bytes", offer.EstimatedBytes)

@@ -1,0 +1,31 @@
+# HANG-1: a full disk refused the work that would have emptied it
+
+**Found by** the model tester `storage`, with `storage/expired-rows-fill-disk.sh`, `storage/full-disk-never-sweeps.sh` and `storage/full-follower-never-resumes.sh`. Holds with a TTL filled the disks with no fault. An empty cluster then refused puts and deletes indefinitely, and a full follower refused its own purge.
+
+## Causes and fixes
+
+| Cause | Fix |
+|---|---|
+| A surge's allowance ended only when level 0 was large. Garbage in other levels never counted against the free space | The allowance is at most half of the spare space (free space beyond 1 GiB). A store sweeps and reclaims once its garbage exceeds its share of that space |
+| Sweeps and deletions stopped at the same threshold as puts | They continue down to 16 and 64 MiB |
+| A restart or a split loses the expiry forecast | While any member is full, a new leader sweeps at once, and then 16 times as often |
+| A follower below 128 MiB dropped every append | It takes those that add no row or replace a suffix |
+| Its purge is behind the puts that it refuses | A ping field reports the state, and the leader offers a snapshot every 10 s. The follower accepts one that is smaller than its store |
+| With two such followers, the leader's uncommitted puts block all deletions | The leader admits no more puts. A follower takes a put that is still uncommitted 1 s after it refused it |
+| A snapshot needed its size plus 512 MiB, beside the old store | A voter's needs 16 MiB more if it shrinks the store, and otherwise must leave 128 MiB in the end. If it fits only without the store, the store is deleted first |
+| Compactions ran to ENOSPC, where a manifest write ends the process | Tables over 1 MiB leave 32 MiB. A short disk runs one compaction at a time, cuts flushes at the base level's bounds, and reclaims one table at a time |
+| A compaction that does not fit kept the pressure at 1, which also stops purges | After ENOSPC, the disk backlog causes no pressure |
+
+## Why deleting a store before its snapshot is safe
+
+The replica first stops as damaged. That is reversible, and its log can no longer grow. It then asks the leader to commit an entry, as it does before it releases its log. The reply proves that a quorum without this replica holds every earlier committed entry. Only then does one durable record truncate the log and rule out reinstatement, and the files are deleted after that record. The term, the vote and the last entry's ID stay, and the rebuilt replica recovers before it votes. A parent that a child needs is never deleted.
+
+## Tests
+
+`scenario_space_test.go` has the simulations, `policy_test.go` the bounds, and `headroom_test.go` the last 32 MiB.
+
+## Cost and limits
+
+A disk with less than about 33 GiB free defers less of a large surge, and so writes more; this was not measured. A replica whose store was deleted does not vote until its snapshot is installed. Releases without the ping field ignore it.
+
+Pebble compacts all tables that overlap, transitively. A wide table that was flushed before the disk became short can therefore need more space than is left, and that store then keeps its garbage. Rewriting a range by ingestion with an excise would bound the space, but an excise removes rows from open Pebble snapshots, so it was not tried.
