@@ -12,13 +12,15 @@
 | A follower below 128 MiB dropped every append | It takes those that add no row or replace a suffix |
 | Its purge is behind the puts that it refuses | A ping field reports the state, and the leader offers a snapshot every 10 s. The follower accepts one that is smaller than its store |
 | With two such followers, the leader's uncommitted puts block all deletions | The leader admits no more puts. A follower takes a put that is still uncommitted 1 s after it refused it |
-| A snapshot needed its size plus 512 MiB, beside the old store | A voter's needs 16 MiB more if it shrinks the store, and otherwise must leave 128 MiB in the end. If it fits only without the store, the store is deleted first |
+| A snapshot needed its size plus 512 MiB, beside the old store | A voter's needs 16 MiB more if it shrinks the store or replaces a damaged one, and otherwise must leave 128 MiB in the end. If it fits only without the store, the store is deleted first |
 | Compactions ran to ENOSPC, where a manifest write ends the process | Tables over 1 MiB leave 32 MiB. A short disk runs one compaction at a time, cuts flushes at the base level's bounds, and reclaims one table at a time |
 | A compaction that does not fit kept the pressure at 1, which also stops purges | After ENOSPC, the disk backlog causes no pressure |
 
 ## Why deleting a store before its snapshot is safe
 
 The replica first stops as damaged. That is reversible, and its log can no longer grow. It then asks the leader to commit an entry, as it does before it releases its log. The reply proves that a quorum without this replica holds every earlier committed entry. Only then does one durable record truncate the log and rule out reinstatement, and the files are deleted after that record. The term, the vote and the last entry's ID stay, and the rebuilt replica recovers before it votes. A parent that a child needs is never deleted.
+
+A first version refused the snapshot after it had deleted the store, because the snapshot was then no longer smaller than the store. The simulation showed that.
 
 ## Tests
 

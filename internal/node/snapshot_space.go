@@ -16,6 +16,9 @@ import (
 // A store that is in the way of a snapshot may be deleted, and is not reinstated, until discardTimeout after the last offer.
 const discardTimeout = 5 * time.Second
 
+// The estimated size of a snapshot may be off by one estimateErrorDivisor-th.
+const estimateErrorDivisor = 8
+
 // checkSnapshotSpace refuses an offer, or a round of its files, that the disk has no space for.
 // Only a learner must leave the whole reserve free: a voter's shard is degraded without the snapshot.
 func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
@@ -29,23 +32,37 @@ func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
 		neededBytes += int64(file.Size)
 	}
 	if len(offer.Files) == 0 {
-		newBytes, oldBytes := int64(offer.EstimatedBytes), int64(0)
-		neededBytes += newBytes
-		if usableBytes := freeBytes - s.shared.GetReserveBytes(replica.AppendReserveShare); isVoter && usableBytes < newBytes {
-			oldBytes = s.measureStoreDirectory(record)
-			// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
-			if oldBytes-newBytes < max(oldBytes/8, compaction.MinGarbageBytes) && usableBytes < max(newBytes-oldBytes, 0) {
-				neededBytes, oldBytes = s.shared.GetReserveBytes(replica.AppendReserveShare)+max(newBytes-oldBytes, 0), 0
-			}
-		}
-		if freeBytes < neededBytes && freeBytes+oldBytes >= neededBytes {
-			s.requestDiscard(record, offer)
+		neededBytes += int64(offer.EstimatedBytes)
+		if isVoter {
+			neededBytes = s.planReplacement(record, offer, neededBytes, freeBytes)
 		}
 	}
 	if freeBytes < neededBytes {
 		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", neededBytes, s.shared.NodeID, freeBytes)
 	}
 	return nil
+}
+
+// planReplacement returns the free space that a voter's snapshot needs, which is at
+// least minBytes. It requests the deletion of the store if only that makes it fit.
+func (s *replicaSet) planReplacement(record *statepb.Catalog, offer *peerpb.SnapshotOffer, minBytes, freeBytes int64) int64 {
+	newBytes, appendBytes := int64(offer.EstimatedBytes), s.shared.GetReserveBytes(replica.AppendReserveShare)
+	if freeBytes >= newBytes+appendBytes {
+		return minBytes
+	}
+	oldBytes, marginBytes := s.measureStoreDirectory(record), int64(0)
+	if record.GetState() != statepb.Catalog_STATE_DAMAGED {
+		// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
+		isSmaller := oldBytes-newBytes >= max(oldBytes/estimateErrorDivisor, compaction.MinGarbageBytes)
+		if usefulBytes := appendBytes + max(newBytes-oldBytes, 0); !isSmaller && freeBytes < usefulBytes {
+			return usefulBytes
+		}
+		marginBytes = newBytes / estimateErrorDivisor
+	}
+	if freeBytes < minBytes && freeBytes+oldBytes >= minBytes+marginBytes {
+		s.requestDiscard(record, offer)
+	}
+	return minBytes
 }
 
 // measureStoreDirectory returns the size of the files of record, which may be nil.
