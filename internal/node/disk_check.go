@@ -36,8 +36,8 @@ const maxEpochStep = 1 << 32
 
 // diskCheck holds the node's own epoch.
 type diskCheck struct {
-	// announcedEpoch is what messages carry. It follows epoch once no replica
-	// can send anything that it decided in an earlier one.
+	// announcedEpoch is what messages carry. It follows epoch once that is durable, and no
+	// replica can send anything that it decided in an earlier one. It starts as zero.
 	announcedEpoch atomic.Uint64
 	firstPeerOnce  sync.Once
 
@@ -110,13 +110,16 @@ func (n *Node) checkDisk() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.detector, c.epoch = detector, diskEpoch(records.Identity().DiskEpoch)
-	if !isDiskCurrent {
-		if len(records.Shards()) > 0 {
-			n.options.Logger.Warn("the machine restarted or the disk is an old copy; replicas will consult their peers before they vote")
-		}
-		n.beginEpochLocked(max(c.epoch, diskEpoch(records.Identity().HighestDiskEpoch), diskEpoch(epoch)))
+	if isDiskCurrent {
+		c.announcedEpoch.Store(uint64(c.epoch))
+		return nil
 	}
-	c.announcedEpoch.Store(uint64(c.epoch))
+	if len(records.Shards()) > 0 {
+		n.options.Logger.Warn("the machine restarted or the disk is an old copy; replicas will consult their peers before they vote")
+	}
+	n.beginEpochLocked(max(c.epoch, diskEpoch(records.Identity().HighestDiskEpoch), diskEpoch(epoch)))
+	next := uint64(c.epoch)
+	n.shared.Log.Append(func() { c.announcedEpoch.Store(next) })
 	return nil
 }
 

@@ -88,9 +88,11 @@ func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
 }
 
 // sendWithEpoch sends a message that the receiver must refuse from an old copy of the disk.
+// It drops the message until the epoch is durable: after a crash, the next one could be lower.
 func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
-	message.DiskEpoch = n.diskCheck.announcedEpoch.Load()
-	n.sendWithPing(to, message)
+	if message.DiskEpoch = n.diskCheck.announcedEpoch.Load(); message.DiskEpoch != 0 {
+		n.sendWithPing(to, message)
+	}
 }
 
 // checkPeerEpoch reports whether message may be handled now. It refuses that of

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
 )
 
 // stallLogWrites returns once m's log waits in a sync, so that a kill loses every later record.
@@ -142,4 +143,48 @@ func TestOldCopyDoesNotCommitItsDivergentEntries(t *testing.T) {
 		s.Equal(commit, readCommit())
 		reports.Release()
 	})
+}
+
+func TestDiskEpochGrowsAcrossTwoQuickReboots(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		reports := s.Network.Hold(func(p *Packet) bool { return p.Message.NewerDiskEpoch != 0 })
+		for range 10 {
+			reboot(s.follower)
+			s.forgetPackets()
+			s.follower.Start()
+			s.waitForPacket("follower announces its epoch", matchShards(s.parentID).from(s.follower))
+			s.RunFor(10 * time.Millisecond)
+		}
+		s.Empty(reports.Packets)
+	})
+}
+
+// A snapshot resets the parent's log, so the replica receives the cutover as if for the first time.
+func TestRebuiltChildDeclinesAppointmentOfRebuiltParent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		m := s.Machines[0]
+		s.transferLeader(s.parentID, m)
+		for range 10 {
+			s.put(rightKey, string(make([]byte, 64<<10)))
+			s.RunFor(300 * time.Millisecond)
+		}
+		s.keepParent()
+		release := m.Stall("child.first-flush.before")
+		split := s.completeSplit()
+		s.RunFor(200 * time.Millisecond)
+		s.NotNil(s.findPacket(matchChildren(split).ofType(raftpb.MsgApp).from(m)))
+		s.removeStore(m, s.parentID)
+		release()
+		s.Network.Drop(matchChildren(split).to(m))
+		m.Start()
+		s.WaitUntil("the cutover is applied again", func() bool { return s.failpointCounts[m]["cutover.record.after"] == 2 })
+		s.forgetPackets()
+		s.waitForPacket("a child runs again", matchChildren(split).ofType(raftpb.MsgPreVote).from(m))
+		s.Nil(s.findPacket(matchChildren(split).ofType(raftpb.MsgApp, raftpb.MsgHeartbeat).from(m)))
+	}, withNodeOptions(func(options *node.Options) {
+		// Only the first machine flushes the parent and truncates its log.
+		if options.Storage.TableBytes = 8 << 20; options.Address == "m1" {
+			options.Config.LogRetainBytes = 2 << 10
+		}
+	}))
 }

@@ -72,9 +72,13 @@ func (a *applier) startStaging() {
 		return
 	}
 	children := reshard.DescribeChildren(a.Split, a.Shard)
-	if !slices.ContainsFunc(children, func(child *pb.Shard) bool { return a.shared.Catalog.Get(child.ShardID()) != nil }) {
+	if !slices.ContainsFunc(children, a.hasRecord) {
 		a.staging = a.newStaging(children, false)
 	}
+}
+
+func (a *applier) hasRecord(shard *pb.Shard) bool {
+	return a.shared.Catalog.Get(shard.ShardID()) != nil
 }
 
 func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging {
@@ -105,6 +109,8 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	r := a.replica
 	children := reshard.DescribeChildren(a.Split, a.Shard)
 	a.shared.Runtime.HitFailpoint("cutover.record.before")
+	// A child that has a record may have led already, even if a snapshot has since reset the parent's log.
+	newChildren := slices.DeleteFunc(slices.Clone(children), a.hasRecord)
 	needed := a.shared.LifeCycle.CreateChildren(r.shardID, children, a.Entry, func() {
 		a.shared.Runtime.HitFailpoint("cutover.record.after")
 		r.post(func() { r.reporter.hasChildren = true })
@@ -148,7 +154,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 				a.shared.LifeCycle.StartChild(Options{
 					Store: store, State: states[index],
 					FirstLeader: reshard.GetFirstLeader(commit, slices.Index(children, states[index].Shard)),
-					IsAppointed: r.group.canAcceptAppointment(ids.Index(record.EndIndex)),
+					IsAppointed: r.group.canAcceptAppointment(ids.Index(record.EndIndex)) && slices.Contains(newChildren, states[index].Shard),
 				})
 			}
 		}
