@@ -7,6 +7,7 @@
 package monitor
 
 import (
+	"bytes"
 	"crypto/tls"
 	"errors"
 	"log/slog"
@@ -15,12 +16,12 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"net/url"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
-	"golang.org/x/net/netutil"
 
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/frontend/dashboard"
@@ -45,16 +46,21 @@ type Options struct {
 
 // Start serves HTTP on listener, or HTTPS if there are credentials, until stop is called.
 func Start(listener net.Listener, options Options) (stop func()) {
-	listener = netutil.LimitListener(listener, options.Budget.GetHTTPConnectionLimit())
+	limiter := &connectionLimiter{getLimit: options.Budget.GetHTTPConnectionLimit}
 	if options.Credentials != nil {
 		listener = tls.NewListener(listener, options.Credentials.ServerTLS(tls.VerifyClientCertIfGiven))
 	}
 	httpServer := &http.Server{
-		Handler:           newHandler(options),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+		Handler:        newHandler(options),
+		ReadTimeout:    10 * time.Second,
+		MaxHeaderBytes: 16 << 10,
+		HTTP2: &http.HTTP2Config{
+			MaxConcurrentStreams: 8, MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerConnection: 64 << 10, MaxReceiveBufferPerStream: 64 << 10,
+		},
+		IdleTimeout: 2 * time.Minute,
+		ErrorLog:    slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
 		ConnState: func(connection net.Conn, state http.ConnState) {
+			limiter.recordState(connection, state)
 			if state == http.StateActive {
 				options.Credentials.WatchConnection(connection)
 			}
@@ -81,7 +87,7 @@ func newHandler(options Options) http.Handler {
 	protected.HandleFunc("/debug/pprof/trace", pprof.Trace)
 
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	mux.Handle("GET /metrics", serializeHandler(promhttp.HandlerFor(registry, promhttp.HandlerOpts{})))
 	// A node that cannot trust its disk exits, so one that answers is alive. Lost
 	// quorum is no reason to restart it.
 	mux.Handle("GET /livez", healthChecks{})
@@ -95,6 +101,31 @@ func newHandler(options Options) http.Handler {
 	})
 	return mux
 }
+
+// serializeHandler runs handler for one request at a time, and sends the response afterwards.
+// So a caller that does not read holds only that response's bytes, and delays no other caller.
+func serializeHandler(handler http.Handler) http.HandlerFunc {
+	var mutex sync.Mutex
+	render := func(writer http.ResponseWriter, request *http.Request) []byte {
+		mutex.Lock()
+		defer mutex.Unlock()
+		buffered := &bufferedResponse{ResponseWriter: writer}
+		if request.Context().Err() == nil {
+			handler.ServeHTTP(buffered, request)
+		}
+		return buffered.body.Bytes()
+	}
+	return func(writer http.ResponseWriter, request *http.Request) {
+		_, _ = writer.Write(render(writer, request)) // Fails only if the caller has gone.
+	}
+}
+
+type bufferedResponse struct {
+	http.ResponseWriter
+	body bytes.Buffer
+}
+
+func (r *bufferedResponse) Write(data []byte) (int, error) { return r.body.Write(data) }
 
 func authorizeAdmin(request *http.Request) error {
 	switch {
