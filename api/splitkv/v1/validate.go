@@ -22,6 +22,9 @@ const (
 	MaxBatchGetKeys        = 10_000
 	MaxScanLimit           = 10_000
 	DefaultScanLimit       = 1000
+	// MaxLoadRecords bounds the records or idempotency results of a load. A node applies it before
+	// decoding. Validate does not, because it also checks the blocks of backups.
+	MaxLoadRecords = 250_000
 	// MaxRequestBytes bounds the sum of a request's keys and values.
 	MaxRequestBytes = 4 << 20
 	MaxTTL          = 100 * 365 * 24 * time.Hour

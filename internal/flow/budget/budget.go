@@ -19,8 +19,11 @@ import (
 // MinMemoryBytes is the least memory in which the largest valid requests can be served.
 const MinMemoryBytes = 512 << 20
 
-// connectionBytes covers the buffers of an idle TLS connection, and its Accounts' allowances.
+// connectionBytes covers the buffers of an idle TLS connection, one gRPC stream, and its Accounts' allowances.
 const connectionBytes = 128 << 10
+
+// memoryBytesPerHTTPConnection keeps the HTTP connections, with their largest requests, to a small part of the memory.
+const memoryBytesPerHTTPConnection = 4 << 20
 
 // Limits are the resources of one process.
 type Limits struct {
@@ -33,7 +36,7 @@ type Limits struct {
 	CacheBytes, TableIndexBytes int64
 }
 
-// Budget holds the shares of one node. Together they take four fifths of its memory,
+// Budget holds the shares of one node. Together they take 85% of its memory,
 // and are seldom all full. What they leave is for splits, snapshots and garbage.
 type Budget struct {
 	Limits Limits
@@ -49,6 +52,9 @@ type Budget struct {
 	// Requests covers a client's requests from their first byte to their responses,
 	// and Responses covers those until they are sent.
 	Requests, Responses *Pool
+	// Streams covers the open gRPC streams of each connection beyond its first. They can
+	// stay idle indefinitely, so in Requests they would take the room of their own messages.
+	Streams *Pool
 	// Queues covers the requests that wait for a shard. It is smaller than Requests,
 	// so a stalled shard refuses its requests before connections stop reading for all shards.
 	Queues *Pool
@@ -75,6 +81,7 @@ func New(limits Limits) *Budget {
 		LogIndexBytes:     getShare(4, 4<<30),
 		Requests:          NewPool(getShare(12, 1<<30)),
 		Responses:         NewPool(getShare(7, 512<<20)),
+		Streams:           NewPool(getShare(5, 1<<30)),
 		Queues:            NewPool(getShare(8, 512<<20)),
 		Retries:           NewPool(getShare(5, 1<<30)),
 		UnappliedEntries:  NewPool(getShare(5, 4<<30)),
@@ -85,7 +92,7 @@ func New(limits Limits) *Budget {
 func (b *Budget) ListPools() map[string]*Pool {
 	return map[string]*Pool{
 		"requests": b.Requests, "responses": b.Responses, "queues": b.Queues,
-		"retries": b.Retries, "unapplied_entries": b.UnappliedEntries,
+		"retries": b.Retries, "unapplied_entries": b.UnappliedEntries, "streams": b.Streams,
 	}
 }
 
@@ -127,7 +134,9 @@ func (b *Budget) SetLiveHeapBytes(liveBytes int64) {
 func (b *Budget) GetTableFileLimit() int { return b.getOpenFileLimit() / 4 }
 
 // GetHTTPConnectionLimit returns how many connections the HTTP endpoints may hold.
-func (b *Budget) GetHTTPConnectionLimit() int { return min(16+b.getOpenFileLimit()/32, 1024) }
+func (b *Budget) GetHTTPConnectionLimit() int {
+	return min(16+b.getOpenFileLimit()/32, int(b.Limits.MemoryBytes/memoryBytesPerHTTPConnection), 1024)
+}
 
 // GetConnectionLimit returns how many accepted connections fit beside replicaCount
 // replicas. A file that cannot be opened stops the node, so connections yield to files.

@@ -2,6 +2,7 @@ package budget
 
 import (
 	"math"
+	"sync"
 	"sync/atomic"
 )
 
@@ -19,6 +20,7 @@ type Pool struct {
 	// limitBytes is shareBytes, unless the heap is nearly full.
 	shareBytes            int64
 	limitBytes, usedBytes atomic.Int64
+	reservationMutex      sync.Mutex
 }
 
 // NewPool returns an empty Pool.
@@ -87,6 +89,20 @@ func (a *Account) HasRoom(byteCount int) bool {
 	}
 	freeBytes := a.pool.limitBytes.Load() - a.pool.usedBytes.Load()
 	return int64(byteCount) <= freeBytes && used <= freeMultiple*freeBytes
+}
+
+// TryAdd charges byteCount bytes if the account has room for them. Concurrent calls
+// never take the same room, unless they are for less than the pool's unit.
+func (a *Account) TryAdd(byteCount int) bool {
+	if byteCount >= allowanceBytes {
+		a.pool.reservationMutex.Lock()
+		defer a.pool.reservationMutex.Unlock()
+	}
+	hasRoom := a.HasRoom(byteCount)
+	if hasRoom {
+		a.Add(byteCount)
+	}
+	return hasRoom
 }
 
 // CanKeep reports whether the pool can hold byteCount more bytes at all. It is for

@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 // admittedBatch is the Responder of requests that were admitted together. Their
@@ -43,12 +44,13 @@ func (w *window) admit(requests []*pb.Request, encodedBytes int) *admittedBatch 
 
 // estimateDecodedBytes returns the memory of requests beside their encoding, which they alias.
 func estimateDecodedBytes(requests ...*pb.Request) int {
-	const keyBytes, messageBytes = 32, 144
 	byteCount := len(requests) * admission.RequestOverheadBytes
 	for _, request := range requests {
-		messageCount := len(request.Txn.GetConditions()) + len(request.Txn.GetMutations()) + len(request.Load.ListRecords())
+		messageCount := len(request.Txn.GetConditions()) + len(request.Txn.GetMutations()) + len(request.Load.GetRecords()) +
+			len(request.Load.GetConditionalRecords()) + len(request.Load.GetIdempotencyResults())
 		// RequestOverheadBytes covers one condition and one mutation.
-		byteCount += keyBytes*len(request.Get.GetKeys()) + messageBytes*max(messageCount-2, 0)
+		byteCount += rpc.DecodedKeyBytes*len(request.Get.GetKeys()) + rpc.DecodedMessageBytes*max(messageCount-2, 0) +
+			rpc.DecodedIntegerBytes*len(request.Load.GetExpectedVersions())
 	}
 	return byteCount
 }

@@ -89,24 +89,18 @@ func getCaller(ctx context.Context) *authenticatedConn {
 	return caller.AuthInfo.(*authenticatedConn)
 }
 
-func (s *Server) interceptUnary(
+func (s *Server) auditUnary(
 	ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler,
 ) (response any, err error) {
-	err = s.guardCall(ctx, info.FullMethod, request, func() error {
+	err = s.auditCall(ctx, info.FullMethod, request, func() error {
 		response, err = handle(ctx, request)
 		return err
 	})
 	return response, err
 }
 
-func (s *Server) interceptStream(
-	service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler,
-) error {
-	return s.guardCall(stream.Context(), info.FullMethod, nil, func() error { return handle(service, stream) })
-}
-
-// guardCall runs call if the caller means this node and may use method. request is nil for a stream.
-func (s *Server) guardCall(ctx context.Context, method string, request any, call func() error) error {
+// authorizeCall checks that the caller means this node and may use method.
+func (s *Server) authorizeCall(ctx context.Context, method string) error {
 	caller := getCaller(ctx)
 	rule, listed := accessTable[method]
 	err := authorize(caller.identity, method, rule.role)
@@ -118,19 +112,23 @@ func (s *Server) guardCall(ctx context.Context, method string, request any, call
 		s.refusals.warn("denied a call", describeCall(caller, method)...)
 		return err
 	}
-	if err := s.exchangeIdentity(ctx); err != nil {
-		return err
-	}
-	if !rule.audited {
+	return s.exchangeIdentity(ctx)
+}
+
+// auditCall runs call, and logs it if method is audited. request is nil for a stream.
+func (s *Server) auditCall(ctx context.Context, method string, request any, call func() error) error {
+	if !accessTable[method].audited {
 		return call()
 	}
+	caller := getCaller(ctx)
 	// The first record precedes the action, so a crash cannot hide it.
 	logger := s.options.Logger.With(describeCall(caller, method)...)
 	if request != nil {
 		logger = logger.With("request", fmt.Sprintf("%.1000s", fmt.Sprint(request)))
 	}
 	logger.Info("admin action")
-	if err = call(); err != nil {
+	err := call()
+	if err != nil {
 		logger.Warn("admin action failed", "error", err)
 	}
 	if s.options.RecordCall != nil {

@@ -41,7 +41,7 @@ func TestAccessTableCoversEveryMethod(t *testing.T) {
 func TestUnlistedMethodIsDenied(t *testing.T) {
 	connection, _ := net.Pipe()
 	caller := &authenticatedConn{Conn: connection, identity: security.Identity{Role: security.RoleNode}}
-	err := startServer(t, nil, nil).guardCall(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: caller}), "/splitkv.v1.Admin/Unlisted", nil, func() error { return nil })
+	err := startServer(t, nil, nil).authorizeCall(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: caller}), "/splitkv.v1.Admin/Unlisted")
 	require.Equal(t, codes.PermissionDenied, status.Code(err))
 }
 

@@ -23,9 +23,7 @@ func (c grpcBatchConn) Send(message rpc.Message) error {
 }
 
 func (c grpcBatchConn) Receive(message rpc.Message) error {
-	err := c.RecvMsg(message)
-	c.caller.countMessage(message.SizeVT())
-	return err
+	return c.RecvMsg(message)
 }
 
 // blockingStream drives a stream with a reading and a writing goroutine.

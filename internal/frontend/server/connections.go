@@ -28,6 +28,10 @@ type connection struct {
 	// receiving is for incomplete requests, and unsent for responses. Only the client can free those.
 	receiving, unsent clientAccount
 	executing         *budget.Account
+	// streams is for the state of gRPC streams, and assembling for partial results.
+	streams, assembling *budget.Account
+	hasUnchargedStream  atomic.Bool
+	priorityResult      atomic.Pointer[partialResult]
 
 	// acceptedAt and lastUse count from the set's start. lastUse is zero until the first request.
 	acceptedAt       time.Duration
@@ -85,6 +89,7 @@ func newConnectionSet(nodeBudget *budget.Budget, log refusalLog) *connectionSet 
 func (s *connectionSet) add(socket net.Conn) *connection {
 	c := &connection{set: s, socket: socket, executing: s.budget.Requests.NewAccount(), acceptedAt: time.Since(s.start)}
 	c.receiving.Account, c.unsent.Account = s.budget.Requests.NewAccount(), s.budget.Responses.NewAccount()
+	c.streams, c.assembling = s.budget.Streams.NewAccount(), s.budget.Responses.NewAccount()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.evictIdle()

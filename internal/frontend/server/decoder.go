@@ -20,6 +20,9 @@ const (
 	maxDecodedBytes    = 64 << 10
 )
 
+// minScreenedBytes is the encoded size from which a request is measured before it is decoded.
+const minScreenedBytes = 16 << 10
+
 // batchDecoder is an rpc.Message that decodes a RequestBatch in parts, except for the
 // writes that are refused. Those cost no allocation, so a node can refuse
 // faster than requests arrive. Otherwise they would queue in the sockets, and the
@@ -35,6 +38,8 @@ type batchDecoder struct {
 	storms *stormDetector
 	// shedWrite is Node.ShedWrite, or nil if the caller may not write.
 	shedWrite func(admission.EncodedWrite) *pb.Failure
+	// screenRequest returns why a large request must not be decoded, or nil.
+	screenRequest func(rpc.RequestSummary) *pb.Failure
 	// isLate says that the requests have waited in a standing queue.
 	isLate      bool
 	lastRefused writeIdentity
@@ -77,7 +82,17 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 		if length < 0 {
 			return 0, protowire.ParseError(length)
 		}
-		if mayShed && d.shedRequest(element, transit, now) {
+		isRefused := mayShed && d.shedRequest(element, transit, now)
+		if !isRefused && element.Number == rpc.BatchRequestsField && length >= minScreenedBytes {
+			summary, err := rpc.SummarizeRequest(element.Content)
+			if err != nil {
+				return 0, err
+			}
+			if failure := d.screenRequest(summary); failure != nil {
+				isRefused, d.refusals, d.lastRefused = true, append(d.refusals, refusal{summary.ID, failure}), writeIdentity{}
+			}
+		}
+		if isRefused {
 			err, start = rpc.DecodeRequests(&d.RequestBatch, data[start:end]), end+length
 		}
 		end += length

@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
+	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
 func isHotKey(key []byte) bool { return bytes.HasPrefix(key, []byte("hot")) }
@@ -24,7 +25,7 @@ func newSheddingDecoder() *batchDecoder {
 			return admission.OverloadedFailure
 		}
 		return nil
-	}}
+	}, screenRequest: func(rpc.RequestSummary) *pb.Failure { return nil }}
 }
 
 func (d *batchDecoder) decodeFirstPart(data []byte) error {

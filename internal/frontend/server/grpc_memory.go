@@ -4,20 +4,18 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/grpc"
-
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
-// gRPC buffers every message that a client sends, and every response that it does not
-// read, for thousands of calls on each connection. This file charges those to the budget.
+// gRPC buffers every response that a client does not read, for thousands of
+// calls on each connection. This file charges those to the budget.
 const (
-	// Smaller reads are mostly HTTP/2's own frames, and smaller responses are bounded by the number of calls.
+	// Smaller responses are bounded by the number of calls.
 	minChargedBytes = 2 << 10
-	// messageOverheadBytes is more than the frames and headers of one message.
-	messageOverheadBytes = 512
+	// progressBytes of any messages count as one complete message against a stall.
+	progressBytes = 64 << 10
 	// unaryCallBytes covers the goroutine and the state of one call.
 	unaryCallBytes = 8 << 10
 	// defaultUnaryTimeout stands for the missing deadline of a call.
@@ -25,12 +23,12 @@ const (
 	roomPollInterval    = 10 * time.Millisecond
 )
 
-// Read waits while the connection's incomplete messages have no room.
+// Read records progress, because HTTP/2 interleaves messages: over a slow link, all of them complete late.
 func (c *authenticatedConn) Read(buffer []byte) (int, error) {
-	c.waitForRoom(0)
 	count, err := c.Conn.Read(buffer)
-	if count >= minChargedBytes {
-		c.receiving.Add(count)
+	if c.unreportedBytes += count; c.unreportedBytes >= progressBytes {
+		c.unreportedBytes = 0
+		c.receiving.recordProgress()
 	}
 	return count, err
 }
@@ -38,20 +36,6 @@ func (c *authenticatedConn) Read(buffer []byte) (int, error) {
 func (c *authenticatedConn) Close() error {
 	c.release()
 	return c.Conn.Close()
-}
-
-func (c *connection) waitForRoom(byteCount int) {
-	for !c.receiving.HasRoom(byteCount) && !c.isClosed.Load() {
-		time.Sleep(roomPollInterval)
-	}
-}
-
-// countMessage releases what Read has charged for a message.
-func (c *authenticatedConn) countMessage(size int) {
-	c.recordRequest(time.Now())
-	c.releaseMutex.Lock()
-	defer c.releaseMutex.Unlock()
-	c.receiving.Add(-min(size+size/256+messageOverheadBytes, c.receiving.GetUsedBytes()))
 }
 
 // chargeUntilSent returns what gRPC must send in place of message.
@@ -67,35 +51,22 @@ func (c *authenticatedConn) chargeUntilSent(message rpc.Message) rpc.Message {
 	}}
 }
 
-func chargeUnaryCall(ctx context.Context, request any, _ *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-	caller := getCaller(ctx)
-	if message, ok := request.(rpc.Message); ok {
-		caller.countMessage(message.SizeVT())
-	}
-	response, err := handle(ctx, request)
-	if message, ok := response.(rpc.Message); ok && err == nil {
-		return caller.chargeUntilSent(message), nil
-	}
-	return response, err
-}
-
 // unaryCall is the Responder of one request.
 type unaryCall struct {
-	ctx       context.Context
-	caller    *connection
-	byteCount int
+	ctx     context.Context
+	caller  *connection
+	partial *partialResult
 	// responses has room for the response, so that Respond never blocks.
 	responses chan queuedResponse
 }
 
-// executeUnary returns nil if ctx ends first.
-func executeUnary(ctx context.Context, node Node, request *pb.Request) *pb.Response {
-	byteCount := request.SizeVT() + estimateDecodedBytes(request) + unaryCallBytes
-	call := &unaryCall{ctx, getCaller(ctx).connection, byteCount, make(chan queuedResponse, 1)}
-	if !call.caller.executing.HasRoom(call.byteCount - unaryCallBytes) {
+// executeUnary returns nil if ctx ends first. partial is nil for a call of one request.
+func executeUnary(ctx context.Context, node Node, request *pb.Request, partial *partialResult) *pb.Response {
+	if !partial.mayContinue() {
 		return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.FullFailure}
 	}
-	call.caller.executing.Add(call.byteCount)
+	call := &unaryCall{ctx, getCaller(ctx).connection, partial, make(chan queuedResponse, 1)}
+	byteCount := request.SizeVT() + estimateDecodedBytes(request) + unaryCallBytes
 	request.RemainingMs = admission.ToRemainingMs(defaultUnaryTimeout)
 	if deadline, ok := ctx.Deadline(); ok {
 		request.RemainingMs = admission.ToRemainingMs(time.Until(deadline))
@@ -103,7 +74,12 @@ func executeUnary(ctx context.Context, node Node, request *pb.Request) *pb.Respo
 	node.Execute([]*pb.Request{request}, call)
 	select {
 	case <-ctx.Done():
-		go func() { call.caller.unsent.Add(-(<-call.responses).memoryBytes) }()
+		// The call's own charge ends now, but the node still holds the request.
+		call.caller.executing.Add(byteCount)
+		go func() {
+			call.caller.unsent.Add(-(<-call.responses).memoryBytes)
+			call.caller.executing.Add(-byteCount)
+		}()
 		return nil
 	case queued := <-call.responses:
 		call.caller.unsent.Add(-queued.memoryBytes)
@@ -116,12 +92,12 @@ func (c *unaryCall) Respond(response *pb.Response) {
 	if !queued.isSmall() && !c.caller.unsent.CanKeep(queued.memoryBytes) {
 		queued = newOverflowResponse(response)
 	}
-	c.caller.executing.Add(-c.byteCount)
 	c.caller.unsent.Add(queued.memoryBytes)
 	c.responses <- queued
 }
 
-// HasRoom is false for a caller that has gone, so its read never runs.
+// HasRoom is false for a caller that has gone, so its read never runs. A call's first read
+// also waits for the partial results of others, which never wait themselves.
 func (c *unaryCall) HasRoom(_ uint64, byteCount int) bool {
-	return c.ctx.Err() == nil && c.caller.unsent.HasRoom(byteCount)
+	return c.ctx.Err() == nil && (c.partial.isCharged() || c.caller.unsent.HasRoom(byteCount) && c.caller.assembling.HasRoom(0))
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net"
-	"sync"
 
 	"google.golang.org/grpc/credentials"
 
@@ -55,8 +54,8 @@ type authenticatedConn struct {
 	net.Conn
 	*connection
 	identity security.Identity
-	// releaseMutex keeps concurrent calls from releasing the same bytes.
-	releaseMutex sync.Mutex
+	// unreportedBytes were read since Read last recorded progress.
+	unreportedBytes int
 }
 
 func (*authenticatedConn) AuthType() string { return "splitkv" }

@@ -95,7 +95,7 @@ func (k *kvService) writeKey(
 }
 
 func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteResponse, error) {
-	response, err := k.execute(ctx, &pb.Request{Txn: request})
+	response, err := k.execute(ctx, &pb.Request{Txn: request}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -106,13 +106,13 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 }
 
 // execute waits for the response to request. An invalid request is an error.
-func (k *kvService) execute(ctx context.Context, request *pb.Request) (*pb.Response, error) {
+func (k *kvService) execute(ctx context.Context, request *pb.Request, partial *partialResult) (*pb.Response, error) {
 	node, err := k.server.getNode()
 	if err != nil {
 		return nil, err
 	}
 	start := time.Now()
-	response := executeUnary(ctx, node, request)
+	response := executeUnary(ctx, node, request, partial)
 	if response == nil {
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}

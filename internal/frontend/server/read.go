@@ -29,8 +29,8 @@ const (
 )
 
 // read is execute for a request whose failure is a gRPC error.
-func (k *kvService) read(ctx context.Context, request *pb.Request) (*pb.Response, error) {
-	response, err := k.execute(ctx, request)
+func (k *kvService) read(ctx context.Context, request *pb.Request, partial *partialResult) (*pb.Response, error) {
+	response, err := k.execute(ctx, request, partial)
 	switch {
 	case err != nil || response.Outcome == pb.Outcome_OUTCOME_APPLIED:
 		return response, err
@@ -45,7 +45,7 @@ func (k *kvService) Get(ctx context.Context, request *pb.GetRequest) (*pb.GetRes
 	if err := convertInvalid(pb.ValidateKnownFields(request)); err != nil {
 		return nil, err
 	}
-	response, err := k.read(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{request.Key}}})
+	response, err := k.read(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{request.Key}}}, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -65,8 +65,8 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 	}
 	records := make([]*pb.Record, len(request.Keys))
 	var totalBytes atomic.Int64
-	unsent := getCaller(ctx).unsent.Account
-	defer func() { unsent.Add(-int(totalBytes.Load())) }()
+	partial := &partialResult{caller: getCaller(ctx).connection}
+	defer partial.release()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxParallelReads)
 	for _, indexes := range groupByShard(node.Routes(), request.Keys) {
@@ -77,12 +77,12 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 				for position, index := range indexes {
 					get.Keys[position] = request.Keys[index]
 				}
-				response, err := k.read(ctx, &pb.Request{Get: get})
+				response, err := k.read(ctx, &pb.Request{Get: get}, partial)
 				if err != nil {
 					return err
 				}
-				size := response.SizeVT()
-				if unsent.Add(size); totalBytes.Add(int64(size)) > maxBatchGetBytes {
+				partial.addResponse(response)
+				if totalBytes.Add(int64(response.SizeVT())) > maxBatchGetBytes {
 					return status.Errorf(codes.OutOfRange, "the records exceed %d bytes; ask for fewer keys", maxBatchGetBytes)
 				}
 				for position, record := range response.Records {
@@ -127,18 +127,21 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 	}
 	limit := int(cmp.Or(request.Limit, pb.DefaultScanLimit))
 	page, size := &pb.ScanResponse{NextStart: request.Start}, 0
+	partial := &partialResult{caller: getCaller(ctx).connection}
+	defer partial.release()
 	for range maxScanPageReads {
 		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: request.Limit}
 		if len(page.Records) > 0 {
 			scan.Limit = uint32(limit - len(page.Records))
 		}
-		response, err := k.read(ctx, &pb.Request{Scan: scan})
+		response, err := k.read(ctx, &pb.Request{Scan: scan}, partial)
 		if err != nil {
 			return nil, err
 		}
 		if len(page.Records) > 0 && !keys.IsPartitionBoundary(response.NextStart) {
 			break // the next page may hold that partition whole
 		}
+		partial.addResponse(response)
 		page.Records, page.NextStart = append(page.Records, response.Records...), response.NextStart
 		if size += response.SizeVT(); size >= scanPageBytes || len(page.Records) >= limit || len(page.NextStart) == 0 {
 			break

@@ -9,7 +9,8 @@
 // requests of many connections into one batch. A gRPC stream has two goroutines.
 //
 // Clients cannot exhaust the node's memory: each connection has accounts in the
-// node's budget, and one without room is not read, which TCP turns into back-pressure.
+// node's budget, which are charged before a message is read or decoded. Without room,
+// a stream is not read, which is back-pressure, and a unary call is refused.
 // Nor can their retries exhaust the CPU: batchDecoder refuses the writes of an
 // overloaded shard without decoding them.
 package server
@@ -119,18 +120,11 @@ func New(options Options) *Server {
 	s.draining, s.beginDrain = context.WithCancel(s.stopped)
 	s.grpc = grpc.NewServer(append(rpc.ServerOptions(),
 		grpc.Creds(acceptedCredentials{}),
-		grpc.ChainUnaryInterceptor(chargeUnaryCall, s.interceptUnary),
-		grpc.StreamInterceptor(s.interceptStream),
+		grpc.StreamInterceptor(s.admitStream),
 	)...)
-	pb.RegisterKVServer(s.grpc, &kvService{server: s})
+	pb.RegisterKVServer(s, &kvService{server: s})
 	reflection.Register(s.grpc)
 	return s
-}
-
-// RegisterService adds a gRPC service before Serve. Its methods need entries in
-// the access table.
-func (s *Server) RegisterService(description *grpc.ServiceDesc, implementation any) {
-	s.grpc.RegisterService(description, implementation)
 }
 
 // Start makes the KV service available.

@@ -33,6 +33,8 @@ type stream struct {
 	window   *window
 	// requests belongs to the reader.
 	requests batchDecoder
+	// reservedBytes are charged for the part that the reader is decoding.
+	reservedBytes int
 	// isSending lasts from a batch's Send until markSent.
 	isSending bool
 }
@@ -46,7 +48,7 @@ func (s *Server) newStream(conn batchConn, caller *authenticatedConn, wakeWriter
 		server: s, node: node, conn: conn, identity: caller.identity,
 		window: newWindow(caller.connection, &s.counters.requestDurations, wakeWriter),
 	}
-	created.requests.storms = &created.window.storms
+	created.requests.storms, created.requests.screenRequest = &created.window.storms, created.screenRequest
 	if caller.identity.Role >= security.RoleReadWrite {
 		created.requests.shedWrite = node.ShedWrite
 	}
@@ -86,6 +88,7 @@ func (s *stream) admitRequests(execute executeFunc) error {
 		now, _ := s.node.ReadClusterTime()
 		transit = admission.MeasureTransit(s.requests.sentTime, now)
 	}
+	defer s.releaseReservation()
 	encodedBytes, err := s.requests.decodePart(transit)
 	if err != nil {
 		return status.Errorf(codes.InvalidArgument, "malformed RequestBatch: %v", err)
@@ -112,14 +115,45 @@ func (s *stream) admitRequests(execute executeFunc) error {
 			if !request.IsWrite() {
 				return false
 			}
-			s.server.counters.deniedCalls.Add(1)
-			message := s.identity.Authorize("a write", security.RoleReadWrite).Error()
-			admitted.Respond(newRejection(request.Id, pb.Failure_REASON_PERMISSION_DENIED, message))
+			admitted.Respond(&pb.Response{Id: request.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: s.denyWrite()})
 			return true
 		})
 	}
 	execute(requests, admitted)
 	return nil
+}
+
+// screenRequest authorizes a request, and reserves the memory of its decoded form.
+func (s *stream) screenRequest(request rpc.RequestSummary) *pb.Failure {
+	// Below this, which is more than any valid read or transaction takes, the window's back-pressure suffices.
+	const minReservedBytes = 2 << 20
+	if request.IsWrite && s.identity.Role < security.RoleReadWrite {
+		return s.denyWrite()
+	}
+	if err := request.Validate(); err != nil {
+		return &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: err.Error()}
+	}
+	if byteCount := request.GetBytes(); byteCount >= minReservedBytes {
+		// The request's batch holds part of the same pool, so it must not wait.
+		if !s.window.connection.executing.TryAdd(byteCount) {
+			return admission.FullFailure
+		}
+		s.reservedBytes += byteCount
+	}
+	return nil
+}
+
+// releaseReservation follows admission, which charges the decoded requests.
+func (s *stream) releaseReservation() {
+	if s.reservedBytes > 0 {
+		s.window.connection.executing.Add(-s.reservedBytes)
+		s.reservedBytes = 0
+	}
+}
+
+func (s *stream) denyWrite() *pb.Failure {
+	s.server.counters.deniedCalls.Add(1)
+	return &pb.Failure{Reason: pb.Failure_REASON_PERMISSION_DENIED, Message: s.identity.Authorize("a write", security.RoleReadWrite).Error()}
 }
 
 func newRejection(id uint64, reason pb.Failure_Reason, message string) *pb.Response {

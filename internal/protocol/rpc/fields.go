@@ -6,7 +6,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 )
 
-// Field numbers of RequestBatch, Request and TxnRequest.
+// Field numbers of RequestBatch, Request, TxnRequest and LoadRequest.
 const (
 	BatchRequestsField    = 1
 	BatchClusterTimeField = 2
@@ -22,6 +22,9 @@ const (
 	txnConditionsField = 1
 	TxnMutationsField  = 2
 	TxnWriteIDField    = 4
+
+	loadWriteIDField  = 2
+	loadVersionsField = 4
 )
 
 // Field is one field of an encoded message. It is a varint if Content is nil.

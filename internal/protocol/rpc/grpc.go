@@ -24,7 +24,11 @@ import (
 // MaxMessageBytes bounds one gRPC message or one frame.
 const MaxMessageBytes = 32 << 20
 
+// RequestWindowBytes is what a client may send on a call before the node asks for a message. It is the least that gRPC allows.
+const RequestWindowBytes = 64 << 10
+
 const (
+	maxHeaderBytes = 64 << 10
 	// Fixed windows avoid the pings with which gRPC estimates bandwidth.
 	streamWindowBytes     = 4 << 20
 	connectionWindowBytes = 16 << 20
@@ -74,7 +78,8 @@ func ServerOptions() []grpc.ServerOption {
 		grpc.MaxSendMsgSize(MaxMessageBytes),
 		grpc.MaxConcurrentStreams(maxConcurrentCalls),
 		grpc.NumStreamWorkers(streamWorkerCount),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.MaxHeaderListSize(maxHeaderBytes),
+		grpc.StaticStreamWindowSize(RequestWindowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: keepaliveInterval / 2, PermitWithoutStream: true}),

@@ -1,7 +1,6 @@
 package rpc
 
 import (
-	"fmt"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -10,13 +9,8 @@ import (
 	"github.com/finchline/splitkv/internal/base/slab"
 )
 
-const (
-	// A larger batch gets slabs of its own, so that no request of another keeps its bytes alive.
-	maxSharedBatchBytes = 64 << 10
-	maxFieldCount       = 10 * pb.MaxBatchGetKeys
-	// Distinct keys of that number exceed pb.MaxRequestBytes.
-	maxLoadFieldCount = pb.MaxRequestBytes / 2
-)
+// A larger batch gets slabs of its own, so that no request of another keeps its bytes alive.
+const maxSharedBatchBytes = 64 << 10
 
 // requestDecoder takes from slabs the messages for which the generated code makes seven
 // allocations a write. It only finds their bounds: that code still decodes every field.
@@ -33,6 +27,7 @@ type requestDecoder struct {
 var requestDecoders = sync.Pool{New: func() any { return new(requestDecoder) }}
 
 // DecodeRequests is batch.UnmarshalVTUnsafe(data), with fewer allocations.
+// SummarizeRequest tells beforehand how much memory a request takes.
 func DecodeRequests(batch *pb.RequestBatch, data []byte) error {
 	if len(data) > maxSharedBatchBytes {
 		return new(requestDecoder).decodeBatch(batch, data)
@@ -44,35 +39,10 @@ func DecodeRequests(batch *pb.RequestBatch, data []byte) error {
 
 func (d *requestDecoder) decodeBatch(batch *pb.RequestBatch, data []byte) error {
 	return decodeFields(batch, data, 1<<BatchRequestsField, func(_ protowire.Number, content []byte) error {
-		if err := checkFieldCounts(content); err != nil {
-			return err
-		}
 		request := d.requests.New()
 		batch.Requests = append(batch.Requests, request)
 		return d.decodeRequest(request, content)
 	})
-}
-
-// checkFieldCounts refuses a request that is far past the limits of Validate, before
-// it is decoded: an empty element of two bytes would take over a hundred.
-func checkFieldCounts(request []byte) error {
-	if len(request) <= 2*maxFieldCount {
-		return nil
-	}
-	var fieldCount, loadFieldCount int
-	for operation := range ListFields(request) {
-		for range ListFields(operation.Content) {
-			if operation.Number == requestLoadField {
-				loadFieldCount++
-			} else {
-				fieldCount++
-			}
-		}
-	}
-	if fieldCount > maxFieldCount || loadFieldCount > maxLoadFieldCount {
-		return fmt.Errorf("a request has %d conditions, mutations, keys or records", fieldCount+loadFieldCount)
-	}
-	return nil
 }
 
 func (d *requestDecoder) decodeRequest(request *pb.Request, data []byte) error {

@@ -40,11 +40,32 @@ func FuzzDecodeRequests(f *testing.F) {
 	})
 }
 
-func TestRequestOfEmptyMutationsIsRefusedUndecoded(t *testing.T) {
-	data := encodeHolds(t, 0, &pb.Request{Txn: &pb.TxnRequest{Mutations: slices.Repeat([]*pb.Mutation{{}}, maxFieldCount+1)}})
-	var batch pb.RequestBatch
-	require.ErrorContains(t, DecodeRequests(&batch, data), "100001 conditions, mutations")
-	require.Empty(t, batch.Requests)
+func TestSummaryCountsEveryRepeatedField(t *testing.T) {
+	for _, count := range []int{pb.MaxLoadRecords, pb.MaxLoadRecords + 1} {
+		records, versions := slices.Repeat([]*pb.Record{{}}, count), slices.Repeat([]uint64{300}, count)
+		for _, request := range []*pb.Request{
+			{Txn: &pb.TxnRequest{Mutations: slices.Repeat([]*pb.Mutation{{}}, count)}},
+			{Get: &pb.BatchGetRequest{Keys: make([][]byte, count)}},
+			{Load: &pb.LoadRequest{ConditionalRecords: records, ExpectedVersions: versions, WriteId: &pb.WriteID{}}},
+			{Load: &pb.LoadRequest{ExpectedVersions: versions}},
+		} {
+			request.Id = 7
+			data, err := request.MarshalVT()
+			require.NoError(t, err)
+			summary, err := SummarizeRequest(data)
+			require.NoError(t, err)
+			require.Equal(t, RequestSummary{summary.DecodedSize, 7, request.IsWrite()}, summary)
+			require.Equal(t, count > pb.MaxLoadRecords, summary.Validate() != nil)
+		}
+	}
+}
+
+func TestMalformedFieldHidesNoElements(t *testing.T) {
+	// The generated decoder reads past a varint that overflows.
+	data := slices.Concat([]byte{15 << 3}, slices.Repeat([]byte{0xff}, 9), []byte{0x7f, 0x12, 0})
+	require.NoError(t, new(pb.TxnRequest).UnmarshalVT(data))
+	_, err := MeasureMessage(data)
+	require.Error(t, err)
 }
 
 func TestDecodingSharesAllocations(t *testing.T) {
