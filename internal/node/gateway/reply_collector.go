@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -17,6 +18,9 @@ const resendInterval = 5 * time.Millisecond
 // maxCollectionDelay bounds the wait of a response for the others of its forward,
 // which may be in the queue of another shard, or of an overloaded kind of request.
 const maxCollectionDelay = 10 * time.Millisecond
+
+// maxBackloggedRecordBytes is the largest record of a conflict that joins the backlog of a full lane.
+const maxBackloggedRecordBytes = 1 << 10
 
 // replyCollector sends a forward's responses in as few messages as their size allows.
 type replyCollector struct {
@@ -33,6 +37,10 @@ type replyCollector struct {
 }
 
 func (c *replyCollector) Respond(response *pb.Response) {
+	// A write cannot wait for room as a read does. A conflict has changed no record, so it can be refused instead.
+	if response.Outcome == pb.Outcome_OUTCOME_CONFLICT && response.Current.SizeVT() > maxBackloggedRecordBytes && !c.HasRoom(0, 0) {
+		response = &pb.Response{Id: response.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.UnreadFailure}
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.responses, c.size = append(c.responses, response), c.size+response.SizeVT()

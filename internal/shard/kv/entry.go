@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"weak"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/storage"
@@ -13,6 +14,8 @@ const (
 	entryHeaderBytes = 1 + 6*8
 	// An effect and a result take about these bytes in format 1, beside keys, values and details.
 	effectOverheadBytes, resultOverheadBytes = 12, 36
+	// maxRetainedBufferBytes bounds each buffer that a leader keeps between entries, which no pool covers.
+	maxRetainedBufferBytes = 128 << 10
 )
 
 // Entry is the payload of a Raft log entry. It holds either effects, which are
@@ -100,11 +103,18 @@ type entryBuilder struct {
 	effectCoder effectCoder
 	resultCoder resultCoder
 	compressor  compressor
+	// largeEffects lets successive large entries share a buffer, until the next garbage collection.
+	largeEffects weak.Pointer[[]byte]
 	// byteCount is about the size in format 1, which stands for the memory and the work of the entry.
 	byteCount int
 }
 
 func (b *entryBuilder) begin() {
+	if b.effects == nil {
+		if buffer := b.largeEffects.Value(); buffer != nil {
+			b.effects = *buffer
+		}
+	}
 	b.effects, b.results = append(b.effects[:0], make([]byte, entryHeaderBytes)...), b.results[:0]
 	b.effectCoder, b.resultCoder, b.byteCount = effectCoder{key: b.effectCoder.key[:0]}, resultCoder{}, entryHeaderBytes
 }
@@ -150,5 +160,15 @@ func (b *entryBuilder) finish(control []byte) []byte {
 		binary.LittleEndian.PutUint64(b.effects[1+8*index:], field)
 	}
 	b.effects = append(append(b.effects, b.results...), control...)
-	return b.effects
+	encoding := b.effects
+	if cap(b.effects) > maxRetainedBufferBytes {
+		b.effects, b.largeEffects = nil, weak.Pointer[[]byte]{}
+		if len(encoding) > cap(encoding)/8 { // Frequent small entries must not keep it alive.
+			b.largeEffects = weak.Make(new(encoding))
+		}
+	}
+	if cap(b.results) > maxRetainedBufferBytes {
+		b.results = nil
+	}
+	return encoding
 }

@@ -7,7 +7,11 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-const minOverlayCapacity = 16
+const (
+	minOverlayCapacity = 16
+	// maxIdleOverlayCapacity effects take about half a MiB.
+	maxIdleOverlayCapacity = 4096
+)
 
 // overlaySeed affects only the chain that a key joins, never a result.
 var overlaySeed = maphash.MakeSeed()
@@ -114,5 +118,8 @@ func (o *overlay) has(key []byte) bool { return o.findLink(hashKey(key)) != nil 
 func (o *overlay) release(through ids.Index) {
 	for ; !o.isEmpty() && o.getEffect(o.first).index <= through; o.first++ {
 		*o.getEffect(o.first) = overlayEffect{} // frees the request's memory
+	}
+	if len(o.ring) > maxIdleOverlayCapacity && o.end-o.first <= minOverlayCapacity {
+		o.resize(maxIdleOverlayCapacity)
 	}
 }

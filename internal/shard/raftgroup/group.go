@@ -178,8 +178,13 @@ func (g *Group) stepResponse(messageType raftpb.MessageType, from ids.ReplicaID,
 	g.step(&raftpb.Message{Type: &messageType, From: new(uint64(from)), Term: new(uint64(g.output.Term)), Index: new(uint64(index))})
 }
 
-// HasOutput reports whether TakeOutput would return any work.
-func (g *Group) HasOutput() bool { return len(g.outbox) > 0 || g.raft.HasReady() }
+// HasOutput reports whether TakeOutput would return any work. It invalidates
+// the last Output, whose entries an idle group would otherwise keep in memory.
+func (g *Group) HasOutput() bool {
+	clear(g.output.Messages)
+	g.output.Messages, g.output.Append, g.output.Committed = g.output.Messages[:0], Append{}, Committed{}
+	return len(g.outbox) > 0 || g.raft.HasReady()
+}
 
 // TakeOutput returns the work that has gathered since the last call.
 func (g *Group) TakeOutput() *Output {
