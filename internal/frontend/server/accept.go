@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"log/slog"
 	"net"
@@ -28,6 +29,8 @@ const (
 	// acceptRetryDelay follows a failed accept, such as at the descriptor limit.
 	acceptRetryDelay     = 50 * time.Millisecond
 	maxKernelUnsentBytes = 256 << 10
+	// maxHandshakeBytes allows a chain of about ten certificates.
+	maxHandshakeBytes = 16 << 10
 )
 
 // Serve accepts TCP connections until Shutdown, and then returns nil. It closes
@@ -109,7 +112,7 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 	connection, identity := accepted.socket, security.InsecureIdentity
 	if s.tlsConfig != nil {
 		secured := tls.Server(connection, s.tlsConfig)
-		if err := secured.Handshake(); err != nil {
+		if err := performLimitedHandshake(secured); err != nil {
 			return nil, err
 		}
 		s.options.Credentials.WatchConnection(secured)
@@ -140,6 +143,21 @@ func (s *Server) performHandshake(accepted *connection, handoff *handoffListener
 		}, err
 	}
 	return func() { s.serveFrames(conn, caller) }, err
+}
+
+// performLimitedHandshake bounds the memory of an unauthenticated caller, from whom TLS would buffer 256 KiB of certificates.
+func performLimitedHandshake(secured *tls.Conn) error {
+	socket, totalBytes := secured.NetConn().(*eventloop.Socket), 0
+	socket.CheckRead = func(byteCount int) error {
+		// The last read may include the first requests.
+		if totalBytes > maxHandshakeBytes {
+			return fmt.Errorf("TLS handshake exceeds %d bytes", maxHandshakeBytes)
+		}
+		totalBytes += byteCount
+		return nil
+	}
+	defer func() { socket.CheckRead = nil }()
+	return secured.Handshake()
 }
 
 func (s *Server) checkHello(protocol rpc.Protocol, identity security.Identity, hello *peerpb.Hello) error {

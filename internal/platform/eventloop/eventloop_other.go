@@ -12,12 +12,16 @@ import (
 const IsSupported = false
 
 // Socket is a plain TCP connection on this system.
-type Socket struct{ *net.TCPConn }
+type Socket struct {
+	*net.TCPConn
+	// CheckRead has no effect on this system.
+	CheckRead func(byteCount int) error
+}
 
 // Group has no loops on this system.
 type Group struct{ GetRoundInterval func(time.Time) time.Duration }
 
-func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{connection} }
+func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{TCPConn: connection} }
 func (*Socket) Wake()                                {}
 func (*Socket) Yield()                               {}
 func (*Socket) HasBacklog() bool                     { return false }

@@ -17,6 +17,8 @@ import (
 // Write never block, deadlines fail, and Read is allowed only in the socket's turns.
 type Socket struct {
 	net.Conn
+	// CheckRead, if set, follows each read before a loop adopts the socket, and can fail it.
+	CheckRead       func(byteCount int) error
 	handleReadiness ReadinessHandler
 	isWoken         atomic.Bool
 
@@ -67,7 +69,13 @@ func (s *Socket) Yield() {
 // then gets another turn once it has.
 func (s *Socket) Read(buffer []byte) (int, error) {
 	if s.loop == nil {
-		return s.Conn.Read(buffer)
+		count, err := s.Conn.Read(buffer)
+		if s.CheckRead != nil {
+			if err := s.CheckRead(count); err != nil {
+				return 0, err
+			}
+		}
+		return count, err
 	}
 	if len(s.unread) == 0 {
 		if len(buffer) >= len(s.loop.buffer) {
