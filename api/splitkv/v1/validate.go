@@ -39,6 +39,12 @@ const (
 // Validate returns the first rule or limit that the request breaks. The answer
 // does not depend on how keys are sharded.
 func (r *Request) Validate() error {
+	if len(r.unknownFields) > 0 {
+		return validateNoUnknownField("Request", r.unknownFields)
+	}
+	if id := r.WriteID(); id != nil && len(id.unknownFields) > 0 {
+		return validateNoUnknownField("WriteID", id.unknownFields)
+	}
 	if id := r.WriteID(); id != nil && (id.ClientHigh|id.ClientLow == 0 || id.Sequence == 0 || id.Watermark > id.Sequence) {
 		return errors.New("write_id needs a non-zero client, and a sequence of at least 1 and at least the watermark")
 	}

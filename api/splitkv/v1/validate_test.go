@@ -70,6 +70,10 @@ var validationCases = map[string]struct {
 	"newer mutation field": {editTxn(func(txn *TxnRequest) {
 		txn.Mutations[0].unknownFields = []byte{15 << 3, 1}
 	}), "Mutation has field 15"},
+	"newer request field": {&Request{Scan: &ScanRequest{}, unknownFields: []byte{15 << 3, 1}}, "Request has field 15"},
+	"newer write ID field": {editTxn(func(txn *TxnRequest) {
+		txn.WriteId = &WriteID{ClientLow: 1, Sequence: 1, unknownFields: []byte{15 << 3, 1}}
+	}), "WriteID has field 15"},
 	"newer scan field": {&Request{Scan: &ScanRequest{unknownFields: []byte{15 << 3, 1}}}, "ScanRequest has field 15"},
 
 	"longest TTL": {editTxn(func(txn *TxnRequest) { txn.Mutations[0].TtlMs = uint64(MaxTTL.Milliseconds()) }), ""},
