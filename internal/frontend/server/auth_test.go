@@ -2,7 +2,10 @@ package server
 
 import (
 	"crypto/tls"
+	"log/slog"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -112,13 +115,25 @@ func TestRefusesUntrustedCallers(t *testing.T) {
 	waitUntil(t, func() bool { return server.Stats().RefusedConnectionCount >= 6 })
 }
 
-func TestAdminActionsAreLoggedWithCaller(t *testing.T) {
+func TestAdminActionsAreLoggedWithCallerAtAnyLevel(t *testing.T) {
 	authority := securitytest.NewAuthority(t)
-	server := startServer(t, nil, authority.Node)
+	var log logBuffer
+	server := startServer(t, nil, authority.Node, func(s *Server) {
+		s.options.Logger = slog.New(slog.NewTextHandler(&log, &slog.HandlerOptions{Level: slog.LevelError}))
+	})
 	admin := pb.NewAdminClient(dialGRPC(t, server.address, authority.NewClientTLS(t, security.RoleAdmin)))
 	_, _ = admin.GetCluster(t.Context(), &pb.GetClusterRequest{})
-	require.Empty(t, server.log.String())
+	require.Empty(t, log.String())
 	_, _ = admin.SplitShard(t.Context(), &pb.SplitShardRequest{ShardId: 42, Key: []byte("a\nlevel=ERROR")})
 	require.Regexp(t, `^time=\S+ level=INFO msg="admin action" method=/splitkv.v1.Admin/SplitShard caller=test-admin role=admin .*shard_id: *42.*\n`+
-		`time=\S+ level=WARN msg="admin action failed" .*\n$`, server.log.String())
+		`time=\S+ level=WARN msg="admin action failed" .*\n$`, log.String())
+}
+
+func TestOversizedHandshakeIsRefused(t *testing.T) {
+	authority := securitytest.NewAuthority(t)
+	server, config := startServer(t, newFakeNode(), authority.Node), authority.NewClientTLS(t, security.RoleAdmin)
+	config.Certificates[0].Certificate = slices.Repeat(config.Certificates[0].Certificate, 200)
+	_, err := rpc.DialKV(t.Context(), server.address, config, "")
+	require.Error(t, err)
+	waitUntil(t, func() bool { return strings.Contains(server.log.String(), "TLS handshake exceeds") })
 }
