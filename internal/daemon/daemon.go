@@ -67,6 +67,8 @@ func Run(ctx context.Context, config Config) (err error) {
 		if d.credentials, err = security.LoadNodeCredentials(config.CertsDirectory, config.Logger); err != nil {
 			return err
 		}
+		host, _, _ := net.SplitHostPort(config.AdvertiseAddress) // A complete config has a valid address.
+		d.credentials.SetAdvertisedHost(host)
 	}
 	if err := d.checkCluster(ctx); err != nil {
 		return err
@@ -124,7 +126,7 @@ func (d *daemon) openRollbackDetector(logID uint64) (diskio.RollbackDetector, er
 
 func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.Options {
 	config := d.config
-	fs := diskio.NewScheduler(diskio.ReclaimGradually(vfs.Default), config.DiskBytesPerSecond)
+	fs := diskio.NewScheduler(diskio.ReclaimGradually(diskio.WaitForDescriptors(vfs.Default)), config.DiskBytesPerSecond)
 	prober := &bootstrap.Prober{Dial: d.dial}
 	return node.Options{
 		FS: fs, SetDiskUrgency: fs.SetUrgency, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,

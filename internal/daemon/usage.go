@@ -53,6 +53,7 @@ func (m *usageMonitor) sampleUsage(ctx context.Context, nodeBudget *budget.Budge
 		case <-ticker.C:
 		}
 		nodeBudget.SetLiveHeapBytes(heap.GetLiveBytes())
+		nodeBudget.SetOpenFileLimit(budget.ReadOpenFileLimit())
 		latest := readSample()
 		window = append(window[max(0, len(window)-windowSampleCount):], latest)
 		oldest := window[0]

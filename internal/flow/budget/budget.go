@@ -10,6 +10,7 @@ import (
 	"cmp"
 	"fmt"
 	"math"
+	"sync/atomic"
 
 	"github.com/dustin/go-humanize"
 
@@ -63,6 +64,9 @@ type Budget struct {
 	// UnappliedEntries covers the committed entries that wait for their stores, and a leader's writes from
 	// their fetch on. A replica without room takes no more. In Queues, a backlog could take that room and never drain.
 	UnappliedEntries *Pool
+
+	// currentOpenFileCount is zero until SetOpenFileLimit.
+	currentOpenFileCount atomic.Uint64
 }
 
 // New divides limits. A share stops growing where more memory gains little.
@@ -148,6 +152,9 @@ func (b *Budget) GetConnectionLimit(replicaCount int) int {
 	return min(max(freeCount, fileLimit/16), int(b.Limits.MemoryBytes/connectionBytes))
 }
 
+// SetOpenFileLimit makes the limits on connections follow a limit that changes while the process runs.
+func (b *Budget) SetOpenFileLimit(fileCount uint64) { b.currentOpenFileCount.Store(fileCount) }
+
 func (b *Budget) getOpenFileLimit() int {
-	return int(min(cmp.Or(b.Limits.OpenFileCount, math.MaxInt32), math.MaxInt32))
+	return int(min(cmp.Or(b.currentOpenFileCount.Load(), b.Limits.OpenFileCount, math.MaxInt32), math.MaxInt32))
 }

@@ -21,8 +21,13 @@ func ReadProcessLimits() Limits {
 		limits.CoreCount = min(limits.CoreCount, quota)
 		return runtime.GOMAXPROCS(0)
 	}))
+	limits.OpenFileCount = ReadOpenFileLimit()
+	return limits
+}
+
+// ReadOpenFileLimit returns the process's current limit on open files.
+func ReadOpenFileLimit() uint64 {
 	var openFiles syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &openFiles) // It fails only on a bad argument.
-	limits.OpenFileCount = openFiles.Cur
-	return limits
+	return openFiles.Cur
 }

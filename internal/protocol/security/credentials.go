@@ -81,6 +81,8 @@ type nodeMaterial struct {
 	revoked       revocations
 	certificate   tls.Certificate
 	chains        chains // of certificate
+	// advertisedHost is empty if any host will do.
+	advertisedHost string
 }
 
 // LoadNodeCredentials reads ca.crt, node.crt, node.key and any ca.crl from directory.
@@ -93,6 +95,14 @@ func LoadNodeCredentials(directory string, logger *slog.Logger) (*NodeCredential
 		directory: directory, logger: logger, current: material, checkedAt: time.Now(),
 		watched: map[weak.Pointer[tls.Conn]]watchedConnection{},
 	}, nil
+}
+
+// SetAdvertisedHost makes reloads refuse a certificate that callers of host could not verify, if they can verify the current one.
+func (c *NodeCredentials) SetAdvertisedHost(host string) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	material := *c.current
+	material.advertisedHost, c.current = host, &material
 }
 
 // update adopts each usable part of directory, so that an unusable key pair does
@@ -131,8 +141,20 @@ func (m *nodeMaterial) setCertificates(authorities []*x509.Certificate, certific
 	if err != nil {
 		return fmt.Errorf("verify %s against %s: %w", certFile, CACertFile, err)
 	}
+	if err := verified.checkAny(m.verifyServer); err != nil && len(m.chains) > 0 && m.chains.checkAny(m.verifyServer) == nil {
+		return fmt.Errorf("%s cannot serve the advertised host %q: %w", certFile, m.advertisedHost, err)
+	}
 	m.authorities, m.authorityPool, m.certificate, m.chains = authorities, pool, certificate, verified
 	return nil
+}
+
+// verifyServer checks the host and the key usage of a verified chain, which may since have expired.
+func (m *nodeMaterial) verifyServer(chain []*x509.Certificate) error {
+	_, err := chain[0].Verify(x509.VerifyOptions{
+		DNSName: m.advertisedHost, Roots: newCertPool(chain[len(chain)-1:]), Intermediates: newCertPool(chain),
+		CurrentTime: GetExpiry(chains{chain}),
+	})
+	return err
 }
 
 func (c *NodeCredentials) getMaterial() *nodeMaterial {

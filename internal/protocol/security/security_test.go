@@ -113,3 +113,20 @@ func TestReloadKeepsLastUsableCertificates(t *testing.T) {
 	require.NoError(t, os.WriteFile(filepath.Join(options.Directory, NodeKeyFile), []byte("truncated"), 0o600))
 	requirePresentedName("renewed")
 }
+
+func TestReloadRefusesCertificateOfAnotherHost(t *testing.T) {
+	options := createNodeDirectory(t)
+	options.Overwrite = true
+	credentials, err := loadCredentials(options.Directory)
+	require.NoError(t, err)
+	credentials.SetAdvertisedHost("db1.example.com")
+	renewCertificate := func(hosts ...string) (presentedHosts []string) {
+		_, err := CreateNodeCert(options, hosts)
+		require.NoError(t, err)
+		credentials.reload()
+		return credentials.current.certificate.Leaf.DNSNames
+	}
+	require.NotContains(t, renewCertificate("db2.example.com"), "db2.example.com")
+	require.Contains(t, credentials.lastError, "db1.example.com")
+	require.Contains(t, renewCertificate("db2.example.com", "db1.example.com"), "db2.example.com")
+}
