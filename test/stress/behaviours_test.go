@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
@@ -123,6 +125,37 @@ var behaviours = map[string]func(*extremeClient){
 				condition = nil
 			}
 			_, _ = kv.Put(c.ctx, &pb.PutRequest{Key: fmt.Append(nil, "upload", index), Value: largestValue, Condition: condition})
+		})
+	},
+	"idle gRPC streams": func(c *extremeClient) {
+		c.runCopies(4, func(c *extremeClient) {
+			c.callGRPC(2000, func(kv pb.KVClient, _ int) {
+				_, _ = kv.Stream(c.ctx)
+				<-c.ctx.Done()
+			})
+		})
+	},
+	"gRPC transactions of empty mutations": func(c *extremeClient) {
+		c.callGRPC(8, func(kv pb.KVClient, index int) {
+			txn := &pb.TxnRequest{}
+			txn.ProtoReflect().SetUnknown(slices.Repeat([]byte{rpc.TxnMutationsField<<3 | 2, 0}, 16_000_000>>index))
+			_, _ = kv.Txn(c.ctx, txn)
+		})
+	},
+	"gRPC calls with large headers": func(c *extremeClient) {
+		c.callGRPC(1000, func(kv pb.KVClient, index int) {
+			ctx := metadata.AppendToOutgoingContext(c.ctx, "baggage-bin", string(largestValue[index:index+32<<10]))
+			_, _ = kv.Get(ctx, &pb.GetRequest{Key: []byte("k")})
+		})
+	},
+	"loads of tiny records": func(c *extremeClient) {
+		// They all conflict, which spares the test's disk.
+		load := &pb.LoadRequest{ExpectedVersions: slices.Repeat([]uint64{1}, pb.MaxLoadRecords)}
+		for index := range pb.MaxLoadRecords {
+			load.ConditionalRecords = append(load.ConditionalRecords, &pb.Record{Key: fmt.Appendf(nil, "tiny#%06d", index)})
+		}
+		c.runCopies(8, func(c *extremeClient) {
+			c.sendBatches(1, 1, func(*extremeClient) *pb.Request { return &pb.Request{Load: load} })
 		})
 	},
 	"half-sent frames": func(c *extremeClient) {
