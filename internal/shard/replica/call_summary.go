@@ -27,7 +27,8 @@ func summarizeCalls(calls []Call) []callSummary {
 		if request.Scan == nil {
 			s.cost = int32(signals.GetRequestCost(request, 0))
 		}
-		s.setsTTL, s.readsRecord = len(request.Txn.GetIdempotencyKey()) > 0, len(request.Txn.GetConditions()) > 0
+		s.setsTTL = len(request.Txn.GetIdempotencyKey())+len(request.Load.GetIdempotencyResults()) > 0
+		s.readsRecord = len(request.Txn.GetConditions())+len(request.Load.GetConditionalRecords()) > 0
 		s.onlyDeletes = len(request.Txn.GetMutations()) > 0
 		for _, mutation := range request.Txn.GetMutations() {
 			s.onlyDeletes = s.onlyDeletes && mutation.Kind == pb.Mutation_KIND_DELETE
