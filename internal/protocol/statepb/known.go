@@ -31,3 +31,16 @@ func CheckKnown(message proto.Message) error {
 		return nil
 	})
 }
+
+// DecodeControl returns the command that a replica applies, or the reason why it cannot.
+func DecodeControl(data []byte) (*Control, error) {
+	control := &Control{}
+	if err := control.UnmarshalVT(data); err != nil {
+		return nil, err
+	}
+	// Logs of cluster version 2 may hold a caller's unknown fields here, so no new field of this message may have an effect.
+	if request := control.GetSetCopyRate(); request != nil {
+		request.ProtoReflect().SetUnknown(nil)
+	}
+	return control, CheckKnown(control)
+}

@@ -236,10 +236,7 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 		return kv.Entry{}, nil, nil, err
 	}
 	if len(entry.Control) > 0 {
-		control = &statepb.Control{}
-		if err = control.UnmarshalVT(entry.Control); err == nil {
-			err = statepb.CheckKnown(control)
-		}
+		control, err = statepb.DecodeControl(entry.Control)
 	}
 	return entry, control, change, err
 }

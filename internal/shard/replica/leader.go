@@ -155,6 +155,14 @@ func (l *leader) propose(command []byte, change *raftpb.ConfChangeV2) ids.Index 
 
 // submitControl proposes command once earlier control entries have been applied.
 func (l *leader) submitControl(command *statepb.Control, change *raftpb.ConfChangeV2, done func(applied bool)) {
+	// An entry that replicas cannot decode would stop them all, at every start.
+	encoded, _ := command.MarshalVT() // cannot fail
+	command, err := statepb.DecodeControl(encoded)
+	if err != nil {
+		l.replica.logger.Error("refusing a command that replicas could not apply", "error", err)
+		done(false)
+		return
+	}
 	l.controls = append(l.controls, control{command, change, done})
 }
 
