@@ -71,12 +71,15 @@ func (g *Gateway) dispatchShard(route *pb.Route, calls []replica.Call) {
 	// A member that knows no leader expects one soon; a frozen parent expects its children.
 	expectsLeader := route == nil || view.IsFrozen || view.Leader == 0 && route.Shard.FindReplicaOnNode(g.Self) != nil
 	now := g.Runtime.Elapsed()
+	isIsolated := expectsLeader && g.isNewlyIsolated(route.GetShard(), now)
 	var waiting []replica.Call
 	outgoing := calls[:0]
 	for _, element := range calls {
 		switch c := element.(*call); {
 		case now > c.GetDeadline().GetExpiry():
 			c.fail(pb.Outcome_OUTCOME_REJECTED, noLeader)
+		case isIsolated && c.request.Generation != 0: // its client keeps routes, and can reach another member
+			c.fail(pb.Outcome_OUTCOME_REJECTED, isolated)
 		case expectsLeader && now-c.arrival < electionWait:
 			waiting = append(waiting, c)
 		case c.mustReturn && expectsLeader: // the response must name the successor

@@ -1,7 +1,7 @@
 package gateway
 
 import (
-	"cmp"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -37,6 +37,8 @@ type forwarder struct {
 	lastID  uint64 // starts at random, so that a reply to an earlier process matches nothing
 	pending map[uint64]*forward
 	peers   map[ids.NodeID]*forwardPeer
+	// probedNodes maps each probeID to its peer.
+	probedNodes map[uint64]ids.NodeID
 }
 
 type forwardPeer struct {
@@ -46,11 +48,16 @@ type forwardPeer struct {
 	clock                   admission.RemoteClock
 	replyTime, suspectUntil time.Duration
 	nextProbeTime           time.Duration
+	// silenceProbeTime is when checkSilence last asked for a reply.
+	silenceProbeTime time.Duration
+	// probeID is the ID of every forward of requestReply.
+	probeID uint64
 }
 
 func (f *forwarder) getPeerLocked(node ids.NodeID) *forwardPeer {
 	if f.peers[node] == nil {
-		f.peers[node] = &forwardPeer{unanswered: f.gateway.Queues.NewAccount()}
+		f.lastID++
+		f.peers[node], f.probedNodes[f.lastID] = &forwardPeer{unanswered: f.gateway.Queues.NewAccount(), probeID: f.lastID}, node
 	}
 	return f.peers[node]
 }
@@ -117,12 +124,15 @@ func (f *forwarder) send(pending *forward, message *peerpb.Forward) bool {
 		return true
 	}
 	f.mu.Lock()
-	defer f.mu.Unlock()
-	_, isStillPending := f.pending[pending.id]
-	if isStillPending {
+	isIntact := f.pending[pending.id] != nil && pending.remaining == len(pending.calls)
+	if isIntact {
 		f.removeLocked(pending)
 	}
-	return !isStillPending
+	f.mu.Unlock()
+	if !isIntact { // expire has taken some or all of the calls meanwhile.
+		f.abandon(func(other *forward) bool { return other == pending })
+	}
+	return !isIntact
 }
 
 func (f *forwarder) removeLocked(pending *forward) {
@@ -135,6 +145,9 @@ func (f *forwarder) receive(reply *peerpb.ForwardReply) {
 	f.mu.Lock()
 	pending := f.pending[reply.Id]
 	if pending == nil {
+		if node, isProbe := f.probedNodes[reply.Id]; isProbe {
+			f.recordReplyLocked(node, reply)
+		}
 		f.mu.Unlock()
 		return
 	}
@@ -173,9 +186,7 @@ func (g *Gateway) relayResponses(followed *pb.Route, calls []replica.Call, respo
 			continue
 		}
 		c := calls[index].(*call)
-		for _, learned := range response.Routes {
-			hasLearned = g.learnRoute(learned) || hasLearned
-		}
+		hasLearned = g.learnRoutes(response.Routes) || hasLearned
 		if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_UNAVAILABLE {
 			c.rejectionCount, c.rejectedRoute = c.rejectionCount+1, followed
 			rejected = append(rejected, c)
@@ -221,8 +232,16 @@ func (f *forwarder) probeSuspect(node ids.NodeID, now time.Duration) {
 	}
 	f.mu.Unlock()
 	if isDue {
-		f.gateway.sendProbe(node, now)
+		f.requestReply(node)
 	}
+}
+
+// requestReply forwards an empty request, which every release rejects at once. Cluster version 1 ignores a ForwardProbe.
+func (f *forwarder) requestReply(node ids.NodeID) {
+	f.mu.Lock()
+	id := f.getPeerLocked(node).probeID
+	f.mu.Unlock()
+	f.gateway.Send(node, &peerpb.Message{Forward: &peerpb.Forward{Id: id, Requests: []*pb.Request{{}}}})
 }
 
 // expireIfSuspicious follows a new route, which may depose a silent node.
@@ -241,23 +260,38 @@ func (f *forwarder) expireIfSuspicious() {
 func (f *forwarder) expire() {
 	now := f.gateway.Runtime.Elapsed()
 	var silent []ids.NodeID
-	var late *forward // the newest of those that are late
+	var lostCalls []replica.Call
+	var queries []routeQuery
 	f.abandon(func(pending *forward) bool {
 		if peer := f.peers[pending.node]; f.isSilent(pending, now) && peer.suspectUntil < now+suspectDuration-silenceTimeout {
 			peer.suspectUntil, silent = now+suspectDuration, append(silent, pending.node)
 		}
-		isLost := now-pending.time > forwardTimeout || f.isDeposed(pending, now)
-		if !isLost && now-pending.time > silenceTimeout && (late == nil || pending.id > late.id) && f.gateway.canQueryRoute(pending.route) {
-			late = pending
+		if now-pending.time > forwardTimeout {
+			return true
 		}
-		return isLost
+		// After a split, the calls of one forward belong to different shards.
+		for index, element := range pending.calls {
+			if element == nil {
+				continue
+			}
+			isLate := now-pending.time > silenceTimeout
+			if c := element.(*call); !isLate && c.request.IsWrite() {
+				continue
+			} else if route := c.findRoute(); f.isMisdirected(pending, c, route, now) {
+				lostCalls, pending.calls[index] = append(lostCalls, c), nil
+				pending.remaining--
+			} else if isLate {
+				queries = f.gateway.addRouteQuery(queries, routeQuery{route, pending.node})
+			}
+		}
+		return len(pending.calls) > 0 && pending.remaining == 0
 	})
-	if late != nil {
-		f.gateway.queryRoute(late)
+	f.repeatCalls(lostCalls)
+	for _, query := range queries {
+		f.gateway.queryRoute(query)
 	}
-	slices.Sort(silent)
 	for _, node := range silent {
-		f.gateway.sendProbe(node, now)
+		f.requestReply(node)
 	}
 }
 
@@ -265,52 +299,53 @@ func (f *forwarder) isSilent(pending *forward, now time.Duration) bool {
 	return now-max(pending.time, f.peers[pending.node].replyTime) > silenceTimeout
 }
 
-// isDeposed reports whether pending went to a node that has lost the shard and
-// fallen silent. After a power loss, no broken connection says so. Reads need
-// not wait for the silence, because they can be repeated. Nor do late writes that
-// can be: a slow node takes seconds to send its backlog back.
-func (f *forwarder) isDeposed(pending *forward, now time.Duration) bool {
-	index := slices.IndexFunc(pending.calls, func(c replica.Call) bool { return c != nil })
-	if index < 0 {
-		return false
-	}
-	route := pending.calls[index].(*call).findRoute()
+// isMisdirected reports whether c, a read or a late write, should leave a node that does not
+// lead route, its newest. After a power loss, no broken connection says so. A call that can be
+// repeated need not wait for a deposed node's silence: a slow node takes seconds to send its backlog back.
+func (f *forwarder) isMisdirected(pending *forward, c *call, route *pb.Route, now time.Duration) bool {
 	// A child's first leader has the term of its parent's last.
 	isNewer := route.Term > pending.route.Term || route.Shard.Id != pending.route.Shard.Id
-	if !isNewer || route.LeaderNodeId == 0 || route.LeaderNodeId == uint64(pending.node) {
+	switch {
+	case route.LeaderNodeId == uint64(pending.node):
 		return false
+	case isNewer && route.LeaderNodeId != 0:
+		return c.isRepeatable() || f.isSilent(pending, now)
 	}
-	isLate := route.Shard.Id == pending.route.Shard.Id && now-pending.time > silenceTimeout
-	return f.isSilent(pending, now) || !slices.ContainsFunc(pending.calls, func(c replica.Call) bool {
-		return c != nil && c.Request().IsWrite() && (!isLate || !c.(*call).isRepeatable())
-	})
+	// The search for a leader has met a failed member. One that works holds a call for up to electionWait.
+	return c.isRepeatable() && f.isSilent(pending, now-electionWait/2)
 }
 
-// abandon ends the forwards for which isLost, called under the lock, is true.
+// abandon ends the forwards for which isLost, called under the lock and in order of their IDs, is true.
 func (f *forwarder) abandon(isLost func(*forward) bool) {
 	var lost []*forward
 	f.mu.Lock()
-	for _, pending := range f.pending {
-		if isLost(pending) {
+	for _, id := range slices.Sorted(maps.Keys(f.pending)) {
+		if pending := f.pending[id]; isLost(pending) {
 			lost = append(lost, pending)
 			f.removeLocked(pending)
 		}
 	}
 	f.mu.Unlock()
 
-	slices.SortFunc(lost, func(a, b *forward) int { return cmp.Compare(a.id, b.id) })
-	var repeated []replica.Call
+	var calls []replica.Call
 	for _, pending := range lost {
 		if pending.onResult != nil {
 			pending.onResult(nil)
 		}
-		for _, c := range pending.calls {
-			if c != nil && !c.(*call).isRepeatable() {
-				c.(*call).fail(pb.Outcome_OUTCOME_UNKNOWN, replyLost)
-			} else if c != nil {
-				c.(*call).prepareRepeat()
-				repeated = append(repeated, c)
-			}
+		calls = append(calls, pending.calls...)
+	}
+	f.repeatCalls(calls)
+}
+
+// repeatCalls dispatches calls whose replies are lost again, or ends them as unknown. It skips nil.
+func (f *forwarder) repeatCalls(calls []replica.Call) {
+	var repeated []replica.Call
+	for _, c := range calls {
+		if c != nil && !c.(*call).isRepeatable() {
+			c.(*call).fail(pb.Outcome_OUTCOME_UNKNOWN, replyLost)
+		} else if c != nil {
+			c.(*call).prepareRepeat()
+			repeated = append(repeated, c)
 		}
 	}
 	f.gateway.waiting.add(repeated, true)

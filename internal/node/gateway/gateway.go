@@ -62,6 +62,8 @@ type Options struct {
 	IsSlow func() bool
 	// IsPeerDown, if set, reports whether a node is known to answer no ping.
 	IsPeerDown func(ids.NodeID) bool
+	// GetPeerSilence, if set, returns for how long a node that shares a shard with this one has sent nothing.
+	GetPeerSilence func(ids.NodeID) time.Duration
 }
 
 // Gateway is safe for concurrent use.
@@ -83,7 +85,7 @@ func New(options Options) *Gateway {
 	g.waiting.gateway, g.waiting.account, g.replies.gateway = g, options.Queues.NewAccount(), g
 	g.forwarder = forwarder{
 		gateway: g, lastID: options.Runtime.Uint64() >> 1,
-		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer),
+		pending: make(map[uint64]*forward), peers: make(map[ids.NodeID]*forwardPeer), probedNodes: make(map[uint64]ids.NodeID),
 	}
 	options.Relays.SendProbe = g.sendProbe
 	g.Advisor = relay.New(options.Relays)

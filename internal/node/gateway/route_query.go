@@ -11,25 +11,41 @@ import (
 // routeQueryID is the ID of a forward for whose reply no call waits.
 const routeQueryID = 0
 
-// canQueryRoute is false for a member of the shard, which hears of a new leader through Raft.
-func (g *Gateway) canQueryRoute(route *pb.Route) bool {
-	shard := route.GetShard()
-	return len(shard.GetReplicas()) > 1 && shard.ShardID() != ids.SystemShard && shard.FindReplicaOnNode(g.Self) == nil
+const (
+	// maxRouteQueryCount bounds the queries of one tick. The oldest calls go first.
+	maxRouteQueryCount = 8
+	// maxQueriedRouteCount covers all children of one split.
+	maxQueriedRouteCount = 64
+)
+
+// routeQuery asks for the routes in the range of route, which has a late call on node.
+type routeQuery struct {
+	route *pb.Route
+	node  ids.NodeID
 }
 
-// queryRoute asks another member for the leader of a late forward's shard.
+// addRouteQuery allows one query for each shard, and none from a member, which hears of a new leader through Raft.
+func (g *Gateway) addRouteQuery(queries []routeQuery, query routeQuery) []routeQuery {
+	shard := query.route.GetShard()
+	if len(queries) == maxRouteQueryCount || len(shard.GetReplicas()) < 2 || shard.ShardID() == ids.SystemShard ||
+		shard.FindReplicaOnNode(g.Self) != nil || slices.ContainsFunc(queries, func(other routeQuery) bool { return other.route == query.route }) {
+		return queries
+	}
+	return append(queries, query)
+}
+
+// queryRoute asks another member for the leader of a late call's shard.
 // A slow leader names its successor only after the rest of its backlog.
-func (g *Gateway) queryRoute(late *forward) {
-	shard := late.route.Shard
-	others := slices.DeleteFunc(slices.Clone(shard.Replicas), func(member *pb.Replica) bool { return member.NodeID() == late.node })
-	query := &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: shard.Start, Limit: 1}}
+func (g *Gateway) queryRoute(late routeQuery) {
+	others := slices.DeleteFunc(slices.Clone(late.route.Shard.Replicas), func(member *pb.Replica) bool { return member.NodeID() == late.node })
+	query := &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: late.route.Shard.Start, End: late.route.Shard.End, Limit: maxQueriedRouteCount}}
 	g.Send(others[g.Runtime.Uint64()%uint64(len(others))].NodeID(),
 		&peerpb.Message{Forward: &peerpb.Forward{Id: routeQueryID, Requests: []*pb.Request{query}}})
 }
 
 func (g *Gateway) receiveRoutes(responses []*pb.Response) {
 	for _, response := range responses {
-		if slices.ContainsFunc(response.Routes, g.learnRoute) {
+		if g.learnRoutes(response.Routes) {
 			g.forwarder.expire()
 			g.waiting.notifyChange()
 		}

@@ -69,6 +69,14 @@ func (g *Gateway) listRoutes(lists *routeLists, route *pb.Route, c *call) []*pb.
 	return lists.withSiblings
 }
 
+// learnRoutes reports whether any of routes was new.
+func (g *Gateway) learnRoutes(routes []*pb.Route) (hasLearned bool) {
+	for _, route := range routes {
+		hasLearned = g.learnRoute(route) || hasLearned
+	}
+	return hasLearned
+}
+
 // learnRoute copies route, because it may alias a large network buffer.
 func (g *Gateway) learnRoute(route *pb.Route) bool {
 	if known := g.Routes.Get(route.GetShard().ShardID()); route.GetShard() == nil ||

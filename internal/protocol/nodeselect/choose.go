@@ -30,6 +30,8 @@ type Call struct {
 	Request *pb.Request
 	// Suspect is set in a probe, which must go through another node.
 	Suspect *Node
+	// stalledLeader is the leader for which a probe's stalled attempt was meant, or nil.
+	stalledLeader *Node
 
 	// Node and SentAt describe the latest attempt.
 	Node   *Node
@@ -45,6 +47,10 @@ type Call struct {
 	// failedNode could not serve the previous attempt.
 	failedNode   *Node
 	failureCount int
+	// isCharged says that the budget has paid for abandoning an attempt.
+	isCharged bool
+	// relayStallStart is when the stall behind the latest probe began, or zero if that was not on a relay.
+	relayStallStart time.Duration
 }
 
 // GetShardID returns the shard for which Choose last decided, or zero if it knew no route.
@@ -208,7 +214,7 @@ func findUsable(nodes []*Node, shard ids.ShardID, now time.Duration) *Node {
 
 func findLeastAvoided(nodes []*Node, shard ids.ShardID) (best *Node) {
 	for _, node := range nodes {
-		if node.IsReady() && (best == nil || node.avoidedUntil[shard] < best.avoidedUntil[shard]) {
+		if node.IsReady() && (best == nil || node.getPath(shard).avoidedUntil < best.getPath(shard).avoidedUntil) {
 			best = node
 		}
 	}

@@ -163,11 +163,13 @@ func (s *Selector) LearnRoute(route *pb.Route) bool {
 		}
 	}
 	predecessor := s.Routes.Lookup(route.GetShard().GetStart()).GetShard().ShardID()
-	if !s.Routes.Update(route) {
+	if !s.Routes.UpdateWithCopy(route) {
 		return false
 	}
 	s.RouteUpdateCount.Add(1)
-	s.relays.inherit(predecessor, route.Shard.ShardID(), s.Routes.Get(predecessor) == nil)
+	isSuperseded := s.Routes.Get(predecessor) == nil
+	s.inheritAvoidance(predecessor, route.Shard.ShardID(), isSuperseded)
+	s.relays.inherit(predecessor, route.Shard.ShardID(), isSuperseded)
 	return true
 }
 

@@ -21,8 +21,9 @@ import (
 const (
 	// avoidDuration is how long a shard's requests bypass a node that could not serve one.
 	avoidDuration = time.Second
-	// bypassDuration is how long all requests bypass a relay that a probe has
-	// overtaken, unless it serves one. It outlasts the leader's own checks of its relays.
+	// bypassDuration is how long requests bypass a relay that a probe has overtaken: those of
+	// the probe's shard until the relay serves that shard, and the others until it serves any.
+	// It outlasts the leader's own checks of its relays.
 	bypassDuration = 10 * time.Second
 	// An attempt may outlast its timeout by busyTimeoutFactor while its path serves others.
 	busyTimeoutFactor = 4
@@ -34,11 +35,40 @@ const (
 
 // pathState describes how well a connected node serves.
 type pathState struct {
-	progress       progress
-	bypassedUntil  time.Duration
-	avoidedUntil   map[ids.ShardID]time.Duration
-	nextProbeTimes map[ids.ShardID]time.Duration
+	progress      progress
+	servedAt      time.Duration
+	bypassedUntil time.Duration
+	// shardsBypassedUntil outlasts the answers for other shards.
+	shardsBypassedUntil map[ids.ShardID]time.Duration
+	// nextRelayProbeTime is nextProbeTime for all relayed shards together.
+	nextRelayProbeTime time.Duration
+	shardPaths         map[ids.ShardID]*shardPath
 }
+
+// shardPath describes how well a node serves one shard. It may reach one shard's leader and not another's.
+type shardPath struct {
+	// servedAt is the last answer of a working leader, or the end of an election that a relay had to await.
+	servedAt      time.Duration
+	avoidedUntil  time.Duration
+	nextProbeTime time.Duration
+}
+
+func (n *Node) getPath(shard ids.ShardID) *shardPath {
+	path := n.shardPaths[shard]
+	if path == nil {
+		if n.shardPaths == nil {
+			n.shardPaths = map[ids.ShardID]*shardPath{}
+		}
+		path = &shardPath{}
+		n.shardPaths[shard] = path
+	}
+	return path
+}
+
+// findShardID follows the newest route, which may be that of a child of the attempt's shard.
+func (s *Selector) findShardID(call *Call) ids.ShardID { return s.findRoute(call).GetShard().ShardID() }
+
+func (s *Selector) findPath(call *Call) *shardPath { return call.Node.getPath(s.findShardID(call)) }
 
 // progress outlasts calls, whose timeouts may all be too short to see a stall.
 type progress struct {
@@ -61,25 +91,65 @@ func (c *Call) getProgress() *progress {
 // That node finds the next leader by itself.
 func (c *Call) isOnRelay() bool { return c.relayed != nil && uint64(c.Node.id) != c.route.LeaderNodeId }
 
-// getStallDuration returns how long the path of the call's attempt has served nothing.
-func (c *Call) getStallDuration(now time.Duration) time.Duration {
-	if c.relayed != nil && c.relayed.node != c.Node {
-		return now - c.SentAt
+// getStallDuration returns how long the path of call's attempt has served nothing. A leader's
+// answers for any shard count, and a forwarder's only for the shard that now has the key.
+func (s *Selector) getStallDuration(call *Call, now time.Duration) time.Duration {
+	servedAt := s.findPath(call).servedAt
+	if call.relayed == nil && call.Node == s.getLeader(s.findRoute(call)) {
+		servedAt = call.Node.servedAt
 	}
-	return c.getProgress().getStallDuration(now)
+	duration := now - max(call.SentAt, servedAt)
+	if call.relayed != nil && call.relayed.node != call.Node {
+		return duration
+	}
+	return max(duration, call.getProgress().getStallDuration(now))
 }
 
 // avoidForShard sends the shard's requests elsewhere for a while. A leader that
 // is cut off from its peers still talks to clients, and knows no better route.
 func (n *Node) avoidForShard(shard ids.ShardID, now time.Duration) {
-	if n.avoidedUntil == nil {
-		n.avoidedUntil = map[ids.ShardID]time.Duration{}
+	n.getPath(shard).avoidedUntil = now + avoidDuration
+}
+
+// inheritAvoidance makes a shard avoid the same nodes as the one from which it has taken over keys.
+func (s *Selector) inheritAvoidance(predecessor, successor ids.ShardID, isSuperseded bool) {
+	if predecessor == 0 || predecessor == successor {
+		return
 	}
-	n.avoidedUntil[shard] = now + avoidDuration
+	for _, node := range s.ready {
+		if path := node.shardPaths[predecessor]; path != nil {
+			node.getPath(successor).avoidedUntil = path.avoidedUntil
+		}
+		if isSuperseded {
+			delete(node.shardPaths, predecessor)
+			delete(node.shardsBypassedUntil, predecessor)
+		}
+	}
 }
 
 func (n *Node) isUsable(shard ids.ShardID, now time.Duration) bool {
-	return n.IsReady() && n.bypassedUntil <= now && n.avoidedUntil[shard] <= now
+	if !n.IsReady() || max(n.bypassedUntil, n.shardsBypassedUntil[shard]) > now {
+		return false
+	}
+	path := n.shardPaths[shard]
+	return path == nil || path.avoidedUntil <= now
+}
+
+func (n *Node) startBypass(shard ids.ShardID, now time.Duration) {
+	if n.shardsBypassedUntil == nil {
+		n.shardsBypassedUntil = map[ids.ShardID]time.Duration{}
+	}
+	n.bypassedUntil, n.shardsBypassedUntil[shard] = now+bypassDuration, now+bypassDuration
+}
+
+// isOvertaken reports whether a bypass of the attempt's relay has begun since it was sent.
+// One for another shard counts only if the attempt isStalled too.
+func (s *Selector) isOvertaken(call *Call, isStalled bool) bool {
+	end := call.Node.shardsBypassedUntil[s.findShardID(call)]
+	if isStalled {
+		end = max(end, call.Node.bypassedUntil)
+	}
+	return call.relayed != nil && end > call.SentAt+bypassDuration
 }
 
 // GetSilenceTimeout returns how long node may answer nothing, not even a ping, before its connection is closed.
@@ -113,16 +183,17 @@ func (s *Selector) GetCheckInterval() time.Duration { return s.options.AttemptTi
 // NewProbe returns the probe for a stalled call, and its timeout.
 func (s *Selector) NewProbe(stalled *Call) (Call, time.Duration) {
 	request := &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{bytes.Clone(stalled.Request.FirstKey())}}}
-	return Call{Request: request, Suspect: stalled.Node}, s.options.AttemptTimeout - s.GetCheckInterval()
+	probe := Call{Request: request, Suspect: stalled.Node, stalledLeader: s.getLeader(stalled.route), relayStallStart: stalled.relayStallStart}
+	return probe, s.options.AttemptTimeout - s.GetCheckInterval()
 }
 
 // CheckAttempt tells a failed node from a busy one. Moving requests off a deposed
 // leader adds no load. Repeating requests that a busy leader still holds does, so
 // that needs budget. timeout is the attempt's own.
 func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
-	age, isStalled := now-call.SentAt, call.getStallDuration(now) >= s.GetCheckInterval()
+	age, isStalled := now-call.SentAt, s.getStallDuration(call, now) >= s.GetCheckInterval()
 	isPreferred := call.relayed != nil || call.Node == s.getLeader(call.route)
-	if call.failedNode != nil && !isPreferred {
+	if call.failedNode != nil && (!isPreferred || call.relayed != nil && isStalled && call.failureCount == 1) {
 		// The failed node may only have been forwarding to this one, which may be cut off.
 		timeout = s.options.AttemptTimeout / 2
 	} else if isPreferred && !isStalled {
@@ -130,9 +201,10 @@ func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
 	}
 	switch {
 	case (age >= s.options.AttemptTimeout || call.failedNode != nil || isStalled) && s.hasLeaderChanged(call) && !call.isOnRelay(),
-		age >= timeout && s.options.Budget.Withdraw(retry.CauseFailover):
+		s.isOvertaken(call, isStalled), age >= timeout && s.chargeFailover(call):
 		return Abandon
-	case isStalled:
+	case isStalled, now-max(call.SentAt, s.findPath(call).servedAt) >= s.options.AttemptTimeout:
+		// A node that serves its other shards may have lost this one.
 		return s.claimProbe(call, now)
 	}
 	return Wait
@@ -141,12 +213,12 @@ func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
 // RecheckAttempt runs for each unanswered attempt when RecordResponse asks for it.
 // An attempt that stays may now belong to a child that has had no probe.
 func (s *Selector) RecheckAttempt(call *Call, now time.Duration) Action {
-	switch {
+	switch isStalled := s.getStallDuration(call, now) >= s.GetCheckInterval(); {
 	case call.Suspect != nil:
 		return Wait
-	case call.relayed != nil && call.Node.bypassedUntil > call.SentAt+bypassDuration:
+	case s.isOvertaken(call, isStalled):
 		return Abandon
-	case call.getStallDuration(now) < s.GetCheckInterval():
+	case !isStalled:
 		return Wait
 	case s.claimFailover(call, now):
 		return Abandon
@@ -156,19 +228,23 @@ func (s *Selector) RecheckAttempt(call *Call, now time.Duration) Action {
 
 // claimProbe allows one probe for each node, shard and AttemptTimeout. The shards of a relay count as one.
 func (s *Selector) claimProbe(call *Call, now time.Duration) Action {
-	node, shard := call.Node, s.findRoute(call).GetShard().ShardID()
-	if call.relayed != nil {
-		shard = 0
+	nextTime := &call.Node.nextRelayProbeTime
+	if call.relayed == nil {
+		nextTime = &s.findPath(call).nextProbeTime
 	}
-	if call.Suspect != nil || call.Request.GetRoutes != nil || now < node.nextProbeTimes[shard] ||
-		!s.options.Budget.Withdraw(retry.CauseFailover) {
+	if call.Suspect != nil || call.Request.GetRoutes != nil || now < *nextTime || !s.options.Budget.Withdraw(retry.CauseProbe) {
 		return Wait
 	}
-	if node.nextProbeTimes == nil {
-		node.nextProbeTimes = map[ids.ShardID]time.Duration{}
+	if *nextTime, call.relayStallStart = now+s.options.AttemptTimeout, 0; call.relayed != nil {
+		call.relayStallStart = now - s.getStallDuration(call, now)
 	}
-	node.nextProbeTimes[shard] = now + s.options.AttemptTimeout
 	return Probe
+}
+
+// chargeFailover reports whether the budget pays for repeating an attempt that the leader may hold.
+func (s *Selector) chargeFailover(call *Call) bool {
+	call.isCharged = s.options.Budget.Withdraw(retry.CauseFailover)
+	return call.isCharged
 }
 
 // claimFailover reports whether a stalled attempt is repeated, and spends the
@@ -185,7 +261,7 @@ func (s *Selector) claimFailover(call *Call, now time.Duration) bool {
 	default:
 		hasBetterPath := call.route == nil ||
 			call.relayed == nil && leader.isUsable(route.Shard.ShardID(), now) && leader.progress.getStallDuration(now) < s.GetCheckInterval()
-		return hasBetterPath && s.options.Budget.Withdraw(retry.CauseFailover)
+		return hasBetterPath && s.chargeFailover(call)
 	}
 }
 
@@ -208,10 +284,14 @@ func (s *Selector) chooseForProbe(call *Call, now time.Duration) *Node {
 	shard := call.GetShardID()
 	relayed := s.relays.find(shard, now)
 	candidates := s.listCandidates(call.route, relayed)
-	if leader := s.getLeader(call.route); relayed == nil && leader != nil && leader != call.Suspect {
-		candidates = []*Node{leader}
-	} else if call.route == nil {
+	switch leader := s.getLeader(call.route); {
+	case call.route == nil:
 		candidates = slices.Clone(s.ready)
+	case relayed == nil && leader != nil && leader != call.Suspect:
+		candidates = []*Node{leader}
+	case call.stalledLeader != nil:
+		// Either the suspect or that leader has failed, so any other node works.
+		candidates = append(slices.DeleteFunc(candidates, func(node *Node) bool { return node == call.stalledLeader }), call.stalledLeader)
 	}
 	candidates = slices.DeleteFunc(candidates, func(node *Node) bool { return node == call.Suspect })
 	if node := findUsable(candidates, shard, now); node != nil {
@@ -220,7 +300,8 @@ func (s *Selector) chooseForProbe(call *Call, now time.Duration) *Node {
 	if call.route == nil && len(s.ready) < maxForwarderCount {
 		return s.awaitAnyDial(now)
 	}
-	return s.dials.awaitDial(candidates, now)
+	// An election that outlasts an attempt makes the client avoid working nodes too.
+	return cmp.Or(s.dials.awaitDial(candidates, now), findLeastAvoided(candidates, shard))
 }
 
 // RecordResponse learns from what node has answered. call is nil if the attempt
@@ -234,55 +315,89 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 		call != nil && call.Request.GetRoutes != nil {
 		return needsRecheck
 	}
-	if node.progress, node.bypassedUntil = (progress{}), 0; call == nil {
+	if node.progress, node.servedAt, node.bypassedUntil = (progress{}), now, 0; call == nil {
+		clear(node.shardsBypassedUntil) // An attempt that the client had given up was only slow.
 		return needsRecheck
 	}
 	*call.getProgress() = progress{}
-	if latency := now - call.SentAt; latency > s.slowestAnswer.latency || now-s.slowestAnswer.time > s.options.AttemptTimeout {
+	shard := s.findShardID(call)
+	node.getPath(shard).servedAt = now
+	delete(node.shardsBypassedUntil, shard)
+	// The wait for an election says nothing about a leader's backlog.
+	if latency := now - call.SentAt; (latency > s.slowestAnswer.latency || now-s.slowestAnswer.time > s.options.AttemptTimeout) &&
+		!s.hasLeaderChanged(call) {
 		s.slowestAnswer.latency, s.slowestAnswer.time = latency, now
 	}
 	if response.RelayAdvice != nil && s.findRoute(call) != nil {
 		s.learnAdvice(s.findRoute(call), response.RelayAdvice, now)
 	}
-	if call.Suspect == nil || response.Failure != nil {
+	if response.Failure != nil {
 		return needsRecheck
 	}
-	s.judgeRelay(call, now)
+	if call.isCharged && s.isPrompt(call, now) {
+		s.options.Budget.Refund(retry.CauseFailover)
+	}
+	if call.Suspect == nil {
+		return needsRecheck
+	}
+	if s.judgeRelay(call, now) || s.hasLeaderChanged(call) {
+		// The probe has found a failure, which may affect any number of the suspect's shards.
+		s.options.Budget.Refund(retry.CauseProbe)
+		call.Suspect.nextRelayProbeTime = 0
+	}
+	if s.hasLeaderChanged(call) {
+		// Relayed answers name no leader, so those that waited for this election have passed for a backlog.
+		s.slowestAnswer.latency = 0
+	}
 	return true
 }
 
-// judgeRelay follows a probe that was served.
-func (s *Selector) judgeRelay(probe *Call, now time.Duration) {
-	relayed, relay := s.relays.shards[probe.GetShardID()], probe.Suspect
-	switch {
-	case relayed == nil || relayed.node != relay || relayed.progress.getStallDuration(now) < s.GetCheckInterval():
+// isPrompt reports whether an answer came too soon to have waited in a leader's backlog.
+func (s *Selector) isPrompt(call *Call, now time.Duration) bool {
+	return now-call.SentAt < s.GetCheckInterval()/2
+}
+
+// judgeRelay follows a probe that was served, and reports whether the client leaves the probe's suspect.
+func (s *Selector) judgeRelay(probe *Call, now time.Duration) (isBypassed bool) {
+	shard, relay := s.findShardID(probe), probe.Suspect
+	path := relay.getPath(shard)
+	switch stallDuration := now - max(probe.relayStallStart, path.servedAt); {
+	case probe.relayStallStart == 0 || stallDuration < s.GetCheckInterval():
 	case s.hasLeaderChanged(probe):
 		// That explains the stall, and the relay now has a backlog to forward.
-		relayed.progress.unservedSince = now
-		clear(relay.nextProbeTimes)
-	case relayed.progress.getStallDuration(now) < 2*s.slowestAnswer.latency:
+		path.servedAt = now
+		if relayed := s.relays.shards[shard]; relayed != nil && relayed.node == relay {
+			relayed.progress.unservedSince = now
+		}
+	case stallDuration < 2*s.slowestAnswer.latency:
 		// The leader's own backlog, which a probe overtakes, explains the stall.
-	case now-probe.SentAt < s.GetCheckInterval()/2:
-		// A slower probe has waited for the leader, as the relay's requests have.
-		relay.bypassedUntil = now + bypassDuration
+	case s.isPrompt(probe, now):
+		relay.startBypass(shard, now)
+		return true
 	}
+	return false
 }
 
 // RecordRetry notes that call gets another attempt. isUnavailable says that its node found no leader, or did not answer.
 func (s *Selector) RecordRetry(call *Call, isUnavailable bool, now time.Duration) {
-	if call.failedNode = nil; !isUnavailable || s.hasNodeBeenElected(call) {
+	if call.failedNode = nil; !isUnavailable || call.relayed == nil && s.hasNodeBeenElected(call) {
 		return
 	}
-	// A failed leader fails one attempt on every relay, which is no reason to leave one.
-	if call.failureCount++; call.relayed == nil || call.failureCount > 1 {
+	// A leader that crashes fails one attempt on every relay at once, which is no reason to leave one.
+	isLate := now-call.SentAt >= s.GetCheckInterval()
+	if call.failureCount++; call.relayed == nil || call.failureCount > 1 || isLate {
 		call.failedNode = call.Node
 		call.Node.avoidForShard(call.GetShardID(), now)
+	}
+	// The relay may only have waited for the leader, which must not be the next relay.
+	if leader := s.getLeader(call.route); call.relayed != nil && isLate && leader.IsReady() {
+		leader.avoidForShard(s.findShardID(call), now)
 	}
 }
 
 // RecordTimeout notes that call's deadline has passed during an attempt.
 func (s *Selector) RecordTimeout(call *Call, now time.Duration) {
-	if call.getStallDuration(now) >= s.options.AttemptTimeout {
+	if s.getStallDuration(call, now) >= s.options.AttemptTimeout {
 		call.Node.avoidForShard(call.GetShardID(), now)
 	}
 }

@@ -23,6 +23,8 @@ const (
 	CauseOverload Cause = iota
 	// CauseFailover is an unavailable shard or an unanswered attempt.
 	CauseFailover
+	// CauseProbe is a read that looks for another path. Retries on a failed path cannot starve it.
+	CauseProbe
 	causeCount
 )
 
@@ -53,3 +55,6 @@ func (b *Budget) Withdraw(cause Cause) bool {
 	b.surpluses[cause]--
 	return true
 }
+
+// Refund undoes a Withdraw whose result shows that a path had failed, and no leader was overloaded.
+func (b *Budget) Refund(cause Cause) { b.surpluses[cause]++ }

@@ -12,6 +12,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -142,14 +143,32 @@ func (t *Table) IsSuperseded(shard *pb.Shard) bool {
 // and reports whether there was such a key. Newer means a higher generation, or
 // the same descriptor with a higher term or with the term's first known leader.
 func (t *Table) Update(route *pb.Route) bool {
+	return t.mayBeNewer(route) && t.adoptRoute(route)
+}
+
+// UpdateWithCopy is Update for a route that aliases a network buffer, which the table must not retain.
+func (t *Table) UpdateWithCopy(route *pb.Route) bool {
+	if !t.mayBeNewer(route) {
+		return false
+	}
+	copied := route.CloneVT()
+	for index, address := range copied.Addresses {
+		copied.Addresses[index] = strings.Clone(address) // CloneVT shares strings.
+	}
+	return t.adoptRoute(copied)
+}
+
+// mayBeNewer takes no lock, because most updates repeat what is known.
+func (t *Table) mayBeNewer(route *pb.Route) bool {
 	if route.GetShard() == nil {
 		return false
 	}
+	known := t.Get(route.Shard.ShardID())
+	return known == nil || isNewer(route, known)
+}
+
+func (t *Table) adoptRoute(route *pb.Route) bool {
 	id := ids.ShardID(route.Shard.Id)
-	// Most updates repeat what is known, so they are refused without the lock.
-	if known := t.Get(id); known != nil && !isNewer(route, known) {
-		return false
-	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if known := t.draft.getRoute(id); known != nil {
