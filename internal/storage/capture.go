@@ -51,8 +51,11 @@ func (e *Engine) OpenSaved(directory string) (*Store, error) {
 	return e.openStore(directory, database.Mode{PauseCompactions: true}, func(db *database.DB) error {
 		// An earlier open may have ingested the files. One MANIFEST record adds the
 		// rows and the state row, so that row proves which rows db holds.
-		record, err := readStateRecord(db)
-		if err != nil || record.mark.Index == contents.Index && crc32.ChecksumIEEE(record.state) == contents.StateChecksum {
+		var isIngested bool
+		if err := visitStateRecord(db, func(record stateRecord) error {
+			isIngested = record.mark.Index == contents.Index && crc32.ChecksumIEEE(record.state) == contents.StateChecksum
+			return nil
+		}); err != nil || isIngested {
 			return err
 		}
 		return ingestExport(db, contents.FileNames)

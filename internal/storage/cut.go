@@ -57,14 +57,14 @@ func (s *Store) IngestFlush(paths []string) error {
 			return err
 		}
 		s.db.UpdateStats()
-		record, err := readStateRecord(s.db)
+		mark, err := readMark(s.db)
 		if err != nil {
 			return err
 		}
 		s.mu.Lock()
 		generation := s.files.generation
-		if s.durable = record; !s.inherited {
-			s.mark, generation = record.mark, s.engine.rowCache.NewGeneration()
+		if s.durable = mark; !s.inherited {
+			s.mark, generation = mark, s.engine.rowCache.NewGeneration()
 			s.namespace = s.engine.rowCache.NewNamespace()
 		}
 		if !s.isClosed {

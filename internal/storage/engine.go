@@ -169,7 +169,7 @@ func (e *Engine) Stats() EngineStats {
 // with disjoint key ranges. The files are hard-linked and remain in place.
 func (e *Engine) Create(directory string, mark Mark, state []byte, seedTables []string) (*Store, error) {
 	return e.openStore(directory, database.Mode{Create: true}, func(db *database.DB) error {
-		statePath, err := e.writeStateTable(db, stateRecord{mark, state})
+		statePath, err := e.writeStateTable(db, stateRecord{mark, state}.encode)
 		if err != nil {
 			return err
 		}
@@ -241,14 +241,14 @@ func (e *Engine) openStore(directory string, mode database.Mode, prepare func(*d
 
 // newStore takes over db.
 func (e *Engine) newStore(db *database.DB) (*Store, error) {
-	record, err := readStateRecord(db)
+	mark, err := readMark(db)
 	if err != nil {
 		db.CloseUnused()
 		return nil, err
 	}
 	s := &Store{
 		engine: e, db: db, queue: ioQueue{queue: env.NewQueue(e.options.Runtime)},
-		mark: record.mark, durable: record, buffer: writebuffer.New[seal](e.memory), namespace: e.rowCache.NewNamespace(),
+		mark: mark, durable: mark, buffer: writebuffer.New[seal](e.memory), namespace: e.rowCache.NewNamespace(),
 	}
 	s.garbage.ctx, s.garbage.cancel = context.WithCancel(context.Background())
 	s.publishFilesLocked(e.rowCache.NewGeneration())

@@ -81,7 +81,7 @@ func (e *Export) Write(directory string) (names []string, err error) {
 		}
 	}
 	const stateName = unflushedPrefix + "state"
-	return append(names, stateName), s.engine.writeStateFile(fs, fs.PathJoin(directory, stateName), e.record)
+	return append(names, stateName), s.engine.writeStateFile(fs, fs.PathJoin(directory, stateName), e.record.encode)
 }
 
 // OpenExport is like Open, for the files of an Export or a FileStream. names must

@@ -36,7 +36,10 @@ func (f *fixture) readCopy(t *testing.T, disk *sim.Disk, open openFunc) error {
 	if err := storagetest.ReadAllRows(store); err != nil {
 		return err
 	}
-	_, state := store.DurableState()
+	_, state, err := store.DurableState()
+	if err != nil {
+		return err
+	}
 	require.Equal(t, formatState(f.applied), state)
 	f.log.RequireStore(t, store, f.applied, keys.Range{})
 	return nil

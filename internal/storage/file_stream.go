@@ -40,6 +40,8 @@ type FileStream struct {
 	snapshot       *Snapshot
 	record         stateRecord
 	estimatedBytes int64
+	// isStateInFiles says that record has only the mark, and the files of snapshot have the state row.
+	isStateInFiles bool
 	// nextKey is the first store key that has not been written.
 	nextKey    []byte
 	table      *sstable.Writer // nil between tables
@@ -67,7 +69,9 @@ func (s *Store) StreamDurableFiles() (*FileStream, error) {
 		return nil, errors.New("the store has not flushed the rows that it inherited")
 	}
 	s.files.Acquire()
-	return s.newFileStream(&Snapshot{mark: s.durable.mark, files: s.files, spans: s.spans}, s.durable), nil
+	stream := s.newFileStream(&Snapshot{mark: s.durable, files: s.files, spans: s.spans}, stateRecord{mark: s.durable})
+	stream.isStateInFiles = true
+	return stream, nil
 }
 
 func (s *Store) newFileStream(snapshot *Snapshot, record stateRecord) *FileStream {
@@ -123,7 +127,17 @@ func (f *FileStream) getTable() *sstable.Writer {
 // appendMetadataFiles adds the state's table, and an empty database that ingests the tables.
 func (f *FileStream) appendMetadataFiles(files []StreamedFile) ([]StreamedFile, error) {
 	engine, memory := f.store.engine, vfs.NewMem()
-	if err := errors.Join(engine.shared.WriteEmpty(memory), engine.writeStateFile(memory, unflushedPrefix+"state", f.record)); err != nil {
+	encodeRecord := f.record.encode
+	if f.isStateInFiles {
+		if err := f.snapshot.files.VisitState(func(value []byte) error {
+			encoded := bytes.Clone(value)
+			encodeRecord = func() []byte { return encoded }
+			return nil
+		}); err != nil {
+			return nil, err
+		}
+	}
+	if err := errors.Join(engine.shared.WriteEmpty(memory), engine.writeStateFile(memory, unflushedPrefix+"state", encodeRecord)); err != nil {
 		return nil, err
 	}
 	names, err := memory.List("")

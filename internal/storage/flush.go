@@ -110,16 +110,18 @@ func (s *Store) restartFlush() {
 }
 
 func (s *Store) runFlush(attempt *flushAttempt) {
-	record := attempt.tables.Attachment.record
-	if encode := attempt.tables.Attachment.encodeState; encode != nil {
-		record.state = encode()
+	mark, stateBytes := attempt.tables.Attachment.mark, 0
+	encodeRecord := func() []byte {
+		encoded := stateRecord{mark, attempt.tables.Attachment.encodeState()}.encode()
+		stateBytes = len(encoded)
+		return encoded
 	}
-	flush := Flush{To: record.mark.Index, AppliedBytes: attempt.tables.ByteCount}
+	flush := Flush{To: mark.Index, AppliedBytes: attempt.tables.ByteCount}
 	writeFiles := func() (err error) {
 		s.engine.options.Runtime.HitFailpoint("flush.write.before")
 		defer s.engine.options.Runtime.HitFailpoint("flush.write.after")
 		if flush.RowTables, err = s.writeRowTables(attempt); err == nil {
-			flush.StatePath, err = s.engine.writeStateTable(s.db, record)
+			flush.StatePath, err = s.engine.writeStateTable(s.db, encodeRecord)
 		}
 		return err
 	}
@@ -128,14 +130,15 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 		if err := s.ingestTables(flush); err != nil {
 			return err
 		}
-		if attempt.tables.Attachment.encodeState != nil {
+		if attempt.tables.Attachment.isInherited {
 			s.engine.options.Runtime.HitFailpoint("child.first-flush.after")
 		}
-		s.completeFlush(record, s.refreshCache(attempt.tables, attempt.spans))
+		s.db.SetStateBytes(stateBytes)
+		s.completeFlush(mark, s.refreshCache(attempt.tables, attempt.spans))
 		s.renewIndex()
 		return nil
 	}
-	if attempt.tables.Attachment.encodeState != nil {
+	if attempt.tables.Attachment.isInherited {
 		s.engine.options.Runtime.HitFailpoint("child.first-flush.before")
 	}
 	if s.runFlushStep(attempt, writeFiles) {
@@ -253,7 +256,7 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 		return generation
 	}
 	// Inherited tables hold the rows of every sibling, and the flush has sorted them.
-	if tables.Attachment.encodeState != nil {
+	if tables.Attachment.isInherited {
 		for _, span := range spans {
 			cursor := memtable.NewCursor(tables.Views, span.Start, span.End)
 			for key, value := cursor.Next(); key != nil; key, value = cursor.Next() {
@@ -272,11 +275,11 @@ func (s *Store) refreshCache(tables *sealedTables, spans []keys.Span) rowcache.G
 }
 
 // completeFlush replaces the flushed memory tables with the new files.
-func (s *Store) completeFlush(record stateRecord, generation rowcache.Generation) {
+func (s *Store) completeFlush(mark Mark, generation rowcache.Generation) {
 	s.flusher.retryCount = 0
 	s.db.Health.RecordResult(health.Flush, nil)
 	s.mu.Lock()
-	s.durable = record
+	s.durable = mark
 	if s.isClosed {
 		s.mu.Unlock()
 		return
@@ -288,6 +291,6 @@ func (s *Store) completeFlush(record stateRecord, generation rowcache.Generation
 	onDurable := s.onDurable
 	s.mu.Unlock()
 	if onDurable != nil {
-		onDurable(record.mark)
+		onDurable(mark)
 	}
 }

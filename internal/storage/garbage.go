@@ -66,7 +66,13 @@ func (s *Store) collectGarbage(flush func()) error {
 		(isDiskShort || s.ExceedsSpareSpace(hiddenBytes) || hiddenBytes >= max(s.DiskBytes()/4, compaction.MinGarbageBytes)) {
 		flush()
 	}
-	return s.db.CompactGarbage(s.garbage.ctx, measured.flushed)
+	stateBytes, err := s.db.EstimateReplacedStateBytes()
+	if err != nil {
+		return err
+	}
+	garbage := measured.flushed
+	garbage.DeletedBytes += stateBytes
+	return s.db.CompactGarbage(s.garbage.ctx, garbage)
 }
 
 // measureGarbage looks up rows that it picks from the files in proportion to their

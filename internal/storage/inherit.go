@@ -44,7 +44,7 @@ func (s *Store) Freeze(childCount int) *Handover {
 	handover := &Handover{
 		parent:       s,
 		views:        slices.DeleteFunc(s.buffer.AppendViews(nil), func(view memtable.View) bool { return view.KeyCount() == 0 }),
-		durableIndex: s.durable.mark.Index,
+		durableIndex: s.durable.Index,
 		mark:         s.mark,
 		childCount:   childCount,
 		childBytes:   s.MemoryBytes() / int64(childCount),
@@ -80,7 +80,7 @@ func (s *Store) Inherit(handover *Handover, spans []keys.Span, encodeState func(
 	s.mark, s.spans, s.namespace = handover.mark, spans, handover.namespace
 	s.buffer.Inherit(&sealedTables{
 		Views: handover.views, ByteCount: handover.childBytes,
-		Attachment: seal{record: stateRecord{mark: handover.mark}, encodeState: encodeState, siblingCount: handover.childCount - 1},
+		Attachment: seal{mark: handover.mark, encodeState: encodeState, isInherited: true, siblingCount: handover.childCount - 1},
 	})
 	s.publishFilesLocked(s.engine.rowCache.NewGeneration()).Release()
 	s.mu.Unlock()
@@ -112,5 +112,5 @@ func (s *Store) startFirstFlush() {
 
 func (s *Store) isPendingLocked() bool {
 	sealed := s.buffer.ListSealed()
-	return len(sealed) > 0 && sealed[0].Attachment.encodeState != nil
+	return len(sealed) > 0 && sealed[0].Attachment.isInherited
 }

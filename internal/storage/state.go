@@ -38,6 +38,7 @@ func (r stateRecord) encode() []byte {
 	return append(encoded, r.state...)
 }
 
+// decodeStateRecord returns a state that aliases encoded.
 func decodeStateRecord(encoded []byte) (stateRecord, error) {
 	if len(encoded) > 0 && encoded[0] > formatVersion {
 		return stateRecord{}, fmt.Errorf("store format version %d is newer than supported version %d", encoded[0], formatVersion)
@@ -50,27 +51,47 @@ func decodeStateRecord(encoded []byte) (stateRecord, error) {
 			Index:   ids.Index(binary.BigEndian.Uint64(encoded[1:])),
 			LogTime: ids.Timestamp(binary.BigEndian.Uint64(encoded[9:])),
 		},
-		state: append([]byte(nil), encoded[stateHeaderBytes:]...),
+		state: encoded[stateHeaderBytes:],
 	}, nil
 }
 
-func readStateRecord(db *database.DB) (stateRecord, error) {
-	encoded, err := db.ReadState()
-	if err != nil {
-		return stateRecord{}, err
-	}
-	return decodeStateRecord(encoded)
+// visitStateRecord passes visit a record whose state is valid only during the call.
+func visitStateRecord(db *database.DB, visit func(stateRecord) error) error {
+	return db.VisitState(func(encoded []byte) error {
+		record, err := decodeStateRecord(encoded)
+		if err != nil {
+			return err
+		}
+		db.SetStateBytes(len(encoded))
+		return visit(record)
+	})
 }
 
-func (e *Engine) writeStateTable(db *database.DB, record stateRecord) (path string, err error) {
+func readMark(db *database.DB) (mark Mark, err error) {
+	err = visitStateRecord(db, func(record stateRecord) error {
+		mark = record.mark
+		return nil
+	})
+	return mark, err
+}
+
+func (e *Engine) writeStateTable(db *database.DB, encodeRecord func() []byte) (path string, err error) {
 	path = makeTemporaryPath(db, "state")
-	return path, e.writeStateFile(db.FS, path, record)
+	return path, e.writeStateFile(db.FS, path, encodeRecord)
 }
 
-func (e *Engine) writeStateFile(fs vfs.FS, path string, record stateRecord) error {
+// writeStateFile calls encodeRecord only once no other task holds the copies of a large state.
+func (e *Engine) writeStateFile(fs vfs.FS, path string, encodeRecord func() []byte) error {
 	writer, err := e.shared.Tables.Create(fs, path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(writer.Add(keys.StateKey(), record.encode()), writer.Close())
+	unlock := e.shared.LockLargeState()
+	encoded := encodeRecord()
+	if len(encoded) < database.LargeStateBytes {
+		unlock()
+	}
+	err = errors.Join(writer.Add(keys.StateKey(), encoded), writer.Finish())
+	unlock()
+	return errors.Join(err, writer.Close())
 }

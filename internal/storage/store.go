@@ -47,7 +47,7 @@ type Store struct {
 	mark       Mark
 	buffer     *writebuffer.Buffer[seal]
 	files      fileSet
-	durable    stateRecord
+	durable    Mark
 	namespace  *rowcache.Namespace
 	spans      []keys.Span // if set, rows outside them are inherited and belong to a sibling
 	inherited  bool
@@ -58,9 +58,9 @@ type Store struct {
 
 // seal is what a flush needs besides its rows.
 type seal struct {
-	record stateRecord
-	// encodeState, set only for inherited tables, supplies the state of record.
+	mark        Mark
 	encodeState func() []byte
+	isInherited bool
 	// siblingCount other stores flush as much of the same tables, at about the same time.
 	siblingCount int
 }
@@ -73,7 +73,7 @@ type sealedTables = writebuffer.Sealed[seal]
 func (s *Store) SetHooks(hooks Hooks) {
 	s.mu.Lock()
 	s.onDurable = hooks.OnDurable
-	hasFlushed, mark := s.inherited && !s.isPendingLocked(), s.durable.mark
+	hasFlushed, mark := s.inherited && !s.isPendingLocked(), s.durable
 	s.mu.Unlock()
 	s.engine.options.Runtime.Go(s.renewIndex)
 	if hasFlushed && hooks.OnDurable != nil {
@@ -99,18 +99,29 @@ func (s *Store) GetFailure() error {
 	return err
 }
 
-// DurableState returns the mark and state of the last durable Seal. Until its
-// first flush, a split's child returns those of its parent.
-func (s *Store) DurableState() (Mark, []byte) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.durable.mark, s.durable.state
+// ReadDurableState passes visit the mark and state of the last durable Seal. Until its
+// first flush, a split's child has those of its parent. It blocks on I/O.
+// state is valid only during the call, and visit must not use a store.
+func (s *Store) ReadDurableState(visit func(mark Mark, state []byte) error) error {
+	return s.db.Use(func() error {
+		return visitStateRecord(s.db, func(record stateRecord) error { return visit(record.mark, record.state) })
+	})
 }
 
-// DurableIndex returns the index of DurableState's mark.
+// DurableState returns a copy of what ReadDurableState reads.
+func (s *Store) DurableState() (mark Mark, state []byte, err error) {
+	err = s.ReadDurableState(func(durableMark Mark, durableState []byte) error {
+		mark, state = durableMark, bytes.Clone(durableState)
+		return nil
+	})
+	return mark, state, err
+}
+
+// DurableIndex returns the index of the last durable Seal.
 func (s *Store) DurableIndex() ids.Index {
-	mark, _ := s.DurableState()
-	return mark.Index
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.durable.Index
 }
 
 // Apply copies effects into the store and advances it to mark. Snapshots see
@@ -145,10 +156,16 @@ func (s *Store) NeedsSeal() bool { return s.buffer.NeedsSeal(s.engine.options.Ru
 // Seal starts to make the last applied mark durable, together with a copy of
 // state. It does nothing after Freeze or Close.
 func (s *Store) Seal(state []byte) {
+	state = bytes.Clone(state)
+	s.SealWithEncoder(func() []byte { return state })
+}
+
+// SealWithEncoder is Seal for a state that each attempt of the flush encodes, on any task.
+func (s *Store) SealWithEncoder(encodeState func() []byte) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if !s.buffer.IsFrozen() {
-		s.buffer.Seal(seal{record: stateRecord{s.mark, bytes.Clone(state)}})
+		s.buffer.Seal(seal{mark: s.mark, encodeState: encodeState})
 		s.startFlushLocked()
 	}
 }

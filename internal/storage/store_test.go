@@ -52,7 +52,8 @@ func (f *fixture) open(disk *sim.Disk, directory string) *fixture {
 	var err error
 	opened.store, err = opened.Engine.Open(directory)
 	require.NoError(f.t, err)
-	mark, state := opened.store.DurableState()
+	mark, state, err := opened.store.DurableState()
+	require.NoError(f.t, err)
 	opened.applied = mark.Index
 	require.Equal(f.t, formatState(mark.Index), state)
 	opened.requireRows()

@@ -8,6 +8,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 // expiryGrace is added to each TTL. It covers the offset between two correct clocks,
@@ -40,6 +41,8 @@ type Base struct {
 	LastVersion ids.Version
 	// Retries becomes the Evaluator's own.
 	Retries *RetryTable
+	// RetryPool is charged for all retry tables of the node. It may be nil.
+	RetryPool *budget.Pool
 }
 
 // Evaluator builds one leader's log entries, in order. Its state assumes that
@@ -50,6 +53,7 @@ type Evaluator struct {
 	retries  *RetryTable
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
+	retryPool     *budget.Pool
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 
@@ -69,6 +73,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 	return &Evaluator{
 		keyRange:    base.Range,
 		retries:     base.Retries,
+		retryPool:   base.RetryPool,
 		records:     newOverlay(),
 		idempotency: newOverlay(),
 		entry: entryBuilder{
@@ -123,9 +128,9 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	if id.sequence != 0 {
 		stored, acknowledged := e.retries.find(id)
 		if stored != nil {
-			return stored.fillResponse(response)
+			return e.replayResult(write, stored, response)
 		}
-		if e.refuseWriteID(id, acknowledged, response) {
+		if e.refuseWriteID(write, acknowledged, response) {
 			return nil
 		}
 	}
@@ -148,14 +153,15 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	// A write that changed nothing needs no result, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
 	if id.sequence != 0 && (response.Outcome == pb.Outcome_OUTCOME_APPLIED || id.isInDoubt) {
-		stored := storedResult{id.sequence, id.deadline, newResult(response)}
+		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(response)}
 		e.retries.add(id.client, id.watermark, stored)
 		e.entry.addResult(id.client, id.watermark, stored)
 	}
 	return nil
 }
 
-func (e *Evaluator) refuseWriteID(id *writeID, acknowledged bool, response *pb.Response) bool {
+func (e *Evaluator) refuseWriteID(write *Write, acknowledged bool, response *pb.Response) bool {
+	id := &write.id
 	switch deadline := id.deadline; {
 	case acknowledged:
 		response.Failure = &pb.Failure{
@@ -173,7 +179,7 @@ func (e *Evaluator) refuseWriteID(id *writeID, acknowledged bool, response *pb.R
 			Reason:  pb.Failure_REASON_INVALID,
 			Message: fmt.Sprintf("write deadline is more than %v ahead of cluster time", pb.MaxWriteDeadline),
 		}
-	case !e.retries.hasRoom(id, e.maxRetryBytes):
+	case !e.hasRetryRoom(write):
 		response.Failure = retryTableFull
 	default:
 		return false

@@ -45,20 +45,25 @@ func (w *Write) dropExpiringValues(readCount, retainedBytes int) int {
 	return retainedBytes
 }
 
+// listOperandKeys returns the keys that a transaction reads, in the order of its operands.
+func (w *Write) listOperandKeys() (operandKeys []hashedKey) {
+	for _, c := range w.conditions {
+		operandKeys = append(operandKeys, c.hashedKey)
+	}
+	for _, m := range w.mutations {
+		if m.readsRecord() {
+			operandKeys = append(operandKeys, m.hashedKey)
+		}
+	}
+	return operandKeys
+}
+
 // checkOperands returns nil if a transaction has every value that its evaluation can read.
 func (e *Evaluator) checkOperands(write *Write) *pb.Failure {
 	if write.droppedBytes == nil {
 		return nil
 	}
-	var operandKeys []hashedKey
-	for _, c := range write.conditions {
-		operandKeys = append(operandKeys, c.hashedKey)
-	}
-	for _, m := range write.mutations {
-		if m.readsRecord() {
-			operandKeys = append(operandKeys, m.hashedKey)
-		}
-	}
+	operandKeys := write.listOperandKeys()
 	presentBytes, isIncomplete := 0, len(write.operands) < len(operandKeys)
 	for index, fetched := range write.operands {
 		current := e.getRecord(operandKeys[index], &fetched)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"encoding/binary"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -9,7 +10,7 @@ import (
 const (
 	// maxSessionCount bounds the table that each flush stores, and each child of a split.
 	maxSessionCount = 256 << 10
-	// A session below smallSessionBytes is never refused.
+	// A session below smallSessionBytes is refused only once the node's reserve is exhausted.
 	smallSessionBytes = 4 << 10
 )
 
@@ -18,27 +19,53 @@ var retryTableFull = &pb.Failure{
 	Message: "the shard holds too many results for retries; reuse client IDs, raise the watermark, or use a shorter deadline",
 }
 
-// SetRetryLimit bounds the memory of the retry table. Zero means no bound.
+// SetRetryLimit bounds the memory that the retry table does not share. Zero means no bound.
 func (e *Evaluator) SetRetryLimit(maxBytes int) { e.maxRetryBytes = maxBytes }
 
-// hasRoom reports whether the table can take the result of a new write.
+// hasRetryRoom reports whether the retry table can take the result of a new write.
 //
 // A result costs memory until its deadline. So from half full on, the longest
 // deadline that the table accepts falls towards zero, and the writes that fill it
-// are refused before others. Clients that acknowledge their results always pass.
-func (t *RetryTable) hasRoom(id *writeID, maxBytes int) bool {
-	isLarge := maxBytes > 0 && t.byteCount > maxBytes/2
+// are refused before others. Clients that acknowledge their results pass until the
+// node's reserve is exhausted too, and from then on only if they do not enlarge the table.
+func (e *Evaluator) hasRetryRoom(write *Write) bool {
+	t, id := e.retries, &write.id
+	isLarge := e.maxRetryBytes > 0 && t.ownBytes > e.maxRetryBytes/2
 	if !isLarge && t.sessionCount <= maxSessionCount/2 {
 		return true
 	}
 	var usedShare float64
-	if s, _ := t.findSession(id.client); s == nil {
+	if s, holder := t.findSession(id.client); s == nil {
 		usedShare = float64(t.sessionCount) / maxSessionCount
-	} else if s.byteCount < smallSessionBytes || id.watermark > s.results[0].sequence {
-		return true
+	} else if _, _, freedBytes := s.measureAcknowledged(id.watermark); s.byteCount < smallSessionBytes || freedBytes > 0 {
+		if !e.isRetryReserveExhausted() || !holder.isShared() && freedBytes >= write.getMaxResultBytes() {
+			return true
+		}
 	}
 	if isLarge {
-		usedShare = max(usedShare, float64(t.byteCount)/float64(maxBytes))
+		usedShare = max(usedShare, float64(t.ownBytes)/float64(e.maxRetryBytes))
 	}
 	return id.deadline.Sub(t.logTime) < time.Duration(2*(1-usedShare)*float64(pb.MaxWriteDeadline+deadlineSlack))
+}
+
+// isRetryReserveExhausted reports whether the node's tables exceed their pool by half.
+func (e *Evaluator) isRetryReserveExhausted() bool {
+	if e.retryPool == nil {
+		return false
+	}
+	usedBytes, limitBytes := e.retryPool.GetUsage()
+	return usedBytes >= limitBytes+limitBytes/2
+}
+
+// getMaxResultBytes bounds the memory of the write's result in a table that has no room for large values.
+func (w *Write) getMaxResultBytes() int {
+	if w.request == nil && len(w.operands) == 0 {
+		return storedResultBytes
+	}
+	// An operand can add a counter or a conflicting index, or be the key of a conflict.
+	keyBytes := 0
+	for _, key := range w.listOperandKeys() {
+		keyBytes = max(keyBytes, len(key.key))
+	}
+	return storedResultBytes + smallConflictBytes + keyBytes + len(w.operands)*binary.MaxVarintLen64
 }

@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/budget"
 )
 
 // The memory of a session with its map entry, and of a result without its detail.
@@ -23,6 +24,8 @@ type session struct {
 	results   []resultHeader
 	details   []resultDetail
 	byteCount int
+	// maxSharedSequence bounds the client's results in shared generations. It is valid until the session is shared.
+	maxSharedSequence uint64
 }
 
 type (
@@ -72,9 +75,8 @@ func (s *session) add(watermark uint64, stored storedResult) {
 	s.deadline = max(s.deadline, stored.deadline)
 	if watermark > s.watermark {
 		s.watermark = watermark
-		resultCount, _ := searchSequence(s.results, watermark)
-		detailCount, _ := searchSequence(s.details, watermark)
-		s.byteCount -= countResultBytes(resultCount, s.details[:detailCount])
+		resultCount, detailCount, byteCount := s.measureAcknowledged(watermark)
+		s.byteCount -= byteCount
 		s.results, s.details = removeFirst(s.results, resultCount), removeFirst(s.details, detailCount)
 	}
 	if stored.sequence != 0 && insertSequence(&s.results, resultHeader{stored.sequence, resultFields{stored.deadline, stored.version}}) {
@@ -91,6 +93,20 @@ func (s *session) getResult(index int) storedResult {
 		stored.detail = s.details[index].value
 	}
 	return stored
+}
+
+func (s *session) findResult(sequence uint64) *result {
+	if index, exists := searchSequence(s.results, sequence); exists {
+		return new(s.getResult(index).result)
+	}
+	return nil
+}
+
+// measureAcknowledged returns the counts and the memory of the results below watermark.
+func (s *session) measureAcknowledged(watermark uint64) (resultCount, detailCount, byteCount int) {
+	resultCount, _ = searchSequence(s.results, watermark)
+	detailCount, _ = searchSequence(s.details, watermark)
+	return resultCount, detailCount, countResultBytes(resultCount, s.details[:detailCount])
 }
 
 func (s *session) removeExpired(logTime ids.Timestamp) {
@@ -118,6 +134,7 @@ type generation struct {
 	byteCount         int
 	// getSharedEncoding is set once several tables hold the generation, which is then immutable.
 	getSharedEncoding func() []byte
+	charges           sharedCharges
 }
 
 func newGeneration(endTime ids.Timestamp) *generation {
@@ -129,13 +146,18 @@ func (g *generation) isShared() bool { return g.getSharedEncoding != nil }
 func (g *generation) share() {
 	if !g.isShared() {
 		g.getSharedEncoding = sync.OnceValue(g.encode)
+		g.charges.byPool = map[*budget.Pool]sharedCharge{}
 	}
 }
 
-// encode sorts the sessions, so that a simulation repeats exactly.
+func compareClients(a, b clientID) int {
+	return cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low))
+}
+
+// encode sorts the sessions, so that equal generations have equal encodings.
 func (g *generation) encode() []byte {
 	clients := slices.AppendSeq(make([]clientID, 0, len(g.sessions)), maps.Keys(g.sessions))
-	slices.SortFunc(clients, func(a, b clientID) int { return cmp.Or(cmp.Compare(a.high, b.high), cmp.Compare(a.low, b.low)) })
+	slices.SortFunc(clients, compareClients)
 	data := make([]byte, 0, g.byteCount/4)
 	for _, client := range clients {
 		s := g.sessions[client]

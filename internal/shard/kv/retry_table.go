@@ -47,11 +47,11 @@ func (r result) appendTo(buffer []byte) []byte {
 	return append(binary.AppendUvarint(buffer, uint64(len(r.detail))), r.detail...)
 }
 
-// readResult copies the detail, so that a result does not pin its log entry.
+// readResult returns a detail that aliases the decoder's data.
 func (d *decoder) readResult() result {
 	r := result{version: ids.Version(d.readUvarint())}
 	if size := d.readUvarint(); size > 0 {
-		r.detail = bytes.Clone(d.readBytes(size))
+		r.detail = d.readBytes(size)
 	}
 	return r
 }
@@ -72,13 +72,12 @@ type storedResult struct {
 // to the newest generation when it changes, and a generation is dropped whole.
 // A RetryTable is not safe for concurrent use.
 type RetryTable struct {
-	// generations are ordered oldest first. A client's newest session is the valid one.
+	// generations are ordered oldest first, and so the shared ones precede the others. A client's newest
+	// session has its watermark. Its sessions in shared generations may hold further results.
 	generations []*generation
-	// The first inheritedCount of them came from the table of which this is a clone.
-	inheritedCount int
-	logTime        ids.Timestamp
-	// The sums over generations.
-	byteCount, sessionCount int
+	logTime     ids.Timestamp
+	// The sums over generations. ownBytes omits the shared ones.
+	byteCount, ownBytes, sessionCount int
 	// recent saves most lookups, because one client's writes come in runs.
 	recent locatedSession
 }
@@ -92,35 +91,68 @@ type locatedSession struct {
 // DecodeRetryTable is the inverse of Encode. Empty data is the empty table.
 func DecodeRetryTable(data []byte) (*RetryTable, error) {
 	table := &RetryTable{}
-	return table, table.Apply(data, 0)
+	for len(data) > 0 {
+		byteCount, err := measureGeneration(data)
+		if err != nil {
+			return nil, err
+		}
+		g, err := decodeGeneration(data[:byteCount])
+		if err != nil {
+			return nil, err
+		}
+		table.generations = append(table.generations, g)
+		table.byteCount, table.sessionCount = table.byteCount+g.byteCount, table.sessionCount+len(g.sessions)
+		data = bytes.TrimPrefix(data[byteCount:], generationSeparator)
+	}
+	return table, nil
 }
 
 // Apply adds the results of a log entry, which advances log time to logTime.
 func (t *RetryTable) Apply(results []byte, logTime ids.Timestamp) error {
 	t.prune(logTime)
 	for d := (decoder{data: results}); len(d.data) > 0; {
-		client := clientID{d.readUint64(), d.readUint64()}
-		watermark := d.readUvarint()
-		stored := storedResult{d.readUvarint(), ids.Timestamp(d.readUvarint()), d.readResult()}
+		client, watermark, stored := d.readStoredResult()
 		if d.err != nil {
 			return d.err
 		}
+		stored.detail = bytes.Clone(stored.detail) // a result must not pin its log entry
 		t.add(client, watermark, stored)
 	}
 	return nil
 }
 
 // Encode returns results that rebuild the table when applied to an empty one.
-func (t *RetryTable) Encode() []byte {
-	parts := make([][]byte, len(t.generations))
-	for index, g := range t.generations {
-		if g.isShared() {
-			parts[index] = g.getSharedEncoding()
-		} else {
-			parts[index] = g.encode()
-		}
+func (t *RetryTable) Encode() []byte { return t.NewEncoder()() }
+
+// NewEncoder returns a function that encodes the table as it is now, from any task.
+// The function holds no copy of a shared generation.
+func (t *RetryTable) NewEncoder() func() []byte {
+	shared := slices.Clone(t.listSharedGenerations())
+	var ownParts [][]byte
+	for _, g := range t.generations[len(shared):] {
+		ownParts = append(ownParts, g.encode())
 	}
-	return slices.Concat(parts...)
+	return func() []byte {
+		var parts [][]byte
+		for _, g := range shared {
+			parts = append(parts, g.getSharedEncoding())
+		}
+		parts = slices.DeleteFunc(append(parts, ownParts...), func(part []byte) bool { return len(part) == 0 })
+		return bytes.Join(parts, generationSeparator)
+	}
+}
+
+func (t *RetryTable) listSharedGenerations() []*generation {
+	count := 0
+	for count < len(t.generations) && t.generations[count].isShared() {
+		count++
+	}
+	return t.generations[:count]
+}
+
+// readStoredResult is the inverse of appendResult.
+func (d *decoder) readStoredResult() (client clientID, watermark uint64, stored storedResult) {
+	return clientID{d.readUint64(), d.readUint64()}, d.readUvarint(), storedResult{d.readUvarint(), ids.Timestamp(d.readUvarint()), d.readResult()}
 }
 
 func appendResult(buffer []byte, client clientID, watermark uint64, stored storedResult) []byte {
@@ -133,23 +165,19 @@ func appendResult(buffer []byte, client clientID, watermark uint64, stored store
 }
 
 // Clone returns an independent table. It runs inside a cutover's pause and an
-// election's, so it copies no session: both tables copy on write.
+// election's, so it copies no session: both tables add to new generations.
 func (t *RetryTable) Clone() *RetryTable {
 	for _, g := range t.generations {
 		g.share()
 	}
+	t.ownBytes = 0
 	clone := *t
-	clone.generations, clone.inheritedCount = slices.Clone(t.generations), len(t.generations)
+	clone.generations = slices.Clone(t.generations)
 	return &clone
 }
 
-// GetSize estimates the table's memory, and the part that it has not inherited.
-func (t *RetryTable) GetSize() (totalBytes, ownBytes int) {
-	for _, g := range t.generations[t.inheritedCount:] {
-		ownBytes += g.byteCount
-	}
-	return t.byteCount, ownBytes
-}
+// GetSize estimates the table's memory, including what it shares.
+func (t *RetryTable) GetSize() int { return t.byteCount }
 
 // findSession returns nil for an unknown client. The caller must not change the session.
 func (t *RetryTable) findSession(client clientID) (*session, *generation) {
@@ -179,7 +207,7 @@ func (t *RetryTable) getMutableSession(client clientID) (*session, *generation) 
 	case s == nil:
 		s = &session{}
 	case holder.isShared():
-		s = &session{watermark: s.watermark, deadline: s.deadline, results: slices.Clone(s.results), details: slices.Clone(s.details)}
+		s = &session{watermark: s.watermark, deadline: s.deadline, maxSharedSequence: t.findMaxSharedSequence(client)}
 	default:
 		delete(holder.sessions, client)
 		t.countChange(holder, -s.byteCount, -1)
@@ -190,13 +218,26 @@ func (t *RetryTable) getMutableSession(client clientID) (*session, *generation) 
 	return s, newest
 }
 
+func (t *RetryTable) findMaxSharedSequence(client clientID) (sequence uint64) {
+	for _, g := range t.listSharedGenerations() {
+		if s := g.sessions[client]; s != nil && len(s.results) > 0 {
+			sequence = max(sequence, s.results[len(s.results)-1].sequence)
+		}
+	}
+	return sequence
+}
+
 func (t *RetryTable) countChange(g *generation, byteCount, sessionCount int) {
 	g.byteCount += byteCount
 	t.byteCount += byteCount
+	t.ownBytes += byteCount
 	t.sessionCount += sessionCount
 }
 
 func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult) {
+	if !t.canKeepValue(len(stored.detail)) { // earlier releases logged and stored every value
+		stored.result = stored.omitConflictValue()
+	}
 	s, g := t.getMutableSession(client)
 	previousBytes := s.byteCount
 	s.add(watermark, stored)
@@ -207,14 +248,21 @@ func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult)
 // find returns the write's result if the table has it, and whether the client
 // has acknowledged the write.
 func (t *RetryTable) find(id *writeID) (stored *result, acknowledged bool) {
-	s, _ := t.findSession(id.client)
-	if s == nil {
-		return nil, false
+	s, holder := t.findSession(id.client)
+	if s == nil || id.sequence < s.watermark {
+		return nil, s != nil
 	}
-	if index, exists := searchSequence(s.results, id.sequence); exists {
-		return new(s.getResult(index).result), false
+	if stored = s.findResult(id.sequence); stored != nil || !holder.isShared() && id.sequence > s.maxSharedSequence {
+		return stored, false
 	}
-	return nil, id.sequence < s.watermark
+	for _, g := range t.listSharedGenerations() {
+		if older := g.sessions[id.client]; older != nil {
+			if stored = older.findResult(id.sequence); stored != nil {
+				break
+			}
+		}
+	}
+	return stored, false
 }
 
 func (t *RetryTable) prune(logTime ids.Timestamp) {
@@ -222,8 +270,8 @@ func (t *RetryTable) prune(logTime ids.Timestamp) {
 	for index, g := range slices.Backward(t.generations) {
 		if g.deadline < logTime || len(g.sessions) == 0 {
 			t.byteCount, t.sessionCount = t.byteCount-g.byteCount, t.sessionCount-len(g.sessions)
-			if t.generations = slices.Delete(t.generations, index, index+1); index < t.inheritedCount {
-				t.inheritedCount--
+			if t.generations = slices.Delete(t.generations, index, index+1); !g.isShared() {
+				t.ownBytes -= g.byteCount
 			}
 		}
 	}

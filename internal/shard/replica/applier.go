@@ -39,9 +39,10 @@ type applier struct {
 	queue   *env.Queue
 
 	appliedReport
-	retries *kv.RetryTable
-	// retryAccount is charged for the part of retries that no parent holds.
-	retryAccount *budget.Account
+	retries      *kv.RetryTable
+	retryAccount *kv.RetryAccount
+	// sealedRetryBytes is the size that retries had in the store's newest state.
+	sealedRetryBytes int
 	// versions is that of the latest leader, or nil.
 	versions *versioncache.Namespace
 	// sealedIndex is the index of the last seal. A snapshot only moves the store past it.
@@ -68,7 +69,7 @@ var errWait = errors.New("waiting for a flush")
 func newApplier(r *Replica) *applier {
 	a := &applier{
 		replica: r, shared: r.shared,
-		retryAccount: r.shared.Budget.Retries.NewAccount(), pendingAccount: r.shared.Budget.UnappliedEntries.NewAccount(),
+		retryAccount: kv.NewRetryAccount(r.shared.Budget.Retries), pendingAccount: r.shared.Budget.UnappliedEntries.NewAccount(),
 	}
 	a.queue = env.NewBatchQueue(r.shared.Runtime, a.applyPending)
 	return a
@@ -96,7 +97,7 @@ func (a *applier) install(store *storage.Store, state *State, released func()) {
 		a.releaseStore(true)
 		a.versions.Close()
 		a.appliedReport, a.retries = appliedReport{Applied: state.Applied, store: store}, state.Retries
-		a.changes = nil
+		a.changes, a.sealedRetryBytes = nil, a.retries.GetSize()
 		store.SetHooks(storage.Hooks{
 			OnDurable:    func(storage.Mark) { a.queue.Post(a.markActive) },
 			OnCorruption: func(err error) { a.shared.LifeCycle.MarkCorrupt(a.replica, err) },
@@ -117,7 +118,9 @@ func (a *applier) startEvaluation(versions *versioncache.Namespace) kv.Base {
 		a.versions.Close()
 		a.versions = versions
 	}
-	return kv.Base{Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone()}
+	return kv.Base{
+		Range: a.Shard.Range(), LogTime: a.LogTime, LastVersion: a.LastVersion, Retries: a.retries.Clone(), RetryPool: a.shared.Budget.Retries,
+	}
 }
 
 // markActive follows a flush. A child's first one frees it from its parent.
@@ -158,9 +161,8 @@ func (a *applier) applyPending() {
 }
 
 func (a *applier) report(committed raftgroup.Committed) {
-	totalBytes, ownBytes := a.retries.GetSize()
-	a.retryBytes = totalBytes
-	a.retryAccount.Set(ownBytes)
+	a.retryBytes = a.retries.GetSize()
+	a.retryAccount.ChargeTable(a.retries)
 	report, changes := a.appliedReport, a.changes
 	a.changes = nil
 	a.replica.post(func() { a.replica.receiveApplied(report, changes, committed) })
@@ -245,8 +247,16 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 // at an index before its cutover, so that a restart replays the cutover.
 func (a *applier) seal() {
 	if !a.closed && !a.isFrozen() {
-		a.sealedIndex = a.Entry.Index
-		a.store.Seal(a.encode(a.retries.Encode()))
+		a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, a.retries.GetSize()
+		a.store.SealWithEncoder((&State{a.Applied, a.retries}).newEncoder())
+	}
+}
+
+// flushExpiredResults replaces a stored state whose retry results have mostly
+// expired. They would otherwise take disk space, and memory at every start.
+func (a *applier) flushExpiredResults() {
+	if a.sealedRetryBytes > 2*max(a.retries.GetSize(), idleRetryBytes) {
+		a.flush()
 	}
 }
 

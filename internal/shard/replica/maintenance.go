@@ -22,6 +22,7 @@ func (r *Replica) Maintain() {
 		if !r.NeedsTicks() && r.group.log.BytesAfter(r.getDurableIndex()) > idleFlushBytes {
 			r.applier.queue.Post(r.applier.flush)
 		}
+		r.applier.queue.Post(r.applier.flushExpiredResults)
 		r.expiredRows.update(r.applied.store, r.shared.Runtime.Now())
 		r.applied.store.CollectGarbage(func() { r.applier.queue.Post(r.applier.flush) })
 		if r.leader != nil {

@@ -56,15 +56,35 @@ func (a *Applied) encode(retryTable []byte) []byte {
 
 // newEncoder returns a function that encodes the state as it is now, from any task.
 func (s *State) newEncoder() split.StateEncoder {
-	applied, retries := s.Applied, s.Retries.Clone()
-	return func() []byte { return applied.encode(retries.Encode()) }
+	applied, encodeRetries := s.Applied, s.Retries.NewEncoder()
+	return func() []byte { return applied.encode(encodeRetries()) }
 }
 
 // LoadState returns the durable state of store.
-func LoadState(store *storage.Store) (*State, error) {
-	mark, data := store.DurableState()
+func LoadState(store *storage.Store) (state *State, err error) {
+	err = store.ReadDurableState(func(mark storage.Mark, data []byte) (err error) {
+		state, err = decodeState(mark, data)
+		return err
+	})
+	return state, err
+}
+
+// unmarshalApplied copies every field but RetryTable, which can be large, and aliases data.
+func unmarshalApplied(data []byte, stored *statepb.Applied) error {
+	var aliased statepb.Applied
+	if err := aliased.UnmarshalVTUnsafe(data); err != nil {
+		return err
+	}
+	stored.RetryTable, aliased.RetryTable = aliased.RetryTable, nil
+	// A clone would still alias the strings.
+	otherFields, _ := aliased.MarshalVT() // cannot fail
+	return stored.UnmarshalVT(otherFields)
+}
+
+// decodeState does not retain data.
+func decodeState(mark storage.Mark, data []byte) (*State, error) {
 	var stored statepb.Applied
-	if err := stored.UnmarshalVT(data); err != nil {
+	if err := unmarshalApplied(data, &stored); err != nil {
 		return nil, fmt.Errorf("decode applied state: %w", err)
 	}
 	if stored.FormatVersion != stateFormatVersion {

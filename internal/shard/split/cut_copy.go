@@ -165,7 +165,10 @@ func (s *Staging) reportCopiedBytes(fileBytes int64) {
 
 // completeCopy creates the children from the copied files.
 func (s *Staging) completeCopy() error {
-	mark, state := s.source.DurableState()
+	mark, state, err := s.source.DurableState()
+	if err != nil {
+		return err
+	}
 	s.closeStores()
 	if err := s.removeChildren(); err != nil {
 		return err

@@ -132,7 +132,8 @@ func (f *stagingFixture) finish() {
 	for index, child := range f.options.Children {
 		store, err := node.Engine.Open(child.Directory)
 		require.NoError(f.t, err)
-		_, state := store.DurableState()
+		_, state, err := store.DurableState()
+		require.NoError(f.t, err)
 		require.Equal(f.t, childStates[index](), state)
 		f.log.RequireStore(f.t, store, f.applied, child.Range)
 		store.CloseUnused()

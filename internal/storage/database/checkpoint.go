@@ -48,11 +48,7 @@ func (d *DB) Cut(directory string, spans []keys.Span, checkState func([]byte) er
 	if err != nil {
 		return nil, fmt.Errorf("open store %s: %w", directory, err)
 	}
-	state, err := child.ReadState()
-	if err == nil {
-		err = checkState(state)
-	}
-	if err == nil {
+	if err = child.VisitState(checkState); err == nil {
 		err = child.exciseOutside(spans)
 	}
 	if err != nil {

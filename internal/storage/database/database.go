@@ -3,9 +3,7 @@
 package database
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/base/env"
-	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/tablefile"
@@ -40,6 +37,8 @@ type Shared struct {
 
 	// PebbleGetCount counts the reads that a table index declined.
 	PebbleGetCount, CompactedBytes atomic.Uint64
+
+	largeStateMutex sync.Mutex
 }
 
 // Mode says how to open a DB.
@@ -60,6 +59,7 @@ type DB struct {
 	readError    atomic.Pointer[error]
 	isDiagnosing atomic.Bool
 	stats        fileStats
+	stateBytes   atomic.Int64 // see SetStateBytes
 	lastIndex    sharedIndex
 
 	mu          sync.Mutex
@@ -142,18 +142,6 @@ func (d *DB) Ingest(paths []string) error {
 	d.ingestCount++
 	d.mu.Unlock()
 	return d.pebble.Ingest(context.Background(), paths)
-}
-
-// ReadState returns the value of the state row. The caller must keep d open.
-func (d *DB) ReadState() ([]byte, error) {
-	value, closer, err := d.pebble.Get(keys.StateKey())
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, fmt.Errorf("%w: no state record", health.ErrCorruption)
-	}
-	if err != nil {
-		return nil, err
-	}
-	return bytes.Clone(value), closer.Close()
 }
 
 // Use runs task and keeps d open meanwhile. After Close, it returns health.ErrClosed.

@@ -1,0 +1,101 @@
+package kv
+
+import (
+	"bytes"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// A conflict reports a record, so a request of a few bytes can have a result of 1 MiB.
+// Without room for that, the table keeps the conflict without its value. A key
+// and a version identify a value, so a retry takes it from the record that it fetched.
+
+const (
+	// A conflict of at most smallConflictBytes always keeps its value.
+	smallConflictBytes = 512
+	// A larger one keeps it only while the table stays within maxValueTableBytes.
+	maxValueTableBytes = 8 << 20
+)
+
+// conflictValueOmitted is stored in place of the value. A release that cannot
+// restore the value replays this failure, and so does not report an empty value.
+var conflictValueOmitted = &pb.Failure{
+	Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the write conflicted, but the conflicting value was not kept",
+}
+
+// conflictValueReplaced has a reason that ends the retries, because a version never returns.
+var conflictValueReplaced = &pb.Failure{
+	Reason:  pb.Failure_REASON_INVALID,
+	Message: "the write conflicted and will not apply, but the conflicting value was not kept and has been replaced",
+}
+
+// omitConflictValue returns any result but a conflict with a value unchanged.
+func (r result) omitConflictValue() result {
+	var response pb.Response
+	if response.UnmarshalVTUnsafe(r.detail) != nil || len(response.Current.GetValue()) == 0 {
+		return r
+	}
+	return newResultWithoutValue(&response)
+}
+
+func newResultWithoutValue(conflict *pb.Response) result {
+	current := conflict.Current
+	return newResult(&pb.Response{
+		Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: conflictValueOmitted, Replayed: conflict.Replayed,
+		Current: &pb.Record{Key: current.Key, Version: current.Version, ExpiresAtMicros: current.ExpiresAtMicros},
+	})
+}
+
+// newBoundedResult lets large values take a quarter of the table's limit, so that they alone cause no refusal.
+func (e *Evaluator) newBoundedResult(response *pb.Response) result {
+	if len(response.Current.GetValue()) > 0 {
+		size := response.SizeVT()
+		if !e.retries.canKeepValue(size) || size > smallConflictBytes && e.maxRetryBytes > 0 && e.retries.ownBytes+size > e.maxRetryBytes/4 {
+			return newResultWithoutValue(response)
+		}
+	}
+	return newResult(response)
+}
+
+func (t *RetryTable) canKeepValue(detailBytes int) bool {
+	return detailBytes <= smallConflictBytes || t.byteCount+detailBytes <= maxValueTableBytes
+}
+
+// replayResult leaves the outcome unknown if the value of a conflict is neither stored nor fetched.
+func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Response) error {
+	if err := stored.fillResponse(response); err != nil || response.Outcome != pb.Outcome_OUTCOME_UNKNOWN || response.Current == nil {
+		return err
+	}
+	if response.Current.Value = e.findConflictValue(write, response.Current); len(response.Current.Value) > 0 {
+		response.Outcome, response.Failure = pb.Outcome_OUTCOME_CONFLICT, nil
+	} else {
+		response.Failure, response.Current, response.Replayed = conflictValueReplaced, nil, false
+	}
+	return nil
+}
+
+// findConflictValue returns the value that conflict's key had at conflict's version, or nil.
+func (e *Evaluator) findConflictValue(write *Write, conflict *pb.Record) []byte {
+	// The row holds the whole conflict, which a restore may have brought from another cluster.
+	if row := write.idempotency; row != nil {
+		encodedResult, matches := bytes.CutPrefix(e.idempotency.get(row.hashedKey, &row.stored).value, row.fingerprint)
+		var first pb.Response
+		if d := (decoder{data: encodedResult}); !matches || d.readResult().fillResponse(&first) != nil || first.Current.GetVersion() != conflict.Version {
+			return nil
+		}
+		return first.Current.GetValue()
+	}
+	for index, key := range write.listOperandKeys() {
+		if index >= len(write.operands) || !bytes.Equal(key.key, conflict.Key) {
+			continue
+		}
+		for _, candidate := range [...]record{write.operands[index], e.records.get(key, &write.operands[index])} {
+			// An operand has no value if the version cache supplied it, or the fetch dropped it.
+			if candidate.version == ids.Version(conflict.Version) && len(candidate.value) > 0 {
+				return candidate.value
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,83 @@
+package kv
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func newLargePut(key string, fill byte) *pb.TxnRequest {
+	return &pb.TxnRequest{Mutations: []*pb.Mutation{
+		{Kind: pb.Mutation_KIND_PUT, Key: []byte(key), Value: bytes.Repeat([]byte{fill}, 256<<10), TtlMs: 1e6},
+	}}
+}
+
+func TestConflictsOnLargeRecordStayWithinRetryLimit(t *testing.T) {
+	const maxBytes = 2 << 20
+	for _, hasIdempotencyKey := range []bool{false, true} {
+		s := newTestShard(t)
+		s.evaluator.SetRetryLimit(maxBytes)
+		s.execute(newLargePut("map", 1))
+		var holds []*pb.TxnRequest
+		var conflict *pb.Response
+		for client := range uint64(40) {
+			hold := newHold("map", 0)
+			if hold.WriteId = s.newWriteID(1, true); hasIdempotencyKey {
+				hold.IdempotencyKey = fmt.Append(nil, client)
+			}
+			hold.WriteId.ClientHigh = client
+			holds, conflict = append(holds, hold), s.execute(hold)
+			require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, conflict.Outcome)
+			require.True(t, conflict.EqualVT(s.execute(hold)), "while the record is unapplied")
+		}
+		s.changeLeader()
+		require.Less(t, len(s.base.Retries.Encode()), maxBytes/2)
+		for _, hold := range holds {
+			require.True(t, conflict.EqualVT(s.execute(hold)), "after a leader change")
+		}
+
+		for _, change := range []*pb.TxnRequest{newLargePut("map", 2), newDelete("map")} {
+			s.execute(change)
+			s.changeLeader()
+			require.True(t, conflict.EqualVT(s.execute(holds[0])), "the table had room for the first value")
+			if last := s.execute(holds[len(holds)-1]); hasIdempotencyKey {
+				require.True(t, conflict.EqualVT(last))
+			} else {
+				require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, last.Outcome)
+				require.Nil(t, last.Current)
+			}
+		}
+		require.Zero(t, s.get("map").Version)
+	}
+}
+
+func TestLargeConflictsOfEarlierReleaseAreBoundedAndKept(t *testing.T) {
+	s := newTestShard(t)
+	s.execute(newLargePut("map", 1))
+	conflict := s.execute(newHold("map", 0))
+	s.applyAll()
+	var results [][]byte
+	for client := range uint64(100) {
+		results = append(results, appendResult(nil, clientID{client, 7}, 1, storedResult{1, s.now.Add(time.Minute), newResult(conflict)}))
+	}
+	decoded, err := DecodeRetryTable(slices.Concat(results...))
+	require.NoError(t, err)
+	replayed := &RetryTable{}
+	require.NoError(t, replayed.Apply(slices.Concat(results...), s.now))
+	for _, s.base.Retries = range []*RetryTable{decoded, replayed} {
+		require.Less(t, s.base.Retries.byteCount, 9<<20)
+		s.changeLeader()
+		for client := range uint64(len(results)) {
+			hold := newHold("map", 0)
+			hold.WriteId = s.newWriteID(1, true)
+			hold.WriteId.ClientHigh = client
+			require.True(t, conflict.EqualVT(s.execute(hold)))
+		}
+	}
+}
