@@ -5,7 +5,7 @@
 // A node's answer describes one attempt, but the caller asks about the request.
 // An attempt that got no definite answer may still apply, however the later
 // ones end. From then on the write is in doubt: its attempts say so, which makes
-// the leader log even a conflict, and the caller hears a logged result or
+// any leader log what it decides, and the caller hears a logged result or
 // "unknown", never "rejected".
 package retry
 

@@ -150,9 +150,9 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		setRefusalOutcome(id.isInDoubt, response)
 		return nil
 	}
-	// A write that changed nothing needs no result, unless another attempt may
+	// A rejection holds only for its attempt, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
-	if id.sequence != 0 && (response.Outcome == pb.Outcome_OUTCOME_APPLIED || id.isInDoubt) {
+	if id.sequence != 0 && (response.Outcome != pb.Outcome_OUTCOME_REJECTED || id.isInDoubt) {
 		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(response)}
 		e.retries.add(id.client, id.watermark, stored)
 		e.entry.addResult(id.client, id.watermark, stored)

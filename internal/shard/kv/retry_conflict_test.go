@@ -81,3 +81,19 @@ func TestLargeConflictsOfEarlierReleaseAreBoundedAndKept(t *testing.T) {
 		}
 	}
 }
+
+func TestConflictOfFirstAttemptIsFinal(t *testing.T) {
+	for _, isRetryInDoubt := range []bool{false, true} {
+		s := newTestShard(t)
+		s.execute(newHold("seat", 0))
+		hold := newHold("seat", 0)
+		hold.WriteId = s.newWriteID(1, false)
+		conflict := s.execute(hold)
+		require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, conflict.Outcome)
+		s.execute(newDelete("seat"))
+		s.changeLeader()
+		hold.WriteId.InDoubt = isRetryInDoubt
+		require.True(t, conflict.EqualVT(s.execute(hold)))
+		require.Zero(t, s.get("seat").Version)
+	}
+}
