@@ -8,7 +8,7 @@
 |---|---|
 | A surge's allowance ended only when level 0 was large. Garbage in other levels never counted against the free space | The allowance is at most half of the spare space (free space beyond 1 GiB). A store sweeps and reclaims once its garbage exceeds its share of that space |
 | Sweeps and deletions stopped at the same threshold as puts | They continue down to 16 and 64 MiB |
-| A restart or a split loses the expiry forecast | While any member is full, a new leader sweeps at once, and then 16 times as often |
+| A restart or a split loses the expiry forecast | While any member is full, a new leader sweeps at once, and then 16 times as often. That took 75 s for a 900 MiB store, so a shard that refuses writes sweeps without a pause |
 | A follower below 128 MiB dropped every append | It takes those that add no row or replace a suffix |
 | Its purge is behind the puts that it refuses | A ping field reports the state, and the leader offers a snapshot every 10 s. The follower accepts one that is smaller than its store |
 | With two such followers, the leader's uncommitted puts block all deletions | The leader admits no more puts. A follower takes a put that is still uncommitted 1 s after it refused it |
@@ -30,4 +30,4 @@ A first version refused the snapshot after it had deleted the store, because the
 
 A disk with less than about 33 GiB free defers less of a large surge, and so writes more; this was not measured. A replica whose store was deleted does not vote until its snapshot is installed. Releases without the ping field ignore it.
 
-Pebble compacts all tables that overlap, transitively. A wide table that was flushed before the disk became short can therefore need more space than is left, and that store then keeps its garbage. Rewriting a range by ingestion with an excise would bound the space, but an excise removes rows from open Pebble snapshots, so it was not tried.
+Pebble compacts all tables that overlap, transitively. A wide table that was flushed before the disk became short can therefore need more space than is left, and that store then keeps its garbage. Rewriting a range by ingestion with an excise would bound the space, but an excise removes rows from open Pebble snapshots, so it was not tried. Excising a range without keys would split the wide table and spare the snapshots, but after a failed read an excise silently drops rows, which a store in service cannot risk. `TestKnownBugDeletionsFlushedBeforeTheDiskFilledNeedSpaceForAllLiveRows` shows the limit.

@@ -66,7 +66,10 @@ func (s *sweeper) maintain() {
 		l.offerSnapshotsToExhaustedMembers()
 	}
 	// A new leader, as after a restart or a split, does not know what has expired.
-	isDue := s.isUrgent && (s.sweptTime == 0 || waitDuration >= s.interval/fullDiskSweepFactor || expired.byteCount >= minExpiredBytes) ||
+	// A shard that refuses writes therefore sweeps without a pause.
+	diskFailure, _ := l.checkDiskSpace()
+	isDue := diskFailure != nil ||
+		s.isUrgent && (s.sweptTime == 0 || waitDuration >= s.interval/fullDiskSweepFactor || expired.byteCount >= minExpiredBytes) ||
 		waitDuration >= s.interval && 2*surgeBytes <= storeBytes || applied.store.ExceedsSpareSpace(expired.byteCount) ||
 		expired.byteCount-surgeBytes >= max((storeBytes-surgeBytes)/2, minExpiredBytes)
 	if len(s.spans) > 0 || applied.LatestExpiry <= s.sweptTime || !isDue {

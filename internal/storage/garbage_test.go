@@ -1,0 +1,74 @@
+package storage_test
+
+import (
+	"fmt"
+	"path"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/env"
+	"github.com/finchline/splitkv/internal/storage"
+	"github.com/finchline/splitkv/internal/storage/storagetest"
+	"github.com/finchline/splitkv/test/knownbugs"
+)
+
+// boundedFS reports no free space while the store's files exceed maxBytes.
+type boundedFS struct {
+	vfs.FS
+	maxBytes int64
+	wasFull  atomic.Bool
+}
+
+func (b *boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	names, err := b.List(storeDirectory)
+	var usedBytes int64
+	for _, name := range names {
+		if info, err := b.Stat(path.Join(storeDirectory, name)); err == nil {
+			usedBytes += info.Size()
+		}
+	}
+	if usedBytes <= b.maxBytes {
+		return vfs.DiskUsage{AvailBytes: 64 << 20}, err
+	}
+	b.wasFull.Store(true)
+	return vfs.DiskUsage{}, err
+}
+
+// reclaimOnShortDisk deletes every other row of 48 MiB, with less free space than the other rows take.
+func reclaimOnShortDisk(t *testing.T, freeBytesAtFlush int64, stopsWhenFull bool) (hasFit bool) {
+	runtime, disk := env.NewSystem(), &boundedFS{FS: vfs.NewMem(), maxBytes: 68 << 20}
+	defer runtime.Close()
+	engine := storage.NewEngine(storage.Options{FS: disk, Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
+	defer engine.Close()
+	store, err := engine.Create(storeDirectory, storage.Mark{}, nil, nil)
+	require.NoError(t, err)
+	defer storagetest.WaitForCallback(store.Close)
+	var rows, deletions []byte
+	for row := range 768 {
+		key := fmt.Appendf(nil, "d%03d", row)
+		if rows = storage.AppendEffect(rows, key, make([]byte, 64<<10), nil); row%2 == 0 {
+			deletions = storage.AppendEffect(deletions, key, nil, nil)
+		}
+	}
+	flushEffects(t, store, rows, 1)
+	engine.ScheduleCompactions(freeBytesAtFlush)
+	flushEffects(t, store, deletions, 2)
+	engine.ScheduleCompactions(0)
+	require.Eventually(t, func() bool {
+		store.CollectGarbage(func() {})
+		return store.DiskBytes() < 26<<20 || stopsWhenFull && disk.wasFull.Load()
+	}, time.Minute, 10*time.Millisecond)
+	return store.DiskBytes() < 26<<20
+}
+
+func TestShortDiskReclaimsOneTableAtATime(t *testing.T) {
+	require.True(t, reclaimOnShortDisk(t, 0, false)) // Pebble deletes replaced tables with a delay
+}
+
+func TestKnownBugDeletionsFlushedBeforeTheDiskFilledNeedSpaceForAllLiveRows(t *testing.T) {
+	knownbugs.ExpectFailure(t, "HANG-1", !reclaimOnShortDisk(t, 1<<40, true), "one compaction took the whole store, and ran out of space")
+}
