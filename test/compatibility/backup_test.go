@@ -12,6 +12,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
@@ -61,4 +62,15 @@ func TestCheckpointIdentifiesClusterOfReleasedNodes(t *testing.T) {
 	harness.RunOn(t, other, arguments...).RequireFailure(t, exitConflict, "but this is cluster")
 	harness.RunOn(t, cluster, arguments...).RequireSuccess(t)
 	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
+}
+
+func TestKnownBugBackupOfReleasedNodeLacksIdempotencyKeys(t *testing.T) {
+	source := harness.StartCluster(t, localcluster.Options{NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b")})
+	target, directory := harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir()
+	increment := []string{"incr", "sold", "--idempotency-key", "order-1"}
+	harness.RunOn(t, source, increment...).RequireSuccess(t)
+	harness.RunOn(t, source, "backup", directory, "--per-shard").RequireSuccess(t)
+	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
+	harness.RunOn(t, target, increment...).RequireSuccess(t)
+	knownbugs.ExpectFailure(t, "LOSS-16", harness.RunOn(t, target, "get", "sold").RequireSuccess(t) != "1\n", "the retry applied twice")
 }

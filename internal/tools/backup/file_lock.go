@@ -1,9 +1,11 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -25,7 +27,15 @@ func openLockedFile(path string, flags int) (*os.File, error) {
 }
 
 func lockFile(file *os.File) error {
-	if err := unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+	// A killed process holds its locks until it has exited, which can be after its supervisor has started the next.
+	const retryCount, retryInterval = 100, 100 * time.Millisecond
+	tryLock := func() error { return unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB) }
+	err := tryLock()
+	for count := 0; count < retryCount && errors.Is(err, unix.EWOULDBLOCK); count++ {
+		_ = waitUntil(context.Background(), time.Now().Add(retryInterval))
+		err = tryLock()
+	}
+	if errors.Is(err, unix.EWOULDBLOCK) {
 		return ErrInUse
 	} else if err != nil {
 		return err

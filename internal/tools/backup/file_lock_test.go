@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -58,4 +59,15 @@ func TestBackupResumesAfterKillDuringItsFirstWrite(t *testing.T) {
 	}
 	_, err := Create(t.Context(), newFakeCluster(), directory, CreateOptions{Resume: true}, new(Progress))
 	require.NoError(t, err)
+}
+
+func TestLockWaitsForExitingProcess(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "lock")
+	first, err := openLockedFile(path, 0)
+	require.NoError(t, err)
+	defer func(original func(context.Context, time.Time) error) { waitUntil = original }(waitUntil)
+	waitUntil = func(context.Context, time.Time) error { return first.Close() }
+	second, err := openLockedFile(path, 0)
+	require.NoError(t, err)
+	require.NoError(t, second.Close())
 }

@@ -154,13 +154,17 @@ func TestRepeatedImportOfRepeatedKeysReportsNoConflict(t *testing.T) {
 	}
 }
 
-func TestImportWritesNothingFromDamagedGzipFile(t *testing.T) {
+func newDamagedGzip(t *testing.T) []byte {
 	var compressed bytes.Buffer
 	writer, err := gzip.NewWriterLevel(&compressed, gzip.NoCompression)
 	require.NoError(t, err)
 	_, err = io.WriteString(writer, formatLine("seat", "cart-1")+chunkSeparator+chunkSeparator)
 	require.NoError(t, errors.Join(err, writer.Close()))
-	cluster, damaged := newFakeCluster(), bytes.Replace(compressed.Bytes(), []byte("cart-1"), []byte("cart-3"), 1)
+	return bytes.Replace(compressed.Bytes(), []byte("cart-1"), []byte("cart-3"), 1)
+}
+
+func TestImportWritesNothingFromDamagedGzipFile(t *testing.T) {
+	cluster, damaged := newFakeCluster(), newDamagedGzip(t)
 	require.ErrorIs(t, runImport(t, cluster, bytes.NewReader(damaged), "", new(Progress)), gzip.ErrChecksum)
 	require.Empty(t, cluster.records)
 }
