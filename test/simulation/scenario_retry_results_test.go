@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -8,29 +9,46 @@ import (
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
+
+// splitWithRetryResults returns a split whose children inherit the results of 1,000 clients.
+func (s *scenario) splitWithRetryResults() *pb.Split {
+	for index := range 1000 {
+		if write := s.sendOnce(s.leader, NewIncrement(formatPartition(index%partitionCount)+"count")); index%4 == 3 {
+			s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+		}
+	}
+	split := s.completeSplit()
+	s.RunFor(replica.MaintenanceInterval)
+	return split
+}
+
+func (s *scenario) measureStoredRetryResults(shardID uint64) int {
+	engine := storagetest.NewNode(1, s.follower.Disk.Clone()).Engine
+	defer engine.Close()
+	store, err := engine.Open(scenarioLayout.Store(catalog.NameStore(ids.ShardID(shardID), 0)))
+	s.NoError(err)
+	defer store.CloseUnused()
+	state, err := replica.LoadState(store)
+	s.NoError(err)
+	return len(state.Retries.Encode())
+}
 
 func TestIdleChildDropsExpiredRetryResultsFromItsStore(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		for index := range 1000 {
-			if write := s.sendOnce(s.leader, NewIncrement(formatPartition(index%partitionCount)+"count")); index%4 == 3 {
-				s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
-			}
-		}
-		directory := scenarioLayout.Store(catalog.NameStore(ids.ShardID(s.completeSplit().RightId), 0))
-		measureStoredState := func() int {
-			engine := storagetest.NewNode(1, s.follower.Disk.Clone()).Engine
-			defer engine.Close()
-			store, err := engine.Open(directory)
-			s.NoError(err)
-			defer store.CloseUnused()
-			_, state, err := store.DurableState()
-			s.NoError(err)
-			return len(state)
-		}
-		s.RunFor(replica.MaintenanceInterval)
-		s.Greater(measureStoredState(), 16<<10)
+		child := s.splitWithRetryResults().RightId
+		s.Greater(s.measureStoredRetryResults(child), 4<<10)
 		s.RunFor(requestTimeout + 3*replica.MaintenanceInterval)
-		s.Less(measureStoredState(), 1<<10)
+		s.Less(s.measureStoredRetryResults(child), 1<<10)
 	})
+}
+
+func TestKnownBugChildStoresItsSiblingsRetryResults(t *testing.T) {
+	s := newScenario(t, 1, nil)
+	split := s.splitWithRetryResults()
+	storedBytes := s.measureStoredRetryResults(split.LeftId) + s.measureStoredRetryResults(split.RightId)
+	const maxResultBytes = 60
+	knownbugs.ExpectFailure(t, "CRASH-2", storedBytes > 1000*maxResultBytes,
+		fmt.Sprintf("two children store %d bytes for 1,000 results", storedBytes))
 }

@@ -178,6 +178,10 @@ func respondEvaluated(committed *writepipeline.Proposal[Call], counters *Counter
 			appliedCount++
 		case pb.Outcome_OUTCOME_CONFLICT:
 			conflictCount++
+		default:
+			if response.Failure.GetReason() == pb.Failure_REASON_OVERLOADED {
+				counters.Rejections.Add(1)
+			}
 		}
 		call.Respond(response)
 	}
