@@ -14,6 +14,7 @@ import (
 
 func TestNodeSurvivesALoweredOpenFileLimit(t *testing.T) {
 	cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 1})
+	store := connect(t, cluster)
 	node, err := cluster.Admin().GetNode(harness.NewContext(t), &pb.GetNodeRequest{})
 	require.NoError(t, err)
 	require.NoError(t, unix.Prlimit(int(node.ProcessId), unix.RLIMIT_NOFILE, &unix.Rlimit{Cur: 512, Max: 512}, nil))
@@ -22,8 +23,7 @@ func TestNodeSurvivesALoweredOpenFileLimit(t *testing.T) {
 		require.NoError(t, err)
 		defer idle.Close()
 	}
-	store := connect(t, cluster)
-	for range 2 { // enough for a new log segment
+	for range 4 { // enough for a new log segment
 		loadRecords(t, store)
 	}
 }
