@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
 const (
@@ -43,6 +44,8 @@ type followers struct {
 	// recentTicks holds the log's indexes at each recent tick, newest first.
 	recentTicks   [maxReplicationTicks]logIndexes
 	isolatedTicks int
+	// meanEntryBytes is that of the log when it was last measured and not empty.
+	meanEntryBytes int64
 }
 
 type logIndexes struct{ commit, last ids.Index }
@@ -66,6 +69,10 @@ type follower struct {
 	settledIndex ids.Index
 	// nextProbeTime is when a heartbeat response may next cause a probe.
 	nextProbeTime time.Duration
+
+	pace writepipeline.FollowerPace
+	// sampledIndex is applied as of the last update of pace.
+	sampledIndex ids.Index
 
 	snapshot followerSnapshot
 }
@@ -132,6 +139,7 @@ func (f *followers) tick() {
 			state.usage.Tick()
 		}
 	}
+	f.updatePace()
 	f.checkQuorum()
 }
 

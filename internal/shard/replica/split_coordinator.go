@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -16,8 +17,15 @@ import (
 	"github.com/finchline/splitkv/internal/shard/split"
 )
 
-// lostMemberTimeout is how long a split waits for a silent member that it needs for a majority.
-const lostMemberTimeout = 30 * time.Second
+const (
+	// lostMemberTimeout is how long a split waits for a silent member that it needs for a majority.
+	lostMemberTimeout = 30 * time.Second
+	// A lagging member that neither applies nor flushes for stalledMemberTimeout has failed, and is not awaited.
+	stalledMemberTimeout = 10 * time.Second
+	// A split aborts if, after catchUpTrialDuration of slowed writes, a member needs over maxCatchUpDuration more.
+	catchUpTrialDuration = 15 * time.Second
+	maxCatchUpDuration   = 3 * time.Minute
+)
 
 // splitCoordinator is the leader's part in a split. It proposes the entries that package reshard decides on.
 type splitCoordinator struct {
@@ -26,6 +34,8 @@ type splitCoordinator struct {
 	isStarting bool
 	pressure   float64
 	reports    reshard.Coordinator
+	// catchUpStarts holds, for each lagging member, since when the cutover has waited and writes have been paced for it.
+	catchUpStarts map[ids.ReplicaID]time.Duration
 }
 
 // begin chooses the keys, allocates the IDs, and logs the begin entry.
@@ -180,11 +190,12 @@ func (c *splitCoordinator) tick() {
 	l := c.leader
 	applied := &l.replica.applied
 	if !reshard.IsRunning(applied.Split) {
-		c.pressure = 0
+		c.pressure, c.catchUpStarts = 0, nil
 		return
 	}
 	var members []reshard.Member
 	var ready []ids.ReplicaID
+	catchUpStarts := make(map[ids.ReplicaID]time.Duration)
 	for _, replica := range applied.Shard.Replicas {
 		member := reshard.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.canTakeOver(replica.ReplicaID())}
 		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
@@ -194,12 +205,19 @@ func (c *splitCoordinator) tick() {
 		silence := max(l.now-l.followers.get(replica.ReplicaID()).lastHeard, l.shared.Peers.GetSilence(replica.NodeID()))
 		member.IsLost, member.IsSlow = silence > lostMemberTimeout, l.shared.Health.IsSlow(replica.NodeID())
 		member.IsLeader = replica.ReplicaID() == l.replica.id
+		if member.IsCatchingUp = c.isCatchingUp(replica); member.IsCatchingUp {
+			catchUpStarts[replica.ReplicaID()] = cmp.Or(c.catchUpStarts[replica.ReplicaID()], l.now)
+		}
 		if members = append(members, member); member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}
 	}
 	decision := c.reports.Decide(members, l.now)
-	c.pressure = decision.Pressure
+	c.pressure, c.catchUpStarts = decision.Pressure, nil
+	if decision.HasMajority {
+		c.catchUpStarts = catchUpStarts
+		decision.AbortReason = c.describeSlowCatchUp()
+	}
 	switch {
 	case len(l.controls) > 0 || !l.canPropose():
 	case decision.AbortReason != "":
@@ -208,6 +226,29 @@ func (c *splitCoordinator) tick() {
 		l.replica.logger.Info("proposing the cutover", "split", applied.Split.Id, "ready_count", len(ready))
 		l.submitControl(reshard.NewCommit(applied.Split, c.chooseLeaders(ready)), nil, func(bool) {})
 	}
+}
+
+// isCatchingUp is reshard.Member.IsCatchingUp. A member that has not logged the recent entries is of no use
+// to the parent after a crash either, but one that is awaited stays so through a slow sync.
+func (c *splitCoordinator) isCatchingUp(member *pb.Replica) bool {
+	l, id := c.leader, member.ReplicaID()
+	pace := &l.followers.get(id).pace
+	_, isAwaited := c.catchUpStarts[id]
+	return pace.MayLag() && pace.GetStallDuration() < stalledMemberTimeout && l.shared.Peers.IsLive(member.NodeID()) &&
+		(isAwaited || l.followers.getProgress(id).Match >= l.followers.recentTicks[currentLagTicks].commit)
+}
+
+// describeSlowCatchUp returns why the split must not slow writes for a lagging member any longer, or "".
+func (c *splitCoordinator) describeSlowCatchUp() string {
+	l := c.leader
+	for _, member := range l.replica.applied.Shard.Replicas {
+		if start, isAwaited := c.catchUpStarts[member.ReplicaID()]; isAwaited && l.now-start >= catchUpTrialDuration &&
+			l.followers.get(member.ReplicaID()).pace.EstimateCatchUpSeconds() > maxCatchUpDuration.Seconds() {
+			return fmt.Sprintf("the replica on node %d needs over %v to apply its log; move it to a faster node, or split under less load",
+				member.NodeId, maxCatchUpDuration)
+		}
+	}
+	return ""
 }
 
 // chooseLeaders keeps the busiest child on this node, where the clients are

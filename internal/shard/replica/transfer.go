@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/membership"
+	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
 // leaderTransfer runs a leadership.Transfer.
@@ -105,6 +106,8 @@ func (t *leaderTransfer) tick() {
 			r.logger.Info("transferring leadership, as the disk is stalled, full or failing", "node", l.group.findNode(t.GetTarget()),
 				"unapplied_count", l.group.commit-r.applied.Entry.Index)
 		}
+	case l.holds.contains(holdEarlierTerms) && l.now-l.start > writepipeline.LagDuration:
+		t.handOver() // An election compares logs, so its winner may have far more to apply than another member.
 	case l.shared.Health.IsSlow(l.shared.NodeID):
 		if successors := t.listSuccessors(); len(successors) > 0 && !successors[0].IsSlow && l.hasVoterWithDiskSpace() {
 			t.handOver()

@@ -23,6 +23,9 @@ type Member struct {
 	IsSlow bool
 	// IsLeader is whether it leads the parent.
 	IsLeader bool
+	// IsCatchingUp is whether it acknowledges the parent's entries, and is applying a backlog of them.
+	// It would vote in no child until it had, so the children could not survive a crash that the parent can.
+	IsCatchingUp bool
 }
 
 // IsReady reports whether the member could serve a child at once.
@@ -78,7 +81,8 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 		return Decision{AbortReason: dropReason}
 	}
 	decision := Decision{HasMajority: builtCount >= majority}
-	decision.Commit = readyCount >= majority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10))
+	decision.Commit = readyCount >= majority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10)) &&
+		!slices.ContainsFunc(members, func(member Member) bool { return member.IsCatchingUp })
 	// A lone slow replica slows nobody: it drops its staging stores at the cap.
 	if len(pressures) >= majority {
 		slices.Sort(pressures)

@@ -23,6 +23,8 @@ const (
 	// maxUnevaluatedCalls and maxUnevaluatedBytes bound what has left the admission queue.
 	maxUnevaluatedCalls = 4096
 	maxUnevaluatedBytes = 8 << 20
+	// Under a limit, so does maxUnevaluatedDuration of that rate: only the queue refuses early, and is fair to small writes.
+	maxUnevaluatedDuration = 200 * time.Millisecond
 )
 
 // Fetch is one task's reading of rows.
@@ -50,7 +52,7 @@ type Fetch[C any] struct {
 // ShouldStartFetch reports whether to fetch for the waitingCount admitted
 // writes, the oldest of which has waited for waitDuration.
 func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Duration) bool {
-	if p.unevaluatedCalls >= maxUnevaluatedCalls || p.unevaluatedBytes >= maxUnevaluatedBytes {
+	if p.unevaluatedCalls >= maxUnevaluatedCalls || p.unevaluatedBytes >= min(maxUnevaluatedBytes, int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds())) {
 		return false
 	}
 	return p.runningCount == 0 ||

@@ -20,6 +20,10 @@ const (
 	unpacedBytesPerSecond = 512 << 20
 	// PacingInterval is the longest time after which a leader asks again whether an entry is due.
 	PacingInterval = 2 * time.Millisecond
+	// Under a limit, an entry ends with the write that takes it to maxEntryDuration of that rate.
+	maxEntryDuration = 50 * time.Millisecond
+	// maxRequestedEntryDelay bounds the pacing of an entry for which reads wait.
+	maxRequestedEntryDelay = time.Second
 )
 
 // entryPacer spaces a leader's entries, and slows them under pressure: a number
@@ -31,11 +35,27 @@ type entryPacer struct {
 	pacedRate             float64       // the bytes per second from which pacedTime follows
 	pressure              float64
 	disk                  diskShare
+	// followerLimit is in bytes per second. Zero means none.
+	followerLimit float64
+}
+
+// SetFollowerLimit paces entries at bytesPerSecond, which may be infinite.
+func (p *Pipeline[C]) SetFollowerLimit(bytesPerSecond float64) {
+	p.pacer.followerLimit = bytesPerSecond
+}
+
+func getPressureRate(pressure float64) float64 {
+	slack := 1 - pressure
+	return unpacedBytesPerSecond * slack * slack * slack
 }
 
 func (p *entryPacer) getBytesPerSecond() float64 {
-	slack := 1 - p.pressure
-	return min(unpacedBytesPerSecond*slack*slack*slack, cmp.Or(p.disk.limit, unpacedBytesPerSecond))
+	return min(getPressureRate(p.pressure), p.getLimit())
+}
+
+// getLimit returns the bytes per second that the node's log and the followers allow.
+func (p *entryPacer) getLimit() float64 {
+	return min(cmp.Or(p.disk.limit, unpacedBytesPerSecond), cmp.Or(p.followerLimit, unpacedBytesPerSecond))
 }
 
 // setPressure rescales the running delay, which must end with a brief peak that set it.
@@ -72,9 +92,12 @@ func (p *entryPacer) getEntryLimit() int {
 func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
 	rootSpacing := time.Duration(math.Sqrt(float64(writeCount)) * float64(spacingPerRoot))
 	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, rootSpacing, maxSpacing)
-	if p.disk.byteCount += entryBytes; p.pressure > 0 || p.disk.limit > 0 {
+	if p.disk.byteCount += entryBytes; p.getBytesPerSecond() < unpacedBytesPerSecond {
 		p.pacedRate = p.getBytesPerSecond()
 		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)
+		if p.followerLimit > 0 { // With one large write a second from each shard, the backlog would still grow.
+			delay = max(delay, time.Duration(float64(entryBytes)/p.followerLimit*float64(time.Second)))
+		}
 		p.pacedTime = max(p.pacedTime, now-PacingInterval) + delay
 	}
 }

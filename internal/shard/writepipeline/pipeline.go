@@ -118,7 +118,11 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 	if p.window.maxBytes > 0 && len(p.proposals)*MaxFetchBytes >= p.window.maxBytes {
 		return false, 0
 	}
-	if due := p.pacer.getDueTime(size); now < due {
+	due := p.pacer.getDueTime(size)
+	if p.needsEntry {
+		due = min(due, p.pacer.entryTime+maxRequestedEntryDelay)
+	}
+	if now < due {
 		return false, min(due-now, PacingInterval)
 	}
 	if p.pacer.pressure >= 1 {
@@ -140,13 +144,13 @@ func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, no
 // EvaluateFetched adds fetched writes to the entry. An error means that a stored
 // result is corrupt; the entry must then not be proposed.
 func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
-	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes)
+	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes, int(p.pacer.getLimit()*maxEntryDuration.Seconds()))
 	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
-		for ; err == nil && count < len(f.Writes) && p.evaluator.EntryBytes() < limitBytes; count++ {
+		for ; err == nil && count < len(f.Writes) && (len(next.Calls)+count == 0 || p.evaluator.EntryBytes() < limitBytes); count++ {
 			if count%kv.MaxPrefetchCount == 0 {
 				p.evaluator.Prefetch(f.Writes[count:min(count+kv.MaxPrefetchCount, len(f.Writes))])
 			}

@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+)
+
+var withBulkTables = withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 128<<10, 4<<20 })
+
+// delayFlushes leaves m's log fast. Each flush lets it apply 128 KiB more.
+func (s *scenario) delayFlushes(m *Machine, delay time.Duration) (cancel func()) {
+	return s.OnEachFailpoint(m, "flush.ingest.before", func(m *Machine, _ string) { m.running.process.Sleep(delay) })
+}
+
+// startBulkWrites offers 800 KiB/s through gateway.
+func (s *scenario) startBulkWrites(gateway *Machine) (stop func()) {
+	value, isStopped := strings.Repeat("x", 32<<10), false
+	s.repeat(40*time.Millisecond, &isStopped, func() { s.sendOnce(gateway, NewPut(fmt.Sprint("large", s.Elapsed(), "#"), value)) })
+	return func() { isStopped = true }
+}
+
+func (s *scenario) requireWritesWithin(limit time.Duration) {
+	start := s.Elapsed()
+	s.executeThrough(s.follower, NewPut(leftKey, "1"))
+	s.executeThrough(s.follower, NewPut(rightKey, "1"))
+	s.Less(s.Elapsed()-start, limit)
+}
+
+func TestLeaderIsPacedByWhatMajorityApplies(t *testing.T) {
+	runScenarios(t, map[string]bool{"failover": false, "split": true}, func(s *scenario, isSplit bool) {
+		defer s.delayFlushes(s.follower, 600*time.Millisecond)()
+		defer s.delayFlushes(s.other, 600*time.Millisecond)()
+		stop := s.startBulkWrites(s.leader)
+		defer stop()
+		s.RunFor(20 * time.Second)
+		if isSplit {
+			start := s.Elapsed()
+			s.completeSplit()
+			s.Less(s.Elapsed()-start, 10*time.Second)
+			return
+		}
+		stop()
+		s.leader.Kill()
+		s.requireWritesWithin(10 * time.Second)
+	}, withBulkTables)
+}
+
+func TestShardServesWhileMajorityNeedsFollowerThatAppliesLate(t *testing.T) {
+	runScenarios(t, map[string]bool{"it wins the election": true, "it loses the election": false}, func(s *scenario, isWinner bool) {
+		defer s.delayFlushes(s.other, 600*time.Millisecond)()
+		defer s.startBulkWrites(s.follower)()
+		s.RunFor(10 * time.Second)
+		s.requireWritePause(500 * time.Millisecond)
+		loser := map[bool]*Machine{true: s.follower, false: s.other}[isWinner]
+		defer s.Network.Drop(matchShards(s.parentID).from(loser).ofType(raftpb.MsgPreVote)).Release()
+		s.RunFor(20 * time.Millisecond) // both logs have the last write
+		s.leader.Kill()
+		s.requireWritesWithin(5 * time.Second)
+		for range 8 {
+			s.RunFor(time.Second)
+			s.requireWritesWithin(8 * time.Second)
+		}
+	}, withBulkTables)
+}
+
+func TestChildrenSurviveCrashDespiteFollowerThatAppliesLate(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.delayFlushes(s.other, 600*time.Millisecond)()
+		stop := s.startBulkWrites(s.leader)
+		s.RunFor(4 * time.Second)
+		s.completeSplit()
+		stop()
+		s.RunFor(500 * time.Millisecond)
+		s.leader.Kill()
+		s.requireWritesWithin(3 * time.Second)
+	}, withBulkTables)
+}
+
+func TestSplitAbortsIfFollowerCannotApplyItsLogInTime(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.delayFlushes(s.other, 4*time.Second)()
+		defer s.startBulkWrites(s.leader)()
+		s.RunFor(10 * time.Second)
+		s.Split(splitKey, pb.Cut_CUT_LINK)
+		status := s.waitForStatus(s.parentID, "the split aborts", func(status *pb.ShardStatus) bool {
+			return status.Split.GetState() == pb.Split_STATE_ABORTED
+		})
+		s.Contains(status.Split.AbortReason, fmt.Sprintf("the replica on node %d needs over", s.other.ID))
+		s.RunFor(time.Second)
+		s.requireWritesWithin(500 * time.Millisecond)
+	}, withBulkTables)
+}
+
+func TestCutoverDoesNotWaitForFollowerThatAppliesNothing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		defer s.other.Stall("apply.before")()
+		defer s.startBulkWrites(s.leader)()
+		s.RunFor(12 * time.Second)
+		s.completeSplit()
+		s.requireWritePause(maxWritePause)
+	}, withBulkTables)
+}
