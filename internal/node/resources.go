@@ -16,6 +16,7 @@ type resourceMonitor struct {
 // sampleResources runs each signals.SampleInterval.
 func (n *Node) sampleResources() {
 	resources := n.options.GetResourceSignals()
+	n.shared.WriteScheduler.SetLogShare(resources.DiskLogShare, resources.DiskWait, n.shared.Runtime.Elapsed())
 	resources.NetworkWait = n.shared.Peers.GetQueueingDelay()
 	for _, r := range n.replicas.list() {
 		if !r.View().IsFrozen {

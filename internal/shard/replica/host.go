@@ -17,6 +17,7 @@ import (
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/snapshot"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
+	"github.com/finchline/splitkv/internal/shard/writepipeline"
 	"github.com/finchline/splitkv/internal/storage"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -43,6 +44,7 @@ type Shared struct {
 
 	Budget         *budget.Budget
 	ReadSchedulers ReadSchedulers
+	WriteScheduler writepipeline.Scheduler
 }
 
 // Host is a replica's view of its node. No method blocks.

@@ -143,8 +143,6 @@ func (m *loadMonitor) endWindow(duration time.Duration) {
 	m.load.Saturated = m.load.SaturatedResource != pb.Resource_RESOURCE_UNSPECIFIED
 	l.replica.publishStatus()
 	l.writes.SetDiskContended(l.shared.isDiskContended())
-	resources := l.shared.Host.GetResourceSignals()
-	l.writes.SetLogShare(resources.DiskLogShare, resources.DiskWait, l.now)
 }
 
 // reset clears the load of a group that is about to quiesce.

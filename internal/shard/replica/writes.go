@@ -9,6 +9,7 @@ import (
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
+	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/versioncache"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
@@ -29,6 +30,8 @@ type writePipeline struct {
 	// account is charged for the Pipeline, whose own limits hold for each shard.
 	account    *budget.Account
 	isTimerSet bool
+	// windowShard is the descriptor by whose voters the Pipeline shares a window.
+	windowShard *pb.Shard
 }
 
 func (w *writePipeline) admit(call Call) {
@@ -41,8 +44,10 @@ func (w *writePipeline) proposeAndFetch() {
 	l := w.leader
 	if !l.canPropose() {
 		w.queue.Pause(l.now)
+		w.YieldTurn(l.now)
 		return
 	}
+	w.updateWindow()
 	w.SetPressure(max(l.replica.applied.store.Pressure(), l.coordinator.pressure), l.now)
 	w.SetRetryLimit(l.replica.applier.retryAccount.GetLimitBytes())
 	// The queue refuses those that have expired, and the others are fetched again.
@@ -53,6 +58,13 @@ func (w *writePipeline) proposeAndFetch() {
 	w.ReleaseApplied(l.replica.applied.Entry.Index)
 	w.startFetches()
 	w.account.Set(w.GetMemoryBytes())
+}
+
+func (w *writePipeline) updateWindow() {
+	if r := w.leader.replica; w.windowShard != r.applied.Shard {
+		w.windowShard = r.applied.Shard
+		w.JoinScheduler(&r.shared.WriteScheduler, peers.AppendVoterNodes(nil, w.windowShard), func() { r.post(func() {}) }, w.leader.now)
+	}
 }
 
 func (w *writePipeline) hasRoom() bool {
@@ -222,6 +234,7 @@ func (w *writePipeline) isEmpty() bool {
 }
 
 func (w *writePipeline) close() {
+	w.LeaveScheduler(w.leader.now)
 	w.versions.Close()
 	w.account.Close()
 	w.rerouteUnevaluated()

@@ -12,25 +12,19 @@ const (
 	// A log whose batches wait for minBacklogWait is offered more than its share shows.
 	minBacklogWait  = 20 * time.Millisecond
 	backloggedShare = 1.3
-	// minLimitedBytesPerSecond is the rate below which a shard is not slowed for that.
+	// minLimitedBytesPerSecond is the rate below which a node's leaders together are not slowed for that.
 	minLimitedBytesPerSecond = 1 << 20
 	// shareGain damps each correction, because the share is measured over several calls.
 	shareGain = 0.3
 )
 
-// diskShare limits a leader's entries while the node's log takes too much of the disk.
+// diskShare limits the entries of a node's leaders while its log takes too much of the disk.
 type diskShare struct {
 	// limit is in bytes per second. Zero means none.
 	limit float64
 	// byteCount was proposed since updateTime.
 	byteCount  int
 	updateTime time.Duration
-}
-
-// SetLogShare reports the share of the disk's bandwidth that the node's log takes,
-// and how long its batches wait. It should be called a few times a second.
-func (p *Pipeline[C]) SetLogShare(share float64, wait, now time.Duration) {
-	p.pacer.disk.update(share, wait, now)
 }
 
 func (d *diskShare) update(share float64, wait, now time.Duration) {

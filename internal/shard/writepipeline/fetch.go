@@ -52,7 +52,10 @@ type Fetch[C any] struct {
 // ShouldStartFetch reports whether to fetch for the waitingCount admitted
 // writes, the oldest of which has waited for waitDuration.
 func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Duration) bool {
-	if p.unevaluatedCalls >= maxUnevaluatedCalls || p.unevaluatedBytes >= min(maxUnevaluatedBytes, int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds())) {
+	if p.unevaluatedCalls >= maxUnevaluatedCalls || p.unevaluatedBytes >= min(maxUnevaluatedBytes, 1+int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds())) {
+		return false
+	}
+	if p.member != nil && p.member.isWaiting && p.unevaluatedBytes >= MaxFetchBytes {
 		return false
 	}
 	return p.runningCount == 0 ||

@@ -73,9 +73,10 @@ func (f *FollowerPace) GetBytesPerSecond() float64 {
 	return math.Inf(1)
 }
 
-// MayLag reports whether the follower lags, or has a backlog whose age a new leader cannot know yet.
+// MayLag reports whether the follower lags, or has a backlog whose age a new leader cannot know yet,
+// and which is larger than one burst of commits explains.
 func (f *FollowerPace) MayLag() bool {
-	return f.isLagging || f.last.BacklogBytes > minLagBytes && f.updateTime-f.startTime < 2*LagDuration
+	return f.isLagging || f.last.BacklogBytes > 2*maxUnappliedBytes && f.updateTime-f.startTime < 2*LagDuration
 }
 
 // GetStallDuration returns for how long a lagging follower has neither applied nor flushed.

@@ -22,8 +22,8 @@ const (
 	PacingInterval = 2 * time.Millisecond
 	// Under a limit, an entry ends with the write that takes it to maxEntryDuration of that rate.
 	maxEntryDuration = 50 * time.Millisecond
-	// maxRequestedEntryDelay bounds the pacing of an entry for which reads wait.
-	maxRequestedEntryDelay = time.Second
+	// maxEntryDelay bounds the delay that one entry causes. The followers' limit can exceed it, unless reads wait for an entry.
+	maxEntryDelay = time.Second
 )
 
 // entryPacer spaces a leader's entries, and slows them under pressure: a number
@@ -34,7 +34,6 @@ type entryPacer struct {
 	entryTime             time.Duration // of the last entry
 	pacedRate             float64       // the bytes per second from which pacedTime follows
 	pressure              float64
-	disk                  diskShare
 	// followerLimit is in bytes per second. Zero means none.
 	followerLimit float64
 }
@@ -53,9 +52,8 @@ func (p *entryPacer) getBytesPerSecond() float64 {
 	return min(getPressureRate(p.pressure), p.getLimit())
 }
 
-// getLimit returns the bytes per second that the node's log and the followers allow.
 func (p *entryPacer) getLimit() float64 {
-	return min(cmp.Or(p.disk.limit, unpacedBytesPerSecond), cmp.Or(p.followerLimit, unpacedBytesPerSecond))
+	return min(cmp.Or(p.followerLimit, unpacedBytesPerSecond), unpacedBytesPerSecond)
 }
 
 // setPressure rescales the running delay, which must end with a brief peak that set it.
@@ -92,9 +90,9 @@ func (p *entryPacer) getEntryLimit() int {
 func (p *entryPacer) countEntry(writeCount, entryBytes int, now time.Duration) {
 	rootSpacing := time.Duration(math.Sqrt(float64(writeCount)) * float64(spacingPerRoot))
 	p.entryTime, p.spacedTime = now, now+min(time.Duration(writeCount)*spacingPerWrite, rootSpacing, maxSpacing)
-	if p.disk.byteCount += entryBytes; p.getBytesPerSecond() < unpacedBytesPerSecond {
+	if p.getBytesPerSecond() < unpacedBytesPerSecond {
 		p.pacedRate = p.getBytesPerSecond()
-		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), time.Second)
+		delay := min(time.Duration(float64(entryBytes)/p.pacedRate*float64(time.Second)), maxEntryDelay)
 		if p.followerLimit > 0 { // With one large write a second from each shard, the backlog would still grow.
 			delay = max(delay, time.Duration(float64(entryBytes)/p.followerLimit*float64(time.Second)))
 		}

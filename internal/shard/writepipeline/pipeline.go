@@ -9,6 +9,7 @@
 package writepipeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -52,6 +53,10 @@ type Pipeline[C any] struct {
 	unapplied      []entrySize // in log order
 	unappliedBytes int
 	window         replicationWindow
+	// member is nil outside JoinScheduler and LeaveScheduler.
+	member *member
+	// isGrantPartial is whether the Scheduler had no room for all fetched writes.
+	isGrantPartial bool
 }
 
 type entrySize struct {
@@ -71,6 +76,7 @@ type Proposal[C any] struct {
 	index         ids.Index
 	// windowBytes is what awaited commit when it was proposed, itself included.
 	windowBytes int
+	sharedEntry windowEntry
 }
 
 // Outcome stands for a response. Most hold only a version, and a whole one would cost
@@ -104,12 +110,26 @@ func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.isDiskContended = i
 // IsEntryDue reports whether to propose now. If only time is lacking, it also
 // returns the delay after which to ask again.
 func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Duration) {
-	hasWork, size := p.needsEntry, 0
+	hasWork, size, writeBytes := p.needsEntry, 0, 0
 	for _, f := range p.fetches {
 		if f.isDone {
 			hasWork, size = true, size+f.size
+			writeBytes = cmp.Or(writeBytes, f.size/max(len(f.Calls), 1))
 		}
 	}
+	if isDue, delay = p.isWithinOwnLimits(hasWork, size, now); !isDue || p.member == nil {
+		p.YieldTurn(now)
+		return isDue, delay
+	}
+	isDue, delay = p.member.requestTurn(turnRequest{
+		fetchedBytes: size, writeBytes: writeBytes, uncommittedBytes: p.window.usedBytes, hasProposals: p.HasProposals(), needsEntry: p.needsEntry,
+	}, now)
+	p.isGrantPartial = p.member.grantedBytes < size
+	return isDue, min(delay, PacingInterval)
+}
+
+// isWithinOwnLimits is IsEntryDue without the Scheduler, for fetched writes of the given size.
+func (p *Pipeline[C]) isWithinOwnLimits(hasWork bool, size int, now time.Duration) (isDue bool, delay time.Duration) {
 	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 ||
 		len(p.proposals) >= maxPipelineDepth || size < (len(p.proposals)-1)*entryGrowthBytes {
 		return false, 0
@@ -120,7 +140,7 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 	}
 	due := p.pacer.getDueTime(size)
 	if p.needsEntry {
-		due = min(due, p.pacer.entryTime+maxRequestedEntryDelay)
+		due = min(due, p.pacer.entryTime+maxEntryDelay)
 	}
 	if now < due {
 		return false, min(due-now, PacingInterval)
@@ -144,13 +164,19 @@ func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, no
 // EvaluateFetched adds fetched writes to the entry. An error means that a stored
 // result is corrupt; the entry must then not be proposed.
 func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
-	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes, int(p.pacer.getLimit()*maxEntryDuration.Seconds()))
+	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes, 1+int(p.pacer.getLimit()*maxEntryDuration.Seconds()))
+	if p.isGrantPartial {
+		limitBytes = min(limitBytes, p.member.grantedBytes)
+	}
+	hasRoom := func(writeCount int) bool {
+		return p.evaluator.EntryBytes() < limitBytes || writeCount == 0 && limitBytes > 0
+	}
 	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)
 		count := 0
-		for ; err == nil && count < len(f.Writes) && (len(next.Calls)+count == 0 || p.evaluator.EntryBytes() < limitBytes); count++ {
+		for ; err == nil && count < len(f.Writes) && hasRoom(len(next.Calls)+count); count++ {
 			if count%kv.MaxPrefetchCount == 0 {
 				p.evaluator.Prefetch(f.Writes[count:min(count+kv.MaxPrefetchCount, len(f.Writes))])
 			}
@@ -158,6 +184,8 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
 		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {
+			size := f.size * count / (count + len(f.Writes))
+			f.size, p.unevaluatedBytes = f.size-size, p.unevaluatedBytes-size
 			break
 		}
 		p.evaluator.Purge(f.Expired)
@@ -190,6 +218,9 @@ func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
 	p.unapplied, p.unappliedBytes = append(p.unapplied, entrySize{index, next.EntryBytes}), p.unappliedBytes+next.EntryBytes
 	p.window.usedBytes += next.EntryBytes
 	next.windowBytes = p.window.usedBytes
+	if p.member != nil {
+		next.sharedEntry = p.member.addEntry(next.EntryBytes, next.Time)
+	}
 	p.pacer.countEntry(len(next.Calls), next.EntryBytes, next.Time)
 }
 
@@ -203,6 +234,9 @@ func (p *Pipeline[C]) PopCommitted(commit ids.Index, now time.Duration) *Proposa
 	first := p.proposals[0]
 	p.proposals = slices.Delete(p.proposals, 0, 1)
 	p.window.recordCommit(first.EntryBytes, first.windowBytes, now-first.Time)
+	if p.member != nil {
+		p.member.recordCommit(first.sharedEntry, now-first.Time, now)
+	}
 	return first
 }
 

@@ -20,7 +20,7 @@ const (
 type replicationWindow struct {
 	// limitBytes is zero until the first slow commit.
 	usedBytes, limitBytes int
-	minCommitDuration     time.Duration
+	target                commitTarget
 	// maxBytes, unless it is zero, caps limitBytes.
 	maxBytes int
 }
@@ -35,18 +35,37 @@ func (w *replicationWindow) getFreeBytes() int {
 // recordCommit takes an entry's size, usedBytes just after its proposal, and the time since.
 func (w *replicationWindow) recordCommit(entryBytes, usedBytes int, duration time.Duration) {
 	w.usedBytes -= entryBytes
+	w.limitBytes = w.target.adjustLimit(w.limitBytes, maxUnappliedBytes, usedBytes, usedBytes == entryBytes, duration)
+}
+
+// commitTarget sizes a window by the durations of its commits.
+type commitTarget struct{ minCommitDuration time.Duration }
+
+func (c *commitTarget) getDuration() time.Duration {
+	return max(commitMultiple*c.minCommitDuration, minTargetDuration)
+}
+
+// scaleWindow returns what commits within target, if usedBytes take duration.
+func scaleWindow(usedBytes int, duration, target time.Duration) int {
+	return int(float64(usedBytes) * float64(target) / float64(max(duration, time.Microsecond)))
+}
+
+// adjustLimit returns the window that follows limitBytes, which it does not raise beyond maxBytes.
+// isDrained is whether the entry waited behind no more than the smallest window admits.
+func (c *commitTarget) adjustLimit(limitBytes, maxBytes, usedBytes int, isDrained bool, duration time.Duration) int {
 	duration = max(duration, time.Microsecond)
 	// A child's or a successor's first commit may already wait behind its predecessor's backlog.
-	w.minCommitDuration = cmp.Or(w.minCommitDuration, minTargetDuration/2)
+	c.minCommitDuration = cmp.Or(c.minCommitDuration, minTargetDuration/2)
 	// A delay that the smallest window does not remove is the distance to the followers.
-	if duration < w.minCommitDuration || w.limitBytes == minWindowBytes && usedBytes == entryBytes {
-		w.minCommitDuration = duration
+	if duration < c.minCommitDuration || limitBytes == minWindowBytes && isDrained {
+		c.minCommitDuration = duration
 	}
-	target := max(commitMultiple*w.minCommitDuration, minTargetDuration)
-	limitBytes := min(max(int(float64(usedBytes)*float64(target)/float64(duration)), minWindowBytes), maxUnappliedBytes)
+	target := c.getDuration()
+	nextBytes := max(min(scaleWindow(usedBytes, duration, target), maxBytes), minWindowBytes)
 	if duration > 2*target {
-		w.limitBytes = limitBytes
-	} else if duration < target && w.limitBytes > 0 {
-		w.limitBytes = max(w.limitBytes, limitBytes)
+		return nextBytes
+	} else if duration < target && limitBytes > 0 {
+		return max(limitBytes, nextBytes)
 	}
+	return limitBytes
 }

@@ -1,0 +1,218 @@
+package writepipeline
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+const (
+	// A shard whose uncommitted and fetched writes are within maxExemptBytes needs no room in its shared window.
+	maxExemptBytes = 2 << 10
+	// A full window admits an empty entry each probeInterval, in case it is full of entries that cannot commit.
+	probeInterval = 100 * time.Millisecond
+	// Under the log's limit, one turn admits turnDuration of that rate.
+	turnDuration = 10 * time.Millisecond
+	// From minBusyLogShare on, the log and its flushes need the whole disk.
+	minBusyLogShare = 0.5
+	// A waiting leader asks again at each tick. One that has not for waiterTimeout is stuck, and is skipped.
+	waiterTimeout = 200 * time.Millisecond
+)
+
+// Scheduler divides among a node's leaders what its log and their followers can take. So a split
+// multiplies no limit, and a quiet shard goes before the busy ones. It is safe for concurrent use,
+// and the zero value is ready for use.
+type Scheduler struct {
+	mu         sync.Mutex
+	windows    map[string]*sharedWindow
+	disk       diskShare
+	isDiskBusy bool
+	// While disk has a limit, no write is proposed before pacedTime.
+	pacedTime time.Duration
+	// virtualTime and the order of waiters are those of fair queueing, in bytes.
+	virtualTime int
+	waiters     []*member
+	// woken is the first waiter, once it has been told so.
+	woken *member
+}
+
+// member is one Pipeline's part in a Scheduler. Only its own task changes it, and holds Scheduler.mu to do so.
+type member struct {
+	scheduler *Scheduler
+	window    *sharedWindow
+	wake      func()
+	// grantedBytes are reserved for the next entry.
+	grantedBytes int
+	isWaiting    bool
+	requestTime  time.Duration
+	// finishTime is the virtual time at which its last entry ends, and dueTime that at which its next write would.
+	finishTime, dueTime int
+}
+
+// SetLogShare reports the share of the disk's bandwidth that the node's log takes,
+// and how long its batches wait. It should be called a few times a second.
+func (s *Scheduler) SetLogShare(share float64, wait, now time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.disk.update(share, wait, now)
+	s.isDiskBusy = share >= minBusyLogShare || s.disk.limit > 0
+}
+
+// JoinScheduler subjects the Pipeline to s. It shares a window with those that have the same voters, in ascending
+// order. Any task may call wake, which must not block, and after which the owner calls IsEntryDue again.
+func (p *Pipeline[C]) JoinScheduler(s *Scheduler, voters []ids.NodeID, wake func(), now time.Duration) {
+	key := fmt.Sprint(voters)
+	if p.member != nil && p.member.window.key == key {
+		return
+	}
+	p.LeaveScheduler(now)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.windows == nil {
+		s.windows = make(map[string]*sharedWindow)
+	}
+	window := cmp.Or(s.windows[key], &sharedWindow{key: key, limitBytes: initialSharedBytes})
+	window.memberCount++
+	s.windows[key], p.member = window, &member{scheduler: s, window: window, wake: wake}
+}
+
+// LeaveScheduler undoes JoinScheduler, if that was called.
+func (p *Pipeline[C]) LeaveScheduler(now time.Duration) {
+	m := p.member
+	if p.member = nil; m == nil {
+		return
+	}
+	m.scheduler.mu.Lock()
+	defer m.scheduler.unlockAndWake(now)
+	m.withdrawLocked()
+	if m.window.memberCount--; m.window.memberCount == 0 {
+		delete(m.scheduler.windows, m.window.key)
+	}
+}
+
+// YieldTurn lets other leaders pass one that cannot propose.
+func (p *Pipeline[C]) YieldTurn(now time.Duration) {
+	if m := p.member; m != nil && (m.isWaiting || m.grantedBytes > 0) {
+		m.scheduler.mu.Lock()
+		defer m.scheduler.unlockAndWake(now)
+		m.withdrawLocked()
+	}
+}
+
+// findFirstLocked returns the first waiter whose window has room, or nil.
+func (s *Scheduler) findFirstLocked(now time.Duration) *member {
+	for _, m := range s.waiters {
+		if m.window.getFreeBytes() > 0 && now-m.requestTime < waiterTimeout {
+			return m
+		}
+	}
+	return nil
+}
+
+func (s *Scheduler) unlockAndWake(now time.Duration) {
+	first := s.findFirstLocked(now)
+	if first != nil && first != s.woken {
+		defer first.wake()
+	}
+	s.woken = first
+	s.mu.Unlock()
+}
+
+func (m *member) withdrawLocked() {
+	s, w := m.scheduler, m.window
+	w.reservedBytes, m.grantedBytes = w.reservedBytes-m.grantedBytes, 0
+	if m.isWaiting {
+		m.isWaiting, w.waiterCount = false, w.waiterCount-1
+		s.waiters = slices.DeleteFunc(s.waiters, func(other *member) bool { return other == m })
+	}
+}
+
+func (m *member) enqueueLocked(writeBytes int, now time.Duration) {
+	s := m.scheduler
+	if m.requestTime = now; m.isWaiting {
+		return
+	}
+	m.withdrawLocked()
+	m.finishTime = max(m.finishTime, s.virtualTime)
+	m.dueTime, m.isWaiting = m.finishTime+writeBytes, true
+	m.window.waiterCount++
+	position, _ := slices.BinarySearchFunc(s.waiters, m.dueTime+1, func(other *member, dueTime int) int {
+		return cmp.Compare(other.dueTime, dueTime)
+	})
+	s.waiters = slices.Insert(s.waiters, position, m)
+}
+
+// turnRequest describes a Pipeline whose entry is otherwise due.
+type turnRequest struct {
+	// writeBytes estimates the first write of fetchedBytes.
+	fetchedBytes, writeBytes, uncommittedBytes int
+	hasProposals, needsEntry                   bool
+}
+
+// requestTurn sets grantedBytes, which is zero for an entry without writes. Its results are those of Pipeline.IsEntryDue.
+func (m *member) requestTurn(request turnRequest, now time.Duration) (isDue bool, delay time.Duration) {
+	s, w := m.scheduler, m.window
+	s.mu.Lock()
+	defer s.unlockAndWake(now)
+	m.enqueueLocked(request.writeBytes, now)
+	isFirst, isPaced := s.findFirstLocked(now) == m, s.disk.limit > 0 && now < s.pacedTime
+	isExempt := w.getFreeBytes() <= 0 && request.uncommittedBytes+request.fetchedBytes <= maxExemptBytes
+	// Half of a window is free for any leader. Otherwise a queue of waiters, each woken by the last, would outlast its cause.
+	fairBytes := w.getFreeBytes() - w.limitBytes/2
+	// Until something is saturated, a shard that is the only busy one is left to its own window, and so has no slow start.
+	isAlone := !w.hasShrunk && !s.isDiskBusy && w.waiterCount == 1 && w.limitBytes-w.getFreeBytes()-request.uncommittedBytes < minWindowBytes
+	switch {
+	case isAlone:
+		s.virtualTime, fairBytes = max(s.virtualTime, m.finishTime), request.fetchedBytes
+	case isFirst && !isPaced:
+		s.virtualTime = max(s.virtualTime, m.finishTime)
+		fairBytes = max(fairBytes, min(w.getFreeBytes(), w.limitBytes/w.waiterCount))
+	case isExempt, s.disk.limit == 0 && fairBytes >= request.writeBytes:
+	case !request.hasProposals && (request.needsEntry || w.getFreeBytes() <= 0 && now-w.grantTime >= probeInterval):
+		w.grantTime = now
+		return true, 0
+	case isFirst:
+		return false, s.pacedTime - now
+	default:
+		return false, 0
+	}
+	if s.disk.limit > 0 {
+		fairBytes = min(fairBytes, int(s.disk.limit*turnDuration.Seconds()))
+	}
+	m.withdrawLocked()
+	m.grantedBytes = max(min(fairBytes, request.fetchedBytes), request.writeBytes, maxExemptBytes)
+	w.reservedBytes, w.grantTime = w.reservedBytes+m.grantedBytes, now
+	s.chargeLocked(m.grantedBytes, now)
+	return true, 0
+}
+
+// chargeLocked moves pacedTime by byteCount, which is negative for the unused part of a grant.
+func (s *Scheduler) chargeLocked(byteCount int, now time.Duration) {
+	if s.disk.limit > 0 {
+		delay := time.Duration(float64(byteCount) / s.disk.limit * float64(time.Second))
+		s.pacedTime = min(max(s.pacedTime, now-turnDuration)+delay, now+maxEntryDelay)
+	}
+}
+
+func (m *member) addEntry(byteCount int, now time.Duration) windowEntry {
+	s := m.scheduler
+	s.mu.Lock()
+	defer s.unlockAndWake(now)
+	s.disk.byteCount += byteCount
+	if m.grantedBytes > 0 { // An entry without writes does not use up the turn.
+		s.chargeLocked(byteCount-m.grantedBytes, now)
+		m.finishTime += byteCount
+		m.withdrawLocked()
+	}
+	return m.window.addEntry(byteCount)
+}
+
+func (m *member) recordCommit(entry windowEntry, duration, now time.Duration) {
+	m.scheduler.mu.Lock()
+	defer m.scheduler.unlockAndWake(now)
+	entry.recordCommit(duration, now)
+}

@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+)
+
+// throttleLogs makes each machine's syncs take time in proportion to their size.
+func (s *scenario) throttleLogs(bytesPerSecond int) (cancel func()) {
+	writtenBytes := map[*Machine]uint64{}
+	for _, m := range s.Machines {
+		writtenBytes[m] = m.Node().Stats().Log.WrittenBytes
+	}
+	return s.OnEachFailpoint(nil, "raftlog.after-sync", func(m *Machine, _ string) {
+		batchBytes := m.Node().Stats().Log.WrittenBytes - writtenBytes[m]
+		writtenBytes[m] += batchBytes
+		m.running.process.Sleep(time.Duration(batchBytes) * time.Second / time.Duration(bytesPerSecond))
+	})
+}
+
+func TestChildrenOfSaturatedShardQueueNoMoreThanTheirParent(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const childCount = 48
+		defer s.throttleLogs(4 << 20)()
+		splitKeys, value, isStopped := makeSplitKeys(childCount), strings.Repeat("x", 32<<10), false
+		s.repeat(3*time.Millisecond, &isStopped, func() {
+			// These writes stay out of the history: its checker cannot order so many concurrent requests.
+			s.leader.Send(NewPut(string(splitKeys[s.Rand().IntN(len(splitKeys))])+"#", value), func(*pb.Response) {})
+		})
+		s.RunFor(time.Second)
+		split := s.beginSplitInto(childCount, pb.Cut_CUT_LINK)
+		s.waitForChildren(split)
+		for end := s.Elapsed() + 3*time.Second; s.Elapsed() < end; {
+			s.executeThrough(s.leader, NewPut("a#", "1")) // the first child has no other load
+		}
+		isStopped = true
+		s.requireWritePause(promisedWritePause)
+	}, withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 4<<20, 4<<20 }))
+}
