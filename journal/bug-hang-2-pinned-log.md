@@ -10,8 +10,10 @@
 
 **Safety.** The record restates exactly the live entries, so Raft sees no change. The checkpoint that frees the old segments follows it in the log, so a crash leaves one of the two copies. No format changes.
 
-**Rejected.** Rewriting in parts: an append replaces a suffix, so a crash between two parts would lose acknowledged entries. Compacting the segments in the middle: a dropped record may be the one that replaced another group's suffix.
+**What failed.** One record must hold a group's entries: an append replaces a suffix, so a crash between two parts would lose acknowledged ones. The first fix therefore skipped a group above a twelfth of the memory budget. The model tester `stores` showed that a damaged replica's 75 MiB then filled the disk, which 729ebc2 had prevented by ignoring its memory limit.
 
-**Cost and limit.** The copies are at most a quarter of the log that they free. One record holds a group's entries, so a group with more than a twelfth of the memory budget is not rewritten. An uncommitted tail is below that at any budget. Log that a leader keeps for followers may be above it, and is dropped as before when the disk runs short. A damaged replica's whole log may be too, on a node with under 6 GiB; it is released once its shard has a majority.
+**Second fix.** Behind entries that stay, `ShrinkSegments` replaces each segment without a live entry by one batch that has all its mutations, but no entry's data. Dropping the records would be wrong, because one may have replaced another group's suffix. It waits until the truncations are durable, and renames the new file over the old, so a crash leaves either. Earlier releases read such a segment like any other.
 
-**Tests.** `TestShardWithoutQuorumDoesNotPinNodesLog` (simulation), and `TestRewriteChangesNoGroupThroughConcurrentWritesAndCrashes` in `internal/storage/raftlog`.
+**Cost.** The copies are at most a quarter of the log that they free. A shrunk segment is read once, and keeps a few bytes for each entry, and at least 4 KiB, until the entries before it go.
+
+**Tests.** `TestShardWithoutQuorumDoesNotPinNodesLog` (simulation), and `TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes` in `internal/storage/raftlog`.

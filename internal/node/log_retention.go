@@ -81,19 +81,25 @@ func (t *logTruncator) releaseLog() {
 
 // rewriteBlockers moves the entries that still pin segments older than the newest keepBytes to
 // the end of the log. That needs nothing of their replicas, which may have no quorum or no store.
+// Entries that are too many to move keep only their own segments whole.
 func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	log := t.node.shared.Log
+	maxBytes := min(t.node.shared.Budget.Limits.MemoryBytes/rewriteMemoryDivisor, t.node.diskFreeBytes.Load()/2)
 	blockers, totalBytes := log.ListBlockers(keepBytes), int64(0)
 	for _, blocker := range blockers {
-		totalBytes += log.Group(blocker.Shard).BytesAfter(0)
-	}
-	if minLogRewriteGain*totalBytes > log.UsedBytes() {
-		return
-	}
-	maxBytes := min(t.node.shared.Budget.Limits.MemoryBytes/rewriteMemoryDivisor, t.node.diskFreeBytes.Load()/2)
-	for _, blocker := range blockers {
-		if log.PendingBytes()+log.Group(blocker.Shard).BytesAfter(0) <= maxBytes {
-			log.RewriteEntries(blocker.Shard)
+		if byteCount := log.Group(blocker.Shard).BytesAfter(0); byteCount <= maxBytes {
+			totalBytes += byteCount
 		}
+	}
+	isWorthwhile, isPinned := minLogRewriteGain*totalBytes <= log.UsedBytes(), false
+	for _, blocker := range blockers {
+		if isWorthwhile && log.PendingBytes()+log.Group(blocker.Shard).BytesAfter(0) <= maxBytes {
+			log.RewriteEntries(blocker.Shard)
+		} else {
+			isPinned = true
+		}
+	}
+	if isPinned {
+		log.ShrinkSegments(keepBytes)
 	}
 }

@@ -67,6 +67,25 @@ func decodeBatchHeader(content []byte, address batchAddress) (header batchHeader
 	return header, err == nil && header.Address == address
 }
 
+// hasValidPayload checks the batch's payload in its segment's content.
+func (h batchHeader) hasValidPayload(content []byte) bool {
+	payload := content[h.Address.Offset+batchHeaderBytes:]
+	return h.PayloadBytes <= uint64(len(payload)) && computeChecksum(payload[:h.PayloadBytes]) == h.PayloadChecksum
+}
+
+// newDecoder requires hasValidPayload.
+func (h batchHeader) newDecoder(content []byte) decoder {
+	start := h.Address.Offset + batchHeaderBytes
+	return decoder{data: content[:start+int64(h.PayloadBytes)], offset: int(start)}
+}
+
+// finishPayload describes the payload that follows the header's space in buffer, and pads buffer to whole blocks.
+func (h *batchHeader) finishPayload(buffer []byte) []byte {
+	payload := buffer[batchHeaderBytes:]
+	h.PayloadBytes, h.PayloadChecksum = uint64(len(payload)), computeChecksum(payload)
+	return append(buffer, zeroBlock[:roundUpToBlock(int64(len(buffer)))-int64(len(buffer))]...)
+}
+
 // mutation is the stored form of a Write. A batch's payload is a series of them.
 type mutation struct {
 	shard     ids.ShardID

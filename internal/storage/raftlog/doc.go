@@ -29,5 +29,6 @@
 // appends a checkpoint of every group's metadata, hard state and truncation
 // point. Once that is durable, it renames those segments for reuse, because
 // overwriting allocated blocks changes no file system metadata to sync. Entries
-// that must stay for long are appended again, by RewriteEntries.
+// that must stay for long are appended again, by RewriteEntries. If they are too
+// many, ShrinkSegments empties the segments that follow them.
 package raftlog

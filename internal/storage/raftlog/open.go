@@ -122,14 +122,13 @@ func (r *recovery) replaySegment(segment *segment) error {
 		if !ok {
 			break
 		}
-		start := r.end.Offset + batchHeaderBytes
-		if payload := r.content[start:]; header.PayloadBytes > uint64(len(payload)) ||
-			computeChecksum(payload[:header.PayloadBytes]) != header.PayloadChecksum {
+		if !header.hasValidPayload(r.content) {
 			r.isTailTorn = true
 			break
 		}
-		end := start + int64(header.PayloadBytes)
-		if err := r.replayBatch(segment, header, decoder{data: r.content[:end], offset: int(start)}); err != nil {
+		payload := header.newDecoder(r.content)
+		end := int64(len(payload.data))
+		if err := r.replayBatch(segment, header, payload); err != nil {
 			return err
 		}
 		r.last, r.end.Offset, segment.usedBytes = header, roundUpToBlock(end), roundUpToBlock(end)

@@ -21,8 +21,8 @@ func (r rewriteInterceptor) HitFailpoint(name string) {
 	}
 }
 
-func TestRewriteChangesNoGroupThroughConcurrentWritesAndCrashes(t *testing.T) {
-	rewriteCount := 0
+func TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes(t *testing.T) {
+	rewriteCount, shrinkCount := 0, 0
 	for seed := range uint64(30) {
 		c := &modelChecker{harness: newHarness(t, seed), history: make([][modelShardCount]modelGroup, 1)}
 		c.options.SegmentBytes, c.options.CacheBytes = blockBytes<<c.random.IntN(5), 1<<c.random.IntN(18)
@@ -46,8 +46,13 @@ func TestRewriteChangesNoGroupThroughConcurrentWritesAndCrashes(t *testing.T) {
 				c.history = append(c.history, c.history[len(c.history)-1])
 				rewriteCount++
 			}
+			if c.log.ShrinkSegments(c.random.Int64N(8 * blockBytes)); int(c.log.position) == len(c.history) {
+				c.history = append(c.history, c.history[len(c.history)-1])
+				shrinkCount++
+			}
 			c.checkGroups()
 		}
 	}
 	require.Greater(t, rewriteCount, 300)
+	require.Greater(t, shrinkCount, 100)
 }

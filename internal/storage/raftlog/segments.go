@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -35,6 +36,8 @@ type segment struct {
 	number segmentNumber
 	// Guarded by segmentSet.mu. A recycled file is larger than its used part.
 	usedBytes, fileBytes int64
+	// isShrunk is set from when ShrinkSegments selects the segment.
+	isShrunk atomic.Bool
 
 	mu          sync.RWMutex // keeps the file from being closed or reused during a read
 	file        vfs.File

@@ -83,9 +83,7 @@ func (w *writer) encodeBatch() {
 		w.header.Position = r.position
 		w.header.FirstSegment = max(w.header.FirstSegment, r.firstSegment)
 	}
-	payload := buffer[batchHeaderBytes:]
-	w.header.PayloadBytes, w.header.PayloadChecksum = uint64(len(payload)), computeChecksum(payload)
-	buffer = append(buffer, zeroBlock[:roundUpToBlock(int64(len(buffer)))-int64(len(buffer))]...)
+	buffer = w.header.finishPayload(buffer)
 	w.header.IsSealed = w.log.segments.shouldSeal(w.header.Address.Offset + int64(len(buffer)))
 	w.header.encodeInto(buffer)
 	w.buffer, w.extents = alignToBlock(buffer), extents
