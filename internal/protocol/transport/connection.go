@@ -102,7 +102,7 @@ func (c *connection) writeLocked(batch *peerpb.MessageBatch) (ok bool) {
 		c.unacknowledgedSince.CompareAndSwap(0, int64(c.transport.getElapsed()))
 	}
 	err := c.conn.Send(batch)
-	c.segments.countFrame()
+	c.segments.isActive.Store(true)
 	if err != nil {
 		c.close(err)
 	}

@@ -60,6 +60,10 @@ func TestReplacesConnectionWhoseFramesAreNotAcknowledged(t *testing.T) {
 
 	dropInboundPackets(t, <-accepted)
 	require.True(t, first.Send(2, newPing(2)))
+	waitUntil(t, func() bool { // The loss must show without a further write.
+		_, lostCount := first.GetSegmentCounts(2)
+		return lostCount > 0
+	})
 	waitUntil(t, func() bool { return first.downCount.Load() > 0 })
 	waitUntil(t, func() bool { return first.Send(2, newPing(3)) })
 	require.EqualValues(t, 3, second.receiveMessage(t).Ping.SentNanos)

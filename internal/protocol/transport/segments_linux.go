@@ -9,15 +9,15 @@ import (
 )
 
 // readSegmentCounts does not count a retransmission that the receiver reported as a duplicate.
-func readSegmentCounts(conn *rpc.Conn) (sentCount, lostCount uint32, ok bool) {
+func readSegmentCounts(conn *rpc.Conn) (reading segmentReading, ok bool) {
 	socket, err := conn.Socket.Conn.(syscall.Conn).SyscallConn()
 	if err != nil {
-		return 0, 0, false
+		return reading, false
 	}
 	_ = socket.Control(func(descriptor uintptr) { // ok stays false on a closed socket
 		if info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
-			sentCount, lostCount, ok = info.Data_segs_out, info.Total_retrans-info.Dsack_dups, true
+			reading, ok = segmentReading{info.Data_segs_out, info.Total_retrans - info.Dsack_dups, info.Unacked > 0}, true
 		}
 	})
-	return sentCount, lostCount, ok
+	return reading, ok
 }

@@ -5,4 +5,4 @@ package transport
 import "github.com/finchline/splitkv/internal/protocol/rpc"
 
 // readSegmentCounts fails: it needs Linux's TCP_INFO.
-func readSegmentCounts(*rpc.Conn) (sentCount, lostCount uint32, ok bool) { return 0, 0, false }
+func readSegmentCounts(*rpc.Conn) (reading segmentReading, ok bool) { return reading, false }

@@ -2,6 +2,7 @@ package leadership
 
 import (
 	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -49,6 +50,7 @@ type Monitor struct {
 	lastReadings            Readings
 	lastUpdate              time.Duration
 	verdict                 verdict
+	losses                  lossyPeerDetector
 }
 
 type assessment struct {
@@ -58,6 +60,7 @@ type assessment struct {
 	slowReason  string
 	probeTarget ids.NodeID
 	urgentPeers []ids.NodeID
+	lossyPeers  []ids.NodeID
 	verdict     verdict
 }
 
@@ -72,7 +75,7 @@ type peerSamples struct {
 
 // NewMonitor returns a Monitor to which every node is healthy.
 func NewMonitor(self ids.NodeID) *Monitor {
-	m := &Monitor{self: self, peers: map[ids.NodeID]*peerSamples{}}
+	m := &Monitor{self: self, peers: map[ids.NodeID]*peerSamples{}, losses: lossyPeerDetector{}}
 	m.published.Store(&assessment{})
 	return m
 }
@@ -124,6 +127,7 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	next.sample = m.encodeHealth(next.view.nodes[m.self], now)
 	next.sample.IsSuspect, next.verdict = isSuspect, m.verdict
 	next.probeTarget, next.urgentPeers = next.view.findProbeTarget(readings.VoterSets), next.view.listUrgentPeers(readings.VoterSets)
+	next.lossyPeers = m.losses.update(m.self, readings, now)
 	m.published.Store(next)
 }
 
@@ -206,12 +210,17 @@ func (m *Monitor) GetMaxUncommittedBytes() int {
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }
 
-// IsSlow reports whether node, which may be this one, has declared itself slow.
+// IsSlow reports whether node, which may be this one, has declared itself slow, or IsLossy.
 func (m *Monitor) IsSlow(node ids.NodeID) bool {
 	if node == m.self {
 		return m.GetSlowReason() != ""
 	}
-	return m.published.Load().view.nodes[node].isSlow
+	return m.published.Load().view.nodes[node].isSlow || m.IsLossy(node)
+}
+
+// IsLossy reports whether this node loses many of its packets to node, and none to at least half of its fellow voters.
+func (m *Monitor) IsLossy(node ids.NodeID) bool {
+	return slices.Contains(m.published.Load().lossyPeers, node)
 }
 
 // IsProbablySlow is IsSlow, but includes this node from halfway to its verdict.

@@ -58,7 +58,7 @@ func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
 func (e *electionDriver) awaitFirstLeader(firstLeader ids.ReplicaID) {
 	r := e.replica
 	term, delay := r.group.term, candidateStagger*time.Duration(1+e.getRank(firstLeader))
-	if node := r.group.findNode(firstLeader); r.shared.Peers.IsLive(node) {
+	if node := r.group.findNode(firstLeader); r.shared.Peers.IsLive(node) && !r.shared.Health.IsLossy(node) {
 		delay += appointmentTimeout + r.shared.Peers.GetTimeoutExtension(node)/2
 	}
 	e.campaignAfter(delay, func() bool { return r.group.term == term })
@@ -95,6 +95,7 @@ func (e *electionDriver) scheduleRetry() {
 
 func (e *electionDriver) tick() {
 	r := e.replica
+	r.checkLossyLeader()
 	if r.group.leaderID == 0 && r.group.raft.HasUnsyncedVote() { // The timeout is for the other members.
 		return
 	}
