@@ -22,8 +22,9 @@ type connection struct {
 	pingedAt        time.Duration // the ping after the last batch received
 	checkedAt       time.Duration // the last check of its liveness
 
-	// hasUnreadBytes is sampled before each check of a silent connection.
+	// hasUnreadBytes and transfer are sampled before each check of a silent connection.
 	hasUnreadBytes atomic.Bool
+	transfer       transferMeter
 	sender         sender
 }
 
@@ -43,6 +44,12 @@ func (c *connection) hasPingTimedOut(timeout, now time.Duration) bool {
 // replace healthy connections, and the dials would take the rest of its CPU.
 func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool {
 	return connection.isSilentFor(c.selector.GetCheckInterval(), now) && connection.hasUnreadBytes.Load()
+}
+
+// isTransferring reports whether connection's attempts and pings wait behind a frame that is making progress.
+// Other nodes are likely behind the same link, so a repeat or a probe would only take its bandwidth.
+func (c *Client) isTransferring(connection *connection, now time.Duration) bool {
+	return connection.transfer.hasProgressedWithin(c.config.AttemptTimeout-c.selector.GetCheckInterval(), now)
 }
 
 // checkLiveness pings a node that has answered nothing for half of its silence

@@ -44,23 +44,24 @@ func (c *Client) updateWakeTime() bool {
 
 func (c *Client) handleTimer() {
 	dueTime := readClock()
-	for connection := range c.findSilentConnections(dueTime) {
+	for connection, silenceStart := range c.findSilentConnections(dueTime) {
 		connection.hasUnreadBytes.Store(connection.sender.socket.Socket.HasUnreadBytes())
+		connection.transfer.sampleSocket(connection.sender.socket, silenceStart, c.selector.GetCheckInterval(), dueTime)
 	}
 	for isDone := false; !isDone; {
 		isDone = c.runDueSteps(dueTime)
 	}
 }
 
-// findSilentConnections returns those of the calls that are due at dueTime.
-func (c *Client) findSilentConnections(dueTime time.Duration) map[*connection]struct{} {
+// findSilentConnections returns those of the calls that are due at dueTime, each with the start of its silence.
+func (c *Client) findSilentConnections(dueTime time.Duration) map[*connection]time.Duration {
 	c.mutex.Lock()
 	defer c.unlock()
 	c.timer.wakeTime.Store(0)
-	silent := map[*connection]struct{}{}
+	silent := map[*connection]time.Duration{}
 	c.schedule.visitDueCalls(0, dueTime, func(call *call) {
 		if call.connection != nil && call.connection.isSilentFor(c.selector.GetCheckInterval(), dueTime) {
-			silent[call.connection] = struct{}{}
+			silent[call.connection] = call.connection.unansweredSince
 		}
 	})
 	return silent

@@ -26,6 +26,7 @@ func (*Socket) Wake()                                {}
 func (*Socket) Yield()                               {}
 func (*Socket) HasBacklog() bool                     { return false }
 func (*Socket) HasUnreadBytes() bool                 { return false }
+func (*Socket) GetSendCounts() (uint64, uint64)      { return 0, 0 }
 func (*Socket) IsDrained() bool                      { return true }
 func (*Socket) WaitForBacklog()                      {}
 func NewGroup(int, func(loopIndex int)) *Group       { return &Group{} }

@@ -119,17 +119,31 @@ func (s *Socket) IsDrained() bool { return !s.isReadable }
 
 // HasUnreadBytes reports whether the kernel holds received bytes. Any goroutine may call it.
 func (s *Socket) HasUnreadBytes() bool {
+	var count uint32
+	s.queryKernel(func(descriptor int) { count, _ = unix.IoctlGetUint32(descriptor, unix.SIOCINQ) })
+	return count > 0
+}
+
+// GetSendCounts returns how many bytes the other end has acknowledged, and how many the kernel has accepted. Any goroutine may call it.
+func (s *Socket) GetSendCounts() (acknowledgedBytes, writtenBytes uint64) {
+	s.queryKernel(func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			queuedBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+			acknowledgedBytes, writtenBytes = info.Bytes_acked, info.Bytes_acked+uint64(queuedBytes)
+		}
+	})
+	return acknowledgedBytes, writtenBytes
+}
+
+// queryKernel keeps the descriptor open during query. On a closed socket, query fails or does not run.
+func (s *Socket) queryKernel(query func(descriptor int)) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	// A closed socket fails these calls, and has nothing to read.
-	var count uint32
-	query := func(descriptor uintptr) { count, _ = unix.IoctlGetUint32(int(descriptor), unix.SIOCINQ) }
 	if s.loop != nil {
-		query(uintptr(s.descriptor))
+		query(s.descriptor)
 	} else if raw, err := s.SyscallConn(); err == nil {
-		_ = raw.Control(query)
+		_ = raw.Control(func(descriptor uintptr) { query(int(descriptor)) })
 	}
-	return count > 0
 }
 
 // Write accepts all of data. The caller must bound the backlog, with HasBacklog

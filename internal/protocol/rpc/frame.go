@@ -11,6 +11,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/platform/eventloop"
@@ -44,6 +45,8 @@ type Conn struct {
 	// payload is the received part of a frame, and its capacity the frame's size.
 	payload  []byte
 	checksum uint32
+	// partialFrameBytes is the length of payload, for other goroutines.
+	partialFrameBytes atomic.Int64
 }
 
 func newConn(connection net.Conn, readBufferBytes int) *Conn {
@@ -90,18 +93,24 @@ func (c *Conn) Receive(message Message) error {
 			return err
 		}
 	}
-	count, err := io.ReadFull(c.reader, c.payload[len(c.payload):cap(c.payload)])
-	payload := c.payload[:len(c.payload)+count]
-	if err != nil {
-		c.payload = payload
-		return newTruncationError(err)
+	for len(c.payload) < cap(c.payload) {
+		count, err := c.reader.Read(c.payload[len(c.payload):cap(c.payload)])
+		if c.payload = c.payload[:len(c.payload)+count]; len(c.payload) == cap(c.payload) {
+			c.partialFrameBytes.Store(0)
+		} else if c.partialFrameBytes.Store(int64(len(c.payload))); err != nil {
+			return newTruncationError(err)
+		}
 	}
+	payload := c.payload
 	c.payload = nil
 	if crc32.Checksum(payload, castagnoli) != c.checksum {
 		return errors.New("frame checksum mismatch")
 	}
 	return message.UnmarshalVTUnsafe(payload)
 }
+
+// GetPartialFrameBytes returns how much of an incomplete frame has arrived. Any goroutine may call it.
+func (c *Conn) GetPartialFrameBytes() int { return int(c.partialFrameBytes.Load()) }
 
 func (c *Conn) receiveHeader() error {
 	header, err := c.reader.Peek(frameHeaderBytes)
