@@ -94,3 +94,17 @@ func TestNewlyIsolatedMemberRejectsClientsThatKeepRoutes(t *testing.T) {
 		require.Empty(t, f.responses, "the hold paces the retries of a lasting outage")
 	}
 }
+
+func TestReplyIsDiscardedOnlyOnceItsCallHasEnded(t *testing.T) {
+	gateway, leader := newFixture(t), newFixture(t)
+	gateway.submit(newPut(10, "a"), newIdentifiedPut(11, "a"))
+	leader.unreachable = []ids.NodeID{5}
+	leader.replies.send(5, &peerpb.ForwardReply{Id: gateway.takeMessage(1).Forward.Id})
+	for leader.replies.hasBacklog(5) {
+		leader.RunFor(resendInterval)
+		gateway.tickAfter(resendInterval)
+	}
+	gateway.RunFor(resendInterval)
+	require.Len(t, gateway.responses, 2)
+	gateway.requireOutcomes(map[uint64]pb.Outcome{10: pb.Outcome_OUTCOME_UNKNOWN, 11: pb.Outcome_OUTCOME_UNKNOWN})
+}

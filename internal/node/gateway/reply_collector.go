@@ -68,7 +68,8 @@ func (c *replyCollector) flushLocked() {
 // HasRoom makes a peer's reads wait while its lane is full.
 func (c *replyCollector) HasRoom(uint64, int) bool { return !c.gateway.replies.hasBacklog(c.to) }
 
-// replySender keeps the replies for which the network had no room, until it has.
+// replySender keeps the replies for which the network had no room, until it has. It discards
+// one after forwardTimeout, by when the forwarding node has answered the calls by itself.
 type replySender struct {
 	gateway *Gateway
 	// isBacklogged is set exactly while a timer is.

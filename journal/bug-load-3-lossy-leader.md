@@ -1,0 +1,22 @@
+# LOAD-3: a node that lost 40% of its packets kept its leaderships
+
+**Found by** the model tester `pause`: `pause/lossy-node-at-cutover.sh`.
+
+**Symptom.** Writes paused for up to 5.5 s.
+
+**Causes.**
+
+- Only the node itself could call itself slow. Confirming that, telling its peers and handing over all needed round trips over the lossy links. Stray messages meanwhile restarted its followers' timers.
+- A connection's loss was read after every 16 frames written. One that stalls gets few writes, so heavy loss showed late.
+
+**Fix.** The counters are read on demand, for connections with unacknowledged writes. Each node judges its fellow voters by its own latest segments to them (`leadership/lossy_peers.go`). Followers start the existing deposal against a lossy leader at once, from their ticks, and ignore a lossy candidate's pre-votes for up to 2 s.
+
+**Safety.** The change only starts pre-votes, waives the leader's lease and drops messages, as the deposal already did. Who may vote, and what a vote needs, are unchanged.
+
+**What failed.** At first a follower that called itself slow took no part, as in the old deposal. The previous trial's victim still did so, and two of six trials took 1.6 and 2.3 s. Its clean link to the third voter is evidence enough.
+
+**Results.** The script's six trials took 512 to 1,011 ms. Five with 15, 30 and 60% loss took 257 to 1,010 ms. `TestFollowersReplaceLossyLeaderWithoutItsHelp` fails without the fix, and `TestReplacesConnectionWhoseFramesAreNotAcknowledged` does not finish. `TestOneLossyLinkOrBurstDeposesNobody` guards the other side.
+
+**Cost.** One `TCP_INFO` call for each active connection at each health reading. A deposal leaves the leader's proposed writes in doubt. A follower whose link alone is lossy ignores its leader half of the time.
+
+**Open.** With the leader's outgoing link capped at 300 kbit/s (`FAULTS=limit300kbit:L`), one trial still had a write of 8.6 s. By reading, its followers see little loss, and its own verdict needs round trips that its full link delays for seconds.

@@ -1,0 +1,13 @@
+# LOAD-7: the Go client closed a connection that was delivering its response
+
+**Found by** the model tester `clients`: `clients/slow-link-never-completes.sh`.
+
+**Symptom.** At 4 Mbit/s, a scan of 2 MB failed after 10 s. Plain gRPC took 4.1 s.
+
+**Cause.** Only a complete frame counted as contact, and the ping's answer waited behind the page. A large request had the same problem.
+
+**Fix.** The client samples a silent connection. While an incomplete frame grows, or bytes that have waited for 250 ms are being acknowledged, by 2 KiB at a time, it neither pings, probes nor times an attempt out. The call's deadline still applies. Acknowledgements alone would not do, because a paused node's kernel sends them too.
+
+**Test.** `TestLargeFrameOnSlowLinkOutlastsAttemptTimeout` does not finish without the fix, in either direction. The script passes.
+
+**Cost.** A node that fails in the middle of a large frame is left up to 0.75 s later. Only Linux reports the progress of a request.
