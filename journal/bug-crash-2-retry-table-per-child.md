@@ -21,6 +21,8 @@
 | `pause`, 1 GiB | 1,171, 1,770 MiB | 526, 256 MiB |
 | `guards`, 1 GiB | 603, 1,565 MiB | 346, 255 MiB |
 
+On directories on which 729ebc2 passed 1 GiB at the start, nodes peak at 263 MiB and have all 8,000 records. Their stores shrink to 2 MiB within 50 s.
+
 **Cost.** Flushes with large states take turns. An idle shard flushes once more after a burst.
 
-**What remains.** Each child still writes the inherited results to its own store, until they expire: 940 MiB for 64 children in the `pause` script. A result does not name its key, so a child cannot drop its siblings'. That, or one file for all children, needs a new cluster version.
+**What remains.** Each child still writes the inherited results to its own store, until they expire: 940 MiB for 64 children in the `pause` script. A result does not name its key, so a child cannot drop its siblings'. That, or one file for all children, needs a new cluster version. `TestKnownBugChildStoresItsSiblingsRetryResults` shows it.

@@ -20,7 +20,10 @@ const largeStateBytes = 4 << 20
 func newThreadedEngine(t *testing.T, fs vfs.FS) *storage.Engine {
 	system := env.NewSystem()
 	t.Cleanup(system.Close)
-	engine := storage.NewEngine(storage.Options{FS: fs, Runtime: system, OnFailure: func(err error) { t.Error(err) }})
+	engine := storage.NewEngine(storage.Options{
+		FS: fs, Runtime: system, OnFailure: func(err error) { t.Error(err) },
+		BlockCacheBytes: 1 << 20, // too small for a state; without cgo, or under the race detector, Pebble caches on the heap
+	})
 	t.Cleanup(engine.Close)
 	return engine
 }
