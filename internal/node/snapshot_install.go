@@ -35,9 +35,14 @@ func (s *replicaSet) canCreateLocked(shard ids.ShardID, id ids.ReplicaID) bool {
 // the local log, and so would replace writes that this node acknowledged. Only
 // a leader of their term, or of a later one, is sure to have them too.
 func (s *replicaSet) wouldDropNewerLog(offer *peerpb.SnapshotOffer, index ids.Index) bool {
-	log := s.shared.Log.Group(offer.Shard.ShardID())
-	first, _ := log.FirstIndex()
-	return uint64(index)+1 < first && ids.Term(offer.LeaderTerm) < log.LastEntry().Term
+	shard := offer.Shard.ShardID()
+	return s.precedesLog(shard, index) && ids.Term(offer.LeaderTerm) < s.shared.Log.Group(shard).LastEntry().Term
+}
+
+// precedesLog reports whether the local log has been truncated past index.
+func (s *replicaSet) precedesLog(shard ids.ShardID, index ids.Index) bool {
+	first, _ := s.shared.Log.Group(shard).FirstIndex()
+	return uint64(index)+1 < first
 }
 
 func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
@@ -113,6 +118,14 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 	}
 }
 
+// keepsRaftState reports whether record is that of the damaged replica id, and a snapshot at index
+// leaves it its term, its vote and every entry that can commit. A release that
+// records no Damage may have marked the store because the log had lost entries.
+func (s *replicaSet) keepsRaftState(record *statepb.Catalog, id ids.ReplicaID, index ids.Index) bool {
+	return record.GetReplicaId() == uint64(id) && record.Damage != statepb.Catalog_DAMAGE_UNSPECIFIED &&
+		!s.precedesLog(record.Shard.ShardID(), index)
+}
+
 // create starts a replica from a snapshot. It starts as recovering if
 // the node may have held and forgotten it.
 func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID, done func()) bool {
@@ -138,10 +151,14 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 		done()
 	}
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(onDurable) }, func(batch *catalog.Batch) {
-		batch.Create(&statepb.Catalog{
+		record := &statepb.Catalog{
 			State: statepb.Catalog_STATE_ACTIVE, Shard: state.Shard, ReplicaId: uint64(id),
 			Directory: installation.Name, Recovering: !s.hasNeverHeldLocked(batch, state.Shard, recorded),
-		}, state.Entry)
+		}
+		if old := batch.Get(shard); s.keepsRaftState(old, id, state.Entry.Index) {
+			record.Recovering, record.VoteFloorTerm, record.RecoveredThroughIndex = old.Recovering, old.VoteFloorTerm, old.RecoveredThroughIndex
+		}
+		batch.Create(record, state.Entry)
 	})
 	return true
 }

@@ -167,7 +167,12 @@ func (n *Node) openStores() (opened []replica.Options, _ error) {
 			return opened, fmt.Errorf("open store of shard %d: %w", shard, err)
 		default:
 			n.replicas.reportDamage(shard, err)
-			records.Update(nil, func(batch *catalog.Batch) { setState(batch, shard, statepb.Catalog_STATE_DAMAGED) })
+			records.Update(nil, func(batch *catalog.Batch) {
+				setState(batch, shard, statepb.Catalog_STATE_DAMAGED)
+				if errors.Is(err, errStoreMismatch) { // The log may be the older of the two.
+					batch.Edit(shard, func(record *statepb.Catalog) { record.Recovering = true })
+				}
+			})
 		}
 	}
 	n.replicas.abandonOrphanedChildren()
