@@ -1,12 +1,16 @@
 package simulation
 
 import (
+	"regexp"
 	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
+
+// unorderedTableName matches the part of an error about a damaged MANIFEST that Pebble takes from the iteration of a map.
+var unorderedTableName = regexp.MustCompile(`file deleted L\d\.\d+`)
 
 const (
 	minLinkDelay = 100 * time.Microsecond
@@ -132,7 +136,7 @@ func (n *Network) send(from *incarnation, to ids.NodeID, message *peerpb.Message
 	data, err := message.MarshalVT()
 	c.requireNoError(err, "encode message")
 	if message.Snapshot.GetChunk() == nil { // Pebble's manifest holds real times
-		c.Trace(data)
+		c.Trace(unorderedTableName.ReplaceAll(data, nil))
 	}
 	packet := &Packet{From: from.machine, To: target, fromID: from.machine.ID, toID: to, data: data}
 	packet.Message = n.decodePacket(packet)
