@@ -9,11 +9,11 @@ import (
 
 // A write's deadline is in cluster time, and SettledAt says when that has passed.
 // Both rest on a time that a majority of some shard's clocks has reached: a
-// node's confirmed time, or a shard's log time. A reading can only be late.
+// node's confirmed time, or the time in a shard's rejection. A reading can only be late.
 
 const (
 	// timeQueryDeadline has passed in every shard. A write that carries it cannot
-	// apply, and its rejection tells the shard's log time.
+	// apply, and its rejection tells the shard's time.
 	timeQueryDeadline ids.Timestamp = 1
 	// maxReadingDelay is the longest round trip whose reading may set the time back.
 	maxReadingDelay = time.Second
@@ -78,7 +78,7 @@ func (c *Client) renewWriteDeadline(call *call, result *pb.Response, now time.Du
 	if result.Failure.GetReason() != ReasonDeadlinePassed {
 		return false
 	}
-	c.clusterTime.update(newTimeReading(result.Failure.LogTimeMicros, true, now), false)
+	c.clusterTime.update(newTimeReading(result.Failure.ShardTimeMicros, true, now), false)
 	deadline := c.estimateWriteDeadline(call)
 	if result.Outcome != pb.Outcome_OUTCOME_REJECTED || deadline.Sub(call.writeDeadline) < maxReadingDelay {
 		return false
@@ -93,7 +93,7 @@ func (c *Client) getSettleTime(call *call) time.Time {
 	defer c.unlock()
 	reading := c.clusterTime
 	if !reading.isConfirmed {
-		// The leader's release tells no log time. One of these two clocks may be ahead.
+		// The leader's release tells no time. One of these two clocks may be ahead.
 		reading.epoch = min(reading.epoch, c.wallEpoch)
 	}
 	settleTime := call.writeDeadline.Add(pb.SettleDelay).Sub(reading.epoch)

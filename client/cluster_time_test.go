@@ -16,7 +16,7 @@ func rejectPassedDeadline(e exchange, logTimeMicros int64) *pb.Response {
 		return nil
 	}
 	rejection := newRejection(ReasonDeadlinePassed, "write deadline passed")
-	rejection.Failure.LogTimeMicros = logTimeMicros
+	rejection.Failure.ShardTimeMicros = logTimeMicros
 	return rejection
 }
 

@@ -17,6 +17,8 @@ While the leader runs an earlier release, which sends no log time, the client us
 
 **Rejected.** The median of the client's clock and several nodes': a client often knows one node, and may share its machine. Sending time 0 while unconfirmed: clients of 729ebc2 would have every write rejected. Pinging the system shard's voters: every new node of a large cluster would dial the same three.
 
+**What failed.** The rejection first carried the log time itself, which stays ahead after a majority of one shard's clocks has been. The model tester `transfers` showed that the client took it to a healthy shard, whose write then applied after `SettledAt`. The leader now sends its log time only if its clocks allow it, and else their early bound (`TestPassedDeadlineTellsNoTimeThatTheClocksDeny` in `internal/shard/kv`).
+
 **Cost.** One more round trip for a client's first writes through an unconfirmed node; one ping every 5 s from a node without replicas; `SettledAt` is later by 1% of the time since the last reading. The new protobuf fields are ignored by earlier releases.
 
 **Tests.** `TestWrongClockDoesNotMoveClusterTime` (simulation); `TestManyPeersOnOneWrongClockDoNotMoveClusterTime` and `TestOneClockConfirmsNoClusterTime` in `internal/shard/peers`; `TestWrongClockOfOneNodeDoesNotSettleWriteEarly` and `TestUnansweredWriteWithoutConfirmedTimeCannotApply` in `client`.

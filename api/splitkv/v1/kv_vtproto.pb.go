@@ -423,7 +423,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.Message = m.Message
 	r.RetryDelayMs = m.RetryDelayMs
 	r.Transient = m.Transient
-	r.LogTimeMicros = m.LogTimeMicros
+	r.ShardTimeMicros = m.ShardTimeMicros
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1302,7 +1302,7 @@ func (this *Failure) EqualVT(that *Failure) bool {
 	if this.Transient != that.Transient {
 		return false
 	}
-	if this.LogTimeMicros != that.LogTimeMicros {
+	if this.ShardTimeMicros != that.ShardTimeMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2782,8 +2782,8 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.LogTimeMicros != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTimeMicros))
+	if m.ShardTimeMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTimeMicros))
 		i--
 		dAtA[i] = 0x28
 	}
@@ -4213,8 +4213,8 @@ func (m *Failure) SizeVT() (n int) {
 	if m.Transient {
 		n += 2
 	}
-	if m.LogTimeMicros != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogTimeMicros))
+	if m.ShardTimeMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMicros))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6919,9 +6919,9 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 			m.Transient = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMicros", wireType)
 			}
-			m.LogTimeMicros = 0
+			m.ShardTimeMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -6931,7 +6931,7 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LogTimeMicros |= int64(b&0x7F) << shift
+				m.ShardTimeMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11934,9 +11934,9 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Transient = bool(v != 0)
 		case 5:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LogTimeMicros", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field ShardTimeMicros", wireType)
 			}
-			m.LogTimeMicros = 0
+			m.ShardTimeMicros = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -11946,7 +11946,7 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.LogTimeMicros |= int64(b&0x7F) << shift
+				m.ShardTimeMicros |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -61,6 +61,8 @@ type Evaluator struct {
 	entry   entryBuilder
 	index   ids.Index
 	ttlBase ids.Timestamp
+	// shardTime is the log time, unless the clocks have since been set back before it.
+	shardTime ids.Timestamp
 
 	// Scratch space.
 	storeKey []byte
@@ -93,6 +95,9 @@ func (e *Evaluator) BeginEntry(index ids.Index, now TimeBounds) {
 	e.index = index
 	e.entry.LogTime = max(e.entry.LogTime, now.Earliest)
 	e.ttlBase = max(e.entry.LogTime, now.Latest).Add(expiryGrace)
+	if e.shardTime = e.entry.LogTime; e.shardTime > now.Latest {
+		e.shardTime = now.Earliest
+	}
 	e.entry.begin()
 	e.retries.prune(e.entry.LogTime)
 }
@@ -170,9 +175,9 @@ func (e *Evaluator) refuseWriteID(write *Write, acknowledged bool, response *pb.
 		}
 	case deadline < e.entry.LogTime:
 		response.Failure = &pb.Failure{
-			Reason:        pb.Failure_REASON_DEADLINE_PASSED,
-			Message:       fmt.Sprintf("write deadline passed %v ago", e.entry.LogTime.Sub(deadline)),
-			LogTimeMicros: int64(e.entry.LogTime),
+			Reason:          pb.Failure_REASON_DEADLINE_PASSED,
+			Message:         fmt.Sprintf("write deadline passed %v ago", e.entry.LogTime.Sub(deadline)),
+			ShardTimeMicros: int64(e.shardTime),
 		}
 	case deadline > e.ttlBase.Add(pb.MaxWriteDeadline+deadlineSlack):
 		response.Failure = &pb.Failure{

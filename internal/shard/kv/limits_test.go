@@ -194,3 +194,15 @@ func TestTTLCoversTheOffsetBetweenCorrectClocks(t *testing.T) {
 	s.now = start.Add(ttl - time.Millisecond + maxClockError)
 	require.Equal(t, pb.Outcome_OUTCOME_CONFLICT, s.execute(newHold("p#seat", 0)).Outcome)
 }
+
+// Log time stays ahead after a majority of clocks was, and a client would take it to other shards.
+func TestPassedDeadlineTellsNoTimeThatTheClocksDeny(t *testing.T) {
+	s := newTestShard(t)
+	txn, now := newHold("p#seat", 0), s.now
+	txn.WriteId = s.newWriteID(1, false)
+	for _, s.now = range []ids.Timestamp{now.Add(time.Hour), now} {
+		failure := s.execute(txn).Failure
+		require.Equal(t, pb.Failure_REASON_DEADLINE_PASSED, failure.GetReason())
+		require.EqualValues(t, s.now, failure.ShardTimeMicros)
+	}
+}
