@@ -4,10 +4,13 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/storage/database"
 	"github.com/finchline/splitkv/internal/storage/health"
 	"github.com/finchline/splitkv/internal/storage/memtable"
@@ -28,6 +31,10 @@ type Export struct {
 	record stateRecord
 	views  []memtable.View // newest first
 	spans  []keys.Span
+
+	directory string // set by Reserve
+	isLinked  bool
+	linkErr   error
 }
 
 // Export captures the last applied mark and a copy of state. It belongs to the
@@ -44,18 +51,61 @@ func (s *Store) Export(state []byte) *Export {
 	}
 }
 
-// Write makes a checkpoint in directory, adds the memory tables as table files,
+// Reserve keeps flushes from overtaking the export: one that would do so first makes the
+// checkpoint in directory. It does no I/O. Link must follow, and must finish before Write or Save.
+func (e *Export) Reserve(directory string) {
+	e.store.mu.Lock()
+	defer e.store.mu.Unlock()
+	e.directory, e.store.reservedExports = directory, append(e.store.reservedExports, e)
+}
+
+// Link makes the checkpoint of a reserved export, unless a flush has, and then calls done. Write returns its error.
+func (e *Export) Link(done func()) {
+	e.store.PostIO(func() {
+		e.store.linkExportsBefore(e.record.mark.Index + 1)
+		done()
+	})
+}
+
+// linkExportsBefore makes the checkpoints of the reserved exports whose marks precede index. It must run on the I/O queue.
+func (s *Store) linkExportsBefore(index ids.Index) {
+	var due []*Export
+	s.mu.Lock()
+	s.reservedExports = slices.DeleteFunc(s.reservedExports, func(e *Export) bool {
+		isDue := e.record.mark.Index < index
+		if isDue {
+			due = append(due, e)
+		}
+		return isDue
+	})
+	s.mu.Unlock()
+	for _, e := range due {
+		fs := s.engine.shared.FS
+		if e.isLinked, e.linkErr = true, diskio.CreateDirectory(fs, fs.PathDir(e.directory)); e.linkErr == nil {
+			e.linkErr = e.writeCheckpoint(e.directory)
+		}
+	}
+}
+
+func (e *Export) writeCheckpoint(directory string) error {
+	index, err := e.store.WriteCheckpoint(directory)
+	if err == nil && index > e.record.mark.Index {
+		return errors.Join(ErrExportOvertaken, e.store.engine.shared.FS.RemoveAll(directory))
+	}
+	return err
+}
+
+// Write makes a checkpoint in directory, unless Link has, adds the memory tables as table files,
 // and returns the names of all files, for OpenExport.
 // Write blocks on I/O, and may run beside a flush: the memory tables cover
 // every row that differs between the checkpoint and the mark.
 func (e *Export) Write(directory string) (names []string, err error) {
 	s, fs := e.store, e.store.engine.shared.FS
-	index, err := s.WriteCheckpoint(directory)
+	if err = e.linkErr; !e.isLinked {
+		err = e.writeCheckpoint(directory)
+	}
 	if err != nil {
 		return nil, err
-	}
-	if index > e.record.mark.Index {
-		return nil, errors.Join(ErrExportOvertaken, fs.RemoveAll(directory))
 	}
 	if names, err = fs.List(directory); err != nil {
 		return nil, err

@@ -224,6 +224,7 @@ func (s *Store) ingestTables(flush Flush) error {
 	}
 	s.engine.flushedBytes.Add(uint64(byteCount))
 
+	s.linkExportsBefore(flush.To)
 	if s.flusher.observer != nil {
 		s.flusher.observer.BeforeIngest(flush)
 	}

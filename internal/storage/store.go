@@ -43,17 +43,20 @@ type Store struct {
 	sampler   rowSampler
 	garbage   garbageCollector
 
-	mu         sync.Mutex
-	mark       Mark
-	buffer     *writebuffer.Buffer[seal]
-	files      fileSet
-	durable    Mark
-	namespace  *rowcache.Namespace
-	spans      []keys.Span // if set, rows outside them are inherited and belong to a sibling
-	inherited  bool
-	isReleased bool // see ReleaseMemory
-	onDurable  func(Mark)
-	isClosed   bool
+	mu          sync.Mutex
+	mark        Mark
+	buffer      *writebuffer.Buffer[seal]
+	files       fileSet
+	durable     Mark
+	namespace   *rowcache.Namespace
+	spans       []keys.Span // if set, rows outside them are inherited and belong to a sibling
+	inherited   bool
+	isReleased  bool // see ReleaseMemory
+	onDurable   func(Mark)
+	isClosed    bool
+	closeSignal chan struct{} // nil until GetCloseSignal
+	// reservedExports have no checkpoint yet.
+	reservedExports []*Export
 }
 
 // seal is what a flush needs besides its rows.
@@ -193,10 +196,23 @@ func (s *Store) CloseUnused() {
 	s.db.CloseUnused()
 }
 
+// GetCloseSignal returns a channel that a later Close closes, for the holder of a long-lived Snapshot.
+func (s *Store) GetCloseSignal() <-chan struct{} {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.closeSignal == nil {
+		s.closeSignal = make(chan struct{})
+	}
+	return s.closeSignal
+}
+
 func (s *Store) beginClose() fileSet {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.freezeLocked()
+	if !s.isClosed && s.closeSignal != nil {
+		close(s.closeSignal)
+	}
 	s.isClosed = true
 	return s.files
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -68,13 +69,20 @@ type savedCapture struct {
 	deadline time.Duration
 	// isDiscarded is final. The files stay until userCount is zero.
 	isDiscarded bool
-	isClaimed   bool
-	userCount   int
-	openShards  []ids.ShardID
-	byteCount   int64
+	// revoked is closed when isDiscarded is set.
+	revoked    chan struct{}
+	isClaimed  bool
+	userCount  int
+	openShards []ids.ShardID
+	byteCount  int64
 	// The outcome of the save; both are nil while it runs.
 	shards []*pb.ShardStatus
 	err    error
+}
+
+func (c *savedCapture) discard() {
+	c.isDiscarded = true
+	close(c.revoked)
 }
 
 // OpenArchive finds the complete captures of an earlier process, and deletes the others. It blocks.
@@ -92,7 +100,7 @@ func OpenArchive(options ArchiveOptions) (*Archive, error) {
 		}
 		a.captures[id] = &savedCapture{
 			deadline: options.Runtime.Elapsed() + pb.CaptureRetention, isClaimed: true, byteCount: a.measureFiles(a.getPath(id, "")),
-			err: errors.New("it restarted"),
+			err: errors.New("it restarted"), revoked: make(chan struct{}),
 		}
 	}
 	return a, err
@@ -122,17 +130,49 @@ func (a *Archive) save(id uint64, captures []replica.Capture, done func()) {
 	if a.isClosed || a.captures[id] != nil {
 		return
 	}
-	saved, fs := &savedCapture{deadline: a.options.Runtime.Elapsed() + unclaimedRetention}, a.options.FS
+	saved := &savedCapture{deadline: a.options.Runtime.Elapsed() + unclaimedRetention, revoked: make(chan struct{})}
 	a.captures[id] = saved
+	if a.options.IsDiskLow() {
+		saved.err = errDiskLow
+		a.options.Runtime.Go(done)
+		return
+	}
 	release := a.acquireLocked(saved)
+	for _, capture := range captures {
+		capture.Export.Reserve(a.getPath(id, capture.Shard.Id))
+	}
+	// A linked shard needs no store, so its split or move cannot void the capture while the memory tables are written.
+	linkExports(captures, func() {
+		a.saveExports(id, saved, captures, func() {
+			done()
+			release()
+		})
+	})
+}
+
+// linkExports links saveTaskCount exports at a time, and then runs done.
+func linkExports(captures []replica.Capture, done func()) {
+	var callCount atomic.Int64
+	var linkNext func()
+	linkNext = func() {
+		if index := int(callCount.Add(1)) - 1; index < len(captures) {
+			captures[index].Export.Link(linkNext)
+		} else if index == len(captures)+saveTaskCount-1 { // Each task ends with one index past the last.
+			done()
+		}
+	}
+	for range saveTaskCount {
+		linkNext()
+	}
+}
+
+func (a *Archive) saveExports(id uint64, saved *savedCapture, captures []replica.Capture, done func()) {
+	fs := a.options.FS
 	env.ForEach(a.options.Runtime, len(captures), saveTaskCount, func(index int) error {
 		if a.options.IsDiskLow() {
 			return errDiskLow
 		}
 		if _, err := a.listSaved(id); err != nil {
-			return err
-		}
-		if err := diskio.CreateDirectory(fs, a.getPath(id, "")); err != nil {
 			return err
 		}
 		export := captures[index].Export
@@ -151,7 +191,6 @@ func (a *Archive) save(id uint64, captures []replica.Capture, done func()) {
 		saved.byteCount, saved.err = byteCount, err
 		a.mu.Unlock()
 		done()
-		release()
 	})
 }
 
@@ -203,7 +242,10 @@ func (a *Archive) Retain(id uint64, retention time.Duration) (byteCount int64, e
 	if err != nil {
 		return 0, err
 	}
-	saved.deadline, saved.isClaimed, saved.isDiscarded = a.options.Runtime.Elapsed()+retention, true, retention == 0
+	saved.deadline, saved.isClaimed = a.options.Runtime.Elapsed()+retention, true
+	if retention == 0 {
+		saved.discard()
+	}
 	return saved.byteCount, nil
 }
 
@@ -219,7 +261,7 @@ func (a *Archive) GetByteCount() (byteCount int64) {
 
 // OpenShard opens a captured shard, for one reader at a time. It blocks.
 func (a *Archive) OpenShard(id uint64, shardID ids.ShardID) (*kv.ShardReader, error) {
-	unlock, err := a.lockShard(id, shardID)
+	revoked, unlock, err := a.lockShard(id, shardID)
 	if err != nil {
 		return nil, err
 	}
@@ -239,7 +281,7 @@ func (a *Archive) OpenShard(id uint64, shardID ids.ShardID) (*kv.ShardReader, er
 	}
 	return &kv.ShardReader{
 		Shard: state.Shard, Index: state.Entry.Index, LastVersion: state.LastVersion,
-		Reader: kv.Reader{Source: snapshot, LogTime: state.LogTime},
+		Reader: kv.Reader{Source: snapshot, LogTime: state.LogTime}, Revoked: revoked,
 		Close: func() {
 			snapshot.Close()
 			store.Close(unlock)
@@ -247,19 +289,19 @@ func (a *Archive) OpenShard(id uint64, shardID ids.ShardID) (*kv.ShardReader, er
 	}, nil
 }
 
-func (a *Archive) lockShard(id uint64, shardID ids.ShardID) (unlock func(), err error) {
+func (a *Archive) lockShard(id uint64, shardID ids.ShardID) (revoked <-chan struct{}, unlock func(), err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	saved, err := a.findLocked(id)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if slices.Contains(saved.openShards, shardID) {
-		return nil, fmt.Errorf("another call is reading shard %d of the capture", shardID)
+		return nil, nil, fmt.Errorf("another call is reading shard %d of the capture", shardID)
 	}
 	saved.openShards = append(saved.openShards, shardID)
 	release := a.acquireLocked(saved)
-	return func() {
+	return saved.revoked, func() {
 		a.mu.Lock()
 		saved.openShards = slices.DeleteFunc(saved.openShards, func(other ids.ShardID) bool { return other == shardID })
 		a.mu.Unlock()
@@ -276,7 +318,7 @@ func (a *Archive) RemoveExpired() {
 		saved := a.captures[id]
 		if isDiskLow := a.options.IsDiskLow(); !saved.isDiscarded && (isDiskLow || a.options.Runtime.Elapsed() > saved.deadline) {
 			a.options.Logger.Warn("deleting the capture of an unfinished backup", "capture", id, "is_disk_low", isDiskLow)
-			saved.isDiscarded = true
+			saved.discard()
 		}
 		if !saved.isDiscarded || saved.userCount > 0 || a.isClosed {
 			continue

@@ -67,6 +67,22 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 	if err != nil {
 		return err
 	}
+	// Send blocks for as long as the client stalls, and only the handler's return interrupts it.
+	result := make(chan error, 1)
+	go func() { result <- sendShard(reader, request.Start, stream) }()
+	select {
+	case err := <-result:
+		return err
+	case <-reader.Revoked:
+		if request.CaptureId != 0 {
+			return convertCaptureError(capture.ErrNotFound)
+		}
+		return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, storage.ErrClosed)
+	}
+}
+
+// sendShard streams the rows of reader from start, and closes it.
+func sendShard(reader *kv.ShardReader, start []byte, stream pb.Admin_ReadShardServer) error {
 	defer reader.Close()
 	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
 	batchBytes := 0
@@ -78,12 +94,12 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 		}
 		return sendErr == nil
 	}
-	err = reader.Scan(request.Start, func(record *pb.Record) bool {
+	err := reader.Scan(start, func(record *pb.Record) bool {
 		batch.Records = append(batch.Records, record)
 		return sendIfFull(record.SizeVT())
 	})
 	if err == nil && sendErr == nil {
-		err = reader.ScanIdempotencyResults(request.Start, func(result *pb.IdempotencyResult) bool {
+		err = reader.ScanIdempotencyResults(start, func(result *pb.IdempotencyResult) bool {
 			batch.IdempotencyResults = append(batch.IdempotencyResults, result)
 			return sendIfFull(result.SizeVT())
 		})

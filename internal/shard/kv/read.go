@@ -122,6 +122,8 @@ type ShardReader struct {
 	Reader      Reader
 	// Close releases the snapshot.
 	Close func()
+	// Revoked is closed once the node waits for Close, to replace or delete the files.
+	Revoked <-chan struct{}
 }
 
 // Scan visits, in order, the records from start to the end of the shard.
