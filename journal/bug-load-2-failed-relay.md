@@ -33,6 +33,20 @@ Traces explained the second row. When the parent's election and then a child's o
 
 A free first abandonment, as the tester suggested, was not built: it doubles the load on a leader whose answers take over 1 s.
 
+## Results
+
+On four cores of a machine with a load average of 35 to 116:
+
+| Run | Trials | Longest pause, ms |
+|---|---|---|
+| The script, beside another one | 8 | 1,703 |
+| With `FAULTS='P>L L>P'` | 8 | 1,218 |
+| `TestCutoverPause$ -relays`, ten clusters at once | 200 | 1,701, which **failed** the limit of 1,500; the next was 1,369 |
+| Both pause tests with `-relays`, five at once | 200 | 1,115 |
+| Both without | 200 | 1,163 |
+
+The failure is not traced. That run was short of CPU: a killed node paused writes for up to 514 ms, against 305 ms in the next. The next had a tracing client, and no slow write to trace.
+
 ## Tests
 
 `TestAnswersForSiblingNeitherHideStallNorEndBypass`, `TestTimedOutAttemptAvoidsItsRelayAndItsLeaderAcrossSplit`, `TestEachCallOfForwardFollowsItsOwnChild`, `TestSearchLeavesSilentMember` and `TestNewlyIsolatedMemberRejectsClientsThatKeepRoutes` each fail without the fix.

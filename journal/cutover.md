@@ -145,6 +145,8 @@ The first guess was a gap in a relay's routes. A trace showed the right route, a
 
 ## Open: long faults behind relays
 
+Since fixed: see [LOAD-2](bug-load-2-failed-relay.md).
+
 `TestCutoverPause` had run only without relays. With `-relays`, 24 of 200 trials pass 1.5 s, most at about 2.3 s; ac2ff5d, before the two changes above, does so in 10 of 40. Each pause over 2 s followed a pause or a partition just after the split's end.
 
 A trace of the relay without a replica shows two patterns. In one, it forwards a request to the failed node twice, and holds it for 2.5 s. In the other, it forwards to one node 21 times with a rejection count of only 4, until its hold of 2 s ends. Neither is explained. Two leads, by reading: `isDeposed` judges a forward by its first call's route alone, although after a split its calls belong to different children; and `queryRoute` asks only for the route at the parent's start, which is the first child's. Asking for the late request's key instead left 7 of 40 trials over 1.5 s, so that change was not kept.
