@@ -101,6 +101,8 @@ type Shard struct {
 
 	// inFlight holds one action, or several moves for relief.
 	inFlight []Action
+	// isStalled means that the shard has had no leader for stallDuration, so that its moves cannot end.
+	isStalled bool
 	// awaitsSiblings means that its split's other children, and so its nodes' work, are not all known yet.
 	awaitsSiblings bool
 	// backingOff means that the last action failed recently.

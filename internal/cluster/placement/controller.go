@@ -16,6 +16,8 @@ const (
 	PinDuration = 10 * time.Minute
 	// startTimeout is how long an action may take to show in a report.
 	startTimeout = 5 * time.Second
+	// stallDuration outlasts an election and its report.
+	stallDuration = 5 * time.Second
 	// A new leader has measured and reported its shard's load after measurementDuration.
 	measurementDuration = signals.LoadWindow + signals.SampleInterval
 	// settleDuration is how long a node's signals take to reflect a finished action.
@@ -41,6 +43,8 @@ type Controller struct {
 	splits    splitHistory
 	budget    commandBudget
 	scatters  []keys.Range
+	// leaderlessStarts holds since when each shard has had no leader.
+	leaderlessStarts map[ids.ShardID]time.Duration
 }
 
 // NewController returns a Controller with no history.

@@ -76,6 +76,7 @@ func (c *Controller) getNodeHistory(n *Node) nodeHistory { return c.nodes[ids.No
 
 // observeCluster updates the histories from cluster, and annotates cluster from the histories.
 func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
+	c.updateStalls(now, cluster)
 	c.estimateChildLoads(now, cluster)
 	for id, history := range c.shards { // The iterations are independent, so map order has no effect.
 		if s := cluster.findShard(id); s == nil || !c.observeShard(now, s, history) {
@@ -90,6 +91,18 @@ func (c *Controller) observeCluster(now time.Duration, cluster *Cluster) {
 	c.updateLag(now, cluster)
 	c.updateOverloads(now, cluster)
 	c.updateSplits(now, cluster)
+}
+
+// updateStalls sets isStalled of each shard.
+func (c *Controller) updateStalls(now time.Duration, cluster *Cluster) {
+	starts := map[ids.ShardID]time.Duration{}
+	for index := range cluster.Shards {
+		if s := &cluster.Shards[index]; s.Leader == 0 {
+			start := cmp.Or(c.leaderlessStarts[s.ShardID()], now)
+			starts[s.ShardID()], s.isStalled = start, now-start >= stallDuration
+		}
+	}
+	c.leaderlessStarts = starts
 }
 
 // updateLag sets isLagging of each node.
@@ -151,6 +164,9 @@ func replaceRates(load, source *pb.ShardLoad, share float64) *pb.ShardLoad {
 
 // recordActivity notes the readings that action disturbs.
 func (c *Controller) recordActivity(now time.Duration, s *Shard, action Action) {
+	if s.isStalled {
+		return
+	}
 	for _, replica := range s.Replicas {
 		if o := c.overloads[replica.NodeID()]; o != nil && (action.Kind == SplitShard || action.From == replica.NodeID()) {
 			o.actionTime = now

@@ -71,3 +71,18 @@ func TestReliefKeepsTheSystemLeader(t *testing.T) {
 	m.run(t, time.Minute)
 	require.EqualValues(t, 1, m.Shards[0].Leader)
 }
+
+func TestMovesOfLeaderlessShardsReleaseTheirSlots(t *testing.T) {
+	m := newModel(5)
+	m.addShard(0, 1, 4, 5)
+	m.addShard(0, 1, 4, 5)
+	m.addShard(0, 2, 1, 4)
+	m.Nodes[3].Health, m.Nodes[4].Health = Dead, Dead
+	for index := range 2 {
+		s := &m.Shards[index]
+		s.Leader, s.Replicas = 0, append(s.Replicas, &pb.Replica{NodeId: 3, Role: pb.Replica_ROLE_LEARNER})
+	}
+	require.Empty(t, m.controller.Decide(time.Second, &m.Cluster), "an election must not release the slots")
+	require.Equal(t, []Action{{Kind: MoveReplica, Shard: 4, From: 4, To: 3, Reason: ReasonDeadNode}},
+		m.controller.Decide(10*time.Second, &m.Cluster))
+}

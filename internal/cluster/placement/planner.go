@@ -193,11 +193,11 @@ func (p *planner) addAction(s *shard, action Action) {
 	p.project(s, action)
 }
 
-// project updates the layout as if the action had finished.
+// project updates the layout as if the action had finished. No other action waits for that of a stalled shard.
 func (p *planner) project(s *shard, action Action) {
 	kind, from, to := action.Kind, p.findNode(action.From), p.findNode(action.To)
 	s.busy = true
-	if kind == MoveReplica && to != nil && !s.FindReplicaOnNode(action.To).IsVoter() {
+	if kind == MoveReplica && to != nil && !s.isStalled && !s.FindReplicaOnNode(action.To).IsVoter() {
 		p.takeSlots(s, cmp.Or(p.findNode(action.Source), s.leader), to)
 	}
 	p.targets.remove(from, to)
@@ -211,7 +211,9 @@ func (p *planner) project(s *shard, action Action) {
 		if index := slices.Index(s.voters, from); index >= 0 {
 			s.voters = slices.Delete(s.voters, index, index+1)
 			from.addReplica(s, -1)
-			from.leavingCount++
+			if !s.isStalled {
+				from.leavingCount++
+			}
 		}
 		if to != nil {
 			s.voters = append(s.voters, to)
