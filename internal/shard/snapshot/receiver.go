@@ -25,12 +25,15 @@ type receiver struct {
 
 	// Chunks below nextWrite are written, and those below nextPull requested.
 	nextWrite, nextPull uint64
-	// writeAtLastRepeat is nextWrite one repeatInterval ago.
-	writeAtLastRepeat uint64
-	early             map[uint64][]byte
-	file              vfs.File
-	nextPullTime      time.Duration
-	isTimerSet        bool
+	// idleIntervals counts the ticks with a pull outstanding since any chunk arrived. Beyond
+	// idleLimit, which is twice the longest gap before a chunk that was not lost, a pull is repeated.
+	idleIntervals, idleLimit int
+	// isProbe holds the missing chunks whose pulls were repeated: true after a timeout, false after a proven loss.
+	isProbe      map[uint64]bool
+	early        map[uint64][]byte
+	file         vfs.File
+	nextPullTime time.Duration
+	isTimerSet   bool
 	// verifiedCount is the number of files that were written and then verified.
 	verifiedCount int
 	// digests describes the chunks that were written to each file.
@@ -66,14 +69,41 @@ func (r *receiver) repeat() {
 	if r.isAccepted {
 		r.send(&peerpb.SnapshotMessage{Accept: true, AcceptsRounds: true})
 	}
-	if r.nextWrite == r.writeAtLastRepeat {
-		for index := r.nextWrite; index < r.nextPull; index++ {
-			if _, arrived := r.early[index]; !arrived {
-				r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: index}})
-			}
+	// Missing chunks may only be queued on a slow link, which copies of all would keep full. So only
+	// the last is pulled again. Connections keep their order, so its arrival proves the loss of the rest.
+	if missing := r.listMissingChunks(r.nextPull); len(missing) > 0 {
+		if r.idleIntervals++; r.idleIntervals > max(r.idleLimit, 1) {
+			r.repeatPull(missing[len(missing)-1], true)
 		}
 	}
-	r.writeAtLastRepeat = r.nextWrite
+}
+
+// listMissingChunks returns the indexes below end that have not arrived.
+func (r *receiver) listMissingChunks(end uint64) (missing []uint64) {
+	for index := r.nextWrite; index < end; index++ {
+		if _, arrived := r.early[index]; !arrived {
+			missing = append(missing, index)
+		}
+	}
+	return missing
+}
+
+func (r *receiver) repeatPull(index uint64, isProbe bool) {
+	r.isProbe[index] = isProbe
+	r.send(&peerpb.SnapshotMessage{Pull: &peerpb.SnapshotChunk{Index: index}})
+}
+
+// recordArrival takes the index of a chunk that was pulled, and may be a duplicate.
+func (r *receiver) recordArrival(index uint64) {
+	if isProbe, wasRepeated := r.isProbe[index]; !wasRepeated {
+		r.idleLimit = min(max(r.idleLimit, 2*r.idleIntervals), maxSilentIntervals)
+	} else if isProbe {
+		for _, lost := range r.listMissingChunks(index) {
+			r.repeatPull(lost, false)
+		}
+	}
+	delete(r.isProbe, index)
+	r.idleIntervals = 0
 }
 
 func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
@@ -86,7 +116,10 @@ func (r *receiver) handle(message *peerpb.SnapshotMessage) error {
 		r.repeat()
 	case len(message.Offer.GetFiles()) > 0 && (r.early == nil || r.offer.IsProvisional && message.Offer.Round > r.offer.Round):
 		return r.startRound(message.Offer)
-	case chunk != nil && chunk.Index >= r.nextWrite && chunk.Index < r.nextPull:
+	case chunk != nil && chunk.Index < r.nextPull:
+		if r.recordArrival(chunk.Index); chunk.Index < r.nextWrite {
+			return nil
+		}
 		if _, _, size := r.locateChunk(chunk.Index); uint64(len(chunk.Data)) != size ||
 			crc32.Checksum(chunk.Data, checksumTable) != chunk.Checksum {
 			return fmt.Errorf("snapshot chunk %d has the wrong size or checksum", chunk.Index)
@@ -118,7 +151,7 @@ func (r *receiver) startRound(offer *peerpb.SnapshotOffer) error {
 	}
 	r.setFiles(offer)
 	if r.early == nil {
-		r.early, r.digests = make(map[uint64][]byte), make(map[string]fileDigest)
+		r.early, r.isProbe, r.digests = make(map[uint64][]byte), make(map[uint64]bool), make(map[string]fileDigest)
 		if err := r.FS.MkdirAll(r.getDirectory(), 0o700); err != nil {
 			return err
 		}

@@ -85,3 +85,45 @@ func FuzzReceiveOffers(f *testing.F) {
 		require.Equal(t, expectedSizes, sizes)
 	})
 }
+
+// sendOverSlowLink sends 6 large files over an ordered link, on which each chunk takes getDuration.
+// It returns the chunks sent for each chunk of the files.
+func (f *fixture) sendOverSlowLink(getDuration func(sentCount int) (duration time.Duration, isLost bool)) float64 {
+	var idleTime time.Duration
+	sentCount := 0
+	f.sender.options.Send = func(_ ids.NodeID, message *peerpb.SnapshotMessage) {
+		idleTime = max(idleTime, f.Elapsed()) + time.Microsecond
+		if message.Chunk != nil {
+			sentCount++
+			duration, isLost := getDuration(sentCount)
+			if idleTime += duration; isLost {
+				return
+			}
+		}
+		f.After(idleTime-f.Elapsed(), func() { f.receiver.Receive(senderID, message.CloneVT()) })
+	}
+	stream := &fakeStream{fixture: f, names: slices.Repeat([]string{"e.sst"}, 6)}
+	transfer := f.sender.Send(receiverID, &peerpb.SnapshotOffer{Shard: &pb.Shard{Id: 7}},
+		func(opened func(Stream, error)) { opened(stream, nil) }, func(err error) { f.results = append(f.results, err) })
+	require.True(f.t, f.RunUntil(func() bool { return len(f.results) > 0 }, 5*time.Minute))
+	require.Equal(f.t, []error{nil}, f.results)
+	return float64(sentCount) / float64(transfer.getChunkCount())
+}
+
+func TestSlowLinkCarriesEachChunkAboutOnce(t *testing.T) {
+	for _, chunkDuration := range []time.Duration{40 * time.Millisecond, 300 * time.Millisecond, 2 * time.Second} {
+		ratio := newFixture(t, 1).sendOverSlowLink(func(sentCount int) (time.Duration, bool) {
+			if sentCount == 20 {
+				return chunkDuration + time.Second, false
+			}
+			return chunkDuration, false
+		})
+		require.Less(t, ratio, 1.15, "%v for each chunk", chunkDuration)
+	}
+}
+
+func TestLostWindowIsPulledAgainAtOnce(t *testing.T) {
+	f := newFixture(t, 1)
+	f.sendOverSlowLink(func(sentCount int) (time.Duration, bool) { return time.Millisecond, sentCount <= windowChunks })
+	require.Less(t, f.Elapsed(), 3*time.Second)
+}
