@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,11 @@ import (
 // replaceVoters begins to replace each of voters with a spare node, to which that voter
 // sends the snapshot. It returns once all pull their first chunks, which the filter holds.
 func (s *scenario) replaceVoters(voters ...*Machine) (targets []*Machine, pulls *Filter) {
+	return s.replaceVotersFrom(voters, voters...)
+}
+
+// replaceVotersFrom is replaceVoters with the sender of each snapshot in sources.
+func (s *scenario) replaceVotersFrom(sources []*Machine, voters ...*Machine) (targets []*Machine, pulls *Filter) {
 	pulls = s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetPull() != nil })
 	shard := s.FindRoute(splitKey).Shard
 	targets = slices.DeleteFunc(slices.Clone(s.Machines), func(m *Machine) bool { return shard.FindReplicaOnNode(m.ID) != nil })[:len(voters)]
@@ -21,7 +27,7 @@ func (s *scenario) replaceVoters(voters ...*Machine) (targets []*Machine, pulls 
 	}
 	for index, voter := range voters {
 		command := s.newMove(s.parentID, voter, targets[index])
-		command.GetMove().SourceNodeId, command.GetMove().ConcurrentNodeIds = uint64(voter.ID), targetIDs
+		command.GetMove().SourceNodeId, command.GetMove().ConcurrentNodeIds = uint64(sources[index].ID), targetIDs
 		s.leader.SendCommand(command, func(result *peerpb.CommandResult) { s.Zero(result.Code, result.Message) })
 		s.RunFor(time.Millisecond)
 	}
@@ -100,4 +106,24 @@ func TestConcurrentMovesSurviveAPowerLossOfOneSource(t *testing.T) {
 		pulls.Release()
 		s.waitForVoters(s.leader, targets[0], targets[1])
 	}, withNodeCount(5))
+}
+
+func TestMovesOfAllVotersEndAfterEverySourceFails(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		targets, pulls := s.replaceVotersFrom([]*Machine{s.follower, s.other, s.leader}, s.leader, s.follower, s.other)
+		isFailed := map[uint64]bool{}
+		for _, packet := range pulls.Packets {
+			isFailed[packet.Message.Snapshot.TransferId] = true
+		}
+		// Each later transfer outlasts the leader's wait for a source.
+		startTimes := map[uint64]time.Duration{}
+		s.Network.Drop(func(p *Packet) bool {
+			id := p.Message.Snapshot.GetTransferId()
+			startTimes[id] = cmp.Or(startTimes[id], s.Elapsed())
+			return isFailed[id] || p.Message.Snapshot.GetChunk() != nil && s.Elapsed()-startTimes[id] < 8*time.Second
+		})
+		pulls.Release()
+		s.RunFor(30 * time.Second)
+		s.waitForVoters(targets...)
+	}, withNodeCount(6))
 }

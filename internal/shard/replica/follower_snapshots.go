@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/membership"
@@ -68,7 +69,11 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		return state.isRunning()
 	}
 	if !membership.CanSendSnapshot(r.applied.Shard, r.id, member) {
-		l.transfer.handOver() // The next leader sends it.
+		// The next leader sends it. A handover cancels this leader's transfers, and the next may
+		// be leaving too, so it first serves the learners that it can.
+		if !slices.ContainsFunc(r.applied.Shard.Replicas, f.isSnapshotPending) {
+			l.transfer.handOver()
+		}
 		return false
 	}
 	f.snapshotTargets = append(f.snapshotTargets, id)
@@ -81,6 +86,17 @@ func (f *followers) startSnapshot(id ids.ReplicaID) bool {
 		f.endSnapshot(id, index)
 	})
 	return true
+}
+
+// isSnapshotPending reports whether member is a learner whose snapshot this leader sends, or has yet to send.
+func (f *followers) isSnapshotPending(member *pb.Replica) bool {
+	r := f.leader.replica
+	if member.IsVoter() || !membership.CanSendSnapshot(r.applied.Shard, r.id, member) {
+		return false
+	}
+	state := f.get(member.ReplicaID())
+	isDelegated := state.snapshot.seed != nil && state.snapshot.seed.report != nil
+	return state.snapshot.transfer != nil || !state.hasResponded && !isDelegated
 }
 
 // endSnapshot takes the index that the member is known to have installed, or zero.
