@@ -129,6 +129,8 @@ func (d *daemon) newNodeOptions(runtime env.Runtime, usage *usageMonitor) node.O
 	fs := diskio.NewScheduler(diskio.ReclaimGradually(diskio.WaitForDescriptors(vfs.Default)), config.DiskBytesPerSecond)
 	prober := &bootstrap.Prober{Dial: d.dial}
 	return node.Options{
+		AwaitsDialBack: true,
+
 		FS: fs, SetDiskUrgency: fs.SetUrgency, Directory: config.DataDirectory, Runtime: runtime, Logger: config.Logger,
 		Network: d.transport, OpenRollbackDetector: d.openRollbackDetector, JoinAddresses: config.JoinAddresses,
 		ProbeJoinAddress: func(address string) (*pb.Node, bool) {

@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/recovery"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
@@ -40,10 +41,20 @@ type diskCheck struct {
 	// replica can send anything that it decided in an earlier one. It starts as zero.
 	announcedEpoch atomic.Uint64
 	firstPeerOnce  sync.Once
+	// isOldCopy means that the detector or a peer has shown that a newer copy has run.
+	isOldCopy atomic.Bool
 
 	mu       sync.Mutex
 	epoch    diskEpoch
 	detector diskio.RollbackDetector // nil before the log is open and after it has closed
+}
+
+// correctAdvice replaces the advice to confirm the disk in reason, if the disk is known to be old.
+func (c *diskCheck) correctAdvice(reason string) string {
+	if cause, hasAdvice := recovery.CutAdvice(reason); hasAdvice && c.isOldCopy.Load() {
+		return cause + "; a newer copy of this data directory has run, or still runs, so confirm-disk can lose acknowledged writes"
+	}
+	return reason
 }
 
 func (c *diskCheck) storePosition(position raftlog.Position) {
@@ -109,6 +120,7 @@ func (n *Node) checkDisk() error {
 	c := &n.diskCheck
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.isOldCopy.Store(isKnown && position > uint64(n.shared.Log.SyncedPosition()))
 	c.detector, c.epoch = detector, diskEpoch(records.Identity().DiskEpoch)
 	if isDiskCurrent {
 		c.announcedEpoch.Store(uint64(c.epoch))
@@ -150,6 +162,7 @@ func (n *Node) handleNewerEpoch(peer ids.NodeID, epoch diskEpoch) {
 	}
 	n.options.Logger.Error("a newer copy of this data directory has run elsewhere, or still runs; "+
 		"replicas will consult their peers before they vote", "reported_by_node", peer)
+	c.isOldCopy.Store(true)
 	n.beginEpochLocked(epoch)
 	next := uint64(c.epoch)
 	// The first round stops the replicas' decisions. The sync then releases the

@@ -57,9 +57,9 @@ func (h replicaHost) CheckOpenFileLimit(addedCount int) error {
 }
 
 func (h replicaHost) AllocateSplit(
-	parent ids.ShardID, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error),
+	parent ids.ShardID, term ids.Term, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error),
 ) {
-	h.directory.AllocateSplit(parent, childCount, automatic, done)
+	h.directory.AllocateSplit(parent, term, childCount, automatic, done)
 }
 
 func (h replicaHost) RecordVerification(id uint64, verification *pb.Verification) {

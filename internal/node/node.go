@@ -54,6 +54,9 @@ type Network interface {
 
 // Options configures a Node.
 type Options struct {
+	// AwaitsDialBack keeps an empty node from getting replicas until SetDialBackFailure is called.
+	AwaitsDialBack bool
+
 	FS        vfs.FS
 	Directory string
 	Runtime   env.Runtime

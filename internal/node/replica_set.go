@@ -25,6 +25,8 @@ type replicaSet struct {
 	storeFailure atomic.Pointer[string]
 	// confirmedRemovals maps an ids.ShardID to the ids.ReplicaID whose removal a leader has confirmed.
 	confirmedRemovals sync.Map
+	// damagedCount is the number of damaged replicas at the last removeStaleReplicas.
+	damagedCount atomic.Uint32
 
 	// mu is taken before the catalog's lock.
 	mu      sync.RWMutex

@@ -12,6 +12,7 @@ import (
 func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 	var candidates []replicagc.Replica
 	var running []*replica.Replica
+	var damagedCount uint32
 	for _, shard := range s.shared.Catalog.Shards() {
 		candidate, r := replicagc.Replica{Record: s.shared.Catalog.Get(shard)}, s.get(shard)
 		switch {
@@ -20,6 +21,7 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 		case r != nil:
 			candidate.Applied = r.View().Shard
 		case candidate.Record.State == statepb.Catalog_STATE_DAMAGED:
+			damagedCount++
 			s.announceCorruption(candidate.Record)
 			s.inspectIfDue(candidate.Record)
 		default:
@@ -34,6 +36,7 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 		}
 		candidates, running = append(candidates, candidate), append(running, r)
 	}
+	s.damagedCount.Store(damagedCount)
 	for _, removal := range collector.Collect(candidates, s.shared.Runtime.Elapsed()) {
 		switch r := running[removal.Index]; {
 		case r == nil:

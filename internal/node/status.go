@@ -54,7 +54,7 @@ func (n *Node) hasLiveMajority(shard *pb.Shard) bool {
 
 // SetDialBackFailure takes why other nodes cannot dial this one, or "" once they can.
 func (n *Node) SetDialBackFailure(failure string) {
-	if n.dialBackFailure.Swap(&failure) == nil && failure != "" {
+	if previous := n.dialBackFailure.Swap(&failure); (previous == nil || *previous == "") && failure != "" {
 		n.shared.Logger.Error("other nodes cannot dial the --advertise address, so this node gets no replica", "error", failure)
 	}
 }
@@ -76,14 +76,22 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 		StoragePressure:      resources.StoragePressure,
 		SaturatedResource:    resources.Saturated,
 	}
-	if failure := n.dialBackFailure.Load(); failure != nil && *failure != "" {
-		load.Unreachable, load.UnhealthyReason = true, "other nodes cannot dial its --advertise address "+*failure
-	}
 	for _, r := range n.replicas.list() {
 		load.ReplicaCount++
-		if r.View().IsLeader {
+		view := r.View()
+		if view.IsLeader {
 			load.LeaderCount++
 		}
+		if view.IsFrozen {
+			load.FrozenReplicaCount++
+		}
+	}
+	load.DamagedReplicaCount = n.replicas.damagedCount.Load()
+	if failure := n.dialBackFailure.Load(); failure == nil {
+		// A pending repair would start at the first report of an empty node.
+		load.Unreachable = n.options.AwaitsDialBack && load.ReplicaCount == 0
+	} else if *failure != "" {
+		load.Unreachable, load.UnhealthyReason = true, "other nodes cannot dial its --advertise address "+*failure
 	}
 	return load
 }
@@ -102,7 +110,7 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 			reason = n.replicas.describeDamage(shard)
 		}
 		if reason != "" {
-			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: reason})
+			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: n.diskCheck.correctAdvice(reason)})
 		}
 	}
 	return statuses

@@ -33,7 +33,7 @@ func (s *scenario) requireOldCopyWaits(returnToOriginal func()) {
 	s.follower.Start()
 	read := s.NewClient().Submit(NewGet(leftKey))
 	s.requireUndecided(read, 5*time.Second)
-	s.Contains(s.findUnavailableReason(s.follower, s.parentID), "confirm-disk")
+	s.Contains(s.findUnavailableReason(s.follower, s.parentID), "confirm-disk can lose acknowledged writes")
 	s.leader.Start()
 	s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
 }

@@ -188,6 +188,10 @@ type NodeLoad struct {
 	CoreCount float64 `protobuf:"fixed64,14,opt,name=core_count,json=coreCount,proto3" json:"core_count,omitempty"`
 	// Other nodes cannot dial its advertised address, so it gets no replica. unhealthy_reason has the error.
 	Unreachable bool `protobuf:"varint,15,opt,name=unreachable,proto3" json:"unreachable,omitempty"`
+	// The part of replica_count that has cut over to a split's children, and owns no key.
+	FrozenReplicaCount uint32 `protobuf:"varint,21,opt,name=frozen_replica_count,json=frozenReplicaCount,proto3" json:"frozen_replica_count,omitempty"`
+	// Replicas whose stores are damaged. They do not run, and are not in replica_count.
+	DamagedReplicaCount uint32 `protobuf:"varint,22,opt,name=damaged_replica_count,json=damagedReplicaCount,proto3" json:"damaged_replica_count,omitempty"`
 	// Why the node takes no leadership: it is slow or unreachable, or its disk is full. Empty otherwise.
 	UnhealthyReason string `protobuf:"bytes,20,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -320,6 +324,20 @@ func (x *NodeLoad) GetUnreachable() bool {
 		return x.Unreachable
 	}
 	return false
+}
+
+func (x *NodeLoad) GetFrozenReplicaCount() uint32 {
+	if x != nil {
+		return x.FrozenReplicaCount
+	}
+	return 0
+}
+
+func (x *NodeLoad) GetDamagedReplicaCount() uint32 {
+	if x != nil {
+		return x.DamagedReplicaCount
+	}
+	return 0
 }
 
 func (x *NodeLoad) GetUnhealthyReason() string {
@@ -566,7 +584,7 @@ type GetClusterResponse struct {
 	// Zero if the system shard did not answer and the rest is from a cache.
 	SystemLeaderNodeId uint64         `protobuf:"varint,5,opt,name=system_leader_node_id,json=systemLeaderNodeId,proto3" json:"system_leader_node_id,omitempty"`
 	UnavailableShards  []*ShardStatus `protobuf:"bytes,10,rep,name=unavailable_shards,json=unavailableShards,proto3" json:"unavailable_shards,omitempty"`
-	// Shards, the system shard included, that serve while a voter is down or catching up.
+	// Shards, the system shard included, that serve while a voter is missing, down or catching up.
 	DegradedShardCount uint32 `protobuf:"varint,11,opt,name=degraded_shard_count,json=degradedShardCount,proto3" json:"degraded_shard_count,omitempty"`
 	// Selects the log commands and stored formats that the cluster uses. Zero means 1.
 	ClusterVersion uint32 `protobuf:"varint,12,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
@@ -741,7 +759,9 @@ type GetNodeResponse struct {
 	Verification        *Verification  `protobuf:"bytes,12,opt,name=verification,proto3" json:"verification,omitempty"`
 	ProcessId           int64          `protobuf:"varint,13,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The dashboard, metrics and health endpoints; empty if they are off.
-	HttpAddress   string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	HttpAddress string `protobuf:"bytes,14,opt,name=http_address,json=httpAddress,proto3" json:"http_address,omitempty"`
+	// The node has not reached the system shard's leader for several seconds.
+	CutOff        bool `protobuf:"varint,20,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -865,6 +885,13 @@ func (x *GetNodeResponse) GetHttpAddress() string {
 		return x.HttpAddress
 	}
 	return ""
+}
+
+func (x *GetNodeResponse) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 type SetNodeStateRequest struct {
@@ -1046,9 +1073,11 @@ func (*SetAutomationResponse) Descriptor() ([]byte, []int) {
 type ListShardsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Zero selects the user shards that overlap [start, end).
-	ShardId       uint64 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	Start         []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
-	End           []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	ShardId uint64 `protobuf:"varint,1,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	Start   []byte `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End     []byte `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	// Lets the response end early, with next_start, so that it fits in a message.
+	AllowPartial  bool `protobuf:"varint,4,opt,name=allow_partial,json=allowPartial,proto3" json:"allow_partial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1104,11 +1133,20 @@ func (x *ListShardsRequest) GetEnd() []byte {
 	return nil
 }
 
+func (x *ListShardsRequest) GetAllowPartial() bool {
+	if x != nil {
+		return x.AllowPartial
+	}
+	return false
+}
+
 type ListShardsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order. A shard whose leader did not answer has only its last known
 	// route and an unavailable_reason.
-	Shards        []*ShardStatus `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards []*ShardStatus `protobuf:"bytes,1,rep,name=shards,proto3" json:"shards,omitempty"`
+	// If set, the start of a request for the remaining shards.
+	NextStart     []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1184,13 @@ func (*ListShardsResponse) Descriptor() ([]byte, []int) {
 func (x *ListShardsResponse) GetShards() []*ShardStatus {
 	if x != nil {
 		return x.Shards
+	}
+	return nil
+}
+
+func (x *ListShardsResponse) GetNextStart() []byte {
+	if x != nil {
+		return x.NextStart
 	}
 	return nil
 }
@@ -2355,7 +2400,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\x8b\x05\n" +
+	"\rSTATE_REMOVED\x10\x03\"\xf1\x05\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -2372,7 +2417,9 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x12saturated_resource\x18\r \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x12\x1d\n" +
 	"\n" +
 	"core_count\x18\x0e \x01(\x01R\tcoreCount\x12 \n" +
-	"\vunreachable\x18\x0f \x01(\bR\vunreachable\x12)\n" +
+	"\vunreachable\x18\x0f \x01(\bR\vunreachable\x120\n" +
+	"\x14frozen_replica_count\x18\x15 \x01(\rR\x12frozenReplicaCount\x122\n" +
+	"\x15damaged_replica_count\x18\x16 \x01(\rR\x13damagedReplicaCount\x12)\n" +
 	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +
@@ -2407,7 +2454,7 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\x127\n" +
 	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"9\n" +
 	"\x0eGetNodeRequest\x12'\n" +
-	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xb8\x04\n" +
+	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xd1\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +
@@ -2424,7 +2471,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\fverification\x18\f \x01(\v2\x18.splitkv.v1.VerificationR\fverification\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\r \x01(\x03R\tprocessId\x12!\n" +
-	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\"\\\n" +
+	"\fhttp_address\x18\x0e \x01(\tR\vhttpAddress\x12\x17\n" +
+	"\acut_off\x18\x14 \x01(\bR\x06cutOff\"\\\n" +
 	"\x13SetNodeStateRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12,\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\"F\n" +
@@ -2432,13 +2480,16 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x06status\x18\x01 \x01(\v2\x16.splitkv.v1.NodeStatusR\x06status\".\n" +
 	"\x14SetAutomationRequest\x12\x16\n" +
 	"\x06frozen\x18\x01 \x01(\bR\x06frozen\"\x17\n" +
-	"\x15SetAutomationResponse\"V\n" +
+	"\x15SetAutomationResponse\"{\n" +
 	"\x11ListShardsRequest\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x03 \x01(\fR\x03end\"E\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12#\n" +
+	"\rallow_partial\x18\x04 \x01(\bR\fallowPartial\"d\n" +
 	"\x12ListShardsResponse\x12/\n" +
-	"\x06shards\x18\x01 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\",\n" +
+	"\x06shards\x18\x01 \x03(\v2\x17.splitkv.v1.ShardStatusR\x06shards\x12\x1d\n" +
+	"\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart\",\n" +
 	"\x0fGetSplitRequest\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\"\xdd\x01\n" +
 	"\x10GetSplitResponse\x12'\n" +

@@ -63,6 +63,8 @@ func (m *NodeLoad) CloneVT() *NodeLoad {
 	r.SaturatedResource = m.SaturatedResource
 	r.CoreCount = m.CoreCount
 	r.Unreachable = m.Unreachable
+	r.FrozenReplicaCount = m.FrozenReplicaCount
+	r.DamagedReplicaCount = m.DamagedReplicaCount
 	r.UnhealthyReason = m.UnhealthyReason
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -239,6 +241,7 @@ func (m *GetNodeResponse) CloneVT() *GetNodeResponse {
 	r.Verification = m.Verification.CloneVT()
 	r.ProcessId = m.ProcessId
 	r.HttpAddress = m.HttpAddress
+	r.CutOff = m.CutOff
 	if rhs := m.UnavailableReplicas; rhs != nil {
 		tmpContainer := make([]*ShardStatus, len(rhs))
 		for k, v := range rhs {
@@ -331,6 +334,7 @@ func (m *ListShardsRequest) CloneVT() *ListShardsRequest {
 	}
 	r := new(ListShardsRequest)
 	r.ShardId = m.ShardId
+	r.AllowPartial = m.AllowPartial
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -363,6 +367,11 @@ func (m *ListShardsResponse) CloneVT() *ListShardsResponse {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Shards = tmpContainer
+	}
+	if rhs := m.NextStart; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.NextStart = tmpBytes
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -919,6 +928,12 @@ func (this *NodeLoad) EqualVT(that *NodeLoad) bool {
 	if this.UnhealthyReason != that.UnhealthyReason {
 		return false
 	}
+	if this.FrozenReplicaCount != that.FrozenReplicaCount {
+		return false
+	}
+	if this.DamagedReplicaCount != that.DamagedReplicaCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1201,6 +1216,9 @@ func (this *GetNodeResponse) EqualVT(that *GetNodeResponse) bool {
 	if this.HttpAddress != that.HttpAddress {
 		return false
 	}
+	if this.CutOff != that.CutOff {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1302,6 +1320,9 @@ func (this *ListShardsRequest) EqualVT(that *ListShardsRequest) bool {
 	if string(this.End) != string(that.End) {
 		return false
 	}
+	if this.AllowPartial != that.AllowPartial {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1334,6 +1355,9 @@ func (this *ListShardsResponse) EqualVT(that *ListShardsResponse) bool {
 				return false
 			}
 		}
+	}
+	if string(this.NextStart) != string(that.NextStart) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2049,6 +2073,20 @@ func (m *NodeLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DamagedReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DamagedReplicaCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
+	if m.FrozenReplicaCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrozenReplicaCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.UnhealthyReason) > 0 {
 		i -= len(m.UnhealthyReason)
 		copy(dAtA[i:], m.UnhealthyReason)
@@ -2543,6 +2581,18 @@ func (m *GetNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CutOff {
+		i--
+		if m.CutOff {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.HttpAddress) > 0 {
 		i -= len(m.HttpAddress)
 		copy(dAtA[i:], m.HttpAddress)
@@ -2832,6 +2882,16 @@ func (m *ListShardsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowPartial {
+		i--
+		if m.AllowPartial {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.End) > 0 {
 		i -= len(m.End)
 		copy(dAtA[i:], m.End)
@@ -2883,6 +2943,13 @@ func (m *ListShardsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NextStart) > 0 {
+		i -= len(m.NextStart)
+		copy(dAtA[i:], m.NextStart)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextStart)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Shards) > 0 {
 		for iNdEx := len(m.Shards) - 1; iNdEx >= 0; iNdEx-- {
@@ -4045,6 +4112,12 @@ func (m *NodeLoad) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.FrozenReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrozenReplicaCount))
+	}
+	if m.DamagedReplicaCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DamagedReplicaCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4246,6 +4319,9 @@ func (m *GetNodeResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CutOff {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4320,6 +4396,9 @@ func (m *ListShardsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AllowPartial {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4335,6 +4414,10 @@ func (m *ListShardsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	l = len(m.NextStart)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5202,6 +5285,44 @@ func (m *NodeLoad) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnhealthyReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenReplicaCount", wireType)
+			}
+			m.FrozenReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrozenReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedReplicaCount", wireType)
+			}
+			m.DamagedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6442,6 +6563,26 @@ func (m *GetNodeResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HttpAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6878,6 +7019,26 @@ func (m *ListShardsRequest) UnmarshalVT(dAtA []byte) error {
 				m.End = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6961,6 +7122,40 @@ func (m *ListShardsResponse) UnmarshalVT(dAtA []byte) error {
 			m.Shards = append(m.Shards, &ShardStatus{})
 			if err := m.Shards[len(m.Shards)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextStart = append(m.NextStart[:0], dAtA[iNdEx:postIndex]...)
+			if m.NextStart == nil {
+				m.NextStart = []byte{}
 			}
 			iNdEx = postIndex
 		default:
@@ -9723,6 +9918,44 @@ func (m *NodeLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.UnhealthyReason = stringValue
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenReplicaCount", wireType)
+			}
+			m.FrozenReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrozenReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DamagedReplicaCount", wireType)
+			}
+			m.DamagedReplicaCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DamagedReplicaCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10990,6 +11223,26 @@ func (m *GetNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.HttpAddress = stringValue
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CutOff", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.CutOff = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11420,6 +11673,26 @@ func (m *ListShardsRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.End = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowPartial", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowPartial = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11504,6 +11777,37 @@ func (m *ListShardsResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.Shards[len(m.Shards)-1].UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextStart", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextStart = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

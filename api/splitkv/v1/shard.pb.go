@@ -264,10 +264,13 @@ type Split struct {
 	NodeIds []uint64 `protobuf:"varint,17,rep,packed,name=node_ids,json=nodeIds,proto3" json:"node_ids,omitempty"`
 	// The children replace the parents. Both are in key order, and a split has one
 	// parent. Both are empty in a split that began below cluster version 2.
-	Parents       []*Split_Parent `protobuf:"bytes,18,rep,name=parents,proto3" json:"parents,omitempty"`
-	Children      []*Split_Child  `protobuf:"bytes,19,rep,name=children,proto3" json:"children,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Parents  []*Split_Parent `protobuf:"bytes,18,rep,name=parents,proto3" json:"parents,omitempty"`
+	Children []*Split_Child  `protobuf:"bytes,19,rep,name=children,proto3" json:"children,omitempty"`
+	// Only in the record of a split that has not begun, and so in no shard's log:
+	// the one term of the parent in which it can begin, or zero if that is unknown.
+	AllocationTerm uint64 `protobuf:"varint,20,opt,name=allocation_term,json=allocationTerm,proto3" json:"allocation_term,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Split) Reset() {
@@ -431,6 +434,13 @@ func (x *Split) GetChildren() []*Split_Child {
 		return x.Children
 	}
 	return nil
+}
+
+func (x *Split) GetAllocationTerm() uint64 {
+	if x != nil {
+		return x.AllocationTerm
+	}
+	return 0
 }
 
 // SplitProgress is one replica's view of a running split.
@@ -718,8 +728,10 @@ type ShardLoad struct {
 	// The mean wait for the one task that orders all of the shard's requests.
 	OrderedStepWaitSeconds float64   `protobuf:"fixed64,11,opt,name=ordered_step_wait_seconds,json=orderedStepWaitSeconds,proto3" json:"ordered_step_wait_seconds,omitempty"`
 	HotKeys                []*HotKey `protobuf:"bytes,12,rep,name=hot_keys,json=hotKeys,proto3" json:"hot_keys,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Requests have arrived, but the leader has no rates yet, as just after a cutover.
+	Unmeasured    bool `protobuf:"varint,13,opt,name=unmeasured,proto3" json:"unmeasured,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShardLoad) Reset() {
@@ -834,6 +846,13 @@ func (x *ShardLoad) GetHotKeys() []*HotKey {
 		return x.HotKeys
 	}
 	return nil
+}
+
+func (x *ShardLoad) GetUnmeasured() bool {
+	if x != nil {
+		return x.Unmeasured
+	}
+	return false
 }
 
 type ReplicaStatus struct {
@@ -1501,7 +1520,7 @@ var File_api_splitkv_v1_shard_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/shard.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xfe\x06\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\"\xa7\a\n" +
 	"\x05Split\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1b\n" +
 	"\tparent_id\x18\x02 \x01(\x04R\bparentId\x12+\n" +
@@ -1523,7 +1542,8 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x0fend_time_micros\x18\x10 \x01(\x03R\rendTimeMicros\x12\x19\n" +
 	"\bnode_ids\x18\x11 \x03(\x04R\anodeIds\x122\n" +
 	"\aparents\x18\x12 \x03(\v2\x18.splitkv.v1.Split.ParentR\aparents\x123\n" +
-	"\bchildren\x18\x13 \x03(\v2\x17.splitkv.v1.Split.ChildR\bchildren\x1a8\n" +
+	"\bchildren\x18\x13 \x03(\v2\x17.splitkv.v1.Split.ChildR\bchildren\x12'\n" +
+	"\x0fallocation_term\x18\x14 \x01(\x04R\x0eallocationTerm\x1a8\n" +
 	"\x06Parent\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1e\n" +
 	"\n" +
@@ -1564,7 +1584,7 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x05share\x18\x02 \x01(\x01R\x05share\"0\n" +
 	"\x06HotKey\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05share\x18\x02 \x01(\x01R\x05share\"\xda\x04\n" +
+	"\x05share\x18\x02 \x01(\x01R\x05share\"\xfa\x04\n" +
 	"\tShardLoad\x12*\n" +
 	"\x11writes_per_second\x18\x01 \x01(\x01R\x0fwritesPerSecond\x12(\n" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x123\n" +
@@ -1579,7 +1599,10 @@ const file_api_splitkv_v1_shard_proto_rawDesc = "" +
 	"\x12saturated_resource\x18\n" +
 	" \x01(\x0e2\x14.splitkv.v1.ResourceR\x11saturatedResource\x129\n" +
 	"\x19ordered_step_wait_seconds\x18\v \x01(\x01R\x16orderedStepWaitSeconds\x12-\n" +
-	"\bhot_keys\x18\f \x03(\v2\x12.splitkv.v1.HotKeyR\ahotKeys\"\xbc\x01\n" +
+	"\bhot_keys\x18\f \x03(\v2\x12.splitkv.v1.HotKeyR\ahotKeys\x12\x1e\n" +
+	"\n" +
+	"unmeasured\x18\r \x01(\bR\n" +
+	"unmeasured\"\xbc\x01\n" +
 	"\rReplicaStatus\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1f\n" +
 	"\vmatch_index\x18\x02 \x01(\x04R\n" +

@@ -83,6 +83,7 @@ func (m *Split) CloneVT() *Split {
 	r.EndIndex = m.EndIndex
 	r.BeginTimeMicros = m.BeginTimeMicros
 	r.EndTimeMicros = m.EndTimeMicros
+	r.AllocationTerm = m.AllocationTerm
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -214,6 +215,7 @@ func (m *ShardLoad) CloneVT() *ShardLoad {
 	r.ArrivalsPerSecond = m.ArrivalsPerSecond
 	r.SaturatedResource = m.SaturatedResource
 	r.OrderedStepWaitSeconds = m.OrderedStepWaitSeconds
+	r.Unmeasured = m.Unmeasured
 	if rhs := m.HotPartitions; rhs != nil {
 		tmpContainer := make([]*HotPartition, len(rhs))
 		for k, v := range rhs {
@@ -552,6 +554,9 @@ func (this *Split) EqualVT(that *Split) bool {
 			}
 		}
 	}
+	if this.AllocationTerm != that.AllocationTerm {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -736,6 +741,9 @@ func (this *ShardLoad) EqualVT(that *ShardLoad) bool {
 				return false
 			}
 		}
+	}
+	if this.Unmeasured != that.Unmeasured {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1120,6 +1128,13 @@ func (m *Split) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AllocationTerm != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AllocationTerm))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.Children) > 0 {
 		for iNdEx := len(m.Children) - 1; iNdEx >= 0; iNdEx-- {
@@ -1506,6 +1521,16 @@ func (m *ShardLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Unmeasured {
+		i--
+		if m.Unmeasured {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x68
 	}
 	if len(m.HotKeys) > 0 {
 		for iNdEx := len(m.HotKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2183,6 +2208,9 @@ func (m *Split) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.AllocationTerm != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AllocationTerm))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2325,6 +2353,9 @@ func (m *ShardLoad) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Unmeasured {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3234,6 +3265,25 @@ func (m *Split) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllocationTerm", wireType)
+			}
+			m.AllocationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllocationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4020,6 +4070,26 @@ func (m *ShardLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmeasured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmeasured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5990,6 +6060,25 @@ func (m *Split) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllocationTerm", wireType)
+			}
+			m.AllocationTerm = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AllocationTerm |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6778,6 +6867,26 @@ func (m *ShardLoad) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Unmeasured", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Unmeasured = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,7 +61,7 @@ func (l *leader) answerQuery(call *directorypb.Call, now time.Duration) *directo
 		return &directorypb.Answer{Splits: l.splits.list()}
 	case *directorypb.Call_GetSplitId:
 		if state := l.splits.records.get(ids.SplitID(request.GetSplitId)); state != nil {
-			return &directorypb.Answer{Split: state.split}
+			return &directorypb.Answer{Split: l.splits.resolve(state.split)}
 		}
 		return newRefusal(codes.NotFound, "split %d is not among the last %d splits", request.GetSplitId, maxSplitHistory)
 	default:
@@ -100,8 +100,12 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		if len(span.End) > 0 && bytes.Compare(span.Start, span.End) >= 0 {
 			return newRefusal(codes.InvalidArgument, "scatter start %.100q is not before end %.100q", span.Start, span.End)
 		}
+		cluster := l.buildCluster(now)
+		if err := placement.CheckScatter(cluster, span); err != nil {
+			return newRefusal(codes.Unavailable, "%v", err)
+		}
 		defer l.recordPins()
-		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, l.buildCluster(now), span))}
+		return &directorypb.Answer{PendingCount: uint32(l.controller.Scatter(now, cluster, span))}
 	default:
 		return newRefusal(codes.Unimplemented, "the system shard's leader does not know this directory call")
 	}
@@ -115,7 +119,7 @@ func (l *leader) allocateSplit(request *directorypb.AllocateSplit, now time.Dura
 	case automatic && l.splits.countAutomatic(parent, now) >= limit:
 		return newRefusal(codes.ResourceExhausted, "the cluster is at its limit of %d running automatic splits", limit)
 	default:
-		return &directorypb.Answer{Split: l.splits.allocate(parent, childCount, automatic, now)}
+		return &directorypb.Answer{Split: l.splits.allocate(parent, ids.Term(request.GetTerm()), childCount, automatic, now)}
 	}
 }
 
@@ -132,7 +136,7 @@ func (l *leader) setNodeState(id ids.NodeID, state pb.Node_State, now time.Durat
 		}
 	}
 	status := l.describeNodes(now)[id-1]
-	switch replicaCount := status.Load.ReplicaCount; {
+	switch replicaCount := max(status.Load.ReplicaCount, m.countReportedReplicas(now)); {
 	case state < pb.Node_STATE_ACTIVE || state > pb.Node_STATE_REMOVED:
 		return newRefusal(codes.InvalidArgument, "node state %v is not active, draining or removed", state)
 	case state == m.State:
@@ -174,7 +178,8 @@ func (l *leader) describeCluster(now time.Duration) *pb.GetClusterResponse {
 }
 
 // describeNodes is indexed by ID - 1. The counts come from the shards'
-// descriptors, so they are right for a silent node too.
+// descriptors, so they exist for a silent node too. The descriptor of a shard without
+// a leader may be stale, so a draining node is empty only once it says so itself.
 func (l *leader) describeNodes(now time.Duration) []*pb.NodeStatus {
 	statuses := make([]*pb.NodeStatus, len(l.registry.members))
 	for index, m := range l.registry.members {
@@ -196,7 +201,20 @@ func (l *leader) describeNodes(now time.Duration) []*pb.NodeStatus {
 			statuses[id-1].Load.LeaderCount++
 		}
 	}
+	for index, m := range l.registry.members {
+		if load := statuses[index].Load; m.State == pb.Node_STATE_DRAINING {
+			load.ReplicaCount = max(load.ReplicaCount, m.countReportedReplicas(now))
+		}
+	}
 	return statuses
+}
+
+// countReportedReplicas returns how many replicas with keys m says that it stores, or zero unless it is live.
+func (m *member) countReportedReplicas(now time.Duration) uint32 {
+	if !m.isLive(now) {
+		return 0
+	}
+	return m.load.GetReplicaCount() - m.load.GetFrozenReplicaCount() + m.load.GetDamagedReplicaCount()
 }
 
 func newRefusal(code codes.Code, template string, arguments ...any) *directorypb.Answer {

@@ -206,7 +206,7 @@ func (c *testCluster) addNode() *testNode {
 
 func (c *testCluster) allocateSplit(n *testNode, parent *modelShard, automatic bool) (*pb.Split, error) {
 	return await(c, func(done func(*pb.Split, error)) {
-		n.service.AllocateSplit(parent.descriptor.ShardID(), 2, automatic, func(id ids.SplitID, left ids.ShardID, err error) {
+		n.service.AllocateSplit(parent.descriptor.ShardID(), parent.term, 2, automatic, func(id ids.SplitID, left ids.ShardID, err error) {
 			// A key just after the start is inside every range that the tests create.
 			key := fmt.Appendf(slices.Clone(parent.descriptor.Start), "/%06d", 999_999-id)
 			done(&pb.Split{Id: uint64(id), ParentId: parent.descriptor.Id, LeftId: uint64(left),

@@ -97,7 +97,7 @@ func TestRepairOfSystemLeadersZoneContactsFewNodes(t *testing.T) {
 	// Shards that grow alike all ask for a split at about the same time.
 	answerCount := 0
 	for _, n := range c.listUpNodes() {
-		n.service.AllocateSplit(2, 2, true, func(_ ids.SplitID, _ ids.ShardID, err error) {
+		n.service.AllocateSplit(2, 1, 2, true, func(_ ids.SplitID, _ ids.ShardID, err error) {
 			require.NoError(t, err)
 			answerCount++
 		})

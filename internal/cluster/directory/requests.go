@@ -33,9 +33,9 @@ func (s *Service) Join(node *pb.Node, token uint64, done func(id ids.NodeID, sta
 // are consecutive. It refuses an automatic split while automation is frozen
 // (FailedPrecondition) or Config.MaxAutomaticSplits are running (ResourceExhausted).
 func (s *Service) AllocateSplit(
-	parent ids.ShardID, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error),
+	parent ids.ShardID, term ids.Term, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error),
 ) {
-	request := &directorypb.AllocateSplit{ParentId: uint64(parent), ChildCount: uint32(childCount), Automatic: automatic}
+	request := &directorypb.AllocateSplit{ParentId: uint64(parent), Term: uint64(term), ChildCount: uint32(childCount), Automatic: automatic}
 	call := &directorypb.Call{Request: &directorypb.Call_AllocateSplit{AllocateSplit: request}}
 	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) {
 		split := answer.GetSplit()
@@ -74,6 +74,9 @@ func (s *Service) PinShard(id ids.ShardID) {
 	s.call(call, callTimeout, func(*directorypb.Answer, error) {})
 }
 
+// HasLostLeader reports that no report of this node has been accepted for several seconds.
+func (s *Service) HasLostLeader() bool { return s.isCutOff.Load() }
+
 // GetCluster describes the nodes that have not been removed. If the leader does
 // not answer, the result is from the cache, and shows only this node as live.
 func (s *Service) GetCluster(done func(*pb.GetClusterResponse, error)) {
@@ -104,7 +107,7 @@ func (s *Service) ListSplits(done func([]*pb.Split, error)) {
 }
 
 // GetSplit returns a split's last reported record. Until the split's beginning
-// is reported, the record has only IDs and STATE_UNSPECIFIED.
+// is reported, the record has only IDs, the allocation term and STATE_UNSPECIFIED.
 func (s *Service) GetSplit(id ids.SplitID, done func(*pb.Split, error)) {
 	call := &directorypb.Call{Request: &directorypb.Call_GetSplitId{GetSplitId: uint64(id)}}
 	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) { done(answer.GetSplit(), err) })

@@ -33,12 +33,12 @@ type splitState struct {
 
 // allocate returns a new split, whose IDs are valid once the store has synced.
 // Its children's IDs are consecutive.
-func (h *splitHistory) allocate(parent ids.ShardID, childCount int, automatic bool, now time.Duration) *pb.Split {
+func (h *splitHistory) allocate(parent ids.ShardID, term ids.Term, childCount int, automatic bool, now time.Duration) *pb.Split {
 	head := h.store.head
 	head.LastSplitId++
 	split := &pb.Split{
 		Id: head.LastSplitId, ParentId: uint64(parent), LeftId: head.LastShardId + 1, RightId: head.LastShardId + 2,
-		Automatic: automatic,
+		Automatic: automatic, AllocationTerm: uint64(term),
 	}
 	head.LastShardId += uint64(childCount)
 	*h.records.getOrCreate(ids.SplitID(split.Id)) = splitState{split: split, beginDeadline: now + beginTimeout}
@@ -83,6 +83,26 @@ func (h *splitHistory) record(split *pb.Split) {
 	}
 	// A shard runs one split at a time, so an earlier one was aborted, even if that report was lost.
 	h.finishRunning(ids.ShardID(split.ParentId), split.BeginIndex, pb.Split_STATE_ABORTED)
+}
+
+// resolve returns split as aborted if its beginning was never reported, and that of a later split of its parent was.
+func (h *splitHistory) resolve(split *pb.Split) *pb.Split {
+	if split.State != pb.Split_STATE_UNSPECIFIED {
+		return split
+	}
+	for _, state := range h.records.values {
+		if other := state.split; other.ParentId == split.ParentId && other.Id > split.Id && other.State != pb.Split_STATE_UNSPECIFIED {
+			return MarkAbandoned(split)
+		}
+	}
+	return split
+}
+
+// MarkAbandoned returns an aborted copy of split, whose beginning was never reported, and which can no longer run.
+func MarkAbandoned(split *pb.Split) *pb.Split {
+	split = split.CloneVT()
+	split.State, split.AbortReason = pb.Split_STATE_ABORTED, "it never began, or was aborted before any leader reported it"
+	return split
 }
 
 // finishRunning sets the outcome of the running splits of parent that began before index limit.

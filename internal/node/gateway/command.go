@@ -65,7 +65,14 @@ func (g *Gateway) attemptCommand(
 		return
 	}
 	for _, node := range g.listCandidates(route, view, rejectionCount) {
-		if g.forwarder.send(&forward{node: node, onResult: handleResult}, &peerpb.Forward{Command: command}) {
+		onResult := func(result *peerpb.CommandResult) {
+			// The shard has split. Without the system shard, no feed brings its children.
+			if codes.Code(result.GetCode()) == codes.NotFound {
+				g.requestRoutes(node, route.Shard)
+			}
+			handleResult(result)
+		}
+		if g.forwarder.send(&forward{node: node, onResult: onResult}, &peerpb.Forward{Command: command}) {
 			return
 		}
 	}

@@ -38,9 +38,13 @@ func (g *Gateway) addRouteQuery(queries []routeQuery, query routeQuery) []routeQ
 // A slow leader names its successor only after the rest of its backlog.
 func (g *Gateway) queryRoute(late routeQuery) {
 	others := slices.DeleteFunc(slices.Clone(late.route.Shard.Replicas), func(member *pb.Replica) bool { return member.NodeID() == late.node })
-	query := &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: late.route.Shard.Start, End: late.route.Shard.End, Limit: maxQueriedRouteCount}}
-	g.Send(others[g.Runtime.Uint64()%uint64(len(others))].NodeID(),
-		&peerpb.Message{Forward: &peerpb.Forward{Id: routeQueryID, Requests: []*pb.Request{query}}})
+	g.requestRoutes(others[g.Runtime.Uint64()%uint64(len(others))].NodeID(), late.route.Shard)
+}
+
+// requestRoutes asks node for its routes in the range of shard.
+func (g *Gateway) requestRoutes(node ids.NodeID, shard *pb.Shard) {
+	query := &pb.Request{GetRoutes: &pb.GetRoutesRequest{Start: shard.Start, End: shard.End, Limit: maxQueriedRouteCount}}
+	g.Send(node, &peerpb.Message{Forward: &peerpb.Forward{Id: routeQueryID, Requests: []*pb.Request{query}}})
 }
 
 func (g *Gateway) receiveRoutes(responses []*pb.Response) {

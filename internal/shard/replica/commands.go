@@ -69,7 +69,7 @@ func (r *Replica) buildStatus() *pb.ShardStatus {
 	if l == nil || r.applied.isFrozen() || r.isProvisional() {
 		return nil
 	}
-	load := &pb.ShardLoad{}
+	load := &pb.ShardLoad{Unmeasured: l.load.window.arrivalCount > 0}
 	if l.load.load != nil {
 		load = l.load.load.CloneVT()
 	}

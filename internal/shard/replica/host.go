@@ -63,7 +63,7 @@ type Host interface {
 	GetClusterVersion() ids.ClusterVersion
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
 	CheckOpenFileLimit(addedCount int) error
-	AllocateSplit(parent ids.ShardID, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error))
+	AllocateSplit(parent ids.ShardID, term ids.Term, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error))
 	RecordVerification(id uint64, verification *pb.Verification)
 	// NotifyChange reports that a replica's View has changed.
 	NotifyChange(previous, next *View)

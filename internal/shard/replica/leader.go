@@ -82,7 +82,7 @@ func newLeader(r *Replica) *leader {
 	}
 	r.runAfterApplied(baseIndex, func() {
 		if endsCutover && !l.closed {
-			r.shared.Counters.CutoverPauses.Observe(r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros)), 1)
+			l.recordCutoverPause()
 		}
 		a.queue.Post(func() {
 			base := a.startEvaluation(l.writes.versions)
@@ -93,6 +93,18 @@ func newLeader(r *Replica) *leader {
 		})
 	})
 	return l
+}
+
+// recordCutoverPause records the time since the cutover, once an entry of this term has been applied.
+// An appointment may be for a term that is already over, and its leader then ends no pause.
+func (l *leader) recordCutoverPause() {
+	r := l.replica
+	pause := r.shared.Peers.ClusterTime().Sub(ids.Timestamp(r.applied.Split.EndTimeMicros))
+	r.runAfterApplied(max(r.group.lastIndex, r.cutoverEntry.Index+1), func() {
+		if r.applied.Entry.Term == l.term {
+			r.shared.Counters.CutoverPauses.Observe(pause, 1)
+		}
+	})
 }
 
 func (l *leader) admit(calls []Call, summaries []callSummary) {

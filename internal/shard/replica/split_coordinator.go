@@ -70,13 +70,14 @@ func (c *splitCoordinator) begin(request *pb.SplitShardRequest, automatic bool, 
 			finish(response, nil)
 			return
 		}
-		l.shared.Host.AllocateSplit(l.replica.shardID, len(splitKeys)+1, automatic, func(id ids.SplitID, firstChild ids.ShardID, err error) {
+		l.shared.Host.AllocateSplit(l.replica.shardID, l.term, len(splitKeys)+1, automatic, func(id ids.SplitID, firstChild ids.ShardID, err error) {
 			l.replica.queue.Post(func() {
 				if l.closed || err != nil {
 					finish(nil, cmp.Or(err, errNotLeader))
 					return
 				}
 				reshard.AssignIDs(record, id, firstChild)
+				record.BeginTimeMicros = int64(l.shared.Peers.ClusterTime())
 				l.mover.yieldToSplit()
 				c.logBegin(response, finish)
 			})

@@ -23,7 +23,7 @@ func (c *splitCoordinator) chooseKeys(request *pb.SplitShardRequest, automatic b
 		var splitKeys [][]byte
 		var err error
 		if samples.IsIdle() || applied.store.DiskBytes() > l.shared.Config.AutoSplitBytes {
-			splitKeys, err = chooseKeysBySize(&applied, request.CountChildren())
+			splitKeys, err = chooseKeysBySize(&applied, request.CountChildren(), l.shared.Config.AutoSplitBytes)
 		} else if splitKeys, err = samples.ChooseKeys(splitkeys.Request{
 			Range: applied.Shard.Range(), PartCount: request.CountChildren(), AllowExtraParts: allowExtraParts,
 			EstimateBytes: func(keyRange keys.Range) int64 {
@@ -37,12 +37,34 @@ func (c *splitCoordinator) chooseKeys(request *pb.SplitShardRequest, automatic b
 	})
 }
 
-func chooseKeysBySize(applied *appliedReport, partCount int) ([][]byte, error) {
+func chooseKeysBySize(applied *appliedReport, partCount int, autoSplitBytes int64) ([][]byte, error) {
 	quantiles, err := applied.store.ListSizeQuantiles(partCount)
 	splitKeys := splitkeys.AlignKeys(applied.Shard.Range(), quantiles)
+	if len(splitKeys) == 0 && len(quantiles) > 0 && applied.store.DiskBytes() > autoSplitBytes {
+		// The first partition holds every quantile. The rows after it can still be split off.
+		splitKeys, err = chooseKeyAfterPartition(applied, quantiles[0])
+	}
 	if err == nil && len(splitKeys) == 0 {
 		err = status.Errorf(codes.FailedPrecondition, "shard %d has too little load and data to choose a split key; give one", applied.Shard.Id)
 	}
+	return splitKeys, err
+}
+
+// chooseKeyAfterPartition returns the split key that follows the partition of recordKey, or none if no row does.
+func chooseKeyAfterPartition(applied *appliedReport, recordKey []byte) (splitKeys [][]byte, err error) {
+	key := splitkeys.FindKeyAfterPartition(applied.Shard.Range(), recordKey)
+	if key == nil {
+		return nil, nil
+	}
+	snapshot, err := applied.store.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	defer snapshot.Close()
+	err = snapshot.Scan(keys.Range{Start: key, End: applied.Shard.End}.RecordSpan(), func(_, _ []byte) bool {
+		splitKeys = [][]byte{key}
+		return false
+	})
 	return splitKeys, err
 }
 

@@ -55,7 +55,9 @@ func Transition(shard *pb.Shard, current *pb.Split, control *statepb.Control, in
 			return current
 		}
 		next := begin.CloneVT()
-		next.State, next.BeginIndex, next.BeginTimeMicros = pb.Split_STATE_RUNNING, uint64(index), int64(logTime)
+		next.State, next.BeginIndex = pb.Split_STATE_RUNNING, uint64(index)
+		// The log time of an idle shard is that of its last write. The begin time is only displayed.
+		next.BeginTimeMicros = max(begin.BeginTimeMicros, int64(logTime))
 		return next
 	case *statepb.Control_SplitCommit:
 		return end(command.SplitCommit.SplitId, pb.Split_STATE_COMPLETED, "")

@@ -195,3 +195,13 @@ func AlignKeys(keyRange keys.Range, recordKeys [][]byte) [][]byte {
 	}
 	return c.splitKeys
 }
+
+// FindKeyAfterPartition returns the split key of keyRange that follows the partition of recordKey, or nil.
+func FindKeyAfterPartition(keyRange keys.Range, recordKey []byte) []byte {
+	c := &chooser{Request: Request{Range: keyRange}, maxKeyCount: 1}
+	partition := unit{last: keys.Partition(recordKey)}
+	if c.addKey(partition.getEnd()); len(c.splitKeys) == 0 {
+		return nil
+	}
+	return c.splitKeys[0]
+}

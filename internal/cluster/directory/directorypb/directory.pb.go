@@ -1503,7 +1503,9 @@ type AllocateSplit struct {
 	ParentId  uint64                 `protobuf:"varint,1,opt,name=parent_id,json=parentId,proto3" json:"parent_id,omitempty"`
 	Automatic bool                   `protobuf:"varint,2,opt,name=automatic,proto3" json:"automatic,omitempty"`
 	// Zero means 2.
-	ChildCount    uint32 `protobuf:"varint,3,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	ChildCount uint32 `protobuf:"varint,3,opt,name=child_count,json=childCount,proto3" json:"child_count,omitempty"`
+	// The term of the parent's leader. Zero from an earlier release.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1555,6 +1557,13 @@ func (x *AllocateSplit) GetAutomatic() bool {
 func (x *AllocateSplit) GetChildCount() uint32 {
 	if x != nil {
 		return x.ChildCount
+	}
+	return 0
+}
+
+func (x *AllocateSplit) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -1801,12 +1810,13 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\bis_brief\x18\x02 \x01(\bR\aisBrief\"B\n" +
 	"\x04Join\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"k\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\"\x7f\n" +
 	"\rAllocateSplit\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
 	"\vchild_count\x18\x03 \x01(\rR\n" +
-	"childCount\"\x81\x03\n" +
+	"childCount\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x81\x03\n" +
 	"\x06Answer\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04code\x18\x02 \x01(\rR\x04code\x12\x18\n" +

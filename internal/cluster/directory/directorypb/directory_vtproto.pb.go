@@ -667,6 +667,7 @@ func (m *AllocateSplit) CloneVT() *AllocateSplit {
 	r.ParentId = m.ParentId
 	r.Automatic = m.Automatic
 	r.ChildCount = m.ChildCount
+	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1782,6 +1783,9 @@ func (this *AllocateSplit) EqualVT(that *AllocateSplit) bool {
 		return false
 	}
 	if this.ChildCount != that.ChildCount {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3545,6 +3549,11 @@ func (m *AllocateSplit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ChildCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChildCount))
 		i--
@@ -4480,6 +4489,9 @@ func (m *AllocateSplit) SizeVT() (n int) {
 	}
 	if m.ChildCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ChildCount))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8113,6 +8125,25 @@ func (m *AllocateSplit) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12067,6 +12098,25 @@ func (m *AllocateSplit) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ChildCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
