@@ -9,6 +9,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/placement"
 )
 
 // shardCheckTimeout bounds the reading of reports together with the queries that follow it.
@@ -27,7 +28,7 @@ func (s *Service) GetCluster(ctx context.Context, request *pb.GetClusterRequest)
 func (r statusReader) getCluster(ctx context.Context, request *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
 	var shards []*pb.ShardStatus
 	var listing errgroup.Group
-	isSystemDegraded := make(chan bool, 1)
+	systemStatus := make(chan *pb.ShardStatus, 1)
 	if request.CheckShards {
 		listing.Go(func() (err error) {
 			ctx, cancel := context.WithTimeout(ctx, shardCheckTimeout)
@@ -38,8 +39,8 @@ func (r statusReader) getCluster(ctx context.Context, request *pb.GetClusterRequ
 		go func() {
 			ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 			defer cancel()
-			system, err := r.getStatus(ctx, ids.SystemShard)
-			isSystemDegraded <- err != nil || system.Degraded
+			system, _ := r.getStatus(ctx, ids.SystemShard) // nil counts as degraded
+			systemStatus <- system
 		}()
 	}
 	cluster, err := Await(ctx, r.directory.GetCluster)
@@ -51,16 +52,44 @@ func (r statusReader) getCluster(ctx context.Context, request *pb.GetClusterRequ
 	}
 	cluster = cluster.CloneVT()
 	cluster.ShardCount = uint32(len(shards))
+	minVoterCount := getMinVoterCount(cluster)
+	isDegraded := func(shard *pb.ShardStatus) bool {
+		return shard == nil || shard.Degraded || countVoters(shard.Route.GetShard()) < minVoterCount
+	}
 	for _, shard := range shards {
 		cluster.ShardStatusAgeSeconds = max(cluster.ShardStatusAgeSeconds, shard.AgeSeconds)
 		if shard.UnavailableReason != "" {
 			cluster.UnavailableShards = append(cluster.UnavailableShards, shard)
-		} else if shard.Degraded {
+		} else if isDegraded(shard) {
 			cluster.DegradedShardCount++
 		}
 	}
-	if cluster.SystemLeaderNodeId != 0 && <-isSystemDegraded {
+	if cluster.SystemLeaderNodeId != 0 && isDegraded(<-systemStatus) {
 		cluster.DegradedShardCount++
 	}
 	return cluster, nil
+}
+
+// getMinVoterCount returns the number of voters with which a shard survives the
+// loss of a node, or zero if cluster has too few active nodes for that.
+func getMinVoterCount(cluster *pb.GetClusterResponse) int {
+	activeCount := 0
+	for _, status := range cluster.Nodes {
+		if status.Node.State == pb.Node_STATE_ACTIVE {
+			activeCount++
+		}
+	}
+	if activeCount < placement.ReplicationFactor {
+		return 0
+	}
+	return placement.ReplicationFactor
+}
+
+// countVoters returns the size of the smaller half of shard's configuration.
+func countVoters(shard *pb.Shard) int {
+	counts := map[pb.Replica_Role]int{}
+	for _, replica := range shard.GetReplicas() {
+		counts[replica.Role]++
+	}
+	return counts[pb.Replica_ROLE_VOTER] + min(counts[pb.Replica_ROLE_INCOMING], counts[pb.Replica_ROLE_OUTGOING])
 }

@@ -96,8 +96,12 @@ func (s *Service) relocate(ctx context.Context, command *peerpb.Command) (*pb.Sh
 		return nil, err
 	}
 	shardID := ids.ShardID(command.ShardId)
-	started.Directory().PinShard(shardID)
-	if _, err := s.execute(ctx, command); err != nil {
+	_, err = s.execute(ctx, command)
+	// A refusal changes nothing. After any other error the command may have taken effect.
+	if code := status.Code(err); code != codes.FailedPrecondition && code != codes.InvalidArgument && code != codes.NotFound {
+		started.Directory().PinShard(shardID)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return s.getStatus(ctx, shardID)

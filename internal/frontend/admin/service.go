@@ -130,6 +130,7 @@ func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.Ge
 	clusterID, nodeID := started.Identity()
 	response.ClusterId, response.Node.Id = clusterID, uint64(nodeID)
 	response.Load, response.UnavailableReplicas = started.GetLoad(), started.ListUnavailable()
+	response.CutOff = started.Directory().HasLostLeader()
 	counters := started.Stats().Counters
 	response.PeakBufferMemoryBytes = uint64(counters.PeakBufferMemoryBytes.Load())
 	response.PeakBufferDiskBytes = uint64(counters.PeakBufferDiskBytes.Load())

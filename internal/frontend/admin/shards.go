@@ -15,6 +15,9 @@ import (
 func (s *Service) ListShards(ctx context.Context, request *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
 	if request.ShardId == 0 {
 		shards, err := s.listRange(ctx, keys.Range{Start: request.Start, End: request.End})
+		if request.AllowPartial {
+			return newShardPage(shards), err
+		}
 		return &pb.ListShardsResponse{Shards: shards}, err
 	}
 	shardID := ids.ShardID(request.ShardId)
@@ -25,6 +28,19 @@ func (s *Service) ListShards(ctx context.Context, request *pb.ListShardsRequest)
 		}
 	}
 	return &pb.ListShardsResponse{Shards: []*pb.ShardStatus{shard}}, err
+}
+
+// newShardPage returns a prefix of shards that is well within the limit on a message's size.
+func newShardPage(shards []*pb.ShardStatus) *pb.ListShardsResponse {
+	const maxPageBytes = 16 << 20
+	size := 0
+	for index, shard := range shards {
+		if size >= maxPageBytes {
+			return &pb.ListShardsResponse{Shards: shards[:index], NextStart: shard.Route.Shard.Start}
+		}
+		size += shard.SizeVT()
+	}
+	return &pb.ListShardsResponse{Shards: shards}
 }
 
 func (s *Service) newStatusReader() (statusReader, error) {

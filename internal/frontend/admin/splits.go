@@ -13,6 +13,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/cluster/directory"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
@@ -162,12 +163,14 @@ func (s *Service) GetSplit(ctx context.Context, request *pb.GetSplitRequest) (*p
 // inspectSplit brings a possibly stale record up to date. The parent's leader
 // knows a split until it completes, and each child's until that child begins one.
 func (s *Service) inspectSplit(ctx context.Context, split *pb.Split) (*pb.GetSplitResponse, error) {
-	response := &pb.GetSplitResponse{Split: split}
+	response, canBegin := &pb.GetSplitResponse{Split: split}, true
 	if !hasEnded(split) {
 		parent, err := s.getStatus(ctx, ids.ShardID(split.ParentId))
 		if err != nil && status.Code(err) != codes.NotFound {
 			return nil, err
 		}
+		// A leader answers only once it has applied the entries of all earlier terms.
+		canBegin = split.AllocationTerm == 0 || parent.GetRoute().GetTerm() <= split.AllocationTerm
 		if parent.GetSplit().GetId() == split.Id {
 			response.Split, response.Progress = parent.Split, parent.SplitProgress
 			if parent.Split.State == pb.Split_STATE_RUNNING {
@@ -181,16 +184,22 @@ func (s *Service) inspectSplit(ctx context.Context, split *pb.Split) (*pb.GetSpl
 	}
 	response.ChildrenServing = true
 	routes := s.node.Load().Routes()
-	for _, childID := range split.ListChildIDs() {
-		// A child of a superseded parent that has no route of its own has split in turn.
-		if routes.Get(ids.ShardID(split.ParentId)) == nil && routes.Get(childID) == nil {
-			continue
-		}
-		child, err := s.getStatus(ctx, childID)
+	// A child of a superseded parent that has no route of its own has split in turn.
+	childIDs := slices.DeleteFunc(split.ListChildIDs(), func(childID ids.ShardID) bool {
+		return routes.Get(ids.ShardID(split.ParentId)) == nil && routes.Get(childID) == nil
+	})
+	// The queries are concurrent, so that the timeouts of children without a leader do not add up.
+	children := make([]*pb.ShardStatus, len(childIDs))
+	var queries sync.WaitGroup
+	for index, childID := range childIDs {
+		queries.Go(func() { children[index], _ = s.getStatus(ctx, childID) })
+	}
+	queries.Wait()
+	for _, child := range children {
 		if child.GetSplit().GetId() == split.Id {
 			response.Split = child.Split
 		}
-		response.ChildrenServing = response.ChildrenServing && err == nil && child.UnavailableReason == ""
+		response.ChildrenServing = response.ChildrenServing && child != nil && child.UnavailableReason == ""
 	}
 	if !hasEnded(response.Split) {
 		// No leader knows the split: it has not begun, or later splits have replaced it.
@@ -198,7 +207,9 @@ func (s *Service) inspectSplit(ctx context.Context, split *pb.Split) (*pb.GetSpl
 		if err != nil {
 			return nil, err
 		}
-		response.Split = recorded
+		if response.Split = recorded; recorded.State == pb.Split_STATE_UNSPECIFIED && !canBegin {
+			response.Split = directory.MarkAbandoned(recorded)
+		}
 	}
 	response.ChildrenServing = response.ChildrenServing && response.Split.State == pb.Split_STATE_COMPLETED
 	return response, nil

@@ -31,6 +31,8 @@ type state struct {
 	HotPartitions    []hotPartition `json:"hotPartitions"`
 	RunningSplits    []split        `json:"runningSplits"`
 	EndedSplits      []split        `json:"endedSplits"`
+
+	SplitHistoryUnknown bool `json:"splitHistoryUnknown,omitempty"`
 }
 
 type node struct {
@@ -53,6 +55,8 @@ type shard struct {
 	ReadRate          float64 `json:"readRate"`
 	DiskBytes         uint64  `json:"diskBytes"`
 	Splitting         bool    `json:"splitting,omitempty"`
+	Unmeasured        bool    `json:"unmeasured,omitempty"`
+	Degraded          bool    `json:"degraded,omitempty"`
 	Unavailable       string  `json:"unavailable,omitempty"`
 	SaturatedResource string  `json:"saturatedResource,omitempty"`
 }
@@ -97,14 +101,16 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 	)
 	group.Go(func() (err error) { cluster, err = source.GetCluster(ctx, &pb.GetClusterRequest{}); return err })
 	group.Go(func() (err error) { shards, err = source.ListShards(ctx, &pb.ListShardsRequest{}); return err })
-	group.Go(func() (err error) { splits, err = source.ListSplits(ctx, &pb.ListSplitsRequest{}); return err })
+	// The history is unknown while the system shard is down, and the rest is still of use.
+	var historyErr error
+	group.Go(func() error { splits, historyErr = source.ListSplits(ctx, &pb.ListSplitsRequest{}); return nil })
 	if err := group.Wait(); err != nil {
 		return nil, err
 	}
 
 	s := &state{
 		ClusterID: cluster.ClusterId, AutomationFrozen: cluster.AutomationFrozen,
-		SystemLeader: cluster.SystemLeaderNodeId,
+		SystemLeader: cluster.SystemLeaderNodeId, SplitHistoryUnknown: historyErr != nil,
 	}
 	for _, status := range cluster.Nodes {
 		if status.Node.State != pb.Node_STATE_REMOVED {
@@ -116,7 +122,7 @@ func loadState(ctx context.Context, source Source) (*state, error) {
 	}
 	slices.SortStableFunc(s.HotPartitions, func(a, b hotPartition) int { return cmp.Compare(b.RequestRate, a.RequestRate) })
 	s.HotPartitions = s.HotPartitions[:min(len(s.HotPartitions), maxHotPartitions)]
-	for _, record := range splits.Splits {
+	for _, record := range splits.GetSplits() {
 		if record.EndTimeMicros != 0 && len(s.EndedSplits) < maxEndedSplits {
 			s.EndedSplits = append(s.EndedSplits, newSplit(record, nil))
 		}
@@ -151,7 +157,7 @@ func (s *state) addShard(status *pb.ShardStatus) {
 		Leader:    status.Route.GetLeaderNodeId(),
 		WriteRate: load.GetWritesPerSecond(), ReadRate: load.GetReadsPerSecond(), DiskBytes: load.GetDiskBytes(),
 		Splitting: status.Split.GetState() == pb.Split_STATE_RUNNING, Unavailable: status.UnavailableReason,
-		SaturatedResource: formatResource(load.GetSaturatedResource()),
+		SaturatedResource: formatResource(load.GetSaturatedResource()), Degraded: status.Degraded, Unmeasured: load.GetUnmeasured(),
 	}
 	s.Shards = append(s.Shards, added)
 	if added.Splitting {

@@ -52,7 +52,8 @@ func newReadinessChecks(options Options) healthChecks {
 				return err
 			}
 			// With one replica, this would be a check of one shard.
-			count := int(started.GetLoad().ReplicaCount)
+			load := started.GetLoad()
+			count := int(load.ReplicaCount - load.FrozenReplicaCount)
 			if count > 1 && started.Stats().LeaderlessCount >= count {
 				return fmt.Errorf("none of the node's %d replicas has a leader with a quorum", count)
 			}

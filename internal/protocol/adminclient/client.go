@@ -105,11 +105,29 @@ func (c *Client) Invoke(ctx context.Context, method string, request, response an
 		defer cancel()
 	}
 	err = c.endpoints[index].Invoke(rpc.WithExpectedIdentity(ctx, c.getExpectedIdentity()), method, request, response, options...)
-	if IsTransient(err) {
+	// A node that answers from its cache may be the only one that is cut off.
+	if cluster, ok := response.(*pb.GetClusterResponse); IsTransient(err) || err == nil && ok && cluster.SystemLeaderNodeId == 0 {
 		c.endpoints[index].isIdentified.Store(false)
 		c.current.Store(int64(index + 1))
 	}
 	return err
+}
+
+// ListShards joins the pages of a listing.
+func (c *Client) ListShards(ctx context.Context, request *pb.ListShardsRequest, options ...grpc.CallOption) (*pb.ListShardsResponse, error) {
+	request = request.CloneVT()
+	request.AllowPartial = true
+	listing := &pb.ListShardsResponse{}
+	for {
+		page, err := c.AdminClient.ListShards(ctx, request, options...)
+		if err != nil {
+			return nil, err
+		}
+		listing.Shards = append(listing.Shards, page.Shards...)
+		if request.Start = page.NextStart; len(request.Start) == 0 {
+			return listing, nil
+		}
+	}
 }
 
 // NewStream implements grpc.ClientConnInterface.
@@ -128,6 +146,7 @@ func (c *Client) getExpectedIdentity() rpc.Identity {
 }
 
 // selectEndpoint returns the index of the first endpoint that connects to the expected node.
+// One that is cut off from the system shard is used only if no other is known to reach it.
 func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	if origin := c.origin; c.pin.GetClusterID() == "" {
 		if err := c.pin.Discover(ctx, origin.options.Endpoints, origin.identifyEndpoint); err != nil {
@@ -138,8 +157,11 @@ func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	first := int(c.current.Load())
 	for offset := range c.endpoints {
 		index := (first + offset) % len(c.endpoints)
-		err := c.connect(ctx, index)
+		isCutOff, err := c.connect(ctx, index)
 		if err == nil {
+			if isCutOff {
+				index = c.findConnectedEndpoint(ctx, index)
+			}
 			c.current.Store(int64(index))
 			return index, nil
 		}
@@ -148,21 +170,45 @@ func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	return 0, newUnreachableError(failures)
 }
 
+// findConnectedEndpoint returns the first endpoint to answer that it is not cut off, or else fallbackIndex.
+func (c *Client) findConnectedEndpoint(ctx context.Context, fallbackIndex int) int {
+	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout/2)
+	defer cancel()
+	results := make(chan int, len(c.endpoints))
+	for index := range c.endpoints {
+		go func() {
+			node, err := getNode(ctx, c.endpoints[index])
+			if err != nil || node.GetClusterId() == "" || node.CutOff || getIdentity(node).CheckExpected(c.getExpectedIdentity()) != nil {
+				index = fallbackIndex
+			}
+			results <- index
+		}()
+	}
+	for range c.endpoints {
+		if index := <-results; index != fallbackIndex {
+			return index
+		}
+	}
+	return fallbackIndex
+}
+
 func newUnreachableError(failures []string) error {
 	return status.Errorf(codes.Unavailable, "no endpoint is reachable: %s", strings.Join(failures, "; "))
 }
 
 // connect checks a new connection here too, because a node of cluster version 1
 // ignores the identity that a call expects.
-func (c *Client) connect(ctx context.Context, index int) error {
+func (c *Client) connect(ctx context.Context, index int) (isCutOff bool, err error) {
 	endpoint := c.endpoints[index]
 	if endpoint.GetState() == connectivity.Ready && endpoint.isIdentified.Load() {
-		return nil
+		return false, nil
 	}
-	reached, err := c.identifyEndpoint(ctx, index)
-	err = cmp.Or(err, reached.CheckExpected(c.getExpectedIdentity()))
+	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout)
+	defer cancel()
+	node, err := getNode(ctx, endpoint)
+	err = cmp.Or(err, getIdentity(node).CheckExpected(c.getExpectedIdentity()))
 	endpoint.isIdentified.Store(err == nil)
-	return err
+	return node.GetCutOff(), err
 }
 
 func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity, error) {
@@ -173,11 +219,21 @@ func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity,
 
 // IdentifyNode asks a node of any release. It returns the zero Identity if the caller's role may not ask.
 func IdentifyNode(ctx context.Context, channel grpc.ClientConnInterface) (rpc.Identity, error) {
+	node, err := getNode(ctx, channel)
+	return getIdentity(node), err
+}
+
+// getNode returns nil and no error if the caller's role may not ask.
+func getNode(ctx context.Context, channel grpc.ClientConnInterface) (*pb.GetNodeResponse, error) {
 	node, err := pb.NewAdminClient(channel).GetNode(ctx, &pb.GetNodeRequest{})
 	if IsTransient(err) || status.Code(err) == codes.Canceled {
-		return rpc.Identity{}, errors.New(status.Convert(err).Message())
+		return nil, errors.New(status.Convert(err).Message())
 	}
-	return rpc.Identity{ClusterID: node.GetClusterId(), NodeID: ids.NodeID(node.GetNode().GetId())}, nil
+	return node, nil
+}
+
+func getIdentity(node *pb.GetNodeResponse) rpc.Identity {
+	return rpc.Identity{ClusterID: node.GetClusterId(), NodeID: ids.NodeID(node.GetNode().GetId())}
 }
 
 // IsTransient reports whether the same call may succeed later or on another node.

@@ -3,7 +3,12 @@ package adminclient
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
@@ -67,10 +72,19 @@ func DescribeUnavailability(cluster *pb.GetClusterResponse) string {
 		return "the system shard has no leader"
 	}
 	if unavailable := cluster.UnavailableShards; len(unavailable) > 0 {
-		return fmt.Sprintf("%d of %d shards do not serve (shard %d: %s)", len(unavailable), cluster.ShardCount,
+		state := "do not serve"
+		if slices.ContainsFunc(unavailable, IsStateUnknown) {
+			state = "are not known to serve"
+		}
+		return fmt.Sprintf("%d of %d shards %s (shard %d: %s)", len(unavailable), cluster.ShardCount, state,
 			unavailable[0].GetRoute().GetShard().GetId(), unavailable[0].UnavailableReason)
 	}
 	return ""
+}
+
+// IsStateUnknown reports whether shard is listed as unavailable only for lack of a report.
+func IsStateUnknown(shard *pb.ShardStatus) bool {
+	return strings.HasPrefix(shard.UnavailableReason, "unknown:")
 }
 
 // WaitForSplit waits until the split has aborted, or until its children serve
@@ -84,6 +98,9 @@ func (c *Client) WaitForSplit(
 			return false, err
 		}
 		report(response)
+		if response.Split.GetState() == pb.Split_STATE_UNSPECIFIED {
+			return false, status.Errorf(codes.Unavailable, "split %d has not begun", splitID)
+		}
 		for _, verification := range response.Verifications {
 			if !verification.Finished {
 				return false, nil

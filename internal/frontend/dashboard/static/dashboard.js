@@ -7,6 +7,8 @@ const BUSIEST_SHARD_COUNT = 8;
 const MIN_REFRESH_DELAY_MS = 1000;
 // Each refresh lists every shard, so a large cluster is polled less often.
 const REFRESH_DELAY_MS_PER_SHARD = 1;
+// A paused or partitioned node keeps the connection open and never answers.
+const FETCH_TIMEOUT_MS = 10_000;
 
 // Children that are strings become text nodes, never markup.
 function createElement(tag, properties, ...children) {
@@ -46,16 +48,20 @@ function formatBytes(bytes) {
 }
 
 const getRequestRate = (shard) => shard.writeRate + shard.readRate;
+const isRateUnknown = (shard) => shard.unmeasured || shard.unavailable;
+const formatRate = (shard, field) => (isRateUnknown(shard) ? "unknown" : formatCount(shard[field]));
 const sumField = (rows, field) => rows.reduce((sum, row) => sum + row[field], 0);
 
 function renderTotals(nodes, shards) {
   const formatRatio = (count, total) => (count < total ? createProblem(`${count} of ${total}`) : `${count} of ${total}`);
+  const formatTotalRate = (field) => (shards.some(isRateUnknown) ? "at least " : "") + formatCount(sumField(shards, field));
   const totals = [
-    ["Writes/s", formatCount(sumField(shards, "writeRate"))],
-    ["Reads/s", formatCount(sumField(shards, "readRate"))],
+    ["Writes/s", formatTotalRate("writeRate")],
+    ["Reads/s", formatTotalRate("readRate")],
     ["Data, one replica", formatBytes(sumField(shards, "diskBytes"))],
     ["Shards serving", formatRatio(shards.filter((shard) => !shard.unavailable).length, shards.length)],
-    ["Nodes live", formatRatio(nodes.filter((node) => !["down", "unknown"].includes(node.state)).length, nodes.length)],
+    ["Nodes live", nodes.some((node) => node.state === "unknown") ? createProblem("unknown") :
+      formatRatio(nodes.filter((node) => node.state !== "down").length, nodes.length)],
   ];
   setContent("totals", ...totals.map(([name, value]) =>
     createElement("div", {}, createElement("dt", {}, name), createElement("dd", {}, value))));
@@ -74,9 +80,10 @@ function renderHeatMap(shards) {
     cell.className = `cell heat-${HEAT_THRESHOLDS.filter((threshold) => getRequestRate(shard) >= threshold).length}`;
     cell.classList.toggle("splitting", Boolean(shard.splitting));
     cell.classList.toggle("unavailable", Boolean(shard.unavailable));
+    cell.classList.toggle("degraded", Boolean(shard.degraded));
     cell.textContent = shard.id;
     cell.title = `Shard ${shard.id} ${shard.range}\n` + (shard.unavailable ??
-      `${formatCount(shard.writeRate)} writes/s, ${formatCount(shard.readRate)} reads/s, leader on node ${shard.leader}`);
+      `${formatRate(shard, "writeRate")} writes/s, ${formatRate(shard, "readRate")} reads/s, leader on node ${shard.leader}`);
   });
 }
 
@@ -84,7 +91,7 @@ function renderLegend() {
   const createSwatch = (className, label) => createElement("span", { className: `cell ${className}` }, label);
   setContent("legend", createSwatch("heat-0", "idle"),
     ...HEAT_THRESHOLDS.map((threshold, index) => createSwatch(`heat-${index + 1}`, `${formatCount(threshold)}+`)),
-    createSwatch("splitting", "splitting"), createSwatch("unavailable", "unavailable"));
+    createSwatch("splitting", "splitting"), createSwatch("degraded", "voter down or behind"), createSwatch("unavailable", "unavailable"));
 }
 
 function createRunningSplit(split) {
@@ -116,8 +123,8 @@ function renderState(state) {
     ["Shard", (shard) => shard.id],
     ["Range", (shard) => createCode(shard.range)],
     ["Leader", (shard) => (shard.unavailable ? createProblem(shard.unavailable) : shard.leader)],
-    ["Writes/s", (shard) => formatCount(shard.writeRate), "number"],
-    ["Reads/s", (shard) => formatCount(shard.readRate), "number"],
+    ["Writes/s", (shard) => formatRate(shard, "writeRate"), "number"],
+    ["Reads/s", (shard) => formatRate(shard, "readRate"), "number"],
     ["Size", (shard) => formatBytes(shard.diskBytes), "number"],
     ["Saturated", createSaturation],
   ]));
@@ -138,7 +145,7 @@ function renderState(state) {
     ["Leaders", (node) => node.leaderCount, "number"],
     ["Saturated", createSaturation],
   ]));
-  setContent("ended-splits", createTable(state.endedSplits, "No split has ended.", [
+  setContent("ended-splits", createTable(state.endedSplits, state.splitHistoryUnknown ? "The history of splits is unknown." : "No split has ended.", [
     ["Split", (split) => split.id],
     ["Shard", (split) => split.parentID],
     ["Key", (split) => createCode(split.key)],
@@ -151,7 +158,7 @@ async function refreshPage() {
   const main = document.querySelector("main");
   let delay = MIN_REFRESH_DELAY_MS;
   try {
-    const response = await fetch("state.json");
+    const response = await fetch("state.json", { signal: AbortSignal.timeout(FETCH_TIMEOUT_MS) });
     if (!response.ok) {
       throw new Error(await response.text());
     }
