@@ -83,8 +83,9 @@ type SplitResult struct {
 	WritePauseMs         float64 `json:"write_pause_ms"`
 	VerifiedReplicaCount int     `json:"verified_replica_count"`
 
-	start, end    time.Duration
-	endTimeMicros int64
+	start, end             time.Duration
+	unverifiedReplicaCount int
+	endTimeMicros          int64
 }
 
 // FaultResult describes one injected fault.

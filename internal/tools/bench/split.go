@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -80,7 +81,9 @@ func (r *run) beginSplit(ctx context.Context, sale *workload.Sale, split *SplitR
 	for deadline := split.start + splitBeginTimeout; r.getTime() < deadline; {
 		shard, err := r.cluster.findBusiestShard(ctx, sale.GetRange())
 		begun := shard.GetSplit()
-		if err == nil && begun.GetState() != pb.Split_STATE_RUNNING {
+		if isRunning := begun.GetState() == pb.Split_STATE_RUNNING; isRunning && r.options.Verify && !begun.Verify {
+			err = status.Errorf(codes.Unavailable, "shard %d is in split %d, which does not verify", begun.ParentId, begun.Id)
+		} else if err == nil && !isRunning {
 			request := &pb.SplitShardRequest{
 				ShardId: shard.Route.Shard.Id, Cut: r.options.Cut, Verify: r.options.Verify,
 				CopyBytesPerSecond: uint64(r.options.CopyBytesPerSecond),
@@ -155,6 +158,7 @@ func (r *run) checkVerifications(ctx context.Context, split *SplitResult) error 
 		case verification.Error == "":
 			split.VerifiedReplicaCount++
 		case verification.Index == 0:
+			split.unverifiedReplicaCount++
 			r.options.reportEvent("Node ID %d could not verify split %d: %s", verification.NodeId, split.ID, verification.Error)
 		default:
 			detail := fmt.Sprintf("split %d on node ID %d: %s", split.ID, verification.NodeId, verification.Error)
@@ -162,4 +166,19 @@ func (r *run) checkVerifications(ctx context.Context, split *SplitResult) error 
 		}
 	}
 	return nil
+}
+
+// CheckVerified returns an error unless some split was verified, and each completed one on every replica.
+func (r *Result) CheckVerified() error {
+	err := errors.New("no split completed, so nothing was verified")
+	for _, split := range r.Splits {
+		if split.State != SplitCompleted {
+			continue
+		}
+		if split.VerifiedReplicaCount == 0 || split.unverifiedReplicaCount > 0 {
+			return fmt.Errorf("split %d was verified on only %d of its replicas", split.ID, split.VerifiedReplicaCount)
+		}
+		err = nil
+	}
+	return err
 }

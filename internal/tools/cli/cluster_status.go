@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -45,7 +44,7 @@ func newClusterStatusCommand(options *globalOptions) *cobra.Command {
 	}
 	command.Flags().BoolVar(&check, "check", false, "exit with code 4 unless every shard serves")
 	command.Flags().BoolVar(&wait, "wait", false,
-		"first wait until every shard serves and every voter is current, so that a node can be stopped")
+		"first wait until every shard serves and has all its voters, each current, so that a node can be stopped")
 	return command
 }
 
@@ -66,7 +65,7 @@ func getClusterStatus(
 		}
 		reason := adminclient.DescribeUnavailability(cluster)
 		if reason == "" && cluster.DegradedShardCount > 0 {
-			reason = fmt.Sprintf("shards with a voter that is down or catching up: %d", cluster.DegradedShardCount)
+			reason = fmt.Sprintf("shards with a voter that is missing, down or catching up: %d", cluster.DegradedShardCount)
 		}
 		if reason == "" && float64(cluster.ShardStatusAgeSeconds) > elapsed.Seconds() {
 			reason = "some shards' reports may predate this command"
@@ -89,7 +88,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	}
 	printRow(output, "Cluster:", cluster.ClusterId)
 	printRow(output, "Shards:", formatShardCounts(cluster))
-	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is down or catching up", cluster.DegradedShardCount))
+	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is missing, down or catching up", cluster.DegradedShardCount))
 	if cluster.ShardStatusAgeSeconds > 0 {
 		printRow(output, "Reports:", fmt.Sprintf("at most %.1f s old", cluster.ShardStatusAgeSeconds))
 	}
@@ -123,7 +122,7 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 func formatShardCounts(cluster *pb.GetClusterResponse) string {
 	unknownCount := 0
 	for _, shard := range cluster.UnavailableShards {
-		if strings.HasPrefix(shard.UnavailableReason, "unknown:") {
+		if adminclient.IsStateUnknown(shard) {
 			unknownCount++
 		}
 	}

@@ -6,13 +6,17 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"time"
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
+	"github.com/finchline/splitkv/internal/shard/recovery"
 )
 
 func newNodeCommand(options *globalOptions) *cobra.Command {
@@ -34,7 +38,8 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 		Use:   "status [NODE_ID]",
 		Short: "Show one node (default: the first of --endpoints) and its replicas that cannot serve",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: options.withNode(func(command *cobra.Command, _ *adminclient.Client, node *pb.GetNodeResponse) error {
+		RunE: options.withNode(func(command *cobra.Command, direct *adminclient.Client, node *pb.GetNodeResponse) error {
+			removeNeedlessAdvice(command.Context(), direct, node.UnavailableReplicas)
 			return options.printResult(command, node, func(output io.Writer) {
 				load := node.Load
 				printRow(output, "Cluster:", cmp.Or(node.ClusterId, "none; waiting for `splitkv cluster init` or for --join"))
@@ -56,6 +61,36 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 		}),
 	}
 }
+
+// removeNeedlessAdvice replaces the advice to confirm the disk for each of replicas whose keys are known to be served.
+func removeNeedlessAdvice(ctx context.Context, admin pb.AdminClient, replicas []*pb.ShardStatus) {
+	const queryTimeout, maxConcurrentQueries = time.Second, 64
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentQueries)
+	for _, replica := range replicas {
+		cause, hasAdvice := recovery.CutAdvice(replica.UnavailableReason)
+		if !hasAdvice {
+			continue
+		}
+		queries.Go(func() error {
+			shard := replica.Route.GetShard()
+			request := &pb.ListShardsRequest{Start: shard.GetStart(), End: shard.GetEnd()}
+			if shard.ShardID() == ids.SystemShard {
+				request.ShardId = shard.Id
+			}
+			listing, err := admin.ListShards(ctx, request)
+			if err == nil && !slices.ContainsFunc(listing.Shards, isUnavailable) {
+				replica.UnavailableReason = cause + "; its keys are served without this replica"
+			}
+			return nil
+		})
+	}
+	_ = queries.Wait() // No query returns an error.
+}
+
+func isUnavailable(shard *pb.ShardStatus) bool { return shard.UnavailableReason != "" }
 
 // withNode adapts a command for one node to cobra's RunE. The node is the one
 // that the optional NODE_ID argument names, else the first of --endpoints.

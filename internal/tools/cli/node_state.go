@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -70,26 +71,61 @@ func drainNode(command *cobra.Command, admin *adminclient.Client, nodeID uint64)
 		if node.Node.State == pb.Node_STATE_ACTIVE && cluster.SystemLeaderNodeId != 0 {
 			return false, withExitCode(exitConflict, errors.New("the node was undrained"))
 		}
-		var remaining []*pb.ShardStatus
+		var shards []*pb.ShardStatus
 		for _, request := range []*pb.ListShardsRequest{{}, {ShardId: uint64(ids.SystemShard)}} {
 			listing, err := admin.ListShards(ctx, request)
 			if err != nil {
 				return false, err
 			}
-			for _, status := range listing.Shards {
-				if status.Route.Shard.FindReplicaOnNode(ids.NodeID(nodeID)) != nil {
-					remaining = append(remaining, status)
-				}
-			}
+			shards = append(shards, listing.Shards...)
 		}
-		if len(remaining) > 0 {
-			progress.print(fmt.Sprintf("node %d: replicas left: %d; %s", nodeID, len(remaining), describeMove(remaining[0])))
+		reason := describeDrainWait(cluster, node, shards)
+		if reason != "" {
+			progress.print(fmt.Sprintf("node %d: %s", nodeID, reason))
 		}
-		return len(remaining) == 0 && node.Load.GetReplicaCount() == 0, nil
+		return reason == "", nil
 	})
 	if ctx.Err() != nil || adminclient.IsTransient(err) {
 		return fmt.Errorf("stopped following the drain, which continues until `splitkv node undrain %d`: %w",
 			nodeID, cmp.Or(err, ctx.Err()))
 	}
 	return err
+}
+
+// describeDrainWait returns why node is not known to be empty, or "".
+func describeDrainWait(cluster *pb.GetClusterResponse, node *pb.NodeStatus, shards []*pb.ShardStatus) string {
+	remaining := slices.DeleteFunc(slices.Clone(shards), func(shard *pb.ShardStatus) bool {
+		return shard.Route.Shard.FindReplicaOnNode(ids.NodeID(node.Node.Id)) == nil
+	})
+	switch unavailableIndex := slices.IndexFunc(shards, isUnavailable); {
+	case cluster.SystemLeaderNodeId == 0:
+		return "the system shard has no leader"
+	case len(remaining) > 0:
+		return fmt.Sprintf("replicas left: %d; %s%s", len(remaining), describeMove(remaining[0]),
+			describeMoveObstacle(cluster, node, remaining[0].Route.Shard))
+	case node.Load.GetReplicaCount() > 0:
+		return fmt.Sprintf("replicas that it still stores: %d; each is deleted once its shard's leader confirms that it has left",
+			node.Load.ReplicaCount)
+	case !node.Live && unavailableIndex >= 0:
+		// The last known members of a shard without a leader may predate a move to the node.
+		return fmt.Sprintf("it is not live and shard %d does not serve, so whether it holds a replica of that shard is unknown",
+			shards[unavailableIndex].Route.Shard.Id)
+	}
+	return ""
+}
+
+// describeMoveObstacle returns a clause that says which nodes keep shard's replica on source, or "".
+func describeMoveObstacle(cluster *pb.GetClusterResponse, source *pb.NodeStatus, shard *pb.Shard) string {
+	hasTarget := shard.IsMoving()
+	for _, other := range cluster.Nodes {
+		if shard.FindReplicaOnNode(ids.NodeID(other.Node.Id)) == nil {
+			hasTarget = hasTarget || other.Live && other.Node.State == pb.Node_STATE_ACTIVE && !other.Load.GetUnreachable()
+		} else if !other.Live && other.Node.Id != source.Node.Id {
+			return fmt.Sprintf("; its member on node %d is not live", other.Node.Id)
+		}
+	}
+	if !hasTarget {
+		return "; no live, active and reachable node can take the replica, so start or add one"
+	}
+	return ""
 }

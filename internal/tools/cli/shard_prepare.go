@@ -39,7 +39,8 @@ func newShardPrepareCommand(options *globalOptions) *cobra.Command {
 
 --parts scans the range and divides its rows evenly. If a prefix has no rows
 yet, it divides the keys that continue with digits and lower-case letters.
-Existing boundaries are skipped, so an interrupted command can be repeated.`,
+Existing boundaries are skipped, and count toward --parts, so the command can be
+repeated. It fails if a voter of the range stays down for a minute without a repair.`,
 		Example: "  splitkv shard prepare --prefix seat/e42/ --parts 8",
 		Args:    cobra.NoArgs,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
@@ -59,7 +60,7 @@ Existing boundaries are skipped, so an interrupted command can be repeated.`,
 			}
 			preparation := &rangePreparation{admin: admin, span: span, progress: newProgressPrinter(command)}
 			if err := preparation.run(command.Context(), splitKeys, partCount); err != nil {
-				return err
+				return preparation.classifyError(err)
 			}
 			listing, err := admin.ListShards(command.Context(), &pb.ListShardsRequest{Start: span.Start, End: span.End})
 			if err != nil {
@@ -96,12 +97,22 @@ type rangePreparation struct {
 	admin    *adminclient.Client
 	span     keys.Range
 	progress *progressPrinter
+	// mayHaveSplit is set once a request for a split has not been refused.
+	mayHaveSplit bool
+}
+
+// classifyError replaces an exit code that means "nothing changed" once that is false.
+func (p *rangePreparation) classifyError(err error) error {
+	if code := getExitCode(err, exitFailure); p.mayHaveSplit && (code == exitConflict || code == exitUsage) {
+		return withExitCode(exitUnavailable, fmt.Errorf("the range is partly split; repeat the command to finish: %w", err))
+	}
+	return err
 }
 
 func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCount int) error {
 	defer p.progress.clear()
 	if partCount > 1 {
-		chosen, err := p.chooseKeys(ctx, partCount)
+		chosen, err := p.chooseMissingKeys(ctx, partCount)
 		if err != nil {
 			return err
 		}
@@ -126,11 +137,46 @@ func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCoun
 	return adminclient.Poll(ctx, func() (bool, error) {
 		response, err := p.admin.Scatter(ctx, &pb.ScatterRequest{Start: p.span.Start, End: p.span.End})
 		if err != nil {
+			p.progress.print("waiting to scatter: " + describeError(err))
 			return false, err
 		}
 		p.progress.print(fmt.Sprintf("scattering: %d moves and leader transfers pending", response.PendingCount))
 		return response.PendingCount == 0, nil
 	})
+}
+
+// chooseMissingKeys returns the keys that bring the range to at most partCount shards.
+func (p *rangePreparation) chooseMissingKeys(ctx context.Context, partCount int) ([][]byte, error) {
+	listing, err := p.admin.ListShards(ctx, &pb.ListShardsRequest{Start: p.span.Start, End: p.span.End})
+	if err != nil || len(listing.Shards) >= partCount {
+		return nil, err
+	}
+	var boundaries [][]byte
+	for _, shard := range listing.Shards[1:] {
+		boundaries = append(boundaries, shard.Route.Shard.Start)
+	}
+	chosen, err := p.chooseKeys(ctx, partCount)
+	return omitSurplusKeys(chosen, boundaries, partCount), err
+}
+
+// omitSurplusKeys returns those of the ascending chosen keys that, with the existing boundaries,
+// make at most partCount parts. A boundary that was not chosen replaces a key next to it.
+func omitSurplusKeys(chosen, boundaries [][]byte, partCount int) [][]byte {
+	var unmatched [][]byte
+	for _, boundary := range boundaries {
+		if index, isChosen := slices.BinarySearchFunc(chosen, boundary, bytes.Compare); isChosen {
+			chosen = slices.Delete(chosen, index, index+1)
+		} else {
+			unmatched = append(unmatched, boundary)
+		}
+	}
+	for _, boundary := range unmatched {
+		if len(chosen) > 0 && len(chosen)+len(boundaries) >= partCount {
+			index, _ := slices.BinarySearchFunc(chosen[:len(chosen)-1], boundary, bytes.Compare)
+			chosen = slices.Delete(chosen, index, index+1)
+		}
+	}
+	return chosen
 }
 
 // chooseKeys returns at most partCount-1 partition boundaries that divide the range's rows evenly.
@@ -174,11 +220,17 @@ func (p *rangePreparation) splitFirstOwner(ctx context.Context, splitKeys [][]by
 		if boundaries = [][]byte{key}; err != nil || bytes.Equal(owner.Route.Shard.Start, key) {
 			return true, err
 		}
+		// Each refused request would add an event to the cluster's log.
+		if owner.Split.GetState() == pb.Split_STATE_RUNNING && time.Now().Before(deadline) {
+			p.progress.print(fmt.Sprintf("waiting to split at %s: shard %d is in split %d", quoteKey(key), owner.Route.Shard.Id, owner.Split.Id))
+			return false, nil
+		}
 		ownedCount := sort.Search(len(splitKeys), func(index int) bool { return !owner.Route.Shard.Range().Contains(splitKeys[index]) })
 		boundaries = selectRoundKeys(splitKeys[:ownedCount], maxChildCount)
 		request := &pb.SplitShardRequest{ShardId: owner.Route.Shard.Id}
 		request.SetKeys(boundaries)
 		begun, err := p.admin.SplitShard(ctx, request)
+		p.mayHaveSplit = p.mayHaveSplit || err == nil || adminclient.IsTransient(err)
 		if code := status.Code(err); (code == codes.FailedPrecondition || code == codes.NotFound) && time.Now().Before(deadline) {
 			p.progress.print(fmt.Sprintf("waiting to split at %s: %s", quoteKey(key), describeError(err)))
 			return false, nil

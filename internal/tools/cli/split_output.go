@@ -19,6 +19,8 @@ func describeSplitProgress(response *pb.GetSplitResponse) string {
 	split := response.Split
 	prefix := fmt.Sprintf("split %d: ", split.Id)
 	switch {
+	case split.State == pb.Split_STATE_UNSPECIFIED:
+		return prefix + "has not begun"
 	case split.State == pb.Split_STATE_COMPLETED && !response.ChildrenServing:
 		return prefix + "cut over; waiting for the children's leaders"
 	case split.State == pb.Split_STATE_COMPLETED && split.Verify:
@@ -48,9 +50,13 @@ func describeSplitProgress(response *pb.GetSplitResponse) string {
 func printSplit(command *cobra.Command, options *globalOptions, response *pb.GetSplitResponse) error {
 	return options.printResult(command, response, func(output io.Writer) {
 		split := response.Split
-		fmt.Fprintf(output, "Split %d of shard %d at %s (%s cut) ",
-			split.Id, split.ParentId, describeSplitKeys(split), formatCut(split.Cut))
+		fmt.Fprintf(output, "Split %d of shard %d ", split.Id, split.ParentId)
+		if len(split.Key) > 0 {
+			fmt.Fprintf(output, "at %s (%s cut) ", describeSplitKeys(split), formatCut(split.Cut))
+		}
 		switch split.State {
+		case pb.Split_STATE_UNSPECIFIED:
+			fmt.Fprintln(output, "has not begun")
 		case pb.Split_STATE_COMPLETED:
 			fmt.Fprintf(output, "completed in %s: shards %s\n", formatSplitDuration(split), describeChildIDs(split, " and "))
 		case pb.Split_STATE_ABORTED:
@@ -113,7 +119,7 @@ func formatSplitDuration(split *pb.Split) string {
 	if split.EndTimeMicros == 0 {
 		return "-"
 	}
-	return ids.Timestamp(split.EndTimeMicros).Sub(ids.Timestamp(split.BeginTimeMicros)).Round(time.Millisecond).String()
+	return max(0, ids.Timestamp(split.EndTimeMicros).Sub(ids.Timestamp(split.BeginTimeMicros))).Round(time.Millisecond).String()
 }
 
 func formatCut(cut pb.Cut) string { return enumname.Format(cmp.Or(cut, pb.Cut_CUT_LINK)) }

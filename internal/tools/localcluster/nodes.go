@@ -34,6 +34,7 @@ func (c *Cluster) launch(index int) error {
 		// Placement puts a shard's replicas on distinct machines.
 		"--machine", fmt.Sprintf("local-%d", index%cmp.Or(options.MachineCount, index+1)),
 		"--certs-dir", options.CertsDirectory,
+		"--cluster-id", "", // SPLITKV_CLUSTER_ID names another cluster.
 	}
 	process := &process{
 		command: exec.Command(options.Binary, append(arguments, options.NodeArguments...)...),

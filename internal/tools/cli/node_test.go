@@ -1,0 +1,55 @@
+package cli
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/shard/recovery"
+)
+
+func newShardOnNodes(nodeIDs ...uint64) *pb.ShardStatus {
+	shard := &pb.Shard{Id: 2}
+	for _, id := range nodeIDs {
+		shard.Replicas = append(shard.Replicas, &pb.Replica{ReplicaId: id, NodeId: id, Role: pb.Replica_ROLE_VOTER})
+	}
+	return &pb.ShardStatus{Route: &pb.Route{Shard: shard}}
+}
+
+func TestDrainOfDeadNodeSaysWhyItWaits(t *testing.T) {
+	cluster := &pb.GetClusterResponse{SystemLeaderNodeId: 1}
+	for id := uint64(1); id <= 4; id++ {
+		cluster.Nodes = append(cluster.Nodes, &pb.NodeStatus{Node: &pb.Node{Id: id, State: pb.Node_STATE_ACTIVE}, Live: id < 3})
+	}
+	shards := []*pb.ShardStatus{newShardOnNodes(1, 2, 3)}
+	require.Contains(t, describeDrainWait(cluster, cluster.Nodes[2], shards), "no live, active and reachable node")
+	require.Empty(t, describeDrainWait(cluster, cluster.Nodes[3], shards))
+	shards[0].UnavailableReason = "no leader answered"
+	require.Contains(t, describeDrainWait(cluster, cluster.Nodes[3], shards), "is unknown")
+}
+
+// singleShardAdmin lists one shard for any range.
+type singleShardAdmin struct {
+	pb.AdminClient
+	shard *pb.ShardStatus
+}
+
+func (a singleShardAdmin) ListShards(context.Context, *pb.ListShardsRequest, ...grpc.CallOption) (*pb.ListShardsResponse, error) {
+	return &pb.ListShardsResponse{Shards: []*pb.ShardStatus{a.shard}}, nil
+}
+
+func TestConfirmDiskIsAdvisedOnlyForUnservedKeys(t *testing.T) {
+	replica, guard := newShardOnNodes(1, 2, 3), recovery.Guard{Self: 1, Node: 1}
+	guard.Begin(1, replica.Route.Shard)
+	guard.Evaluate(recovery.View{Shard: replica.Route.Shard})
+	replica.UnavailableReason = guard.GetReason()
+
+	removeNeedlessAdvice(t.Context(), singleShardAdmin{shard: &pb.ShardStatus{UnavailableReason: "no leader"}}, []*pb.ShardStatus{replica})
+	require.Contains(t, replica.UnavailableReason, "confirm-disk")
+	removeNeedlessAdvice(t.Context(), singleShardAdmin{shard: &pb.ShardStatus{}}, []*pb.ShardStatus{replica})
+	require.NotContains(t, replica.UnavailableReason, "confirm-disk")
+	require.Contains(t, replica.UnavailableReason, "nodes [2 3] have not answered")
+}
