@@ -1,0 +1,13 @@
+# TOOL-6: `shard prepare` misreported what it had done
+
+**Found by** the model tester of status commands, with `status/prepare-succeeds-without-spreading.sh` and `status/prepare-exits-5-after-splitting.sh`, and that of splits with `split/prepare-repeat.sh`.
+
+**Symptom.** It exited 0 without spreading, split again when repeated, and exited 5 after a split.
+
+**Cause.** A scatter skipped shards with an unavailable voter and did not count them. `--parts` ignored existing boundaries. The last refusal became the exit code.
+
+**Fix.** The directory refuses such a scatter as unavailable, before it pins anything; the command retries for a minute. Counting those shards as pending was rejected, because a scatter that never ends renews its pins indefinitely. Existing boundaries count toward `--parts`. After a split, codes 3 and 5 become 4. Still open: on an empty prefix, `--parts` guesses keys, as its help says; nothing is known there from which to choose better ones.
+
+**Test.** `TestToolsReportMissingNodes`, `TestRepeatedPrepareAddsOnlyMissingParts`. Only the script covers the exit code.
+
+**Cost.** With a voter down and no node to replace it, the command splits and then exits 4.
