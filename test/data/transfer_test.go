@@ -200,21 +200,31 @@ func (s *failingStore) LoadEach(ctx context.Context, records []client.Record, ex
 }
 
 func TestResumedRestoreWritesOnlyUnwrittenRecords(t *testing.T) {
-	source, target := startCluster(t, 1), startCluster(t, 1, "order/2", "order/c")
+	source := startCluster(t, 1)
 	path, _ := writeImportFile(t, 12_000)
 	harness.RunOn(t, source, "import", path).RequireSuccess(t)
 	directory := createBackup(t, source)
 	verified, err := backup.Verify(t.Context(), directory, new(backup.Progress))
 	require.NoError(t, err)
-	store := &failingStore{Client: connect(t, target.Endpoints()...)}
-	store.successCount.Store(1)
-	require.ErrorIs(t, verified.Restore(t.Context(), store, new(backup.Progress)), io.ErrUnexpectedEOF)
-
 	expected := clearVersions(scanAll(t, connect(t, source.Endpoints()...)))
-	require.NoError(t, store.Delete(t.Context(), expected[0].Key, client.IfPresent()))
-	splitAt(t, target, "order/8")
-	harness.RunOn(t, target, "restore", directory, "--resume").RequireFailure(t, exitConflict, expected[0].Key)
-	require.Equal(t, expected[1:], clearVersions(scanAll(t, store.Client)))
+	for _, hasDelete := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasDelete=", hasDelete), func(t *testing.T) {
+			t.Parallel()
+			target := startCluster(t, 1, "order/2", "order/c")
+			store := &failingStore{Client: connect(t, target.Endpoints()...)}
+			store.successCount.Store(1)
+			require.ErrorIs(t, verified.Restore(t.Context(), store, new(backup.Progress)), io.ErrUnexpectedEOF)
+			splitAt(t, target, "order/8")
+			if !hasDelete {
+				harness.RunOn(t, target, "restore", directory, "--resume").RequireSuccess(t)
+				require.Equal(t, expected, clearVersions(scanAll(t, store.Client)))
+				return
+			}
+			require.NoError(t, store.Delete(t.Context(), expected[0].Key, client.IfPresent()))
+			harness.RunOn(t, target, "restore", directory, "--resume").RequireFailure(t, exitConflict, expected[0].Key)
+			require.Equal(t, expected[1:], clearVersions(scanAll(t, store.Client)))
+		})
+	}
 }
 
 // BenchmarkTransfer runs each command once on 510 MB. Use -benchtime 1x.

@@ -39,6 +39,10 @@ func TestResumedExportTearsNoTransaction(t *testing.T) {
 		cluster.putValue(key, "free")
 	}
 	require.Error(t, ExportFile(t.Context(), interruptedStore{cluster}, keys.Range{}, path, false, new(Progress)))
+	interrupted, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(interrupted), "seat#1")
+	require.NotContains(t, string(interrupted), "seat#2")
 	cluster.applyLoad([]client.Record{{Key: "seat#1", Value: []byte("sold")}, {Key: "seat#2", Value: []byte("sold")}}, nil)
 	require.NoError(t, ExportFile(t.Context(), cluster, keys.Range{}, path, true, new(Progress)))
 	var expected bytes.Buffer

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
@@ -48,6 +49,7 @@ func FuzzResumeExport(f *testing.F) {
 	marker, err := json.Marshal(unfinishedExport{FormatVersion: unfinishedExportVersion, ClusterID: newFakeCluster().ClusterID()})
 	require.NoError(f, err)
 	f.Add([]byte(firstLine+secondLine[:9]), marker)
+	f.Add([]byte(firstLine+secondLine), marker)
 	f.Add([]byte(firstLine), []byte{})
 	f.Fuzz(func(t *testing.T, content, marker []byte) {
 		cluster, path := newFakeCluster(), filepath.Join(t.TempDir(), "export")
@@ -75,7 +77,13 @@ func FuzzResumeExport(f *testing.F) {
 		}
 		appended, isKept := bytes.CutPrefix(exported, bytes.Join(lines[:keptCount], nil))
 		require.True(t, isKept)
-		require.Contains(t, []string{firstLine + secondLine, secondLine, ""}, string(appended))
+		var lastKept client.Record
+		if keptCount > 0 {
+			lastKept, _ = recordjson.ParseRecord(lines[keptCount-1])
+		}
+		var expected bytes.Buffer
+		require.NoError(t, Export(t.Context(), cluster, keys.Range{Start: keys.Successor([]byte(lastKept.Key))}, &expected, new(Progress)))
+		require.Equal(t, expected.String(), string(appended))
 		if len(marker) == 0 {
 			require.Equal(t, firstLine+secondLine, string(exported))
 		}
