@@ -6,10 +6,8 @@
 
 **Cause.** The checksum follows the data.
 
-**Fix.** A compressed file is verified before any line is written.
+**Fix.** Compressed input is verified before any line is written. A pipe is copied to an unlinked temporary file meanwhile.
 
-**Test.** `TestImportWritesNothingFromDamagedGzipFile`, which fails without the fix.
+**Test.** `TestImportWritesNothingFromDamagedGzipFile` and `TestImportVerifiesGzipPipeBeforeItWrites`, which fail without the fix.
 
-**Cost.** The file is decompressed twice.
-
-**Limit.** A pipe cannot be read twice, so its damage still shows only at the end.
+**Cost.** The input is decompressed twice. A compressed pipe needs temporary space, and none of its lines is written before it ends.

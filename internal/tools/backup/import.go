@@ -52,10 +52,7 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 		return Omissions{}, err
 	}
 	defer state.close()
-	if err := verifyGzipFile(ctx, input); err != nil {
-		return Omissions{}, err
-	}
-	if input, err = decompressInput(newCancelableReader(ctx, input), progress); err != nil {
+	if input, err = decompressInput(ctx, input, progress); err != nil {
 		return Omissions{}, err
 	}
 	loader := &lineLoader{

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
 
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
@@ -52,33 +53,50 @@ func newCancelableReader(ctx context.Context, input io.Reader) io.Reader {
 	return reader
 }
 
-// verifyGzipFile checks the checksums of a compressed input that can be read twice. They follow
-// the data, so a stream would have its damaged lines imported before the damage shows.
-func verifyGzipFile(ctx context.Context, input io.Reader) error {
-	file, isFile := input.(io.ReaderAt)
-	if !isFile {
-		return nil
-	}
-	content, err := gzip.NewReader(io.NewSectionReader(file, 0, math.MaxInt64))
-	if err != nil {
-		return nil // It is a pipe, or not compressed.
-	}
-	if _, err := io.Copy(io.Discard, newCancelableReader(ctx, content)); err != nil {
-		return fmt.Errorf("verify the compressed input: %w", err)
-	}
-	return nil
-}
-
-func decompressInput(input io.Reader, progress *Progress) (io.Reader, error) {
+// decompressInput returns a reader that is valid until ctx ends. It verifies a compressed input first, because
+// the checksums follow the data. For that, it copies one that cannot be read twice to a temporary file.
+func decompressInput(ctx context.Context, input io.Reader, progress *Progress) (io.Reader, error) {
 	const gzipMagic = "\x1f\x8b"
-	buffered := bufio.NewReader(input)
+	replay := newSecondReader(input)
+	buffered := bufio.NewReader(newCancelableReader(ctx, input))
 	if magic, err := buffered.Peek(len(gzipMagic)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	} else if string(magic) != gzipMagic {
 		return buffered, nil
 	}
 	progress.TotalBytes.Store(0)
-	return gzip.NewReader(buffered)
+	if input = buffered; replay == nil {
+		file, err := os.CreateTemp("", "splitkv-import-")
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { file.Close() })
+		if err := os.Remove(file.Name()); err != nil { // Its space is then freed even after a kill.
+			return nil, err
+		}
+		input, replay = io.TeeReader(buffered, file), newSecondReader(file)
+	}
+	content, err := gzip.NewReader(input)
+	if err == nil {
+		_, err = io.Copy(io.Discard, content)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("verify the compressed input: %w", err)
+	}
+	return gzip.NewReader(newCancelableReader(ctx, replay))
+}
+
+// newSecondReader returns an independent reader of the rest of input, or nil if input is a stream.
+func newSecondReader(input io.Reader) io.Reader {
+	if file, isFile := input.(interface {
+		io.ReaderAt
+		io.Seeker
+	}); isFile {
+		if offset, err := file.Seek(0, io.SeekCurrent); err == nil {
+			return io.NewSectionReader(file, offset, math.MaxInt64-offset)
+		}
+	}
+	return nil
 }
 
 // readChunks cuts input at line ends, and starts to parse each chunk.

@@ -168,3 +168,12 @@ func TestImportWritesNothingFromDamagedGzipFile(t *testing.T) {
 	require.ErrorIs(t, runImport(t, cluster, bytes.NewReader(damaged), "", new(Progress)), gzip.ErrChecksum)
 	require.Empty(t, cluster.records)
 }
+
+func TestImportVerifiesGzipPipeBeforeItWrites(t *testing.T) {
+	cluster, damaged := newFakeCluster(), newDamagedGzip(t)
+	require.ErrorIs(t, runImport(t, cluster, bytes.NewBuffer(damaged), "", new(Progress)), gzip.ErrChecksum)
+	require.Empty(t, cluster.records)
+	intact := bytes.Replace(damaged, []byte("cart-3"), []byte("cart-1"), 1)
+	require.NoError(t, runImport(t, cluster, bytes.NewBuffer(intact), "", new(Progress)))
+	require.Equal(t, map[string]string{"seat": "cart-1"}, cluster.getValues())
+}

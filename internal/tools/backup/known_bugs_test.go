@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"bytes"
-	"compress/gzip"
 	"strings"
 	"testing"
 
@@ -18,10 +16,4 @@ func TestKnownBugDelayedLoadWithoutCheckpointRecreatesKey(t *testing.T) {
 	store.deleteKey("seat")
 	store.applyDelayedLoad()
 	knownbugs.ExpectFailure(t, "LOSS-31", len(store.records) > 0, "the first import's load recreated a key that was deleted after the second")
-}
-
-func TestKnownBugDamagedGzipPipeIsImported(t *testing.T) {
-	cluster := newFakeCluster()
-	require.ErrorIs(t, runImport(t, cluster, bytes.NewBuffer(newDamagedGzip(t)), "", new(Progress)), gzip.ErrChecksum)
-	knownbugs.ExpectFailure(t, "LOSS-34", len(cluster.records) > 0, "the import wrote a damaged value before it failed")
 }
