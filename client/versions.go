@@ -18,9 +18,6 @@ import (
 func (c *Client) RaiseVersions(ctx context.Context, version uint64) error {
 	if err := c.visitShardStarts(func(starts []string) error {
 		_, err := c.takeVersions(ctx, starts, version)
-		if rejected, ok := errors.AsType[*RejectedError](err); ok && rejected.Reason == ReasonInvalid {
-			return c.raiseVersionsUnconditionally(ctx, starts, version)
-		}
 		return err
 	}); err != nil {
 		return fmt.Errorf("raise the versions of all shards: %w", err)
@@ -70,24 +67,29 @@ func (c *Client) takeVersions(ctx context.Context, starts []string, version uint
 	for index, start := range starts {
 		records[index] = Record{Key: start, Version: version}
 	}
-	return c.LoadEach(ctx, records, slices.Repeat([]uint64{math.MaxUint64}, len(records)))
+	results, err := c.LoadEach(ctx, records, slices.Repeat([]uint64{math.MaxUint64}, len(records)))
+	if rejected, ok := errors.AsType[*RejectedError](err); ok && rejected.Reason == ReasonInvalid {
+		return c.raiseVersionsUnconditionally(ctx, starts, version)
+	}
+	return results, err
 }
 
 // raiseVersionsUnconditionally serves nodes of cluster version 1, which have no conditional
 // load. It loads an expired record at an unused key just after each of starts.
-func (c *Client) raiseVersionsUnconditionally(ctx context.Context, starts []string, version uint64) error {
+func (c *Client) raiseVersionsUnconditionally(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
 	suffix := "\x00\x00" + rand.Text()
 	records := make([]Record, len(starts))
 	for index, start := range starts {
 		records[index] = Record{Key: start + suffix, Version: version, ExpiresAt: time.UnixMicro(1)}
 	}
-	if err := c.Load(ctx, records); err != nil {
-		return err
+	results, err := c.LoadEach(ctx, records, nil)
+	if err != nil {
+		return nil, err
 	}
 	for _, start := range starts {
 		if route := c.selector.Routes.Lookup([]byte(start + suffix)); route == nil || !route.Shard.Range().Contains([]byte(start)) {
-			return fmt.Errorf("found no unused key in the shard that starts at %.100q; upgrade every node first", start)
+			return nil, fmt.Errorf("found no unused key in the shard that starts at %.100q; upgrade every node first", start)
 		}
 	}
-	return nil
+	return results, nil
 }

@@ -12,7 +12,7 @@ The proof is the shard's version counter. A load raises it above the given versi
 
 To keep the proof available, each shard gets one request at a time, with ascending versions:
 
-- A restore derives each record's version from its index in the backup, in steps of 2^10, so it needs no record of its progress.
+- A restore derives each record's version from its block's index in the backup, in steps of 2^24, so it needs no record of its progress.
 - An import gives each chunk 2^20 more than the highest counter that it has seen. With a checkpoint, it syncs the keys and that version to a journal before it sends them. After a kill, an equal record at exactly the next version counts as its own. Another client gets that version only if the load did not apply and the shard's 2^20 + 1st write is that same record.
 
 **Test.** `TestImportRepeatsOnlyUnwrittenLines` and `TestRestoreRepeatsOnlyUnwrittenRecords` fail when applied records are repeated; `TestResumedImportAppliesNoLineTwice` and `TestResumedRestoreRecreatesNoDeletedKey` fail when absence counts as proof. `TestResumedRestoreWritesOnlyUnwrittenRecords` uses real nodes. On real clusters without other writers, six imports of repeated keys and five restores with SIGKILLs at random times all exited 0 with the right data, as did four runs in which all nodes were paused or killed for 25 s.

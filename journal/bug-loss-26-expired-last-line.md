@@ -6,7 +6,7 @@
 
 **Cause.** Expired lines were dropped before the last line of a key was chosen.
 
-**Fix.** An expired last line removes the record of an earlier line. Without `--overwrite`, that is conditional on the version that the import wrote. By itself, an expired line still changes nothing.
+**Fix.** An expired last line removes the record of an earlier line. Without `--overwrite`, that is conditional on the version that the import wrote. Any other record is kept and counted as a conflict. The first fix did not count it, so a repeated import exited 0 with the superseded record, as the model tester of transfers showed with `transfers/repeated-import-keeps-released-hold.sh`. By itself, an expired line still changes nothing.
 
 **Test.** `TestExpiredLastLineRemovesOnlyTheImportsOwnRecord`, which fails without the fix.
 

@@ -13,3 +13,5 @@
 **Cost.** `--overwrite` of existing records takes five to six times as long (see LOSS-12). An import that resumes with a load in doubt waits 19 s, or 69 s.
 
 **Limit.** An import without the same checkpoint knows of no predecessor, whose last load can still create an absent key, or replace a record if it was unconditional, for 69 s.
+
+**Rejected, for that limit.** A deleted key keeps no version, so no condition of the late load can tell it from one that never existed. The next import could fence the load with its predecessor's write ID, or outwait it, but only if it knew of that predecessor. A lease key for every import would show in scans, exports and backups, and make parallel imports wait for each other. Waiting unconditionally would add 69 s to every import.

@@ -294,7 +294,11 @@ func TestExpiredLastLineRemovesOnlyTheImportsOwnRecord(t *testing.T) {
 			omissions, err := Import(t.Context(), cluster, strings.NewReader(input), ImportOptions{Overwrite: overwrite}, new(Progress))
 			require.NoError(t, err)
 			require.Equal(t, expectedValues, cluster.getValues())
-			require.Equal(t, Omissions{ExpiredCount: 2}, omissions)
+			expected := Omissions{ExpiredCount: 2}
+			if !overwrite {
+				expected.ConflictCount, expected.ConflictingKey = 1, []byte("existing")
+			}
+			require.Equal(t, expected, omissions)
 		}
 	}
 }

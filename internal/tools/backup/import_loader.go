@@ -31,6 +31,8 @@ type LineStore interface {
 type importLine struct {
 	client.Record
 	state keyState
+	// storedByteCount is the size of the value that the line would replace.
+	storedByteCount int
 	// hasUnexpiredLine is true if any of the key's lines in the chunk is unexpired.
 	hasUnexpiredLine bool
 }
@@ -90,8 +92,7 @@ func (l *lineLoader) startEpoch(ctx context.Context) (err error) {
 		return nil
 	}
 	l.isEpochStarted = true
-	l.lastVersion, err = getLastVersion(ctx, l.store)
-	if err := l.acceptOldRelease(ctx, err); err != nil {
+	if l.lastVersion, err = getLastVersion(ctx, l.store); err != nil {
 		return err
 	}
 	l.lastVersion = max(l.lastVersion, uint64(l.offset))
@@ -132,7 +133,7 @@ func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount 
 		return 0, err
 	}
 	for round := 0; ; round++ {
-		pending := filterLines(lines, func(state keyState) bool { return state.isPending })
+		pending := filterLines(lines, isPending)
 		if len(pending) == 0 {
 			break
 		}
@@ -150,6 +151,8 @@ func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount 
 	l.state.ExpiredCount += int64(len(next.records) - len(records))
 	return len(records) + previousOmittedCount - len(filterLines(lines, isOmitted)), nil
 }
+
+func isPending(state keyState) bool { return state.isPending }
 
 func isSent(state keyState) bool { return state.sentVersion != 0 }
 
@@ -182,22 +185,21 @@ func (l *lineLoader) resolveEarlierLoads(ctx context.Context, lines []*importLin
 // that another client has written or deleted is only compared from then on.
 func (l *lineLoader) loadLines(ctx context.Context, lines []*importLine, isUnconditional bool) error {
 	for _, line := range lines {
-		// Writing an expired line deletes its key, which is right only if an earlier line was or would be written.
-		if line.isExpired() && line.state.status != keyOwned && (!l.overwrite || !line.hasUnexpiredLine) {
-			if line.state.isPending = false; line.state.status.isOmitted() {
-				line.state.status = keyEqual
-			}
+		// An expired line requires an absent key only if the key has an earlier, unexpired line.
+		if line.state.status == keyUnseen && !line.hasUnexpiredLine {
+			line.state.isPending = false
 		}
 	}
-	writable := filterLines(lines, func(state keyState) bool { return state.isPending && (l.overwrite || state.status <= keyOwned) })
-	err := l.acceptOldRelease(ctx, l.sendLines(ctx, writable, isUnconditional))
-	if err == nil {
-		err = l.compareLines(ctx, filterLines(lines, func(state keyState) bool { return state.isPending }))
+	err := l.compareLines(ctx, filterLines(lines, isPending))
+	for writable := filterLines(lines, isPending); err == nil && len(writable) > 0; {
+		count := countWithinLimit(writable, pb.MaxStoredOperandBytes, func(line *importLine) int { return line.storedByteCount })
+		err, writable = l.sendLines(ctx, writable[:count], isUnconditional), writable[count:]
 	}
-	return errors.Join(err, l.state.journalStates(lines))
+	return errors.Join(l.acceptOldRelease(ctx, err), l.state.journalStates(lines))
 }
 
-// sendLines gives all lines one Version. A chunk fits one request to each shard, which therefore assigns the next.
+// sendLines gives all lines one Version. Each shard must handle its lines in one request, so that
+// its counter passes that Version for all of them or for none.
 func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUnconditional bool) error {
 	now := time.Now()
 	version := min(l.lastVersion, pb.GetMaxLoadedVersion(now))
@@ -229,7 +231,7 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 	return err
 }
 
-// compareLines reads the keys of pending lines whose loads have settled. It handles each
+// compareLines reads the keys of pending lines whose loads, if any, have settled. It handles each
 // line, or leaves it pending with the version that it may replace.
 func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) error {
 	keys, linesByKey := make([]string, len(lines)), make(map[string]*importLine, len(lines))
@@ -239,11 +241,14 @@ func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) erro
 	// vanished holds the records that absent keys had, or may have had.
 	var vanished []client.Record
 	if err := visitRecords(ctx, l.store, keys, func(current client.Record) error {
-		switch line := linesByKey[current.Key]; {
+		line := linesByKey[current.Key]
+		switch line.storedByteCount = len(current.Value); {
 		case current.Version != 0:
 			l.compareLine(line, current)
 		case isSent(line.state):
 			vanished = append(vanished, line.Record)
+		case line.isExpired() && line.state.status == keyUnseen:
+			line.setHandled(keyEqual, 0, pastExpiry)
 		case line.isExpired():
 			line.setHandled(keyEqual, 0, convertExpiry(line.state.expiryMicros))
 		case l.overwrite || line.state.status == keyUnseen:
@@ -277,7 +282,7 @@ func (l *lineLoader) compareLine(line *importLine, current client.Record) {
 		state.version, state.sentVersion = current.Version, 0
 	case !isUnwritten && isEqual && current.Version == state.sentVersion+1:
 		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
-	case isEqual, line.isExpired():
+	case isEqual:
 		line.setHandled(keyEqual, current.Version, current.ExpiresAt)
 	default:
 		line.setHandled(keyDiffering, current.Version, current.ExpiresAt)

@@ -21,7 +21,7 @@ const (
 	// keyOwned means that the import wrote keyState.version. Only that version may be replaced.
 	keyOwned
 	// keyEqual and keyDiffering mean that the key had a record that is not provably the import's.
-	// No record differs from an expired line.
+	// Only an absent key equals an expired line.
 	keyEqual
 	keyDiffering
 	// keyMissing means that the key was absent, and that a client may have deleted it.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -16,4 +17,15 @@ func TestKnownBugDelayedLoadWithoutCheckpointRecreatesKey(t *testing.T) {
 	store.deleteKey("seat")
 	store.applyDelayedLoad()
 	knownbugs.ExpectFailure(t, "LOSS-31", len(store.records) > 0, "the first import's load recreated a key that was deleted after the second")
+}
+
+func TestKnownBugAnotherImportMakesResumedImportOmitLines(t *testing.T) {
+	cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
+	input := formatLine("order", "paid")
+	_, err := Import(interruptAt(t, cluster, "paid", false), cluster, strings.NewReader(input), options, new(Progress))
+	require.Error(t, err)
+	importSeat(t, cluster, exportedSeat, false)
+	omissions, err := Import(t.Context(), cluster, strings.NewReader(input), options, new(Progress))
+	require.NoError(t, err)
+	knownbugs.ExpectFailure(t, "LOSS-37", omissions.MissingCount > 0, "the resumed import omitted a key that no client had deleted")
 }

@@ -131,12 +131,9 @@ func proveUnwritten(ctx context.Context, store Store, records []client.Record) (
 	}
 	// No key has this expected version, so the load only takes each shard's next version.
 	expectedVersions := slices.Repeat([]uint64{math.MaxUint64}, len(records))
-	var results []client.LoadResult
-	if err := repeatWhileOverloaded(ctx, func() (err error) {
-		results, err = store.LoadEach(ctx, probes, expectedVersions)
-		return err
-	}); errors.Is(explainLoadError(err), errOldRelease) {
-		return make([]bool, len(records)), nil
+	results, err := loadProbes(ctx, store, probes, expectedVersions)
+	if errors.Is(explainLoadError(err), errOldRelease) {
+		return proveUnwrittenUnconditionally(ctx, store, records)
 	} else if err != nil {
 		return nil, err
 	}
@@ -145,6 +142,24 @@ func proveUnwritten(ctx context.Context, store Store, records []client.Record) (
 		isUnwritten[index] = result.Version <= records[index].Version
 	}
 	return isUnwritten, nil
+}
+
+func loadProbes(ctx context.Context, store Store, probes []client.Record, expectedVersions []uint64) (results []client.LoadResult, err error) {
+	err = repeatWhileOverloaded(ctx, func() error {
+		results, err = store.LoadEach(ctx, probes, expectedVersions)
+		return err
+	})
+	return results, err
+}
+
+// countWithinLimit returns the length of the longest prefix of values within maxByteCount, which includes at least the first value.
+func countWithinLimit[T any](values []T, maxByteCount int, getByteCount func(T) int) int {
+	for index, value := range values {
+		if maxByteCount -= getByteCount(value); maxByteCount < 0 {
+			return max(index, 1)
+		}
+	}
+	return len(values)
 }
 
 // selectElements returns nil if values is nil.

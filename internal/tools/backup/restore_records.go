@@ -15,9 +15,9 @@ import (
 )
 
 const (
-	// restoreVersionStep separates the Versions of consecutive records. As many other
-	// writes to a shard take away the proof that one more record is unwritten.
-	restoreVersionStep = 1 << 10
+	// restoreVersionStep separates the Versions of consecutive blocks. As many other
+	// writes to a shard take away the proof that one more block is unwritten.
+	restoreVersionStep = 1 << 24
 	// parallelSpanCount spans of the target are written at once.
 	parallelSpanCount = 8
 )
@@ -34,8 +34,8 @@ func newVersionPlan(epochStart uint64) versionPlan {
 	return versionPlan{First: epochStart + reservedVersionCount, Max: max(epochStart, pb.GetMaxLoadedVersion(time.Now()))}
 }
 
-func (p versionPlan) getVersion(recordIndex int) uint64 {
-	return min(p.First+uint64(recordIndex)*restoreVersionStep, p.Max)
+func (p versionPlan) getVersion(blockIndex int) uint64 {
+	return min(p.First+uint64(blockIndex)*restoreVersionStep, p.Max)
 }
 
 // restoreRecords writes each shard of the target in key order, as ordered_load.go requires.
@@ -73,22 +73,20 @@ func (r *restoreRun) listSpans(ctx context.Context) ([]keys.Range, error) {
 }
 
 func (r *restoreRun) restoreSpan(ctx context.Context, span keys.Range) error {
-	versions, nextPieceIndex := r.marker.getValue().Versions, 0
+	versions := r.marker.getValue().Versions
 	for _, piece := range r.backup.Manifest.Pieces {
-		recordIndex := nextPieceIndex
-		nextPieceIndex += piece.RecordCount
 		if overlap := span.Intersect(piece.getRange()); !overlap.Contains(overlap.Start) {
 			continue
 		}
 		if err := r.backup.visitPiece(ctx, piece, func(next block) error {
-			records := convertRecords(next.records)
-			for index := range records {
-				records[index].Version = versions.getVersion(recordIndex)
-				recordIndex++
-			}
 			overlap := span.Intersect(next.span)
 			if next.results != nil || !overlap.Contains(overlap.Start) {
 				return nil
+			}
+			blockIndex, _ := slices.BinarySearch(r.backup.blockStarts, string(next.span.Start))
+			records := convertRecords(next.records)
+			for index := range records {
+				records[index].Version = versions.getVersion(blockIndex)
 			}
 			records = slices.DeleteFunc(records, func(record client.Record) bool { return !span.Contains([]byte(record.Key)) })
 			if !bytes.Equal(overlap.Start, next.span.Start) {

@@ -5,6 +5,8 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -24,6 +26,8 @@ type Verified struct {
 
 	directory  string
 	hasResults atomic.Bool
+	// blockStarts holds the start of every block of records, in ascending order.
+	blockStarts []string
 }
 
 // Verify reads the whole backup in directory. It needs no cluster.
@@ -33,18 +37,24 @@ func Verify(ctx context.Context, directory string, progress *Progress) (*Verifie
 		return nil, err
 	}
 	backup := &Verified{Manifest: manifest, directory: directory}
+	var mutex sync.Mutex
 	if err := backup.visitBlocks(ctx, progress, func(_ context.Context, next block) error {
 		if next.results != nil {
 			backup.hasResults.Store(true)
+			return nil
 		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		backup.blockStarts = append(backup.blockStarts, string(next.span.Start))
 		return nil
 	}); err != nil {
 		return nil, err
 	}
+	slices.Sort(backup.blockStarts)
 	return backup, nil
 }
 
-// block is either idempotency results, or all the backup's records in span.
+// block is either idempotency results, or all the backup's records in span. Those fit one request of a load.
 type block struct {
 	span      keys.Range
 	records   []*pb.Record
@@ -101,7 +111,7 @@ func (b *Verified) visitPiece(ctx context.Context, piece Piece, visit func(block
 		records := content.Records
 		if len(last.records) > 0 && len(records) > 0 {
 			last.span.End = records[0].Key
-			if err := visit(last); err != nil {
+			if err := visitRequestBlocks(last, visit); err != nil {
 				return err
 			}
 			last = block{span: keys.Range{Start: records[0].Key, End: piece.End}}
@@ -111,5 +121,23 @@ func (b *Verified) visitPiece(ctx context.Context, piece Piece, visit func(block
 	}); err != nil {
 		return err
 	}
-	return visit(last)
+	return visitRequestBlocks(last, visit)
+}
+
+// visitRequestBlocks cuts the records of a piece's block into blocks that the client sends as one request each.
+func visitRequestBlocks(rest block, visit func(block) error) error {
+	const maxRequestBytes, maxRecordOverheadBytes = 1 << 20, 32
+	for {
+		count := countWithinLimit(rest.records, maxRequestBytes, func(record *pb.Record) int {
+			return len(record.Key) + len(record.Value) + maxRecordOverheadBytes
+		})
+		if count == len(rest.records) {
+			return visit(rest)
+		}
+		end := rest.records[count].Key
+		if err := visit(block{span: keys.Range{Start: rest.span.Start, End: end}, records: rest.records[:count]}); err != nil {
+			return err
+		}
+		rest.span.Start, rest.records = end, rest.records[count:]
+	}
 }
