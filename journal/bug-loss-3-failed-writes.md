@@ -8,6 +8,6 @@
 
 **Fix.** The counter is gone. Writes are retried without limit, and the node meanwhile [hands over and reports the error](bug-hang-13-leader-cannot-flush.md). An error that could come from damage starts `DB.Diagnose`, which only reads the store's own files. The second cause, that the mark was permanent, has [its own entry](bug-loss-3-irreversible-damage.md).
 
-**Tests.** `TestFailedFlushesOnAllNodesStopNoReplica` and `TestFailedCutsOnAllNodesAreRetriedUntilTheySucceed` fail at 729ebc2. The second replaces `TestCutThatKeepsFailingEndsInRebuild`, which required the bug.
+**Tests.** `TestFailedFlushesOnAllNodesStopNoReplica` and `TestFailedCutsOnAllNodesAreRetriedUntilTheySucceed` fail at 729ebc2.
 
-**Cost.** A replica in whose directory no file can ever be created is no longer rebuilt in another directory. It lags, and its node is unhealthy, until an operator repairs the directory or moves the replica.
+**Cost.** A replica in whose directory no file can ever be created is rebuilt only while its shard has a healthy majority without it. At first it was never rebuilt, which caused [HANG-24](bug-hang-24-failing-store.md) and [HANG-25](bug-hang-25-failing-cut.md).

@@ -188,10 +188,11 @@ func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, d
 	s.abandonOrphanedChildren()
 }
 
-// removeCorruptReplica forgets a damaged replica that its shard no longer needs.
+// removeCorruptReplica forgets a damaged replica, or a child that has not started, that its shard no longer needs.
 func (s *replicaSet) removeCorruptReplica(shard ids.ShardID, state statepb.Catalog_State) {
 	s.mu.Lock()
-	if s.closed || s.changing[shard] || s.shared.Catalog.Get(shard).State != statepb.Catalog_STATE_DAMAGED || s.isNeededByChild(shard) {
+	isStopped := s.shared.Catalog.Get(shard).State == statepb.Catalog_STATE_DAMAGED || s.isUnstartedChildLocked(shard)
+	if s.closed || s.changing[shard] || !isStopped || s.isNeededByChild(shard) {
 		s.mu.Unlock()
 		return
 	}

@@ -43,7 +43,12 @@ func (n *Node) removeUnclaimed(parent string, claimed map[string]bool) error {
 	for _, name := range names {
 		if path := fs.PathJoin(parent, name); !claimed[path] {
 			n.options.Logger.Info("deleting unclaimed directory", "directory", path)
-			err = errors.Join(err, fs.RemoveAll(path))
+			// A store may have been replaced because its directory is faulty. Nothing opens an unclaimed one.
+			if removeErr := fs.RemoveAll(path); parent != n.shared.Layout.Stores() {
+				err = errors.Join(err, removeErr)
+			} else if removeErr != nil {
+				n.options.Logger.Warn("cannot delete unclaimed directory", "directory", path, "error", removeErr)
+			}
 		}
 	}
 	return err

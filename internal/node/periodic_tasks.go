@@ -27,7 +27,10 @@ func (n *Node) startPeriodicTasks() {
 		n.replicas.expireParked()
 	})
 	n.repeatTask(signals.SampleInterval, n.sampleResources)
-	n.repeatTask(staleCheckInterval, func() { n.replicas.removeStaleReplicas(collector) })
+	n.repeatTask(staleCheckInterval, func() {
+		n.replicas.stopFailingReplicas()
+		n.replicas.removeStaleReplicas(collector)
+	})
 	n.repeatTask(replica.MaintenanceInterval, func() {
 		for _, r := range n.replicas.list() {
 			r.Maintain()

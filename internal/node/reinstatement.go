@@ -34,6 +34,8 @@ const (
 type damageReport struct {
 	// cause stopped the replica, or failed its last inspection.
 	cause error
+	// isFailing means that stopFailingReplica stopped it, without evidence of damage.
+	isFailing bool
 	// missingMembers have said that they have no store either.
 	missingMembers      map[ids.ReplicaID]bool
 	isInspecting        bool
@@ -55,6 +57,9 @@ func (s *replicaSet) describeDamage(shard ids.ShardID) string {
 	defer s.mu.RUnlock()
 	description := fmt.Sprintf("the store on node %d is corrupt or unreadable, and waits for a snapshot", s.shared.NodeID)
 	if report := s.damageReports[shard]; report != nil && report.cause != nil {
+		if report.isFailing {
+			description = fmt.Sprintf("the store on node %d kept failing, and waits for a snapshot", s.shared.NodeID)
+		}
 		description += fmt.Sprintf(": %.300q", report.cause)
 	}
 	return description

@@ -38,6 +38,7 @@ type replicaSet struct {
 	// damageReports has no entry for a running replica.
 	damageReports   map[ids.ShardID]*damageReport
 	inspectionCount int
+	failureSurveys  map[ids.ShardID]*failureSurvey
 	// taskCount counts the work on stores that close must wait for.
 	taskCount int
 	onClosed  func()
@@ -48,6 +49,7 @@ func newReplicaSet(n *Node) *replicaSet {
 	return &replicaSet{
 		node: n, shared: n.shared, running: make(map[ids.ShardID]*replica.Replica),
 		changing: make(map[ids.ShardID]bool), damageReports: make(map[ids.ShardID]*damageReport),
+		failureSurveys: make(map[ids.ShardID]*failureSurvey),
 	}
 }
 
@@ -101,6 +103,7 @@ func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
 	if replicagc.ConfirmsRemoval(message.RecoveryReply, to) {
 		s.confirmedRemovals.Store(shard, to)
 	}
+	s.recordSurveyReply(shard, ids.ReplicaID(message.FromReplicaId), message.RecoveryReply)
 	r := s.get(shard)
 	if r == nil {
 		r = s.handleUndeliverable(from, message)

@@ -79,6 +79,9 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}
 	}
+	if len(offer.Files) > 0 {
+		s.postponeReinstatementLocked(shard)
+	}
 	return nil
 }
 

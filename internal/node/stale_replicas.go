@@ -24,7 +24,7 @@ func (s *replicaSet) removeStaleReplicas(collector *replicagc.Collector) {
 			damagedCount++
 			s.announceCorruption(candidate.Record)
 			s.inspectIfDue(candidate.Record)
-		default:
+		case s.getStoreFailure(candidate.Record) == nil: // A child whose cut is failing may never start.
 			continue
 		}
 		confirmedID, _ := s.confirmedRemovals.Load(shard)

@@ -32,7 +32,10 @@ func (v *verifications) record(id uint64, result *pb.Verification) {
 	if v.results[id] == nil {
 		v.order = append(v.order, id)
 	}
-	v.results[id] = result
+	// Children that start at different times are compared separately, and a mismatch must stay.
+	if earlier := v.results[id]; earlier.GetError() == "" || earlier.GetIndex() == 0 {
+		v.results[id] = result
+	}
 	if len(v.order) > maxVerifications {
 		delete(v.results, v.order[0])
 		v.order = v.order[1:]

@@ -1,9 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
 func TestReplicaRebuiltFromSnapshotKeepsItsVote(t *testing.T) {
@@ -35,4 +38,96 @@ func TestRebuiltReplicaThatMayHaveForgottenVotesRecovers(t *testing.T) {
 		s.RunFor(2 * time.Second)
 		s.Contains(s.findUnavailableReason(s.follower, s.parentID), "may be out of date")
 	})
+}
+
+func (s *scenario) failFlushes(shardID uint64, machines ...*Machine) (clearErrors func()) {
+	return s.injectErrors(fmt.Sprintf("^create .*/%d-0/ingest-", shardID), syscall.EROFS, machines...)
+}
+
+func TestStoreThatKeepsFailingEndsInRebuild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.failFlushes(s.parentID, s.follower)
+		s.putRows(12)
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+		s.Zero(s.failpointCounts[s.follower]["reinstate.before"])
+		s.transferLeader(s.parentID, s.follower)
+	})
+}
+
+func TestFailingStoresOfDifferentShardsAreAllRebuilt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitWithoutFirstFlushes()
+		s.failFlushes(split.LeftId, s.follower)
+		s.failFlushes(split.RightId, s.other)
+		for _, m := range s.Machines {
+			m.stalls = nil
+		}
+		s.waitForParentDeletion(s.Machines...)
+	})
+}
+
+func TestFailingReplicaRunsWhileItsShardNeedsIt(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario){
+		"down":    func(s *scenario) { s.other.Kill() },
+		"failing": func(s *scenario) { s.failFlushes(s.parentID, s.other) },
+		"damaged": func(s *scenario) {
+			s.makeUnreadable(s.parentID, s.other)
+			s.injectErrors("^mkdir ", syscall.EROFS, s.other)
+		},
+	}, func(s *scenario, impairOther func(*scenario)) {
+		impairOther(s)
+		clearErrors := s.failFlushes(s.parentID, s.follower)
+		s.putRows(12)
+		s.RunFor(30 * time.Second)
+		s.Zero(s.failpointCounts[s.follower]["destroy.record.before"])
+		s.requireValue(leftKey, "0")
+		clearErrors()
+		s.other.Disk.OnAccess = nil
+	})
+}
+
+// splitWithFailingCut splits the parent, whose replica on follower can never cut the right child.
+func (s *scenario) splitWithFailingCut() *pb.Split {
+	release := s.follower.Stall("checkpoint.before")
+	split := s.Split(splitKey, pb.Cut_CUT_LINK)
+	s.injectErrors(fmt.Sprintf("^mkdir .*/%d-0", split.RightId), syscall.EROFS, s.follower)
+	release()
+	s.waitForFailpoint(s.follower, "cutover.record.after")
+	return split
+}
+
+func TestCutThatKeepsFailingEndsInRebuild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.splitWithFailingCut()
+		s.waitForParentDeletion(s.Machines...)
+		s.Equal(1, s.countSnapshots(s.follower))
+		s.other.Kill()
+		s.put(leftKey, "1")
+		s.put(rightKey, "1")
+	})
+}
+
+func TestFailingCutDoesNotHoldUpSibling(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitWithFailingCut()
+		s.other.Kill()
+		s.put(leftKey, "1")
+		s.RunFor(20 * time.Second)
+		s.follower.Disk.OnAccess = nil
+		s.put(rightKey, "1")
+		s.requireVerified(s.follower, split)
+		s.Zero(s.countSnapshots(s.follower))
+	})
+}
+
+func TestChildThatCannotBeCutIsCollected(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario, *pb.Split){
+		"moved": func(s *scenario, split *pb.Split) {
+			s.executeCommandThrough(s.leader, s.newMove(split.RightId, s.follower, s.spare))
+		},
+		"split": func(s *scenario, _ *pb.Split) { s.Split("p12#", pb.Cut_CUT_LINK) },
+	}, func(s *scenario, supersedeChild func(*scenario, *pb.Split)) {
+		supersedeChild(s, s.splitWithFailingCut())
+		s.waitForParentDeletion(s.follower)
+	}, withNodeCount(4))
 }

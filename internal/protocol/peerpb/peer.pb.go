@@ -865,7 +865,9 @@ type RecoveryReply struct {
 	// The sender leads, and has committed an entry that it proposed after the query arrived.
 	ConfirmedLeader bool `protobuf:"varint,6,opt,name=confirmed_leader,json=confirmedLeader,proto3" json:"confirmed_leader,omitempty"`
 	// The sender's store is corrupt, so it cannot pass its entries on.
-	Damaged       bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	Damaged bool `protobuf:"varint,7,opt,name=damaged,proto3" json:"damaged,omitempty"`
+	// The sender is recovering, or its store is failing. Earlier releases omit and ignore it.
+	Impaired      bool `protobuf:"varint,8,opt,name=impaired,proto3" json:"impaired,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -945,6 +947,13 @@ func (x *RecoveryReply) GetConfirmedLeader() bool {
 func (x *RecoveryReply) GetDamaged() bool {
 	if x != nil {
 		return x.Damaged
+	}
+	return false
+}
+
+func (x *RecoveryReply) GetImpaired() bool {
+	if x != nil {
+		return x.Impaired
 	}
 	return false
 }
@@ -2700,7 +2709,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"B\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\"\xe3\x01\n" +
+	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\"\xff\x01\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -2709,7 +2718,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"last_index\x18\x04 \x01(\x04R\tlastIndex\x12'\n" +
 	"\x05shard\x18\x05 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12)\n" +
 	"\x10confirmed_leader\x18\x06 \x01(\bR\x0fconfirmedLeader\x12\x18\n" +
-	"\adamaged\x18\a \x01(\bR\adamaged\"n\n" +
+	"\adamaged\x18\a \x01(\bR\adamaged\x12\x1a\n" +
+	"\bimpaired\x18\b \x01(\bR\bimpaired\"n\n" +
 	"\x12DescriptorExchange\x12\x19\n" +
 	"\bshard_id\x18\x01 \x01(\x04R\ashardId\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x04R\x05nonce\x12'\n" +

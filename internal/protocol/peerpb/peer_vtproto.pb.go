@@ -249,6 +249,7 @@ func (m *RecoveryReply) CloneVT() *RecoveryReply {
 	r.LastIndex = m.LastIndex
 	r.ConfirmedLeader = m.ConfirmedLeader
 	r.Damaged = m.Damaged
+	r.Impaired = m.Impaired
 	if rhs := m.Shard; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Shard }); ok {
 			r.Shard = vtpb.CloneVT()
@@ -1196,6 +1197,9 @@ func (this *RecoveryReply) EqualVT(that *RecoveryReply) bool {
 		return false
 	}
 	if this.Damaged != that.Damaged {
+		return false
+	}
+	if this.Impaired != that.Impaired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2838,6 +2842,16 @@ func (m *RecoveryReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Impaired {
+		i--
+		if m.Impaired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Damaged {
 		i--
@@ -4816,6 +4830,9 @@ func (m *RecoveryReply) SizeVT() (n int) {
 		n += 2
 	}
 	if m.Damaged {
+		n += 2
+	}
+	if m.Impaired {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -7440,6 +7457,26 @@ func (m *RecoveryReply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Impaired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Impaired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13007,6 +13044,26 @@ func (m *RecoveryReply) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Damaged = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Impaired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Impaired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

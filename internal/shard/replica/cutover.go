@@ -94,8 +94,9 @@ func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging
 	}
 	for _, child := range children {
 		options.Children = append(options.Children, split.Child{
-			Directory: a.shared.Layout.Store(catalog.NameStore(child.ShardID(), 0)),
-			Range:     child.Range(),
+			Directory:   a.shared.Layout.Store(catalog.NameStore(child.ShardID(), 0)),
+			Range:       child.Range(),
+			IsAbandoned: func() bool { return !a.shared.Catalog.Get(child.ShardID()).IsPending() },
 		})
 	}
 	return split.StartStaging(options)
@@ -139,16 +140,18 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	}
 
 	parent, record := a.store, a.Split
-	a.staging.Activate(encoders, func(stores []*storage.Store, err error) {
+	a.staging.Activate(encoders, func(stores []*storage.Store, isLast bool, err error) {
 		if err != nil {
 			r.handleStoreError(err)
 			return
 		}
-		if record.Verify {
+		if record.Verify && slices.ContainsFunc(stores, func(store *storage.Store) bool { return store != nil }) {
 			// The task follows the children's start, so that it can stop one.
 			defer a.shared.Runtime.Go(r.prepareSplitVerification(record, parent, stores, states))
 		}
-		a.shared.Runtime.After(memoryReleaseDelay, parent.ReleaseMemory)
+		if isLast {
+			a.shared.Runtime.After(memoryReleaseDelay, parent.ReleaseMemory)
+		}
 		for index, store := range stores {
 			if store != nil {
 				a.shared.LifeCycle.StartChild(Options{

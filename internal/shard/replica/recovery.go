@@ -99,7 +99,7 @@ func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.Recover
 		last := r.group.log.LastEntry()
 		r.group.send(sender, &peerpb.ReplicaMessage{RecoveryReply: &peerpb.RecoveryReply{
 			Nonce: query.Nonce, Term: uint64(r.group.term), LastTerm: uint64(last.Term), LastIndex: uint64(last.Index),
-			Shard: r.applied.Shard, ConfirmedLeader: confirmed,
+			Shard: r.applied.Shard, ConfirmedLeader: confirmed, Impaired: c.isActive() || r.GetStoreFailure() != nil,
 		}})
 	}
 	r.wake()

@@ -19,7 +19,7 @@ func (s *Staging) cut() (err error) {
 		return err
 	}
 	if !s.options.Copy {
-		err = s.linkChildren(func(int) bool { return true })
+		err = s.linkChildren()
 	} else if _, err = s.options.Parent.WriteCheckpoint(s.makeSourcePath()); err == nil {
 		s.source, err = s.options.Engine.OpenStaged(s.makeSourcePath())
 	}
@@ -29,12 +29,10 @@ func (s *Staging) cut() (err error) {
 	return s.writeManifest()
 }
 
-func (s *Staging) linkChildren(isIncluded func(index int) bool) error {
+func (s *Staging) linkChildren() error {
 	s.children = make([]*storage.Store, len(s.options.Children))
 	return s.runForEachChild(func(index int, child Child) (err error) {
-		if isIncluded(index) {
-			s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
-		}
+		s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
 		return err
 	})
 }

@@ -162,7 +162,7 @@ func benchmarkReplayByRun(b *testing.B) {
 	require.NoError(b, p.Parent.Apply(nil, storage.Mark{Index: ids.Index(p.appliedCount.Load() + 1)}))
 	var children []*storage.Store
 	activateStart := time.Now()
-	staging.Activate(childStates, func(stores []*storage.Store, _ error) { children = stores })
+	staging.Activate(childStates, func(stores []*storage.Store, _ bool, _ error) { children = stores })
 	b.ReportMetric(float64(time.Since(activateStart).Microseconds()), "activate-us")
 	var snapshots []*storage.Snapshot
 	for _, child := range children {

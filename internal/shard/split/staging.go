@@ -21,6 +21,8 @@ import (
 type Child struct {
 	Directory string
 	Range     keys.Range
+	// IsAbandoned, if set, reports that Activate need not retry the child's cut.
+	IsAbandoned func() bool
 }
 
 // StagingOptions configures StartStaging.
@@ -91,7 +93,7 @@ const pollInterval = 20 * time.Millisecond
 // over if there is none that is usable. It returns at once.
 func StartStaging(options StagingOptions) *Staging {
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler)).With("directory", options.Directory)
-	s := &Staging{options: options, progress: Progress{Bottleneck: bottleneckDisk}}
+	s := &Staging{options: options, progress: Progress{Bottleneck: bottleneckDisk}, released: make([]bool, len(options.Children))}
 	s.SetCopyRate(cmp.Or(options.CopyBytesPerSecond, defaultCopyBytesPerSecond))
 	if !options.Deferred {
 		s.postStep(s.begin)

@@ -1,6 +1,7 @@
 package split
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -12,15 +13,18 @@ const activationRetryDelay = 250 * time.Millisecond
 // StateEncoder returns a child's state at the cutover. It runs after the pause.
 type StateEncoder func() []byte
 
+// ActivationCallback takes the stores that have become ready. Unless isLast, a later call brings others.
+type ActivationCallback func(children []*storage.Store, isLast bool, err error)
+
 // Activate freezes the parent at its last applied mark and passes the
 // children's stores to done. It must be called once, by the parent's writer.
 // states[i] encodes the state of child i. A nil element yields a nil store.
 // Discard deletes all else that was staged.
 //
 // In StageReady it does no I/O and calls done before it returns. Otherwise it
-// cuts the parent's files anew by link, and retries until that succeeds or the
-// staging is closed. The parent reports damage to its own files through its hooks.
-func (s *Staging) Activate(states []StateEncoder, done func(children []*storage.Store, err error)) {
+// cuts the parent's files anew by link, and calls done as children succeed. It retries a child
+// until it succeeds, is abandoned or the staging is closed. The parent reports damage to its own files through its hooks.
+func (s *Staging) Activate(states []StateEncoder, done ActivationCallback) {
 	// Under the lock, no failed replay can let a table leave the parent's
 	// memory between the check and Freeze.
 	s.mu.Lock()
@@ -36,7 +40,7 @@ func (s *Staging) Activate(states []StateEncoder, done func(children []*storage.
 	children := s.handOver(handover, states)
 	s.options.Parent.PostIO(func() { s.releaseChildren(states) })
 	s.mu.Unlock()
-	done(children, nil)
+	done(children, true, nil)
 }
 
 func (s *Staging) handOver(handover *storage.Handover, states []StateEncoder) []*storage.Store {
@@ -54,7 +58,6 @@ func (s *Staging) handOver(handover *storage.Handover, states []StateEncoder) []
 // replicas. It deletes nothing: syncing a directory now would slow the log's
 // syncs, for which the children's first writes wait.
 func (s *Staging) releaseChildren(states []StateEncoder) {
-	s.released = make([]bool, len(states))
 	for index, state := range states {
 		if state != nil {
 			s.released[index], s.children[index] = true, nil
@@ -63,29 +66,61 @@ func (s *Staging) releaseChildren(states []StateEncoder) {
 	s.stop()
 }
 
-func (s *Staging) activateByLink(handover *storage.Handover, states []StateEncoder, done func([]*storage.Store, error)) {
+func (s *Staging) activateByLink(handover *storage.Handover, states []StateEncoder, done ActivationCallback) {
 	s.mu.Lock()
 	ended := s.ended
 	s.mu.Unlock()
 	if ended {
-		done(nil, storage.ErrClosed)
+		done(nil, true, storage.ErrClosed)
 		return
 	}
 	s.stop()
-	err := s.removeFiles()
-	if err == nil {
-		err = s.linkChildren(func(index int) bool { return states[index] != nil })
+	// One element for each child, as in states.
+	remaining, linked := slices.Clone(states), make([]StateEncoder, len(states))
+	for index, child := range s.options.Children {
+		if child.IsAbandoned != nil && child.IsAbandoned() {
+			remaining[index] = nil
+		}
+	}
+	err := s.relinkChildren(remaining)
+	for index, child := range s.children {
+		if child != nil {
+			linked[index], remaining[index] = remaining[index], nil
+		}
+	}
+	isSet := func(state StateEncoder) bool { return state != nil }
+	if !slices.ContainsFunc(remaining, isSet) {
+		err = nil // Discard deletes what is left.
 	}
 	s.options.Parent.RecordCutResult(err)
-	if err == nil {
-		children := s.handOver(handover, states)
-		s.releaseChildren(states)
-		done(children, nil)
-		return
+	children := s.handOver(handover, linked)
+	s.releaseChildren(linked)
+	if err == nil || slices.ContainsFunc(linked, isSet) {
+		done(children, err == nil, nil)
 	}
-	s.stopAndRemove()
-	s.options.Logger.Warn("cutting the frozen parent failed", "retry_delay", activationRetryDelay, "error", err)
-	s.options.Runtime.After(activationRetryDelay, func() {
-		s.options.Parent.PostIO(func() { s.activateByLink(handover, states, done) })
-	})
+	if err != nil {
+		s.stopAndRemove()
+		s.options.Logger.Warn("cutting the frozen parent failed", "retry_delay", activationRetryDelay, "error", err)
+		s.options.Runtime.After(activationRetryDelay, func() {
+			s.options.Parent.PostIO(func() { s.activateByLink(handover, remaining, done) })
+		})
+	}
+}
+
+// relinkChildren replaces what was staged with a cut for each child that has a state. One child's error stops no other.
+func (s *Staging) relinkChildren(states []StateEncoder) error {
+	s.children = make([]*storage.Store, len(states))
+	if err := s.removeDurably(s.makePath(manifestName)); err != nil {
+		return err
+	}
+	scratchErr := s.removeDurably(s.options.Directory)
+	return cmp.Or(s.runForEachChild(func(index int, child Child) (err error) {
+		if !s.released[index] {
+			err = s.removeDurably(child.Directory)
+		}
+		if err == nil && states[index] != nil {
+			s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
+		}
+		return err
+	}), scratchErr)
 }

@@ -73,7 +73,7 @@ func TestSplitsRaceReadersFlushesAndCompactions(t *testing.T) {
 			require.NoError(t, staging.Progress().Err)
 			parent.Seal(nil)
 			applyNext()
-			staging.Activate(childStates, func(stores []*storage.Store, err error) {
+			staging.Activate(childStates, func(stores []*storage.Store, _ bool, err error) {
 				require.NoError(t, err)
 				own(stores[0], children[0].Range)
 				own(stores[1], children[1].Range)

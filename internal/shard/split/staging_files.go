@@ -110,7 +110,7 @@ func (s *Staging) removeFiles() error {
 
 func (s *Staging) removeChildren() error {
 	return s.runForEachChild(func(index int, child Child) error {
-		if s.released != nil && s.released[index] {
+		if s.released[index] {
 			return nil
 		}
 		return s.removeDurably(child.Directory)

@@ -31,7 +31,7 @@ type stagingFixture struct {
 
 func makeChildren(directory string, parent keys.Range, key []byte) []Child {
 	left, right := parent.Split(key)
-	return []Child{{directory + "/left", left}, {directory + "/right", right}}
+	return []Child{{Directory: directory + "/left", Range: left}, {Directory: directory + "/right", Range: right}}
 }
 
 // createStagingFixture returns a parent that is sealed at stagingBeginIndex.
@@ -91,7 +91,7 @@ func (f *stagingFixture) waitForStage(stage Stage) {
 func (f *stagingFixture) activate(states []StateEncoder) (children []*storage.Store) {
 	f.applyThrough(f.applied+1, 0)
 	wasReady := f.staging.progress.Stage == StageReady // whether or not the table indexes are loaded
-	f.staging.Activate(states, func(stores []*storage.Store, err error) {
+	f.staging.Activate(states, func(stores []*storage.Store, _ bool, err error) {
 		require.NoError(f.t, err)
 		children = stores
 	})

@@ -1,0 +1,128 @@
+package node
+
+import (
+	"errors"
+	"syscall"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
+	"github.com/finchline/splitkv/internal/storage/catalog"
+)
+
+// A store that keeps failing is not known to be damaged, but it pins the node's log and
+// memory. Its replica therefore stops as damaged, which is reversible, and a snapshot rebuilds it
+// in another directory. It stops only while a majority of the shard reports no
+// trouble, so a fault on all replicas stops none. See journal/bug-hang-24-failing-store.md.
+
+const (
+	storeFailureTimeout = 10 * time.Second
+	// A failing store may verify. It is not reinstated until snapshotWaitTimeout after the stop, or after a snapshot's last file.
+	snapshotWaitTimeout = 10 * time.Second
+)
+
+// failureSurvey is the latest query of a failing replica to the other members. replicaSet.mu guards it.
+type failureSurvey struct {
+	failureStartTime time.Duration
+	nonce            uint64
+	// commitIndex is that of the time of the query. minIndex is the previous survey's, which a healthy member must hold.
+	commitIndex, minIndex ids.Index
+	healthyMembers        map[ids.ReplicaID]bool
+}
+
+// getStoreFailure returns the error that holds up the replica of record, or nil. A child
+// that has not started has the error of the frozen ancestor that must cut it.
+func (s *replicaSet) getStoreFailure(record *statepb.Catalog) error {
+	owner := record
+	for owner.IsPending() && s.get(owner.Shard.ShardID()) == nil {
+		owner = s.shared.Catalog.Get(ids.ShardID(owner.ParentId))
+	}
+	if r := s.get(owner.GetShard().ShardID()); r != nil && !record.IsFrozen() {
+		return r.GetStoreFailure()
+	}
+	return nil
+}
+
+// isResourceShortage reports whether err would strike any store of the node, so that no snapshot can help.
+func (s *replicaSet) isResourceShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
+		errors.Is(err, syscall.ENOSPC) && s.node.diskFreeBytes.Load() < 2*s.shared.Config.DiskReserveBytes
+}
+
+// stopFailingReplicas evaluates each failing replica's survey, and starts the next.
+func (s *replicaSet) stopFailingReplicas() {
+	for _, shard := range s.shared.Catalog.Shards() {
+		record := s.shared.Catalog.Get(shard)
+		err := s.getStoreFailure(record)
+		s.mu.Lock()
+		survey := s.failureSurveys[shard]
+		delete(s.failureSurveys, shard)
+		s.mu.Unlock()
+		if err == nil || s.isResourceShortage(err) {
+			continue
+		}
+		// The replica may have applied none of the recent changes of membership.
+		if newest := s.node.routes.Get(shard).GetShard(); newest.GetGeneration() > record.Shard.Generation {
+			record = &statepb.Catalog{Shard: newest, ReplicaId: record.ReplicaId}
+		}
+		switch {
+		case survey == nil:
+			s.startSurvey(record, &failureSurvey{failureStartTime: s.shared.Runtime.Elapsed()})
+		case s.shared.Runtime.Elapsed()-survey.failureStartTime >= storeFailureTimeout &&
+			raftgroup.HasQuorum(record.Shard, func(member *pb.Replica) bool { return survey.healthyMembers[member.ReplicaID()] }):
+			s.stopFailingReplica(shard, err)
+		default:
+			s.startSurvey(record, survey)
+		}
+	}
+}
+
+func (s *replicaSet) startSurvey(record *statepb.Catalog, previous *failureSurvey) {
+	shard, nonce := record.Shard.ShardID(), s.shared.Runtime.Uint64()
+	s.mu.Lock()
+	s.failureSurveys[shard] = &failureSurvey{
+		failureStartTime: previous.failureStartTime, nonce: nonce, healthyMembers: map[ids.ReplicaID]bool{},
+		commitIndex: s.shared.Log.Group(shard).HardState().Commit, minIndex: previous.commitIndex,
+	}
+	s.mu.Unlock()
+	s.sendToMembers(record, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: nonce, HasFloor: true}})
+}
+
+func (s *replicaSet) recordSurveyReply(shard ids.ShardID, sender ids.ReplicaID, reply *peerpb.RecoveryReply) {
+	if reply.GetShard() == nil || reply.Damaged || reply.Impaired {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if survey := s.failureSurveys[shard]; survey != nil && reply.Nonce == survey.nonce && ids.Index(reply.LastIndex) >= survey.minIndex {
+		survey.healthyMembers[sender] = true
+	}
+}
+
+func (s *replicaSet) stopFailingReplica(shard ids.ShardID, cause error) {
+	s.shared.Logger.Error("store keeps failing; waiting for a snapshot", "shard", shard, "error", cause)
+	s.mu.Lock()
+	report, r := s.getDamageReportLocked(shard), s.running[shard]
+	report.cause, report.isFailing, report.nextTime = cause, true, s.shared.Runtime.Elapsed()+snapshotWaitTimeout
+	if s.isUnstartedChildLocked(shard) {
+		s.shared.Catalog.Update(nil, func(batch *catalog.Batch) { setState(batch, shard, statepb.Catalog_STATE_DAMAGED) })
+	}
+	s.mu.Unlock()
+	if r != nil {
+		s.destroy(r, statepb.Catalog_STATE_DAMAGED)
+	}
+}
+
+func (s *replicaSet) isUnstartedChildLocked(shard ids.ShardID) bool {
+	return !s.closed && !s.changing[shard] && s.running[shard] == nil && s.shared.Catalog.Get(shard).State == statepb.Catalog_STATE_PENDING
+}
+
+// postponeReinstatementLocked keeps a failing store from preempting the snapshot that is arriving.
+func (s *replicaSet) postponeReinstatementLocked(shard ids.ShardID) {
+	if report := s.damageReports[shard]; report != nil && report.isFailing {
+		report.nextTime = s.shared.Runtime.Elapsed() + snapshotWaitTimeout
+	}
+}
