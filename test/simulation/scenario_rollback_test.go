@@ -32,15 +32,20 @@ func (s *scenario) raiseClusterVersion() {
 // overwriteDiskEpoch stores epoch as a release of version 1 does after a reboot. It leaves m stopped.
 func (s *scenario) overwriteDiskEpoch(m *Machine, epoch uint64) {
 	reboot(m)
+	s.editIdentity(m, ids.ClusterVersion1, func(identity *statepb.Identity) { identity.DiskEpoch = epoch })
+}
+
+// editIdentity changes the identity on the disk of m, which must be stopped and readable at version.
+func (s *scenario) editIdentity(m *Machine, version ids.ClusterVersion, edit func(*statepb.Identity)) {
 	options := s.newNodeOptions(m).Log
 	options.FS, options.Directory, options.Runtime = m.Disk, scenarioLayout.Log(), s.NewProcess("earlier release")
 	log, err := raftlog.Open(options)
 	s.NoError(err)
-	records, err := catalog.Load(log, ids.ClusterVersion1)
+	records, err := catalog.Load(log, version)
 	s.NoError(err)
 	isClosed := false
 	records.Update(func() { log.Close(func(error) { isClosed = true }) }, func(batch *catalog.Batch) {
-		batch.EditIdentity(func(identity *statepb.Identity) { identity.DiskEpoch = epoch })
+		batch.EditIdentity(edit)
 	})
 	s.WaitUntil("the log is closed", func() bool { return isClosed })
 }

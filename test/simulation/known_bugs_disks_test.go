@@ -1,0 +1,97 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/test/knownbugs"
+)
+
+// expectLostWrite ends the test of a bug by which a read through gateway misses the write of "1" to leftKey.
+func (s *scenario) expectLostWrite(id string, gateway *Machine) {
+	clear(s.monitor.shards) // It would fail the test at the overwritten entry, before any read.
+	client := s.NewClient()
+	client.Gateway = gateway
+	read := client.Submit(NewGet(leftKey))
+	isAnswered := s.RunUntil(func() bool { return isDecided(read.Response) }, 8*time.Second)
+	knownbugs.ExpectFailure(s.t, id, isAnswered && string(read.Response.Records[0].Value) != "1",
+		fmt.Sprintf("after an acknowledged write of 1, a read returned %v", read.Response.GetRecords()))
+}
+
+// loseWriteOfFollower has s.leader and s.follower acknowledge a write, and leaves only lagging and the copy that restore installs.
+func (s *scenario) loseWriteOfFollower(lagging *Machine, restore func()) {
+	s.Network.Isolate(lagging)
+	s.executeThrough(s.leader, NewPut(leftKey, "1"))
+	s.leader.Kill()
+	restore()
+	s.follower.Start()
+	s.Network.Heal()
+}
+
+func TestKnownBugMachineRestoredWithItsMemoryLosesWrite(t *testing.T) {
+	s := newScenario(t, 1, nil)
+	disk, detector := s.follower.Disk.Clone(), cloneRollbackDetector(s.follower.detector)
+	s.loseWriteOfFollower(s.other, func() {
+		s.follower.RestoreDisk(disk)
+		s.follower.detector = detector
+	})
+	s.expectLostWrite("LIMIT-3", s.other)
+}
+
+func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(1)})
+	returnToOriginal := s.leader.Migrate()
+	s.leader.Start()
+	s.growFromOneNode()
+	returnToOriginal()
+	s.Network.Isolate(s.leader)
+	s.leader.Start()
+	s.expectLostWrite("LIMIT-3", s.leader)
+}
+
+func TestKnownBugOldCopyElectsReplicaThatNeverHeardFromNewerCopy(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
+	returnToOriginal := s.follower.Migrate()
+	s.Network.Block(s.follower, s.spare)
+	s.follower.Start()
+	s.waitForRecovery(s.follower, s.parentID)
+	s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+	s.WaitUntil("the replica has moved", func() bool { return len(s.listStores(s.other, s.parentID)) == 0 })
+	s.other.Kill()
+	s.loseWriteOfFollower(s.spare, returnToOriginal)
+	s.expectLostWrite("LIMIT-3", s.spare)
+}
+
+func TestKnownBugEarlierReleaseChangesCopiesUnnoticed(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withFirstClusterVersion})
+	s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
+	returnToOriginal := s.follower.Migrate()
+	s.follower.Start()
+	s.waitForRecovery(s.follower, s.parentID)
+	s.loseWriteOfFollower(s.other, returnToOriginal)
+	s.RunFor(100 * time.Millisecond)
+	s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
+	s.expectLostWrite("LOSS-9", s.other)
+}
+
+func TestKnownBugEpochFromBeforeRollbackStopsRepair(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
+	// 729ebc2 kept this epoch when it raised the version, although a rollback had lowered the leader's.
+	reboot(s.spare)
+	s.editIdentity(s.spare, ids.MaxClusterVersion, func(identity *statepb.Identity) {
+		identity.PeerEpochs = []*statepb.PeerEpoch{{NodeId: uint64(s.leader.ID), DiskEpoch: 1 << 63}}
+	})
+	s.other.Kill()
+	s.spare.Start()
+	s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
+	s.RunFor(5 * time.Second)
+	write := s.NewClient().Submit(NewPut(leftKey, "1"))
+	s.RunUntil(write.IsApplied, 8*time.Second)
+	knownbugs.ExpectFailure(t, "HANG-15", !write.IsApplied(),
+		fmt.Sprintf("with two intact voters, the shard reports %q", s.findUnavailableReason(s.leader, s.parentID)))
+}
