@@ -210,6 +210,11 @@ func TestBegunSplitCompletesWhileSystemShardIsDown(t *testing.T) {
 	require.Equal(t, []string{"", "m"}, cluster.listBoundaries())
 	require.Contains(t, cluster.mustRun("split", "list"), "completed")
 	require.Zero(t, cluster.getStatus().SystemLeaderNodeId)
+	rightID := formatID(cluster.listShards()[1].Route.Shard.Id)
+	waitUntil(t, "a dry run names the system shard", func() bool {
+		result := cluster.run("shard", "split", rightID, "--at", "p", "--dry-run")
+		return result.ExitCode == exitUnavailable && strings.Contains(result.Stderr, "system shard")
+	})
 	load.waitForProgress()
 	cluster.requireSeats(seats)
 

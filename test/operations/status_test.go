@@ -142,3 +142,12 @@ func TestKnownBugNodeStatusNeedsTheAdvertisedAddress(t *testing.T) {
 	result := cluster.run("node", "status", "2")
 	knownbugs.ExpectFailure(t, "TOOL-14", result.ExitCode != 0, fmt.Sprintf("node status 2 exited with %d", result.ExitCode))
 }
+
+func TestKnownBugPrepareGuessesKeysOfEmptyPrefix(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{NodeCount: 1})
+	exitCode := cluster.run("shard", "prepare", "--prefix", "seat/e42/", "--parts", "4").ExitCode
+	shardCount := len(cluster.listShards("--prefix", "seat/e42/sec"))
+	knownbugs.ExpectFailure(t, "TOOL-6", exitCode == 0 && shardCount == 1,
+		fmt.Sprintf("shard prepare exited with %d, and the sections lie in %d of 4 shards", exitCode, shardCount))
+}

@@ -71,6 +71,15 @@ func (s *Service) SplitShard(ctx context.Context, request *pb.SplitShardRequest)
 	}
 	request.SetKeys(request.ListKeys())
 	result, err := s.execute(ctx, &peerpb.Command{ShardId: request.ShardId, Action: &peerpb.Command_Split{Split: request}})
+	// A leader waits for the system shard for as long as this node waits for the leader. A dry run does not ask it.
+	if started := s.node.Load(); started != nil && started.Directory().HasLostLeader() {
+		const cause = "the answering node does not reach the system shard, without which no split begins"
+		if status.Code(err) == codes.Unavailable {
+			return nil, status.Errorf(codes.Unavailable, "%s; %s", cause, status.Convert(err).Message())
+		} else if err == nil && request.DryRun {
+			return nil, status.Error(codes.Unavailable, cause)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@
 package spread
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/bench/driver"
 	"github.com/finchline/splitkv/internal/tools/bench/workload"
@@ -69,13 +71,25 @@ type Store interface {
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 }
 
-// Run writes just after the first key of each of routes, and then reads every key that it wrote.
+// listPrefixes returns a prefix near the start of each of routes that is in no partition of
+// the user's. A shard that consists of one partition has none.
+func listPrefixes(routes []*pb.Route, seed uint64) (prefixes []string) {
+	for _, route := range routes {
+		start := route.Shard.Start
+		if bytes.HasSuffix(start, []byte{keys.PartitionSeparator}) {
+			start = keys.PrefixEnd(start)
+		}
+		if route.Shard.Range().Contains(start) {
+			prefixes = append(prefixes, fmt.Sprintf("%s\x00spread/%x/", start, seed))
+		}
+	}
+	return prefixes
+}
+
+// Run writes under the prefixes of listPrefixes, and then reads every key that it wrote.
 // If only those reads fail, it returns a Result with the error.
 func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) (*Result, error) {
-	prefixes := make([]string, len(routes))
-	for index, route := range routes {
-		prefixes[index] = fmt.Sprintf("%s\x00spread/%x/", route.Shard.Start, options.Seed)
-	}
+	prefixes := listPrefixes(routes, options.Seed)
 	start, stop := time.Now(), make(chan struct{})
 	load := driver.Options{
 		BaseRate: options.Rate, SurgeRate: cmp.Or(options.SurgeRate, options.Rate),
@@ -102,7 +116,7 @@ func Run(ctx context.Context, store Store, routes []*pb.Route, options Options) 
 	readErr := group.Wait()
 
 	result := &Result{
-		Seed: options.Seed, ShardCount: len(routes), Failures: load.Recorder.ListFailures(),
+		Seed: options.Seed, ShardCount: len(prefixes), Failures: load.Recorder.ListFailures(),
 		Interval: newInterval(load.Recorder.Summarize(0, time.Since(start)+time.Second)),
 	}
 	for second := time.Duration(0); second < options.Duration; second += time.Second {

@@ -87,3 +87,14 @@ func TestUnreadableShardLeavesTheOthersChecked(t *testing.T) {
 	require.NotEmpty(t, store.records)
 	require.Len(t, store.records, result.CheckedKeyCount)
 }
+
+func TestRunWritesInNoPartitionOfTheUser(t *testing.T) {
+	routes := []*pb.Route{{Shard: &pb.Shard{Start: []byte("a#"), End: []byte("a$")}}, {Shard: &pb.Shard{Start: []byte("b#")}}}
+	store := &fakeStore{outcome: pb.Outcome_OUTCOME_APPLIED, hasEffect: true, records: map[string]client.Record{}}
+	_, err := Run(t.Context(), store, routes, Options{Rate: 10_000, Duration: 50 * time.Millisecond, Timeout: time.Minute, Seed: 1})
+	require.NoError(t, err)
+	require.NotEmpty(t, store.records)
+	for key := range store.records {
+		require.Equal(t, "b$", key[:2])
+	}
+}
