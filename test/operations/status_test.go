@@ -50,10 +50,16 @@ func TestToolsReportMissingNodes(t *testing.T) {
 			return code == http.StatusServiceUnavailable
 		})
 	})
-	t.Run("dashboard without the system shard", func(t *testing.T) {
-		_, state := cluster.fetchPath(0, "/state.json")
-		require.Contains(t, state, `"splitHistoryUnknown":true`)
-	})
+}
+
+func TestDashboardWorksWithoutTheSystemShard(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, localcluster.Options{})
+	require.NoError(t, cluster.Kill(1))
+	require.NoError(t, cluster.Kill(2))
+	require.NoError(t, cluster.Restart(harness.NewContext(t), 0)) // An idle leader would still answer.
+	_, state := cluster.fetchPath(0, "/state.json")
+	require.Contains(t, state, `"splitHistoryUnknown":true`)
 }
 
 func TestCommandsLeaveAnIsolatedEndpoint(t *testing.T) {
