@@ -20,7 +20,9 @@ An on-sale of 20 s at 60,000 writes/s through a split, on tmpfs, had no failed r
 
 **Open.** In the last row (`VALUE_BYTES=500000 RATE=20`), one write takes a tenth of a second of the disk. The samples of the log's share then swing between 0 and 2, which ends the limit now and then, and the log's queue passes 1 s. The gap of 2.9 s came before the split, and was not traced. Without a split, that gap was 1.1 and 1.9 s, and 0.8 to 1.4 s in three runs before the fix.
 
-**Cost.** Several busy shards with the same voters start with 512 KiB in flight, which doubles with each round trip. Entries are smaller under the log's limit, so more of the log is padding. With the fixes of HANG-3 and HANG-4, one of eight seeds of `TestBusyShardCutsOverDespiteSlowReplication` (300 ms between all nodes, seed 3) has a write of 2.2 s; 15 seeds passed before them.
+**Cost.** Several busy shards with the same voters start with 512 KiB in flight, which doubles with each round trip. Entries are smaller under the log's limit, so more of the log is padding.
+
+**A regression, and its fix.** Seed 3 of `TestBusyShardCutsOverDespiteSlowReplication`, with 300 ms between all nodes, had a write of 2.25 s. A slow commit of the parent shrank the shared window from 12 to 6.6 MiB, and the child inherited it. It never grew again, because a window grows only while commits beat the target of 200 ms. Now a commit that is not slow restores the window that it used. That seed's slowest write takes 1.61 s, and that of 18 seeds 1.86 s. `TestOneSlowCommitDoesNotShrinkTheWindowOfALongLink` fails without the fix.
 
 **Failed.**
 

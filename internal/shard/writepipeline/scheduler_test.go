@@ -177,3 +177,16 @@ func TestCommitWakesTheFirstWaiterAndLeavingPassesItsTurnOn(t *testing.T) {
 	require.Equal(t, []int{1, 2}, woken)
 	require.Empty(t, scheduler.windows)
 }
+
+func TestOneSlowCommitDoesNotShrinkTheWindowOfALongLink(t *testing.T) {
+	const entryBytes, entryCount, roundTrip = 512 << 10, 16, 300 * time.Millisecond
+	window := &sharedWindow{limitBytes: entryCount * entryBytes, target: commitTarget{minCommitDuration: time.Millisecond}}
+	var entries []windowEntry
+	for range entryCount {
+		entries = append(entries, window.addEntry(entryBytes))
+	}
+	entries[entryCount/2].recordCommit(2*roundTrip, time.Second)
+	require.Less(t, window.limitBytes, entryCount/2*entryBytes)
+	entries[entryCount-1].recordCommit(roundTrip, time.Second)
+	require.Equal(t, entryCount*entryBytes, window.limitBytes)
+}

@@ -43,6 +43,8 @@ type windowEntry struct {
 	window *sharedWindow
 	// endBytes and usedBytes are the window's proposed and uncommitted bytes just after the proposal.
 	byteCount, endBytes, usedBytes int
+	// limitBytes is the window's at the proposal.
+	limitBytes int
 }
 
 func (w *sharedWindow) getFreeBytes() int {
@@ -51,7 +53,7 @@ func (w *sharedWindow) getFreeBytes() int {
 
 func (w *sharedWindow) addEntry(byteCount int) windowEntry {
 	w.proposedBytes += byteCount
-	return windowEntry{w, byteCount, w.proposedBytes, w.proposedBytes - w.committedBytes}
+	return windowEntry{w, byteCount, w.proposedBytes, w.proposedBytes - w.committedBytes, w.limitBytes}
 }
 
 func (e windowEntry) recordCommit(duration, now time.Duration) {
@@ -69,6 +71,11 @@ func (e windowEntry) recordCommit(duration, now time.Duration) {
 	// The initial size is a guess, so it yields to any commit that is not slow.
 	if w.hasShrunk = w.hasShrunk || limitBytes < w.limitBytes; !w.hasShrunk {
 		limitBytes = max(limitBytes, min(scaleWindow(e.usedBytes, duration, 2*w.target.getDuration()), maxBytes))
+	}
+	// A commit that is not slow restores the window that it used, which one slow sync may have shrunk since.
+	// Otherwise a window whose commits all take longer than the target could only shrink.
+	if duration <= 2*w.target.getDuration() {
+		limitBytes = max(limitBytes, min(e.usedBytes, e.limitBytes))
 	}
 	w.limitBytes = limitBytes
 }
