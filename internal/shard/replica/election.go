@@ -127,7 +127,7 @@ func (e *electionDriver) observeMessage(message *raftpb.Message, quiesce bool) {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		e.leaderNode = r.group.findNode(ids.ReplicaID(message.GetFrom()))
 		if len(message.Entries)+len(message.Context) > 0 {
-			r.watchTicks.Store(quiesceTicks)
+			r.watchTicks.Store(leaderWatchTicks)
 		}
 		e.timer.RecordLeader(e.getRank(ids.ReplicaID(message.GetFrom())), quiesce)
 		isCurrent := ids.Index(message.GetCommit()) == r.group.lastIndex

@@ -12,6 +12,10 @@ import (
 // A leader whose Raft queue is stuck wakes its followers each stuckTicks.
 const stuckTicks = 3
 
+// leaderWatchTicks is how long a follower watches its leader's node after a request. A failure shows only at
+// the next ping, so every follower must watch for that much longer to notice one within quiesceTicks.
+const leaderWatchTicks = quiesceTicks + int32(peers.WatchedPingInterval/TickInterval)
+
 // Tick advances the replica's timers by TickInterval. It posts no task for a quiescent replica.
 func (r *Replica) Tick() {
 	if r.watchTicks.Load() > 0 {
