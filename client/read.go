@@ -20,6 +20,9 @@ type Record struct {
 	Version uint64
 	// ExpiresAt is the zero Time if the record has no TTL.
 	ExpiresAt time.Time
+	// DividesPartition means that the read reached a limit at this record, so the rest of its
+	// partition comes from a later snapshot. The caller may then see part of a transaction.
+	DividesPartition bool
 }
 
 // convertRecord copies the value, which aliases a whole batch of responses.
@@ -45,7 +48,7 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 
 // BatchGet returns one record for each key, in order, with Version 0 for an
 // absent key. Each read is linearizable. The keys of one partition are read from one
-// snapshot, unless their records reach 2 MiB; different partitions are not.
+// snapshot, unless their records reach 2 MiB (see Record.DividesPartition); different partitions are not.
 func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error) {
 	if len(keys) == 0 {
 		return nil, nil
@@ -65,6 +68,7 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 			index := order[start+offset]
 			records[index] = convertRecord(record)
 			records[index].Key = keys[index]
+			records[index].DividesPartition = offset == len(response.Records)-1 && continuesPartition(sorted[start+offset:])
 		}
 		return len(response.Records), err
 	})
@@ -72,6 +76,11 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 		return nil, err
 	}
 	return records, nil
+}
+
+// continuesPartition reports whether ascending has a second key, in the partition of its first.
+func continuesPartition(ascending [][]byte) bool {
+	return len(ascending) > 1 && bytes.Equal(keys.Partition(ascending[0]), keys.Partition(ascending[1]))
 }
 
 // Page is one part of a scan.
@@ -96,12 +105,16 @@ func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Pa
 	for _, record := range response.Records {
 		page.Records = append(page.Records, convertRecord(record))
 	}
+	if count := len(page.Records); count > 0 {
+		page.Records[count-1].DividesPartition = !keys.IsPartitionBoundary(response.NextStart)
+	}
 	return page, err
 }
 
 // Scan yields the records of [start, end) in key order, and stops after an
 // error. Each partition below 10,000 records and 2 MiB is read linearizably from one
-// snapshot, so the scan sees all of a transaction or none. The whole scan is not one snapshot.
+// snapshot, so the scan sees all of a transaction or none. Record.DividesPartition marks
+// where a larger one is divided. The whole scan is not one snapshot.
 func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		for next := start; ; {

@@ -8,8 +8,8 @@ import "time"
 const MaxStoredOperandBytes = 8 << 20
 
 // A scan or a batch reads a partition from one snapshot if it returns fewer than
-// MaxScanLimit records and MaxSnapshotReadBytes of keys and values from it, and
-// passes at most MaxSnapshotSkippedRows deleted or expired rows that are still stored.
+// MaxScanLimit records and MaxSnapshotReadBytes of keys and values from it. A page that has
+// passed MaxSnapshotSkippedRows deleted or expired rows leaves any partition but its first to the next page.
 const (
 	MaxSnapshotReadBytes   = 2 << 20
 	MaxSnapshotSkippedRows = 200_000

@@ -13,7 +13,7 @@ const targetSkippedRows = 20_000
 
 // scanPage collects the records of one page. Transactions are atomic within a
 // partition, and two pages are two snapshots. So a page divides a partition only
-// if that partition alone passes a limit.
+// if its records alone reach a limit, however many absent rows lie between them.
 type scanPage struct {
 	// The page ends between partitions from targetCount records on, and never exceeds maxCount.
 	targetCount, maxCount int
@@ -48,7 +48,8 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 		p.hasEarlierPartition = p.partition != nil
 		p.partition, p.partitionOffset = append(p.partition[:0], partition...), len(p.records)
 	}
-	isFull := len(p.records) == p.maxCount || p.byteCount >= maxResponseBytes || p.skippedCount > pb.MaxSnapshotSkippedRows
+	isFull := len(p.records) == p.maxCount || p.byteCount >= maxResponseBytes ||
+		p.hasEarlierPartition && p.skippedCount > pb.MaxSnapshotSkippedRows
 	switch {
 	case isFull && p.hasEarlierPartition:
 		p.records, p.nextStart = p.records[:p.partitionOffset], p.partition

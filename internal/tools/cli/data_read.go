@@ -3,6 +3,7 @@ package cli
 import (
 	"bufio"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 
@@ -35,6 +36,7 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
+			reportDividedPartitions(command, records)
 			output := bufio.NewWriter(command.OutOrStdout())
 			for _, record := range records {
 				switch {
@@ -59,7 +61,8 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		Use:   "scan [PREFIX]",
 		Short: "List records in key order",
 		Long: `List records in key order, one a line: a quoted key and value, or a JSON object.
-Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is not.`,
+Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is not.
+Standard error names each key after which a larger partition is divided.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)
@@ -76,9 +79,9 @@ Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is
 			return err
 		}
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
-			output := bufio.NewWriter(command.OutOrStdout())
+			output, scanner := bufio.NewWriter(command.OutOrStdout()), reportingScanner{store, command}
 			for start, remaining := string(span.Start), int(*limit); ; {
-				page, err := store.ScanPage(command.Context(), start, string(span.End), min(max(remaining, 0), pb.MaxScanLimit))
+				page, err := scanner.ScanPage(command.Context(), start, string(span.End), min(max(remaining, 0), pb.MaxScanLimit))
 				for _, record := range page.Records {
 					err = cmp.Or(err, options.printRecord(output, record))
 				}
@@ -90,6 +93,26 @@ Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is
 		})
 	}
 	return command
+}
+
+// reportingScanner is a client whose scans call reportDividedPartitions.
+type reportingScanner struct {
+	*client.Client
+	command *cobra.Command
+}
+
+func (s reportingScanner) ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error) {
+	page, err := s.Client.ScanPage(ctx, start, end, limit)
+	reportDividedPartitions(s.command, page.Records)
+	return page, err
+}
+
+func reportDividedPartitions(command *cobra.Command, records []client.Record) {
+	for _, record := range records {
+		if record.DividesPartition {
+			command.PrintErrf("Warning: the snapshot of a partition ends after key %.100q, so the output may hold part of a transaction\n", record.Key)
+		}
+	}
 }
 
 func (o *globalOptions) printRecord(output *bufio.Writer, record client.Record) error {
