@@ -42,7 +42,8 @@ type Config struct {
 	// ClusterID, if set, is the only cluster that the client uses. The default is
 	// the cluster that two Endpoints name, or one if no other answers.
 	ClusterID string
-	// TLS is nil for plaintext.
+	// TLS is nil for plaintext. Its VerifyConnection also runs once a second for
+	// each open connection, which an error closes.
 	TLS *tls.Config
 	// Timeout bounds a call whose context has no deadline. The default is 10 s.
 	Timeout time.Duration

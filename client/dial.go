@@ -172,12 +172,10 @@ func (c *Client) markReady(added *connection, address string, socket *greetedSoc
 	return nil
 }
 
-// newConnectionContext ends with the client, or when the node's certificate expires.
+// newConnectionContext ends with the client, or when the node's certificate is no longer trusted.
 func (c *Client) newConnectionContext(conn *rpc.Conn) (context.Context, context.CancelFunc) {
 	if secured, isTLS := conn.Conn.(*tls.Conn); isTLS {
-		if chains := secured.ConnectionState().VerifiedChains; len(chains) > 0 {
-			return context.WithDeadline(c.lifetime, security.GetExpiry(chains))
-		}
+		return security.WatchServer(c.lifetime, c.config.TLS, secured.ConnectionState())
 	}
 	return context.WithCancel(c.lifetime)
 }

@@ -118,3 +118,27 @@ func TestPeersReconnectWhenReplacedCertificateIsRevoked(t *testing.T) {
 	require.Eventually(t, func() bool { return slices.ContainsFunc([]int{0, 1, 2}, hasClosed) }, harness.Timeout, 50*time.Millisecond)
 	certs.runAs(t, cluster, "admin", "put", "key", "value").RequireSuccess(t)
 }
+
+// The node never learns of the change, as one with a stolen key would not.
+func TestRunningClientLeavesNodeThatItNoLongerTrusts(t *testing.T) {
+	t.Parallel()
+	for name, withdrawTrust := range map[string]func(*testing.T, certsDirectory){
+		"revoked": func(t *testing.T, certs certsDirectory) {
+			certs.runCert(t, "revoke", certs.getPath("node.crt")).RequireSuccess(t)
+		},
+		"CA removed": func(t *testing.T, certs certsDirectory) {
+			require.NoError(t, os.Rename(createCerts(t).getPath("ca.crt"), certs.getPath("ca.crt")))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			certs, nodeDirectory := createCerts(t), t.TempDir()
+			require.NoError(t, os.CopyFS(nodeDirectory, os.DirFS(string(certs))))
+			cluster := harness.StartCluster(t, localcluster.Options{NodeCount: 1, CertsDirectory: nodeDirectory})
+			uses := openConnections(t, cluster, certs.loadTLS(t, "admin"))
+			delete(uses, "HTTPS") // A browser has its own rules.
+			withdrawTrust(t, certs)
+			waitUntilClosed(t, uses)
+		})
+	}
+}

@@ -45,7 +45,7 @@ const (
 func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	transportCredentials := insecure.NewCredentials()
 	if tlsConfig != nil {
-		transportCredentials = credentials.NewTLS(tlsConfig)
+		transportCredentials = watchedCredentials{credentials.NewTLS(tlsConfig), tlsConfig}
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transportCredentials),

@@ -19,7 +19,8 @@ const reloadInterval = time.Second
 
 // LoadClientTLS returns the configuration of a client that trusts the
 // authorities in caFile and presents the certificate in certFile. It refuses the
-// certificates in the RevocationFile beside caFile.
+// certificates in the RevocationFile beside caFile. Its VerifyConnection notices a later
+// revocation, or the removal of an authority, within reloadInterval.
 func LoadClientTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 	if caFile == "" || certFile == "" || keyFile == "" {
 		return nil, errors.New("mutual TLS needs all three of a CA certificate, a client certificate and its key")
@@ -36,9 +37,10 @@ func LoadClientTLS(caFile, certFile, keyFile string) (*tls.Config, error) {
 	if err != nil {
 		return nil, err
 	}
+	trust := &clientTrust{caFile: caFile, material: nodeMaterial{authorities: authorities, revoked: revoked}, checkedAt: time.Now()}
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, RootCAs: newCertPool(authorities), Certificates: []tls.Certificate{certificate},
-		VerifyConnection: revoked.checkConnection,
+		VerifyConnection: trust.checkConnection,
 	}, nil
 }
 
