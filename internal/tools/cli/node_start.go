@@ -82,7 +82,7 @@ leaderships, finishes its requests and exits.`,
 		"memory for the filters and indexes of table files, about 1% of the data (default: 10% of --memory-limit, at most 2GiB)")
 	flags.Var((*byteSize)(&config.DiskBytesPerSecond), "disk-throttle",
 		"cap on the bytes written per second, to model a slow disk")
-	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a split aborts")
+	flags.Var((*byteSize)(&config.SplitBufferDiskBytes), "split-buffer-disk-cap", "disk space at which a replica drops its part of a split, which aborts if a majority does")
 	flags.Var((*byteSize)(&config.AutoSplitBytes), "auto-split-size", "size at which a shard splits by itself")
 	flags.Var((*byteSize)(&config.SnapshotBytesPerSecond), "snapshot-rate", "cap on the bytes per second of moved replicas")
 	flags.DurationVar(&config.DeadNodeTimeout, "dead-node-timeout", directory.DefaultDeadNodeTimeout,
