@@ -12,8 +12,8 @@
 
 **What failed.** One record must hold a group's entries: an append replaces a suffix, so a crash between two parts would lose acknowledged ones. The first fix therefore skipped a group above a twelfth of the memory budget. The model tester `stores` showed that a damaged replica's 75 MiB then filled the disk, which 729ebc2 had prevented by ignoring its memory limit.
 
-**Second fix.** Behind entries that stay, `ShrinkSegments` replaces each segment without a live entry by one batch that has all its mutations, but no entry's data. Dropping the records would be wrong, because one may have replaced another group's suffix. It waits until the truncations are durable, and renames the new file over the old, so a crash leaves either. Earlier releases read such a segment like any other.
+**Second fix.** Behind entries that stay, `ShrinkSegments` replaces each segment that is at most a quarter live by one batch that has all its mutations, but only the live entries' data. It first took only wholly dead segments, and the model tester `votes` showed that a moving shard with 1 MiB/s of writes has entries in all of them. Dropping the records would be wrong, because one may have replaced another group's suffix. It waits until the truncations are durable, and renames the new file over the old, so a crash leaves either. Earlier releases read such a segment like any other.
 
-**Cost.** The copies are at most a quarter of the log that they free. A shrunk segment is read once, and keeps a few bytes for each entry, and at least 4 KiB, until the entries before it go.
+**Cost.** The copies are at most a quarter of the log that they free. A shrunk segment is read once, and keeps a few bytes for each dead entry, and at least 4 KiB, until the entries before it go.
 
 **Tests.** `TestShardWithoutQuorumDoesNotPinNodesLog` (simulation), and `TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes` in `internal/storage/raftlog`.

@@ -81,7 +81,7 @@ func (t *logTruncator) releaseLog() {
 
 // rewriteBlockers moves the entries that still pin segments older than the newest keepBytes to
 // the end of the log. That needs nothing of their replicas, which may have no quorum or no store.
-// Entries that are too many to move keep only their own segments whole.
+// Entries that are too many to move stay, in segments without the others.
 func (t *logTruncator) rewriteBlockers(keepBytes int64) {
 	log := t.node.shared.Log
 	maxBytes := min(t.node.shared.Budget.Limits.MemoryBytes/rewriteMemoryDivisor, t.node.diskFreeBytes.Load()/2)

@@ -22,7 +22,7 @@ func (r rewriteInterceptor) HitFailpoint(name string) {
 }
 
 func TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes(t *testing.T) {
-	rewriteCount, shrinkCount := 0, 0
+	rewriteCount, shrunkSegments := 0, map[*segment]bool{}
 	for seed := range uint64(30) {
 		c := &modelChecker{harness: newHarness(t, seed), history: make([][modelShardCount]modelGroup, 1)}
 		c.options.SegmentBytes, c.options.CacheBytes = blockBytes<<c.random.IntN(5), 1<<c.random.IntN(18)
@@ -48,11 +48,15 @@ func TestRewriteAndShrinkChangeNoGroupThroughConcurrentWritesAndCrashes(t *testi
 			}
 			if c.log.ShrinkSegments(c.random.Int64N(8 * blockBytes)); int(c.log.position) == len(c.history) {
 				c.history = append(c.history, c.history[len(c.history)-1])
-				shrinkCount++
+			}
+			for _, s := range c.log.segments.live {
+				if s.isShrunk.Load() && s.usedBytes < c.options.SegmentBytes {
+					shrunkSegments[s] = true
+				}
 			}
 			c.checkGroups()
 		}
 	}
 	require.Greater(t, rewriteCount, 300)
-	require.Greater(t, shrinkCount, 100)
+	require.Greater(t, len(shrunkSegments), 100)
 }
