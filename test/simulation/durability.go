@@ -8,6 +8,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/sim"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
 )
@@ -27,7 +28,7 @@ func (d *durabilityChecker) checkPacket(p *Packet) {
 		if messageType == raftpb.MsgVote {
 			candidate = ids.ReplicaID(message.FromReplicaId)
 		}
-		if stored, isKnown := p.From.readHardState(message.ShardId); isKnown &&
+		if stored, isKnown := p.From.readHardState(message.ShardId, message.FromReplicaId); isKnown &&
 			(stored.Term < term || stored.Term == term && stored.Vote != candidate) {
 			c.Failf("%s sent %v in term %d of shard %d, and its log holds %+v", p.From.Name, messageType, term, message.ShardId, stored)
 		}
@@ -39,7 +40,7 @@ func (d *durabilityChecker) checkPacket(p *Packet) {
 	case snapshot.GetEnd() != nil && snapshot.End.Error == "" && d.offers[snapshot.TransferId] != nil:
 		offer := d.offers[snapshot.TransferId]
 		delete(d.offers, snapshot.TransferId)
-		if stored, isKnown := p.From.readHardState(offer.Shard.Id); isKnown && uint64(stored.Commit) < offer.Index {
+		if stored, isKnown := p.From.readHardState(offer.Shard.Id, offer.ToReplicaId); isKnown && uint64(stored.Commit) < offer.Index {
 			c.Failf("%s acknowledged a snapshot at index %d of shard %d, and its log holds %+v", p.From.Name, offer.Index, offer.Shard.Id, stored)
 		}
 	}
@@ -47,7 +48,7 @@ func (d *durabilityChecker) checkPacket(p *Packet) {
 
 // readHardState reads a copy of the disk, outside the cluster's scheduler.
 // isKnown is false if a fault has damaged the log, or if the replica has been deleted since.
-func (m *Machine) readHardState(shardID uint64) (_ raftlog.HardState, isKnown bool) {
+func (m *Machine) readHardState(shardID, replicaID uint64) (_ raftlog.HardState, isKnown bool) {
 	log, err := raftlog.Open(raftlog.Options{
 		FS:        m.Disk.CloneAfterPowerLoss(rand.New(rand.NewPCG(uint64(m.cluster.Elapsed()), 0))),
 		Directory: catalog.Layout(dataDirectory).Log(), Runtime: sim.NewScheduler(0).NewProcess("inspector"),
@@ -56,6 +57,8 @@ func (m *Machine) readHardState(shardID uint64) (_ raftlog.HardState, isKnown bo
 		return raftlog.HardState{}, false
 	}
 	group := log.Group(ids.ShardID(shardID))
-	isTombstone := group.Metadata() != nil && group.HardState() == raftlog.HardState{}
-	return group.HardState(), !isTombstone
+	var record statepb.Catalog
+	m.cluster.requireNoError(record.UnmarshalVT(group.Metadata()), "decode a catalog record")
+	isDeleted := record.ReplicaId >= replicaID && group.HardState() == raftlog.HardState{}
+	return group.HardState(), !isDeleted
 }
