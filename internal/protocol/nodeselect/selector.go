@@ -132,6 +132,14 @@ func (s *Selector) AddNode(address string) *Node {
 	return node
 }
 
+// ListAddresses returns the addresses of all known nodes.
+func (s *Selector) ListAddresses() (addresses []string) {
+	for _, node := range s.nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return addresses
+}
+
 // getNode returns nil if no address of the node is known, or another node answers there.
 func (s *Selector) getNode(id ids.NodeID) *Node {
 	if node := s.reached[id]; node != nil {
