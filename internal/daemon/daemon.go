@@ -100,8 +100,11 @@ func (d *daemon) checkCluster(ctx context.Context) error {
 	}
 	if expected := d.config.ClusterID; expected != "" && expected != clusterID {
 		err = fmt.Errorf("--cluster-id is %s", expected)
-	} else {
-		_, err = bootstrap.FindPeers(ctx, d.dial, clusterID, d.config.JoinAddresses)
+	} else if expected == "" {
+		err = bootstrap.CheckJoinAddresses(ctx, bootstrap.Options{
+			Dial: d.dial, DataDirectory: d.config.DataDirectory, JoinAddresses: d.config.JoinAddresses,
+			Self: &pb.Node{Address: d.config.AdvertiseAddress},
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w",

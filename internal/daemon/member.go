@@ -56,13 +56,13 @@ func (d *daemon) listSeedTables(plan *directory.Plan) (paths []string, err error
 }
 
 // Register implements bootstrap.Member.
-func (d *daemon) Register(ctx context.Context, joiner *pb.Node, token uint64) (ids.NodeID, []byte, error) {
+func (d *daemon) Register(ctx context.Context, joiner *pb.Node, token uint64, unusedTokens []uint64) (ids.NodeID, []byte, error) {
 	started, err := d.admin.GetStartedNode()
 	if err != nil {
 		return 0, nil, err
 	}
 	response, err := admin.Await(ctx, func(done func(*formationpb.JoinResponse, error)) {
-		started.Directory().Join(joiner, token, func(id ids.NodeID, state []byte, err error) {
+		started.Directory().Join(joiner, token, unusedTokens, func(id ids.NodeID, state []byte, err error) {
 			done(&formationpb.JoinResponse{NodeId: uint64(id), DirectoryState: state}, err)
 		})
 	})

@@ -17,7 +17,7 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 	for _, entry := range h.peerEpochs.encode() {
 		nodes = append(nodes, ids.NodeID(entry.NodeId))
 	}
-	for _, registered := range h.directory.ListRegisteredNodes() {
+	for _, registered := range h.directory.ListPossibleMembers() {
 		nodes = append(nodes, ids.NodeID(registered.Id))
 	}
 	for _, address := range h.listUnregisteredJoinAddresses() {
@@ -33,7 +33,7 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 }
 
 func (n *Node) listUnregisteredJoinAddresses() []string {
-	registry := n.directory.ListRegisteredNodes()
+	registry := n.directory.ListPossibleMembers()
 	return slices.DeleteFunc(slices.Clone(n.options.JoinAddresses), func(address string) bool {
 		return address == n.options.Address ||
 			slices.ContainsFunc(registry, func(registered *pb.Node) bool { return registered.Address == address })

@@ -51,7 +51,7 @@ func (i *incarnation) startNode() {
 		return
 	}
 	_, i.machine.ID = i.node.Identity()
-	i.isStarted = true
+	i.isStarted, i.machine.unusedTokens = true, nil
 	if err := i.node.Start(); err != nil {
 		i.fail(err)
 	}
@@ -75,7 +75,7 @@ func (i *incarnation) join(token uint64) {
 	}
 	deadline := c.Elapsed() + time.Second
 	member.Call(func(n *node.Node) {
-		n.Directory().Join(i.machine.describeNode(), token, func(id ids.NodeID, state []byte, err error) {
+		n.Directory().Join(i.machine.describeNode(), token, i.machine.unusedTokens, func(id ids.NodeID, state []byte, err error) {
 			if err == nil && c.Elapsed() < deadline {
 				cancelRetry()
 				i.post(func() { i.node.Initialize(clusterID, id, nil, state, nil, i.startAfterInitialize) })

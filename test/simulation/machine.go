@@ -57,6 +57,8 @@ type Machine struct {
 	isDiskFull        bool
 	// foundingDisk is a copy of a founder's disk from just before it was initialized.
 	foundingDisk *sim.Disk
+	// unusedTokens stands for that field of the FORMATION file.
+	unusedTokens []uint64
 }
 
 // IsRunning reports whether the machine has a started node, which may be paused.
@@ -77,7 +79,9 @@ func (m *Machine) Start() {
 	if _, m.ID = i.node.Identity(); m.ID != 0 {
 		i.startNode()
 	} else {
-		i.join(m.cluster.Rand().Uint64())
+		token := m.cluster.Rand().Uint64()
+		m.unusedTokens = append(m.unusedTokens, token)
+		i.join(token)
 	}
 }
 

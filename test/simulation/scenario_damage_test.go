@@ -188,7 +188,13 @@ func TestOfferOlderThanLogIsRefusedBeforeTransfer(t *testing.T) {
 	t.Parallel()
 	c := loseCurrentStores(t, 1)
 	offerCount := 0
+	isSystemTransfer := map[uint64]bool{} // The lagging node may need a snapshot of the intact system shard.
 	chunks := c.Network.Hold(func(p *Packet) bool {
+		id := p.Message.Snapshot.GetTransferId()
+		if isSystemTransfer[id] || p.Message.Snapshot.GetOffer().GetShard().GetId() == uint64(ids.SystemShard) {
+			isSystemTransfer[id] = true
+			return false
+		}
 		if len(p.Message.Snapshot.GetOffer().GetFiles()) > 0 {
 			offerCount++
 		}

@@ -64,7 +64,7 @@ func TestOlderReleaseCannotJoinUpgradedCluster(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		var refusal error
 		s.leader.Call(func(n *node.Node) {
-			n.Directory().Join(&pb.Node{Address: "old"}, 1, func(_ ids.NodeID, _ []byte, err error) { refusal = err })
+			n.Directory().Join(&pb.Node{Address: "old"}, 1, nil, func(_ ids.NodeID, _ []byte, err error) { refusal = err })
 		})
 		s.WaitUntil("the join is refused", func() bool { return refusal != nil })
 		s.ErrorContains(refusal, "knows cluster version 1, but the cluster requires 2")

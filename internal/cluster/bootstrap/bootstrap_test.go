@@ -37,6 +37,8 @@ type fakeNode struct {
 	// failedMethod names the gRPC method that fails before it runs.
 	failedMethod atomic.Value
 	isCrashing   atomic.Bool
+	// unusedTokenCount is from the last call of Register.
+	unusedTokenCount atomic.Int64
 }
 
 func (n *fakeNode) GetID() ids.NodeID { return ids.NodeID(n.id.Load()) }
@@ -51,7 +53,8 @@ func (n *fakeNode) Initialize(_ string, id ids.NodeID, _ *directory.Plan, _ []by
 	return nil
 }
 
-func (n *fakeNode) Register(context.Context, *pb.Node, uint64) (ids.NodeID, []byte, error) {
+func (n *fakeNode) Register(_ context.Context, _ *pb.Node, _ uint64, unusedTokens []uint64) (ids.NodeID, []byte, error) {
+	n.unusedTokenCount.Store(int64(len(unusedTokens)))
 	return joinedID, nil, nil
 }
 
@@ -295,4 +298,39 @@ func TestInitThatOneFounderRefusesChangesNoOther(t *testing.T) {
 	for _, node := range nodes {
 		require.Empty(t, node.record.Load().ClusterId)
 	}
+}
+
+func TestJoinListsOnlyTokensWhoseIDsWereNeverStored(t *testing.T) {
+	nodes, _, _ := startNodes(t, 2)
+	member, joiner := nodes[0], nodes[1]
+	_, err := member.Init(t.Context(), &pb.InitClusterRequest{})
+	require.NoError(t, err)
+	for index, expectedCount := range []int64{1, 2, 3, 1} {
+		joiner.id.Store(0)
+		joiner.restart(member.address)
+		joiner.isCrashing.Store(index < 2)
+		require.Equal(t, index < 2, joiner.JoinCluster(t.Context()) != nil)
+		require.Equal(t, expectedCount, member.unusedTokenCount.Load())
+	}
+}
+
+func TestForeignJoinAddressDoesNotPreventColdStart(t *testing.T) {
+	nodes, _, request := startNodes(t, 3)
+	_, err := nodes[0].Init(t.Context(), request)
+	require.NoError(t, err)
+	nodes[0].restart(request.Addresses...)
+	nodes[2].wipe()
+	_, err = nodes[2].Init(t.Context(), &pb.InitClusterRequest{})
+	require.NoError(t, err)
+	for _, node := range nodes[:2] {
+		node.failedMethod.Store(formationpb.Formation_Describe_FullMethodName)
+	}
+	checkAddresses := func(node *fakeNode, addresses ...string) error {
+		options := node.options
+		options.JoinAddresses = addresses
+		return CheckJoinAddresses(t.Context(), options)
+	}
+	require.NoError(t, checkAddresses(nodes[0], request.Addresses...))
+	require.ErrorContains(t, checkAddresses(nodes[0], nodes[0].address, nodes[2].address), "belongs to cluster")
+	require.ErrorContains(t, checkAddresses(nodes[1], request.Addresses...), "belongs to cluster", "it never ran with these addresses")
 }

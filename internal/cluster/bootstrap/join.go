@@ -35,9 +35,10 @@ func (s *Service) FollowJoinAddresses(ctx context.Context, service *directory.Se
 			backoff.interval = describeTimeout
 			continue
 		}
-		peers, _ := FindPeers(ctx, s.options.Dial, s.record.Load().ClusterId, s.options.JoinAddresses)
-		for id, address := range peers {
-			service.LearnAddress(id, address)
+		for _, description := range describeNodes(ctx, s.options.Dial, s.options.JoinAddresses) {
+			if id := ids.NodeID(description.GetNode().GetId()); id != 0 && description.Record.GetClusterId() == s.record.Load().ClusterId {
+				service.LearnJoinAddress(id, description.Node.Address)
+			}
 		}
 	}
 }
@@ -47,7 +48,7 @@ func (s *Service) FollowJoinAddresses(ctx context.Context, service *directory.Se
 // retry cannot change.
 func (s *Service) JoinCluster(ctx context.Context) error {
 	addresses := s.options.JoinAddresses
-	// The token dies with the process. A stored one would let a restored copy
+	// Each process has its own token. Reusing one would let a restored copy
 	// of the empty directory claim the ID of a node that has since voted.
 	request := &formationpb.JoinRequest{
 		Node: s.options.Self, DiskId: s.record.Load().DiskId, Token: rand.Uint64(), ClusterId: s.options.ClusterID,
@@ -113,6 +114,13 @@ func (s *Service) tryJoin(ctx context.Context, address string, request *formatio
 	if s.record.Load().Founding != nil {
 		return s.initializeFounder()
 	}
+	if request.UnusedTokens == nil {
+		tokens := append(slices.Clip(s.record.Load().UnusedTokens), request.Token)
+		if err := s.setUnusedTokens(tokens); err != nil {
+			return err
+		}
+		request.UnusedTokens = tokens
+	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	response, err := callNode(ctx, s.options.Dial, address, formationpb.FormationClient.Join, request)
@@ -128,12 +136,14 @@ func (s *Service) tryJoin(ctx context.Context, address string, request *formatio
 	if err := s.saveCluster(response.ClusterId, nil); err != nil {
 		return err
 	}
-	return s.options.Member.Initialize(response.ClusterId, ids.NodeID(response.NodeId), nil, response.DirectoryState)
+	if err := s.options.Member.Initialize(response.ClusterId, ids.NodeID(response.NodeId), nil, response.DirectoryState); err != nil {
+		return err
+	}
+	return s.setUnusedTokens(nil)
 }
 
-// FindPeers returns the members of a cluster that answer at addresses, by ID.
-// It fails if there are none while a member of another cluster answers.
-func FindPeers(ctx context.Context, dial Dialer, clusterID string, addresses []string) (map[ids.NodeID]string, error) {
+// describeNodes returns nil for each address that does not answer.
+func describeNodes(ctx context.Context, dial Dialer, addresses []string) []*formationpb.Description {
 	ctx, cancel := context.WithTimeout(ctx, describeTimeout)
 	defer cancel()
 	descriptions := make([]*formationpb.Description, len(addresses))
@@ -147,19 +157,28 @@ func FindPeers(ctx context.Context, dial Dialer, clusterID string, addresses []s
 		})
 	}
 	_ = calls.Wait()
-	peers := map[ids.NodeID]string{}
+	return descriptions
+}
+
+// CheckJoinAddresses fails if a member of another cluster than that of options.DataDirectory
+// answers at a join address, unless one of its own may be at another. A silent address
+// counts as such if the directory last ran with it: after a power loss, no member listens yet.
+func CheckJoinAddresses(ctx context.Context, options Options) error {
+	record, err := readRecord(options.DataDirectory)
+	if err != nil {
+		return err
+	}
 	var mismatch error
-	for index, description := range descriptions {
-		switch other := description.GetRecord().GetClusterId(); {
+	for index, description := range describeNodes(ctx, options.Dial, options.JoinAddresses) {
+		switch address, other := options.JoinAddresses[index], description.GetRecord().GetClusterId(); {
+		case description == nil && address != options.Self.Address && slices.Contains(record.GetJoinAddresses(), address):
+			return nil
 		case description.GetNode().GetId() == 0:
-		case other == clusterID:
-			peers[ids.NodeID(description.Node.Id)] = description.Node.Address
+		case other == record.GetClusterId():
+			return nil
 		default:
-			mismatch = fmt.Errorf("--join address %s belongs to cluster %s", addresses[index], other)
+			mismatch = fmt.Errorf("--join address %s belongs to cluster %s", address, other)
 		}
 	}
-	if len(peers) == 0 {
-		return nil, mismatch
-	}
-	return peers, nil
+	return mismatch
 }

@@ -39,7 +39,7 @@ type Member interface {
 	// Initialize makes the node a durable, running member. Only a founder has a plan.
 	Initialize(clusterID string, id ids.NodeID, plan *directory.Plan, directoryState []byte) error
 	// Register adds another node to this member's cluster. Its errors are gRPC statuses.
-	Register(ctx context.Context, node *pb.Node, token uint64) (id ids.NodeID, directoryState []byte, err error)
+	Register(ctx context.Context, node *pb.Node, token uint64, unusedTokens []uint64) (id ids.NodeID, directoryState []byte, err error)
 }
 
 // Dialer returns a gRPC channel to the node at address.
@@ -90,16 +90,35 @@ func Open(options Options) (*Service, error) {
 	case service.isMember() && record == nil:
 		err = fmt.Errorf("data directory %s holds a node but lacks its %s file", options.DataDirectory, recordFile)
 	case service.isMember():
+		err = service.setUnusedTokens(nil)
 	case record.GetFounding() != nil:
 		err = service.initializeFounder()
 	case record == nil || record.ClusterId != "":
 		// The directory is new, its join was interrupted, or its log was deleted.
-		err = service.saveRecord(newRecord())
+		created := newRecord()
+		created.JoinAddresses, created.UnusedTokens = options.JoinAddresses, record.GetUnusedTokens()
+		err = service.saveRecord(created)
 	}
 	if err != nil {
 		return nil, err
 	}
+	if err := service.editRecord(func(record *formationpb.Record) { record.JoinAddresses = options.JoinAddresses }); err != nil {
+		options.Logger.Warn("cannot store the join addresses", "error", err) // A full disk must not prevent a start.
+	}
 	return service, nil
+}
+
+// editRecord writes nothing if edit changes nothing.
+func (s *Service) editRecord(edit func(*formationpb.Record)) error {
+	record := s.record.Load().CloneVT()
+	if edit(record); record.EqualVT(s.record.Load()) {
+		return nil
+	}
+	return s.saveRecord(record)
+}
+
+func (s *Service) setUnusedTokens(tokens []uint64) error {
+	return s.editRecord(func(record *formationpb.Record) { record.UnusedTokens = tokens })
 }
 
 // Close waits for a step toward membership to end, and refuses later ones.
@@ -149,14 +168,13 @@ func (s *Service) Describe(ctx context.Context, request *formationpb.DescribeReq
 	node.Id = uint64(s.options.Member.GetID())
 	record := s.record.Load()
 	description := &formationpb.Description{
-		Record: record, Node: node, MaxOpenFiles: s.options.MaxOpenFiles, RunningInitIds: s.listRunningInits(),
-		RequiredClusterId: s.options.ClusterID,
+		Node: node, MaxOpenFiles: s.options.MaxOpenFiles, RunningInitIds: s.listRunningInits(), RequiredClusterId: s.options.ClusterID,
+		Record: &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId},
 	}
-	if request.GetOmitsFounding() {
-		description.Record = &formationpb.Record{FormatVersion: record.FormatVersion, DiskId: record.DiskId, ClusterId: record.ClusterId}
-		if record.ClusterId == "" {
-			description.RetryDelayMs = uint32(s.retries.reserveRetry(time.Now()).Milliseconds())
-		}
+	if !request.GetOmitsFounding() {
+		description.Record.Founding = record.Founding
+	} else if record.ClusterId == "" {
+		description.RetryDelayMs = uint32(s.retries.reserveRetry(time.Now()).Milliseconds())
 	}
 	return description, nil
 }
@@ -233,7 +251,7 @@ func (s *Service) Join(ctx context.Context, request *formationpb.JoinRequest) (*
 	case request.Node.GetAddress() == "":
 		return nil, status.Error(codes.InvalidArgument, "the joining node has no address")
 	}
-	id, state, err := s.options.Member.Register(ctx, request.Node, request.Token)
+	id, state, err := s.options.Member.Register(ctx, request.Node, request.Token, request.UnusedTokens)
 	return &formationpb.JoinResponse{ClusterId: record.ClusterId, NodeId: uint64(id), DirectoryState: state}, err
 }
 

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/cluster/directory/directorypb"
 )
 
 // addressBook maps node IDs to addresses. It is safe for concurrent use.
@@ -17,10 +18,12 @@ type addressBook struct {
 	registryVersion atomic.Uint64
 
 	mu    sync.RWMutex
-	nodes map[ids.NodeID]*pb.Node // the registry
+	nodes map[ids.NodeID]*directorypb.Entry // the registry
 	// learned holds handshake addresses that the registry lacks. They let a node
 	// come back at a new address while the system shard is down.
 	learned map[ids.NodeID]string
+	// joinIDs lists the nodes that have answered at the join addresses.
+	joinIDs []ids.NodeID
 }
 
 func (b *addressBook) get(id ids.NodeID) string {
@@ -29,7 +32,7 @@ func (b *addressBook) get(id ids.NodeID) string {
 	if address, ok := b.learned[id]; ok {
 		return address
 	}
-	return b.nodes[id].GetAddress()
+	return b.nodes[id].GetNode().GetAddress()
 }
 
 func (b *addressBook) learn(id ids.NodeID, address string) {
@@ -38,7 +41,7 @@ func (b *addressBook) learn(id ids.NodeID, address string) {
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.learned[id] = address; address == b.nodes[id].GetAddress() {
+	if b.learned[id] = address; address == b.nodes[id].GetNode().GetAddress() {
 		delete(b.learned, id)
 	}
 	b.learnCount.Add(1)
@@ -46,15 +49,29 @@ func (b *addressBook) learn(id ids.NodeID, address string) {
 
 // register applies a registry record. A learned address survives unless the
 // record confirms it or shows that the node has moved.
-func (b *addressBook) register(node *pb.Node) {
+func (b *addressBook) register(entry *directorypb.Entry) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	id := ids.NodeID(node.Id)
-	if previous := b.nodes[id]; b.learned[id] == node.Address || previous != nil && previous.Address != node.Address {
+	node, id := entry.Node, ids.NodeID(entry.Node.Id)
+	if previous := b.nodes[id]; b.learned[id] == node.Address || previous != nil && previous.Node.Address != node.Address {
 		delete(b.learned, id)
 	}
-	b.nodes[id] = node
+	b.nodes[id] = entry
 	b.registryVersion.Add(1)
+}
+
+func (b *addressBook) addJoinID(id ids.NodeID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !slices.Contains(b.joinIDs, id) {
+		b.joinIDs = append(b.joinIDs, id)
+	}
+}
+
+func (b *addressBook) listJoinIDs() []ids.NodeID {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return slices.Clip(b.joinIDs)
 }
 
 func (b *addressBook) countNodes() int {
@@ -81,12 +98,17 @@ func (b *addressBook) listLearned() []ids.NodeID {
 
 // listNodes returns the registry in ID order, without removed nodes.
 func (b *addressBook) listNodes() []*pb.Node {
+	return b.selectNodes(func(*directorypb.Entry) bool { return true })
+}
+
+// selectNodes returns those of listNodes whose entries match.
+func (b *addressBook) selectNodes(matches func(*directorypb.Entry) bool) []*pb.Node {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	var nodes []*pb.Node
 	for _, id := range slices.Sorted(maps.Keys(b.nodes)) {
-		if node := b.nodes[id]; node.State != pb.Node_STATE_REMOVED {
-			nodes = append(nodes, node)
+		if entry := b.nodes[id]; entry.Node.State != pb.Node_STATE_REMOVED && matches(entry) {
+			nodes = append(nodes, entry.Node)
 		}
 	}
 	return nodes

@@ -37,7 +37,7 @@ type cacheVersion struct {
 
 func newCache(options *Options, state *directorypb.State) *cache {
 	c := &cache{options: options}
-	c.addresses.nodes, c.addresses.learned = map[ids.NodeID]*pb.Node{}, map[ids.NodeID]string{}
+	c.addresses.nodes, c.addresses.learned = map[ids.NodeID]*directorypb.Entry{}, map[ids.NodeID]string{}
 	c.applyPage(state.Page)
 	options.Routes.Update(state.SystemRoute)
 	for _, node := range append(slices.Clip(state.Addresses), options.Self) {
@@ -53,7 +53,7 @@ func (c *cache) applyPage(page *directorypb.Page) bool {
 	for _, entry := range c.feed.append(page) {
 		switch {
 		case entry.Node != nil:
-			c.addresses.register(entry.Node)
+			c.addresses.register(entry)
 			if entry.Node.Id == c.options.Self.Id && entry.Node.State == pb.Node_STATE_REMOVED {
 				c.options.Logger.Error("this node was removed from the cluster and will get no replicas; "+
 					"stop it, or empty its data directory to join under a new ID", "node", entry.Node.Id)

@@ -78,6 +78,7 @@ func (l *leader) applyChange(call *directorypb.Call, now time.Duration) *directo
 		if err := checkRelease(l.settings, request.Join.Node); err != nil {
 			return newRefusal(codes.FailedPrecondition, "%v", err)
 		}
+		l.removeUnusedIDs(request.Join, now)
 		return &directorypb.Answer{Node: &pb.NodeStatus{Node: l.registry.join(request.Join.Node, request.Join.Token, now).Node}}
 	case *directorypb.Call_AllocateSplit:
 		return l.allocateSplit(request.AllocateSplit, now)

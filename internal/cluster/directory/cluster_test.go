@@ -187,7 +187,7 @@ func (c *testCluster) waitUntil(description string, timeout time.Duration, condi
 // join adds an empty node through contact.
 func (c *testCluster) join(contact *testNode, record *pb.Node, token uint64) (*testNode, error) {
 	return await(c, func(done func(*testNode, error)) {
-		contact.service.Join(record, token, func(id ids.NodeID, state []byte, err error) {
+		contact.service.Join(record, token, nil, func(id ids.NodeID, state []byte, err error) {
 			if err == nil && c.getNode(id) == nil {
 				c.nodes = append(c.nodes, make([]*testNode, max(0, int(id)-len(c.nodes)))...)
 				c.nodes[id-1] = &testNode{cluster: c, record: newNodeRecord(id, record, pb.Node_STATE_ACTIVE), state: state}

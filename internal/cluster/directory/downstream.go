@@ -68,6 +68,7 @@ func (d *downstream) handleReports(from ids.NodeID, batch *directorypb.ReportBat
 	}
 	switch {
 	case len(batch.Reports) == 0:
+		update.SystemAddresses = s.hints.listHints()
 	case s.leader.isReady():
 		update.Verdict = directorypb.Update_VERDICT_ACCEPTED
 		s.leader.handleReports(batch.Reports, update)

@@ -158,8 +158,20 @@ func (l *leader) runRound() {
 	}
 	l.nextRoundTime = now + roundInterval
 	l.dropExpiredPins()
+	l.registry.publishHealth(now)
 	for _, action := range l.controller.Decide(now, l.buildCluster(now)) {
 		l.execute(action)
+	}
+}
+
+// removeUnusedIDs removes the nodes that earlier processes of join's sender registered and never became.
+// It spares one that shows any use, as the sender may run on an old copy of its directory.
+func (l *leader) removeUnusedIDs(join *directorypb.Join, now time.Duration) {
+	for index, m := range l.registry.members {
+		if m.joinToken != join.Token && m.State != pb.Node_STATE_REMOVED && slices.Contains(join.UnusedTokens, m.joinToken) &&
+			!m.hasReported && l.describeNodes(now)[index].Load.ReplicaCount == 0 {
+			l.registry.setNode(m, newNodeRecord(ids.NodeID(m.Id), m.Node, pb.Node_STATE_REMOVED))
+		}
 	}
 }
 

@@ -28,6 +28,8 @@ type registry struct {
 type member struct {
 	*pb.Node
 	joinToken uint64
+	// isPublishedDead is Entry.IsDead of the node's last record.
+	isPublishedDead bool
 
 	// hasReported is false until the first report to this leader.
 	hasReported bool
@@ -58,7 +60,7 @@ func (r *registry) load(entry *directorypb.Entry, now time.Duration) {
 		r.members = append(r.members, &member{startTime: now, reportTime: now})
 	}
 	m := r.members[entry.Node.Id-1]
-	m.Node, m.joinToken = entry.Node, entry.JoinToken
+	m.Node, m.joinToken, m.isPublishedDead = entry.Node, entry.JoinToken, entry.IsDead
 }
 
 // find returns nil if id was never assigned.
@@ -72,7 +74,22 @@ func (r *registry) find(id ids.NodeID) *member {
 func (r *registry) setNode(m *member, node *pb.Node) {
 	if !node.EqualVT(m.Node) {
 		m.Node = node
-		r.store.publish(&directorypb.Entry{Node: node, JoinToken: m.joinToken})
+		r.publishMember(m)
+	}
+}
+
+func (r *registry) publishMember(m *member) {
+	r.store.publish(&directorypb.Entry{Node: m.Node, JoinToken: m.joinToken, IsDead: m.isPublishedDead})
+}
+
+// publishHealth marks the nodes that have died, and unmarks those that are live again.
+func (r *registry) publishHealth(now time.Duration) {
+	for _, m := range r.members {
+		health := r.getHealth(m, now)
+		if isDead := health == placement.Dead; health != placement.Suspect && isDead != m.isPublishedDead && m.State != pb.Node_STATE_REMOVED {
+			m.isPublishedDead = isDead
+			r.publishMember(m)
+		}
 	}
 }
 

@@ -91,3 +91,20 @@ func TestNewLeaderCallsNoRunningNodeDown(t *testing.T) {
 	}
 	require.False(t, statuses[dead.getID()-1].Live || statuses[dead.getID()-1].LivenessUnknown)
 }
+
+func TestUnusedIDsCutNoNodeOffFromTheDirectory(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 5, shardCount: 1})
+	for index := range 100 {
+		c.getSystemLeader().service.Join(c.newRecord(5+index), 0, nil, func(_ ids.NodeID, _ []byte, err error) { require.NoError(t, err) })
+	}
+	for range DefaultDeadNodeTimeout/time.Second + 5 {
+		c.scheduler.RunFor(time.Second)
+		require.Equal(t, 5, c.countSynchronizedNodes())
+	}
+	c.kill(c.nodes...)
+	for _, n := range c.nodes {
+		c.start(n)
+	}
+	c.scheduler.RunFor(liveTimeout)
+	require.Equal(t, 5, c.countSynchronizedNodes())
+}

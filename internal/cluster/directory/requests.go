@@ -18,13 +18,18 @@ const (
 
 // Join registers a node under a new ID, and returns its Options.State. A
 // repeated call with the same non-zero token returns the same ID.
-func (s *Service) Join(node *pb.Node, token uint64, done func(id ids.NodeID, state []byte, err error)) {
-	call := &directorypb.Call{Request: &directorypb.Call_Join{Join: &directorypb.Join{Node: node, Token: token}}}
+// unusedTokens lists the node's joins, this one included, whose IDs it has never stored.
+func (s *Service) Join(node *pb.Node, token uint64, unusedTokens []uint64, done func(id ids.NodeID, state []byte, err error)) {
+	for _, unused := range unusedTokens {
+		s.unusedTokens.Store(unused, true)
+	}
+	call := &directorypb.Call{Request: &directorypb.Call_Join{Join: &directorypb.Join{Node: node, Token: token, UnusedTokens: unusedTokens}}}
 	s.call(call, callTimeout, func(answer *directorypb.Answer, err error) {
 		if err != nil {
 			done(0, nil, err)
 			return
 		}
+		s.unusedTokens.Delete(token)
 		done(ids.NodeID(answer.Node.GetNode().GetId()), s.cache.encodeState(), nil)
 	})
 }

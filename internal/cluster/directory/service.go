@@ -33,6 +33,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -122,12 +123,15 @@ type Service struct {
 	isChangePosted atomic.Bool
 	// These two describe upstream as of the last tick.
 	isCutOff, hasRelay atomic.Bool
+	// unusedTokens is the set of those that calls of Join have listed.
+	unusedTokens sync.Map
 
 	cache      *cache
 	reporter   *reporter
 	upstream   *upstream
 	downstream *downstream
 	caller     *caller
+	hints      *addressHints
 	leader     *leader // nil unless this node leads the system shard
 	// returnHops holds the node through which each node's last report or call arrived.
 	returnHops map[ids.NodeID]ids.NodeID
@@ -153,6 +157,7 @@ func newService(options Options, state *directorypb.State) *Service {
 	s.returnHops = map[ids.NodeID]ids.NodeID{}
 	s.cache = newCache(&s.options, state)
 	s.reporter = newReporter(&s.options)
+	s.hints = &addressHints{service: s, keepUntil: map[ids.NodeID]time.Duration{}}
 	s.upstream = &upstream{service: s}
 	s.downstream = &downstream{service: s}
 	s.caller = &caller{service: s, lastID: options.Runtime.Uint64() >> 1}
@@ -192,8 +197,22 @@ func (s *Service) GetAddress(id ids.NodeID) string { return s.cache.addresses.ge
 // ListRegisteredNodes returns the registry as this node knows it, without removed nodes.
 func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.listNodes() }
 
+// ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join through this process, no disk has stored.
+func (s *Service) ListPossibleMembers() []*pb.Node {
+	return s.cache.addresses.selectNodes(func(entry *directorypb.Entry) bool {
+		_, isUnused := s.unusedTokens.Load(entry.JoinToken)
+		return !isUnused
+	})
+}
+
 // LearnAddress records the address that a node gave in a connection handshake.
 func (s *Service) LearnAddress(id ids.NodeID, address string) { s.cache.addresses.learn(id, address) }
+
+// LearnJoinAddress is LearnAddress for a node at a join address, which is also asked for the system shard in an outage.
+func (s *Service) LearnJoinAddress(id ids.NodeID, address string) {
+	s.LearnAddress(id, address)
+	s.cache.addresses.addJoinID(id)
+}
 
 // IsCutOff reports that this node has had no path to the system shard's leader for several seconds, and no relay searches for one.
 func (s *Service) IsCutOff() bool { return s.isCutOff.Load() && !s.hasRelay.Load() }

@@ -2,6 +2,7 @@ package directory
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -41,7 +42,17 @@ type upstream struct {
 func (u *upstream) getRelayID() ids.NodeID {
 	s := u.service
 	if version := s.cache.addresses.registryVersion.Load(); version != u.registryVersion {
-		u.relays, u.registryVersion = reportpath.ListRelays(s.cache.addresses.listNodes(), s.options.Self), version
+		isDead := map[ids.NodeID]bool{}
+		for _, node := range s.cache.addresses.selectNodes((*directorypb.Entry).GetIsDead) {
+			isDead[ids.NodeID(node.Id)] = true
+		}
+		// A node that was taken for dead keeps its relays. They may have shared its outage, and all would turn to the leader.
+		if u.registryVersion == 0 || !isDead[s.selfID] {
+			// Dead nodes keep their ranks, so that no path that works changes.
+			relays := reportpath.ListRelays(s.cache.addresses.listNodes(), s.options.Self)
+			u.relays = slices.DeleteFunc(relays, func(id ids.NodeID) bool { return isDead[id] })
+		}
+		u.registryVersion = version
 	}
 	if u.path.Relays = u.relays; s.leader != nil {
 		u.path.Relays = nil
@@ -62,6 +73,7 @@ func (u *upstream) tick() {
 	if u.path.SkipSilentRelay(now) {
 		u.resendAll()
 	}
+	u.path.JoinIDs = s.cache.addresses.listJoinIDs()
 	for _, id := range u.path.TakeSearchTargets(s.selfID, s.cache.getSystemRoute().GetShard(), s.cache.addresses.listKnownIDs, now) {
 		s.sendMessage(id, &directorypb.Message{Reports: u.newBatch()})
 	}
@@ -128,6 +140,7 @@ func (u *upstream) handleUpdate(from ids.NodeID, update *directorypb.Update) {
 		}
 	}
 	if from != s.selfID {
+		s.hints.applyHints(from, update.SystemAddresses)
 		u.path.RecordReply(from, s.cache.getSystemRoute().GetShard())
 	}
 	if update.Verdict != directorypb.Update_VERDICT_UNSPECIFIED && u.path.RecordVerdict(from, update.Verdict, s.getElapsed()) {

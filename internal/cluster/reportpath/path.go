@@ -45,6 +45,12 @@ const (
 type Path struct {
 	// Relays is from ListRelays.
 	Relays []ids.NodeID
+	// JoinIDs lists the nodes that have answered at the join addresses.
+	JoinIDs []ids.NodeID
+
+	// If hasWorked, workingID is the relay that last accepted a report, or zero for the leader.
+	hasWorked bool
+	workingID ids.NodeID
 
 	states map[ids.NodeID]relayState
 	// unanswered and unaccepted run from the first report that has had no such reply.
@@ -106,6 +112,12 @@ func (p *Path) SkipSilentRelay(now time.Duration) bool {
 	}
 	p.timeoutCount++
 	p.setState(relayID, relaySilent, now)
+	// A change of the registry may have put many unused IDs before the path that worked.
+	if p.hasWorked && (p.workingID == 0 || p.states[p.workingID] == relayUsable && slices.Contains(p.Relays, p.workingID)) {
+		for id := p.GetRelayID(); id != p.workingID; id = p.GetRelayID() {
+			p.setState(id, relaySilent, now)
+		}
+	}
 	return true
 }
 
@@ -117,6 +129,7 @@ func (p *Path) RecordVerdict(from ids.NodeID, verdict directorypb.Update_Verdict
 	}
 	if isAccepted {
 		p.unaccepted, p.search = stopwatch{}, leaderSearch{}
+		p.hasWorked, p.workingID = true, p.GetRelayID()
 	}
 	if isRefused {
 		p.setState(from, relayRefusing, now)

@@ -14,7 +14,7 @@ const probesPerSuccessorProbe = 4
 
 // leaderSearch is the state of TakeSearchTargets.
 type leaderSearch struct {
-	probeCount int
+	probeCount, outageProbeCount int
 	// memberSilence runs from the first probe that no member has answered.
 	memberSilence    stopwatch
 	successorID      ids.NodeID
@@ -28,6 +28,10 @@ type leaderSearch struct {
 // may all have moved while this node was away. It then asks the next node by ID
 // that answers. If that one knows no more, it is searching too, so each node
 // needs just one such contact.
+//
+// Members that have all changed their addresses can elect no leader until they find each
+// other through a third node. So in an outage the nodes at the join addresses are asked
+// in turn, and a member also asks every node in turn.
 func (p *Path) TakeSearchTargets(
 	selfID ids.NodeID, system *pb.Shard, listKnownIDs func() []ids.NodeID, now time.Duration,
 ) (targets []ids.NodeID) {
@@ -39,6 +43,16 @@ func (p *Path) TakeSearchTargets(
 	s.memberSilence.start(now)
 	if members := system.GetReplicas(); len(members) > 0 {
 		targets = append(targets, members[s.probeCount%len(members)].NodeID())
+	}
+	if p.IsCutOff(now) && s.probeCount%probesPerSuccessorProbe == 0 {
+		if len(p.JoinIDs) > 0 {
+			targets = append(targets, p.JoinIDs[s.outageProbeCount%len(p.JoinIDs)])
+		}
+		if system != nil && system.FindReplicaOnNode(selfID) != nil {
+			known := listKnownIDs() // It includes selfID.
+			targets = append(targets, known[s.outageProbeCount%len(known)])
+		}
+		s.outageProbeCount++
 	}
 	if !s.memberSilence.hasReached(outageTimeout, now) || s.probeCount%probesPerSuccessorProbe != 0 {
 		return targets

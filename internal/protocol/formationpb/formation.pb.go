@@ -128,7 +128,11 @@ type Record struct {
 	// Empty until the node starts to become a member.
 	ClusterId string `protobuf:"bytes,3,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// Kept until every founder has stored it.
-	Founding      *Founding `protobuf:"bytes,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	Founding *Founding `protobuf:"bytes,4,opt,name=founding,proto3" json:"founding,omitempty"`
+	// The join addresses of the last start. No Description has this field or the next.
+	JoinAddresses []string `protobuf:"bytes,5,rep,name=join_addresses,json=joinAddresses,proto3" json:"join_addresses,omitempty"`
+	// The tokens of this directory's joins whose IDs it has never stored. Each is durable before it is sent.
+	UnusedTokens  []uint64 `protobuf:"fixed64,6,rep,packed,name=unused_tokens,json=unusedTokens,proto3" json:"unused_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +191,20 @@ func (x *Record) GetClusterId() string {
 func (x *Record) GetFounding() *Founding {
 	if x != nil {
 		return x.Founding
+	}
+	return nil
+}
+
+func (x *Record) GetJoinAddresses() []string {
+	if x != nil {
+		return x.JoinAddresses
+	}
+	return nil
+}
+
+func (x *Record) GetUnusedTokens() []uint64 {
+	if x != nil {
+		return x.UnusedTokens
 	}
 	return nil
 }
@@ -731,7 +749,9 @@ type JoinRequest struct {
 	// The same in every attempt of one process, which then gets one node ID.
 	Token uint64 `protobuf:"varint,3,opt,name=token,proto3" json:"token,omitempty"`
 	// If set, a node of another cluster refuses.
-	ClusterId     string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,4,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// Record.unused_tokens, which includes token.
+	UnusedTokens  []uint64 `protobuf:"fixed64,5,rep,packed,name=unused_tokens,json=unusedTokens,proto3" json:"unused_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +812,13 @@ func (x *JoinRequest) GetClusterId() string {
 		return x.ClusterId
 	}
 	return ""
+}
+
+func (x *JoinRequest) GetUnusedTokens() []uint64 {
+	if x != nil {
+		return x.UnusedTokens
+	}
+	return nil
 }
 
 type JoinResponse struct {
@@ -872,13 +899,15 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\",\n" +
 	"\x10DialBackResponse\x12\x18\n" +
-	"\afailure\x18\x01 \x01(\tR\afailure\"\xa3\x01\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\"\xef\x01\n" +
 	"\x06Record\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x03 \x01(\tR\tclusterId\x12:\n" +
-	"\bfounding\x18\x04 \x01(\v2\x1e.splitkv.formation.v1.FoundingR\bfounding\"X\n" +
+	"\bfounding\x18\x04 \x01(\v2\x1e.splitkv.formation.v1.FoundingR\bfounding\x12%\n" +
+	"\x0ejoin_addresses\x18\x05 \x03(\tR\rjoinAddresses\x12#\n" +
+	"\runused_tokens\x18\x06 \x03(\x06R\funusedTokens\"X\n" +
 	"\bFounding\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x12\n" +
@@ -910,13 +939,14 @@ const file_internal_protocol_formationpb_formation_proto_rawDesc = "" +
 	"\bcomplete\x18\x04 \x01(\v2%.splitkv.formation.v1.CompleteRequestH\x00R\bcompleteB\x06\n" +
 	"\x04step\"Z\n" +
 	"\x11BroadcastResponse\x12E\n" +
-	"\fdescriptions\x18\x01 \x03(\v2!.splitkv.formation.v1.DescriptionR\fdescriptions\"\x81\x01\n" +
+	"\fdescriptions\x18\x01 \x03(\v2!.splitkv.formation.v1.DescriptionR\fdescriptions\"\xa6\x01\n" +
 	"\vJoinRequest\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x17\n" +
 	"\adisk_id\x18\x02 \x01(\tR\x06diskId\x12\x14\n" +
 	"\x05token\x18\x03 \x01(\x04R\x05token\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x04 \x01(\tR\tclusterId\"\xab\x01\n" +
+	"cluster_id\x18\x04 \x01(\tR\tclusterId\x12#\n" +
+	"\runused_tokens\x18\x05 \x03(\x06R\funusedTokens\"\xab\x01\n" +
 	"\fJoinResponse\x12:\n" +
 	"\bfounding\x18\x01 \x01(\v2\x1e.splitkv.formation.v1.FoundingR\bfounding\x12\x1d\n" +
 	"\n" +

@@ -140,9 +140,11 @@ type Entry struct {
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Node     *v1.Node               `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	// With node: the token of the Join call that created it.
-	JoinToken     uint64    `protobuf:"fixed64,3,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
-	Route         *v1.Route `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
-	Settings      *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	JoinToken uint64    `protobuf:"fixed64,3,opt,name=join_token,json=joinToken,proto3" json:"join_token,omitempty"`
+	Route     *v1.Route `protobuf:"bytes,4,opt,name=route,proto3" json:"route,omitempty"`
+	Settings  *Settings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// With node: placement treats it as dead, so it is no report relay.
+	IsDead        bool `protobuf:"varint,6,opt,name=is_dead,json=isDead,proto3" json:"is_dead,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -210,6 +212,13 @@ func (x *Entry) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Entry) GetIsDead() bool {
+	if x != nil {
+		return x.IsDead
+	}
+	return false
 }
 
 type Settings struct {
@@ -1057,9 +1066,11 @@ type Update struct {
 	// Nodes that must send a full report.
 	ResendNodeIds []uint64 `protobuf:"varint,5,rep,packed,name=resend_node_ids,json=resendNodeIds,proto3" json:"resend_node_ids,omitempty"`
 	// With a verdict: the latest reading that the sender knows.
-	LeaderTime    *LeaderTime `protobuf:"bytes,6,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LeaderTime *LeaderTime `protobuf:"bytes,6,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
+	// In reply to a batch without reports: the IDs and addresses of members of the system shard.
+	SystemAddresses []*v1.Node `protobuf:"bytes,7,rep,name=system_addresses,json=systemAddresses,proto3" json:"system_addresses,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -1123,6 +1134,13 @@ func (x *Update) GetResendNodeIds() []uint64 {
 func (x *Update) GetLeaderTime() *LeaderTime {
 	if x != nil {
 		return x.LeaderTime
+	}
+	return nil
+}
+
+func (x *Update) GetSystemAddresses() []*v1.Node {
+	if x != nil {
+		return x.SystemAddresses
 	}
 	return nil
 }
@@ -1447,9 +1465,11 @@ func (x *ReadShardReports) GetIsBrief() bool {
 }
 
 type Join struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Node          *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
-	Token         uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Node  *v1.Node               `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Token uint64                 `protobuf:"fixed64,2,opt,name=token,proto3" json:"token,omitempty"`
+	// The tokens of the sender's joins whose IDs it has never stored.
+	UnusedTokens  []uint64 `protobuf:"fixed64,3,rep,packed,name=unused_tokens,json=unusedTokens,proto3" json:"unused_tokens,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1496,6 +1516,13 @@ func (x *Join) GetToken() uint64 {
 		return x.Token
 	}
 	return 0
+}
+
+func (x *Join) GetUnusedTokens() []uint64 {
+	if x != nil {
+		return x.UnusedTokens
+	}
+	return nil
 }
 
 type AllocateSplit struct {
@@ -1693,14 +1720,15 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"6internal/cluster/directory/directorypb/directory.proto\x12\x14splitkv.directory.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\x1a#internal/protocol/peerpb/peer.proto\"Y\n" +
 	"\x04Plan\x12&\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x10.splitkv.v1.NodeR\x05nodes\x12)\n" +
-	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\xcd\x01\n" +
+	"\x06shards\x18\x02 \x03(\v2\x11.splitkv.v1.ShardR\x06shards\"\xe6\x01\n" +
 	"\x05Entry\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12$\n" +
 	"\x04node\x18\x02 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x1d\n" +
 	"\n" +
 	"join_token\x18\x03 \x01(\x06R\tjoinToken\x12'\n" +
 	"\x05route\x18\x04 \x01(\v2\x11.splitkv.v1.RouteR\x05route\x12:\n" +
-	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\"x\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1e.splitkv.directory.v1.SettingsR\bsettings\x12\x17\n" +
+	"\ais_dead\x18\x06 \x01(\bR\x06isDead\"x\n" +
 	"\bSettings\x12+\n" +
 	"\x11automation_frozen\x18\x01 \x01(\bR\x10automationFrozen\x12%\n" +
 	"\x0etarget_version\x18\x02 \x01(\rR\rtargetVersion\x12\x18\n" +
@@ -1770,14 +1798,15 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\x06millis\x18\x02 \x01(\x03R\x06millis\"@\n" +
 	"\vPeerSilence\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x18\n" +
-	"\aseconds\x18\x02 \x01(\rR\aseconds\"\x83\x03\n" +
+	"\aseconds\x18\x02 \x01(\rR\aseconds\"\xc0\x03\n" +
 	"\x06Update\x12>\n" +
 	"\averdict\x18\x01 \x01(\x0e2$.splitkv.directory.v1.Update.VerdictR\averdict\x12.\n" +
 	"\x04page\x18\x02 \x01(\v2\x1a.splitkv.directory.v1.PageR\x04page\x124\n" +
 	"\fsystem_route\x18\x03 \x01(\v2\x11.splitkv.v1.RouteR\vsystemRoute\x12&\n" +
 	"\x0fresend_node_ids\x18\x05 \x03(\x04R\rresendNodeIds\x12A\n" +
 	"\vleader_time\x18\x06 \x01(\v2 .splitkv.directory.v1.LeaderTimeR\n" +
-	"leaderTime\"b\n" +
+	"leaderTime\x12;\n" +
+	"\x10system_addresses\x18\a \x03(\v2\x10.splitkv.v1.NodeR\x0fsystemAddresses\"b\n" +
 	"\aVerdict\x12\x17\n" +
 	"\x13VERDICT_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10VERDICT_ACCEPTED\x10\x01\x12\x13\n" +
@@ -1807,10 +1836,11 @@ const file_internal_cluster_directory_directorypb_directory_proto_rawDesc = "" +
 	"\arequest\"J\n" +
 	"\x10ReadShardReports\x12\x1b\n" +
 	"\tshard_ids\x18\x01 \x03(\x04R\bshardIds\x12\x19\n" +
-	"\bis_brief\x18\x02 \x01(\bR\aisBrief\"B\n" +
+	"\bis_brief\x18\x02 \x01(\bR\aisBrief\"g\n" +
 	"\x04Join\x12$\n" +
 	"\x04node\x18\x01 \x01(\v2\x10.splitkv.v1.NodeR\x04node\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\x06R\x05token\"\x7f\n" +
+	"\x05token\x18\x02 \x01(\x06R\x05token\x12#\n" +
+	"\runused_tokens\x18\x03 \x03(\x06R\funusedTokens\"\x7f\n" +
 	"\rAllocateSplit\x12\x1b\n" +
 	"\tparent_id\x18\x01 \x01(\x04R\bparentId\x12\x1c\n" +
 	"\tautomatic\x18\x02 \x01(\bR\tautomatic\x12\x1f\n" +
@@ -1910,29 +1940,30 @@ var file_internal_cluster_directory_directorypb_directory_proto_depIdxs = []int3
 	4,  // 24: splitkv.directory.v1.Update.page:type_name -> splitkv.directory.v1.Page
 	22, // 25: splitkv.directory.v1.Update.system_route:type_name -> splitkv.v1.Route
 	12, // 26: splitkv.directory.v1.Update.leader_time:type_name -> splitkv.directory.v1.LeaderTime
-	17, // 27: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
-	18, // 28: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
-	26, // 29: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
-	27, // 30: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
-	28, // 31: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
-	29, // 32: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
-	30, // 33: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
-	31, // 34: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
-	32, // 35: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
-	16, // 36: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
-	33, // 37: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
-	20, // 38: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
-	34, // 39: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
-	35, // 40: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
-	36, // 41: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
-	31, // 42: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
-	36, // 43: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
-	25, // 44: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
-	45, // [45:45] is the sub-list for method output_type
-	45, // [45:45] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	20, // 27: splitkv.directory.v1.Update.system_addresses:type_name -> splitkv.v1.Node
+	17, // 28: splitkv.directory.v1.Call.join:type_name -> splitkv.directory.v1.Join
+	18, // 29: splitkv.directory.v1.Call.allocate_split:type_name -> splitkv.directory.v1.AllocateSplit
+	26, // 30: splitkv.directory.v1.Call.set_node_state:type_name -> splitkv.v1.SetNodeStateRequest
+	27, // 31: splitkv.directory.v1.Call.set_automation:type_name -> splitkv.v1.SetAutomationRequest
+	28, // 32: splitkv.directory.v1.Call.scatter:type_name -> splitkv.v1.ScatterRequest
+	29, // 33: splitkv.directory.v1.Call.get_cluster:type_name -> splitkv.v1.GetClusterRequest
+	30, // 34: splitkv.directory.v1.Call.list_splits:type_name -> splitkv.v1.ListSplitsRequest
+	31, // 35: splitkv.directory.v1.Call.record_event:type_name -> splitkv.v1.Event
+	32, // 36: splitkv.directory.v1.Call.list_events:type_name -> splitkv.v1.ListEventsRequest
+	16, // 37: splitkv.directory.v1.Call.read_shard_reports:type_name -> splitkv.directory.v1.ReadShardReports
+	33, // 38: splitkv.directory.v1.Call.command:type_name -> splitkv.peer.v1.Command
+	20, // 39: splitkv.directory.v1.Join.node:type_name -> splitkv.v1.Node
+	34, // 40: splitkv.directory.v1.Answer.node:type_name -> splitkv.v1.NodeStatus
+	35, // 41: splitkv.directory.v1.Answer.cluster:type_name -> splitkv.v1.GetClusterResponse
+	36, // 42: splitkv.directory.v1.Answer.splits:type_name -> splitkv.v1.Split
+	31, // 43: splitkv.directory.v1.Answer.events:type_name -> splitkv.v1.Event
+	36, // 44: splitkv.directory.v1.Answer.split:type_name -> splitkv.v1.Split
+	25, // 45: splitkv.directory.v1.Answer.shards:type_name -> splitkv.v1.ShardStatus
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_directory_directorypb_directory_proto_init() }

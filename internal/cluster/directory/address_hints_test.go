@@ -1,0 +1,45 @@
+package directory
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+func TestSystemMembersFindEachOtherAtNewAddresses(t *testing.T) {
+	for name, movesAll := range map[string]bool{"only the members move": false, "all move and share a join address": true} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, clusterOptions{nodeCount: 20, shardCount: 2})
+			members := c.shards.get(ids.SystemShard).listVoters()
+			moved, joinNode := members, c.nodes[len(c.nodes)-1]
+			if movesAll {
+				moved = c.nodes
+			}
+			c.kill(moved...)
+			for _, n := range moved {
+				n.record = n.record.CloneVT()
+				n.record.Address = "new-" + n.record.Address
+				c.start(n)
+			}
+			for _, n := range members {
+				if movesAll {
+					n.service.LearnJoinAddress(joinNode.getID(), joinNode.record.Address)
+				}
+			}
+			// The model's elections ignore addresses, so this one is hidden from the other nodes, and undone.
+			c.partition(members...)
+			c.scheduler.RunFor(2 * modelElectionTimeout)
+			c.shards.get(ids.SystemShard).setLeader(nil)
+			for _, n := range members {
+				n.side = 0
+			}
+			c.waitUntil("each member knows the others' addresses", 20*time.Second, func() bool {
+				return !slices.ContainsFunc(members, func(n *testNode) bool {
+					return slices.ContainsFunc(members, func(other *testNode) bool { return n.service.GetAddress(other.getID()) != other.record.Address })
+				})
+			})
+		})
+	}
+}
