@@ -10,6 +10,6 @@
 Both tests stop 6 s after the fault, so these are lower bounds. Before the fault, no write takes over 2 s.
 
 **Cause.** In the second case, every majority needs the lagging follower, which needs 8 s for its log. The first was
-not traced.
+not traced; [elections are slow](bug-hang-27-long-round-trips.md) on such a network even without a cutover.
 
 No fix was attempted.

@@ -21,16 +21,31 @@ func (s *scenario) expectLongPause(m *Machine, release func()) {
 	knownbugs.ExpectFailure(s.t, "LIMIT-5", pause > promisedWritePause, fmt.Sprint("the longest write took ", pause))
 }
 
+func (s *scenario) delayAllLinks(delay time.Duration) {
+	for _, from := range s.Machines {
+		for _, to := range s.Machines {
+			s.Network.Congest(from, to, Congestion{Delay: delay})
+		}
+	}
+	s.RunFor(2 * time.Second)
+}
+
+func TestKnownBugLongRoundTripsElectNoLeader(t *testing.T) {
+	s := newScenario(t, 1, nil)
+	s.StartWorkloadThrough([]*Machine{s.follower, s.other})
+	s.delayAllLinks(300 * time.Millisecond)
+	s.leader.Pause()
+	hasLeader := s.RunUntil(func() bool {
+		return s.getLeaderStatus(s.follower, s.parentID) != nil || s.getLeaderStatus(s.other, s.parentID) != nil
+	}, 30*time.Second)
+	knownbugs.ExpectFailure(t, "HANG-27", !hasLeader, "two voters with round trips of 0.6 s had 30 s to elect a leader")
+}
+
 func TestKnownBugOneFaultOnQueueingNetworkPausesCutover(t *testing.T) {
 	s := newScenario(t, 1, nil)
 	s.StartWorkloadThrough([]*Machine{s.follower, s.other})
 	_, release := s.prepareSplit()
-	for _, from := range s.Machines {
-		for _, to := range s.Machines {
-			s.Network.Congest(from, to, Congestion{Delay: 200 * time.Millisecond})
-		}
-	}
-	s.RunFor(2 * time.Second)
+	s.delayAllLinks(200 * time.Millisecond)
 	s.expectLongPause(s.leader, release)
 }
 

@@ -1,0 +1,38 @@
+package benchmark_test
+
+import (
+	"encoding/json"
+	"flag"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/tools/bench"
+	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
+)
+
+var saturatesCores = flag.Bool("saturate", false, "run the tests of known bugs that saturate three cores; use taskset")
+
+func runSaturating(t *testing.T, flags string) (result bench.Result) {
+	if !*saturatesCores {
+		t.Skip("needs -saturate, and exactly three cores")
+	}
+	command := strings.Fields("bench onsale --output json --seed 1 --local-nodes 3 --freeze-automation " + flags)
+	require.NoError(t, json.Unmarshal([]byte(harness.Run(t, command...).RequireSuccess(t)), &result))
+	return result
+}
+
+func TestKnownBugBacklogOfStallFailsRequests(t *testing.T) {
+	result := runSaturating(t, "--shard-size 16MiB --no-split --rate 25000 --connections 1000 --duration 25s "+
+		"--faults pause-followers --split-at 6s")
+	failureCount := result.FailedCount + result.UnknownCount
+	knownbugs.ExpectFailure(t, "LOAD-10", failureCount > 0, fmt.Sprint("a stall of 3 s failed ", failureCount, " requests"))
+}
+
+func TestKnownBugConcurrentVerifiedSplitsPauseWrites(t *testing.T) {
+	result := runSaturating(t, "--shard-size 1MiB --onsales 34 --shards 34 --rate 500 --base-rate 100 --duration 12s --verify")
+	knownbugs.ExpectFailure(t, "LOAD-13", result.MaxWritePauseMs > 2000, fmt.Sprint("writes paused for ", result.MaxWritePauseMs, " ms"))
+}
