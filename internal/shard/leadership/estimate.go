@@ -49,7 +49,8 @@ type healthView struct {
 	self          ids.NodeID
 	usedCoreCount float64
 	runQueueDelay time.Duration
-	ignoresSyncs  bool
+	// ignoresDelays leaves only the penalties in an estimate.
+	ignoresSyncs, ignoresDelays bool
 	// Links between peers, and the node's own, count as unknown if they were measured before these times.
 	minMeasuredAt, minOwnMeasuredAt time.Duration
 	nodes                           map[ids.NodeID]nodeHealth
@@ -69,14 +70,14 @@ func (v *healthView) getLinkLatency(from, to ids.NodeID) time.Duration {
 		return unknownLatency
 	}
 	if from != v.self {
-		return max(forward.roundTrip, backward.roundTrip) + getLossPenalty(max(forward.getLossRate(0), backward.getLossRate(0)))
+		return v.filterDelay(max(forward.roundTrip, backward.roundTrip)) + getLossPenalty(max(forward.getLossRate(0), backward.getLossRate(0)))
 	}
 	if v.nodes[from].isSlow {
 		// A node that leads nothing has busy links only to its leaders, and a quiet link shows no loss.
 		_, lossRate := v.findWorstLink()
-		return forward.roundTrip + getLossPenalty(lossRate)
+		return v.filterDelay(forward.roundTrip) + getLossPenalty(lossRate)
 	}
-	return forward.roundTrip + getLossPenalty(v.getOwnLossRate(to))
+	return v.filterDelay(forward.roundTrip) + getLossPenalty(v.getOwnLossRate(to))
 }
 
 // getOwnLossRate returns the loss rate between the node and peer, in the worse direction.
@@ -95,7 +96,14 @@ func (v *healthView) getLogSync(node ids.NodeID) time.Duration {
 	if v.ignoresSyncs {
 		return 0
 	}
-	return v.nodes[node].logSync
+	return v.filterDelay(v.nodes[node].logSync)
+}
+
+func (v *healthView) filterDelay(delay time.Duration) time.Duration {
+	if v.ignoresDelays {
+		return 0
+	}
+	return delay
 }
 
 // estimateLatency returns how long a write would take under leader: until the
@@ -108,7 +116,7 @@ func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) tim
 	acknowledgements := []time.Duration{0}
 	for _, voter := range voters {
 		if follower := v.nodes[voter]; voter != leader {
-			latency := v.getLinkLatency(leader, voter) + follower.schedulingDelay + v.getLogSync(voter)
+			latency := v.getLinkLatency(leader, voter) + v.filterDelay(follower.schedulingDelay) + v.getLogSync(voter)
 			if follower.isSlow && voter != v.self {
 				latency += slowFollowerPenalty
 			}
@@ -116,16 +124,18 @@ func (v *healthView) estimateLatency(leader ids.NodeID, voters []ids.NodeID) tim
 		}
 	}
 	slices.Sort(acknowledgements)
-	return health.schedulingDelay + max(v.getLogSync(leader), acknowledgements[len(voters)/2])
+	return v.filterDelay(health.schedulingDelay) + max(v.getLogSync(leader), acknowledgements[len(voters)/2])
 }
 
 // isOutperformed reports whether another of voters would be a clearly better leader than this node.
 func (v *healthView) isOutperformed(voters []ids.NodeID, by margin) bool {
-	// Disks that are all slow would otherwise dilute a much longer round trip or wait for a core.
-	withoutSyncs := *v
-	withoutSyncs.ignoresSyncs = true
+	// Disks that are all slow would otherwise dilute a much longer round trip or wait for a core,
+	// and any delay that all nodes have would dilute a loss, whose penalty is bounded.
+	withoutSyncs, withoutDelays := *v, *v
+	withoutSyncs.ignoresSyncs, withoutDelays.ignoresDelays = true, true
+	partialMargin := margin{by.ratio, 2 * by.difference}
 	return v.hasFasterVoter(voters, by) || v.hasFasterVoter(voters, margin{1, by.difference}) &&
-		withoutSyncs.hasFasterVoter(voters, margin{by.ratio, 2 * by.difference})
+		(withoutSyncs.hasFasterVoter(voters, partialMargin) || withoutDelays.hasFasterVoter(voters, partialMargin))
 }
 
 func (v *healthView) hasFasterVoter(voters []ids.NodeID, by margin) bool {
@@ -137,7 +147,7 @@ func (v *healthView) hasFasterVoter(voters []ids.NodeID, by margin) bool {
 		latency := v.estimateLatency(voter, voters)
 		// Without spare cores, the voter would wait for one just as long once it has the load.
 		if v.nodes[voter].coreCount < 2*v.usedCoreCount {
-			latency += max(v.nodes[v.self].schedulingDelay, v.runQueueDelay)
+			latency += v.filterDelay(max(v.nodes[v.self].schedulingDelay, v.runQueueDelay))
 		}
 		return int64(own) > by.ratio*int64(latency) && own > latency+by.difference
 	})

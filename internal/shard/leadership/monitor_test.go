@@ -126,6 +126,18 @@ func TestEvenlySlowDisksHideNoOtherImpairment(t *testing.T) {
 	}
 }
 
+func TestEvenlyBusyCoresHideNoPacketLoss(t *testing.T) {
+	busy := impairmentsByReason["core"]
+	lossy := busy
+	lossy.lossRate = severeLossRate
+	for expectedCount, others := range []impairment{lossy, busy} {
+		m := newModel()
+		m.impairments = [3]impairment{lossy, others, others}
+		m.runFor(3 * time.Second)
+		require.Equal(t, expectedCount, m.transferCount)
+	}
+}
+
 func TestEvenImpairmentCausesNoTransfer(t *testing.T) {
 	for reason, impaired := range impairmentsByReason {
 		for phase := time.Duration(0); phase < time.Second; phase += updateInterval {
