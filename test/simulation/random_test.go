@@ -75,7 +75,7 @@ func drawOptions(seed uint64) Options {
 			// Relays are advised all the time, or only in surges.
 			options.RelayConfig = relay.EagerConfig
 			options.RelayConfig.MinRate *= float64(1 + 8*(seed%3/2))
-			setDiskUtilization(options, float64(seed/2%2)) // selects how snapshots end
+			setDiskUtilization(options, float64(seed/2%2)) // selects whether entries are compressed
 			options.Config.AutoSplitBytes, options.Config.SplitBufferDiskBytes = autoSplitBytes, bufferBytes
 			options.Log.SegmentBytes, options.Config.SnapshotBytesPerSecond = segmentBytes, snapshotRate
 			options.Config.RetireTimeout, options.Config.SweepInterval = retireTimeout, time.Second

@@ -6,6 +6,7 @@
 package stress_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"flag"
@@ -19,9 +20,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
 )
@@ -105,16 +109,26 @@ func getPeakRSSBytes(t *testing.T, cluster *localcluster.Cluster) (peakBytes uin
 	return peakBytes
 }
 
-// requestSplit may be refused, because automation splits shards too.
-func requestSplit(t *testing.T, cluster *localcluster.Cluster, key []byte) {
+// requestSplit returns once a split at key has begun. It repeats a refused request, because automation splits and moves shards too.
+func requestSplit(t *testing.T, cluster *localcluster.Cluster, key []byte) error {
 	ctx := harness.NewContext(t)
-	list, err := cluster.Admin().ListShards(ctx, &pb.ListShardsRequest{})
-	for _, status := range list.GetShards() {
-		if shard := status.Route.Shard; shard.Range().Contains(key) {
-			_, err = cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard.Id, Key: key})
+	return adminclient.Poll(ctx, func() (bool, error) {
+		list, err := cluster.Admin().ListShards(ctx, &pb.ListShardsRequest{})
+		index := slices.IndexFunc(list.GetShards(), func(s *pb.ShardStatus) bool { return s.Route.Shard.Range().Contains(key) })
+		if index < 0 {
+			return false, err
 		}
-	}
-	t.Logf("split at %q; error: %v", key, err)
+		shard := list.Shards[index].Route.Shard
+		if bytes.Equal(shard.Range().Start, key) { // An attempt with an unknown outcome has succeeded.
+			return true, nil
+		}
+		_, err = cluster.Admin().SplitShard(ctx, &pb.SplitShardRequest{ShardId: shard.Id, Key: key})
+		t.Logf("split at %q; error: %v", key, err)
+		if slices.Contains([]codes.Code{codes.FailedPrecondition, codes.Aborted, codes.NotFound}, status.Code(err)) {
+			return false, nil
+		}
+		return true, err
+	})
 }
 
 func pauseNode(cluster *localcluster.Cluster, index int) error {
@@ -167,7 +181,7 @@ func TestExtremeClientsStopNoShard(t *testing.T) {
 		switch draw, nodeIndex := random.IntN(20), random.IntN(len(cluster.Endpoints())); {
 		case draw == 0:
 			// Each key is below the last one, so the left child keeps all the rows and the load.
-			events.Go(func() error { requestSplit(t, cluster, fmt.Appendf(nil, "y%020d", time.Until(end))); return nil })
+			events.Go(func() error { return requestSplit(t, cluster, fmt.Appendf(nil, "y%020d", time.Until(end))) })
 		case draw <= 2:
 			events.Go(func() error { return pauseNode(cluster, nodeIndex) })
 		}

@@ -134,8 +134,8 @@ func (n *testNode) transmit(to ids.NodeID, size int, deliver func(*Service)) {
 	address := n.record.Address
 	for isDue := true; isDue; isDue = c.draw(c.faultRate) {
 		delay := c.drawDelay()
-		if c.hasPacketCost { // A connection keeps its order.
-			delay = c.chargeMessage(&n.cost, &receiver.cost) - c.scheduler.Elapsed()
+		if c.hasPacketCost {
+			delay += c.chargeMessage(&n.cost, &receiver.cost) - c.scheduler.Elapsed()
 		}
 		c.scheduler.After(delay, func() {
 			if n.canReach(receiver) {

@@ -47,7 +47,6 @@ func TestPlacementComesToRestWithoutDefects(t *testing.T) {
 func TestEachActionLowersThePotential(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		m := drawModel(t)
-		m.servesAll = true
 		for previous := m.getPotential(); ; {
 			view := m.observe()
 			for index, n := range view.Nodes {
@@ -70,7 +69,10 @@ func TestEachActionLowersThePotential(t *testing.T) {
 }
 
 func (m *model) getPotential() []float64 {
-	p := newPlanner(m.observe())
+	// A relief lets saturated nodes serve more, so the potential is that of the demand.
+	demand := *m
+	demand.servesAll = true
+	p := newPlanner(demand.observe())
 	var missingVoters, conflicts, work, bytes, replicas, leaders float64
 	for _, s := range p.shards {
 		missingVoters += float64(ReplicationFactor - len(s.voters))

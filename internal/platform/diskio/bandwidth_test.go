@@ -1,6 +1,7 @@
 package diskio
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -11,6 +12,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const flushCategory = vfs.WriteCategoryUnspecified
@@ -164,17 +167,29 @@ func TestSlowSyncsAloneStartNoPacing(t *testing.T) {
 	})
 }
 
-func TestCapOfOperationsIsFound(t *testing.T) {
+const cappedOperationsPerSecond, maxStalledShare = 800, 0.02
+
+func runLoadUnderOperationCap(t *testing.T, urgency float64) (load diskLoad) {
 	synctest.Test(t, func(t *testing.T) {
-		const operationsPerSecond, logOperationsPerSecond = 800, 400
-		disk, s := newCappedDisk(operationsPerSecond*maxPieceBytes, time.Millisecond/2)
+		disk, s := newCappedDisk(cappedOperationsPerSecond*maxPieceBytes, time.Millisecond/2)
 		disk.minOperationBytes = maxPieceBytes
-		s.SetUrgency(0) // urgent flushes may take the log's operations
+		s.SetUrgency(urgency)
 		runLoad(t, s, 15*time.Second, 1e6, flushCategory)
-		load := runLoad(t, s, 20*time.Second, 1e6, flushCategory)
-		require.Less(t, load.stalledShare, 0.02)
-		require.Greater(t, load.rates[0], 0.7*(operationsPerSecond-logOperationsPerSecond)*(256<<10))
+		load = runLoad(t, s, 20*time.Second, 1e6, flushCategory)
 	})
+	return load
+}
+
+func TestCapOfOperationsIsFound(t *testing.T) {
+	const logOperationsPerSecond = 400
+	load := runLoadUnderOperationCap(t, 0)
+	require.Less(t, load.stalledShare, maxStalledShare)
+	require.Greater(t, load.rates[0], 0.7*(cappedOperationsPerSecond-logOperationsPerSecond)*(256<<10))
+}
+
+func TestKnownBugUrgentFlushesStallLogUnderOperationCap(t *testing.T) {
+	share := runLoadUnderOperationCap(t, 1).stalledShare
+	knownbugs.ExpectFailure(t, "LOAD-14", share >= maxStalledShare, fmt.Sprintf("the log stalled for %.0f%% of the time", 100*share))
 }
 
 func TestStallsOfAnotherProgramDoNotStarveUrgentFlushes(t *testing.T) {

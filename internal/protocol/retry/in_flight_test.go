@@ -88,3 +88,18 @@ func TestInFlightLimitKeepsOverloadedShardBusyWithFewRefusals(t *testing.T) {
 		limit.BeginAttempt(0)
 	}
 }
+
+func TestRefusalsLimitNoOtherShardOrTimeoutClass(t *testing.T) {
+	const now = time.Hour
+	var limits InFlightLimits
+	shortClass, longClass := GetTimeoutClass(time.Second), GetTimeoutClass(10*time.Second)
+	overloaded := limits.Get(Flow{Shard: 2, TimeoutClass: shortClass}, now)
+	for range 4 {
+		overloaded.BeginAttempt(0)
+	}
+	overloaded.EndAttempt(0, &pb.Response{Failure: admission.OverloadedFailure}, now)
+	overloaded.BeginAttempt(0)
+	require.False(t, overloaded.HasRoom(now))
+	require.True(t, limits.Get(Flow{Shard: 2, TimeoutClass: longClass}, now).HasRoom(now))
+	require.True(t, limits.Get(Flow{Shard: 3, TimeoutClass: shortClass}, now).HasRoom(now))
+}
