@@ -55,7 +55,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 // updateWriteID changes only Watermark and InDoubt once an attempt may have applied.
 func (c *Client) updateWriteID(call *call, inDoubt bool, now time.Duration) {
 	id := &call.writeID
-	if id.Sequence == 0 {
+	if call.window == nil {
 		c.assignSequence(call)
 		id.SentMicros, id.ClockId = int64(c.wallEpoch.Add(now)), uint32(bootid.GetClockID())
 	}
@@ -72,6 +72,17 @@ func (c *Client) assignSequence(call *call) {
 		c.windows[shard] = call.window
 	}
 	id.ClientHigh, id.ClientLow, id.Sequence = c.idHigh, c.idLow+uint64(shard), call.window.BeginWrite()
+}
+
+// restartConflictedWrite reports whether result, which would end the call, is a conflict without its value.
+// No attempt with that sequence can apply, so the write is no longer in doubt, and takes a new sequence.
+func (c *call) restartConflictedWrite(result *pb.Response) bool {
+	if !result.Failure.GetConflictValueLost() || c.window == nil {
+		return false
+	}
+	c.window.FinishWrite(c.writeID.Sequence)
+	c.window, c.retry = nil, retry.State{IsWrite: true, IsBulk: c.retry.IsBulk}
+	return true
 }
 
 // startInternalCall starts a probe or a query for routes.
@@ -133,7 +144,7 @@ func (c *Client) endAttempt(call *call, response *pb.Response, now time.Duration
 	if !c.config.NaiveRetries {
 		decision = call.retry.FitDeadline(decision, call.getTimeout(), call.deadline-now)
 	}
-	if decision.Result != nil && !c.renewWriteDeadline(call, decision.Result, now) {
+	if decision.Result != nil && !c.renewWriteDeadline(call, decision.Result, now) && !call.restartConflictedWrite(decision.Result) {
 		c.finishCall(call, decision.Result)
 		return
 	}

@@ -31,7 +31,7 @@ type call struct {
 	start, deadline time.Duration
 	retry           retry.State
 	writeID         pb.WriteID
-	// window assigned the sequence of writeID.
+	// window assigned the sequence of writeID. It is nil if the next attempt needs a new sequence.
 	window *retry.Window
 	// writeDeadline is the deadline of the next attempt's writeID, or zero before the first.
 	writeDeadline ids.Timestamp
@@ -178,7 +178,7 @@ func (c *Client) finishCall(call *call, result *pb.Response) {
 	if call.limit != nil {
 		c.releaseRoom(call, nil, readClock())
 	}
-	if call.writeID.Sequence != 0 {
+	if call.window != nil {
 		call.window.FinishWrite(call.writeID.Sequence)
 	}
 	if call.Request.GetRoutes != nil {

@@ -4,6 +4,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
 func TestWaitingWriteHoldsOnlyItsShardsWatermark(t *testing.T) {
@@ -27,4 +29,17 @@ func TestWaitingWriteHoldsOnlyItsShardsWatermark(t *testing.T) {
 	redirect.Routes = append(redirect.Routes, cluster.newRoute(4, 2, "m", "t", 0), cluster.newRoute(5, 2, "t", "", 0))
 	waiting.respond(redirect)
 	require.True(t, waiting.WriteID().EqualVT(receive().WriteID()), "a retry at a child keeps the write's ID")
+}
+
+func TestConflictWithLostValueRestartsWithNewSequence(t *testing.T) {
+	cluster, receive := startManualMock(t)
+	result := submitPut(cluster.connect(Config{}), "a")
+	first := receive()
+	first.respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: &pb.Failure{Reason: ReasonInvalid, ConflictValueLost: true}})
+	second := receive()
+	require.Equal(t, second.WriteID().Sequence, second.WriteID().Watermark)
+	require.NotEqual(t, [2]uint64{first.WriteID().ClientLow, first.WriteID().Sequence}, [2]uint64{second.WriteID().ClientLow, second.WriteID().Sequence})
+	require.False(t, second.WriteID().InDoubt)
+	second.respond(newApplied())
+	waitForValue(t, result)
 }

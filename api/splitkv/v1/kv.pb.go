@@ -1285,8 +1285,11 @@ type Failure struct {
 	Transient bool `protobuf:"varint,4,opt,name=transient,proto3" json:"transient,omitempty"`
 	// With REASON_DEADLINE_PASSED: a cluster time that the shard's clocks have reached.
 	ShardTimeMicros int64 `protobuf:"varint,5,opt,name=shard_time_micros,json=shardTimeMicros,proto3" json:"shard_time_micros,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The WriteID conflicted and will never apply, but the conflicting value is
+	// no longer known. It is safe to repeat the write with a new sequence.
+	ConflictValueLost bool `protobuf:"varint,6,opt,name=conflict_value_lost,json=conflictValueLost,proto3" json:"conflict_value_lost,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -1352,6 +1355,13 @@ func (x *Failure) GetShardTimeMicros() int64 {
 		return x.ShardTimeMicros
 	}
 	return 0
+}
+
+func (x *Failure) GetConflictValueLost() bool {
+	if x != nil {
+		return x.ConflictValueLost
+	}
+	return false
 }
 
 type WriteResponse struct {
@@ -2548,13 +2558,14 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xfd\x02\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xad\x03\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs\x12\x1c\n" +
 	"\ttransient\x18\x04 \x01(\bR\ttransient\x12*\n" +
-	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\"\xb3\x01\n" +
+	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
+	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\"\xb3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +

@@ -424,6 +424,7 @@ func (m *Failure) CloneVT() *Failure {
 	r.RetryDelayMs = m.RetryDelayMs
 	r.Transient = m.Transient
 	r.ShardTimeMicros = m.ShardTimeMicros
+	r.ConflictValueLost = m.ConflictValueLost
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1303,6 +1304,9 @@ func (this *Failure) EqualVT(that *Failure) bool {
 		return false
 	}
 	if this.ShardTimeMicros != that.ShardTimeMicros {
+		return false
+	}
+	if this.ConflictValueLost != that.ConflictValueLost {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2782,6 +2786,16 @@ func (m *Failure) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConflictValueLost {
+		i--
+		if m.ConflictValueLost {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.ShardTimeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardTimeMicros))
 		i--
@@ -4215,6 +4229,9 @@ func (m *Failure) SizeVT() (n int) {
 	}
 	if m.ShardTimeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardTimeMicros))
+	}
+	if m.ConflictValueLost {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6936,6 +6953,26 @@ func (m *Failure) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictValueLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConflictValueLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11951,6 +11988,26 @@ func (m *Failure) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictValueLost", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ConflictValueLost = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

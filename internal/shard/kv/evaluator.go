@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -54,6 +56,8 @@ type Evaluator struct {
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
+	// conflictValueLimiter counts bytes, and runs on log time.
+	conflictValueLimiter *rate.Limiter
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 
@@ -81,6 +85,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		entry: entryBuilder{
 			Entry: Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 		},
+		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
 	}
 }
 
@@ -155,10 +160,13 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		setRefusalOutcome(id.isInDoubt, response)
 		return nil
 	}
+	if id.sequence != 0 && response.Outcome == pb.Outcome_OUTCOME_CONFLICT && !e.hasConflictRoom(write) {
+		*response = pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: retryTableFull}
+	}
 	// A rejection holds only for its attempt, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
 	if id.sequence != 0 && (response.Outcome != pb.Outcome_OUTCOME_REJECTED || id.isInDoubt) {
-		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(response)}
+		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(response, id.isInDoubt)}
 		e.retries.add(id.client, id.watermark, stored)
 		e.entry.addResult(id.client, id.watermark, stored)
 	}

@@ -8,11 +8,15 @@ import (
 )
 
 // A conflict reports a record, so a request of a few bytes can have a result of 1 MiB.
-// Without room for that, the table keeps the conflict without its value. A key
+// Without room for that in the table or the log, a conflict is kept without its value. A key
 // and a version identify a value, so a retry takes it from the record that it fetched.
 
 const (
-	// A conflict of at most smallConflictBytes always keeps its value.
+	// A value of at most smallValueBytes is always kept.
+	smallValueBytes = 64
+	// Other values of first attempts take at most this much of a shard's log.
+	conflictValueBytesPerSecond, conflictValueBurstBytes = 32 << 10, 128 << 10
+	// A write in doubt always keeps the value of a conflict of at most smallConflictBytes.
 	smallConflictBytes = 512
 	// A larger one keeps it only while the table stays within maxValueTableBytes.
 	maxValueTableBytes = 8 << 20
@@ -20,13 +24,11 @@ const (
 
 // conflictValueOmitted is stored in place of the value. A release that cannot
 // restore the value replays this failure, and so does not report an empty value.
-var conflictValueOmitted = &pb.Failure{
-	Reason: pb.Failure_REASON_UNAVAILABLE, Message: "the write conflicted, but the conflicting value was not kept",
-}
+var conflictValueOmitted = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "conflict value omitted"}
 
 // conflictValueReplaced has a reason that ends the retries, because a version never returns.
 var conflictValueReplaced = &pb.Failure{
-	Reason:  pb.Failure_REASON_INVALID,
+	Reason: pb.Failure_REASON_INVALID, ConflictValueLost: true,
 	Message: "the write conflicted and will not apply, but the conflicting value was not kept and has been replaced",
 }
 
@@ -47,15 +49,21 @@ func newResultWithoutValue(conflict *pb.Response) result {
 	})
 }
 
-// newBoundedResult lets large values take a quarter of the table's limit, so that they alone cause no refusal.
-func (e *Evaluator) newBoundedResult(response *pb.Response) result {
-	if len(response.Current.GetValue()) > 0 {
-		size := response.SizeVT()
-		if !e.retries.canKeepValue(size) || size > smallConflictBytes && e.maxRetryBytes > 0 && e.retries.ownBytes+size > e.maxRetryBytes/4 {
-			return newResultWithoutValue(response)
-		}
+func (e *Evaluator) newBoundedResult(response *pb.Response, isInDoubt bool) result {
+	if len(response.Current.GetValue()) > smallValueBytes && !e.admitConflictValue(response.SizeVT(), isInDoubt) {
+		return newResultWithoutValue(response)
 	}
 	return newResult(response)
+}
+
+// admitConflictValue lets values take a quarter of the table's limit, so that they alone cause no refusal.
+// A watermark frees that room at once, so it does not bound the rate at which values are logged.
+func (e *Evaluator) admitConflictValue(conflictBytes int, isInDoubt bool) bool {
+	hasRoom := e.retries.canKeepValue(conflictBytes) && (e.maxRetryBytes == 0 || e.retries.ownBytes+conflictBytes <= e.maxRetryBytes/4)
+	if isInDoubt {
+		return hasRoom || conflictBytes <= smallConflictBytes
+	}
+	return hasRoom && e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes)
 }
 
 func (t *RetryTable) canKeepValue(detailBytes int) bool {

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 )
 
 func newLargePut(key string, fill byte) *pb.TxnRequest {
@@ -96,4 +97,50 @@ func TestConflictOfFirstAttemptIsFinal(t *testing.T) {
 		require.True(t, conflict.EqualVT(s.execute(hold)))
 		require.Zero(t, s.get("seat").Version)
 	}
+}
+
+func newHoldWithID(key string, id *pb.WriteID, deadline ids.Timestamp) *pb.TxnRequest {
+	hold := newHold(key, 0)
+	hold.WriteId, id.DeadlineMicros = id, int64(deadline)
+	return hold
+}
+
+func TestConflictsLogValuesAtBoundedRate(t *testing.T) {
+	for _, valueBytes := range []int{400, 32 << 10} {
+		s := newTestShard(t)
+		put := newHold("seat", 0)
+		put.Mutations[0].Value = bytes.Repeat([]byte{1}, valueBytes)
+		s.execute(put)
+		const conflictCount = 2000
+		var hold *pb.TxnRequest
+		for sequence := uint64(1); sequence <= conflictCount; sequence++ {
+			hold = newHoldWithID("seat", &pb.WriteID{ClientLow: 1, Sequence: sequence, Watermark: sequence}, s.now.Add(time.Minute))
+			require.Equal(t, put.Mutations[0].Value, s.execute(hold).Current.GetValue())
+		}
+		require.Less(t, len(slices.Concat(s.log...)), 200*conflictCount)
+		require.Equal(t, put.Mutations[0].Value, s.execute(hold).Current.GetValue(), "a retry reads the value from the record")
+
+		s.now = s.now.Add(2 * time.Second)
+		laterHold := newHoldWithID("seat", &pb.WriteID{ClientLow: 2, Sequence: 1}, s.now.Add(time.Minute))
+		conflict := s.execute(laterHold)
+		s.execute(newDelete("seat"))
+		s.changeLeader()
+		require.True(t, conflict.EqualVT(s.execute(laterHold)), "the token bucket had refilled")
+		require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, s.execute(hold).Outcome)
+		require.True(t, s.execute(hold).Failure.GetConflictValueLost())
+		require.Zero(t, s.get("seat").Version)
+	}
+}
+
+func TestConflictsLeaveRetryRoomForOtherWrites(t *testing.T) {
+	s := newTestShard(t)
+	s.evaluator.SetRetryLimit(64 << 10)
+	s.execute(newHold("taken", 0))
+	var response *pb.Response
+	for client := range uint64(1000) {
+		response = s.execute(newHoldWithID("taken", &pb.WriteID{ClientHigh: client, ClientLow: 1, Sequence: 1}, s.now.Add(10*time.Second)))
+	}
+	require.True(t, response.EqualVT(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: retryTableFull}))
+	response = s.execute(newHoldWithID("free", &pb.WriteID{ClientLow: 2, Sequence: 1}, s.now.Add(time.Minute)))
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, response.Outcome)
 }

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -12,6 +13,8 @@ const (
 	maxSessionCount = 256 << 10
 	// A session below smallSessionBytes is refused only once the node's reserve is exhausted.
 	smallSessionBytes = 4 << 10
+	// maxConflictShare of the table leaves room for other writes with deadlines of up to a minute.
+	maxConflictShare = 0.75
 )
 
 var retryTableFull = &pb.Failure{
@@ -26,26 +29,47 @@ func (e *Evaluator) SetRetryLimit(maxBytes int) { e.maxRetryBytes = maxBytes }
 //
 // A result costs memory until its deadline. So from half full on, the longest
 // deadline that the table accepts falls towards zero, and the writes that fill it
-// are refused before others. Clients that acknowledge their results pass until the
-// node's reserve is exhausted too, and from then on only if they do not enlarge the table.
+// are refused before others.
 func (e *Evaluator) hasRetryRoom(write *Write) bool {
+	usedShare := e.getUsedRetryShare(write)
+	return usedShare == 0 || write.id.deadline.Sub(e.retries.logTime) < time.Duration(2*(1-usedShare)*float64(pb.MaxWriteDeadline+deadlineSlack))
+}
+
+// hasConflictRoom reports whether the table takes the conflict of an evaluated write. A conflict that is not
+// stored must not be reported. A write in doubt needs its result, and an idempotency row has stored it already.
+func (e *Evaluator) hasConflictRoom(write *Write) bool {
+	return write.id.isInDoubt || write.idempotency != nil || e.getUsedRetryShare(write) < maxConflictShare
+}
+
+// getUsedRetryShare returns how full the table is, or zero if it is at most half full or the write is exempt.
+// Clients that acknowledge their results are exempt until the node's reserve is
+// exhausted too, and from then on only if they do not enlarge the table.
+func (e *Evaluator) getUsedRetryShare(write *Write) (usedShare float64) {
 	t, id := e.retries, &write.id
 	isLarge := e.maxRetryBytes > 0 && t.ownBytes > e.maxRetryBytes/2
 	if !isLarge && t.sessionCount <= maxSessionCount/2 {
-		return true
+		return 0
 	}
-	var usedShare float64
 	if s, holder := t.findSession(id.client); s == nil {
+		if t.sessionCount < maxSessionCount && t.hasAcknowledgingClient(id.client.high) && !e.isRetryReserveExhausted() {
+			return 0
+		}
 		usedShare = float64(t.sessionCount) / maxSessionCount
 	} else if _, _, freedBytes := s.measureAcknowledged(id.watermark); s.byteCount < smallSessionBytes || freedBytes > 0 {
 		if !e.isRetryReserveExhausted() || !holder.isShared() && freedBytes >= write.getMaxResultBytes() {
-			return true
+			return 0
 		}
 	}
 	if isLarge {
 		usedShare = max(usedShare, float64(t.ownBytes)/float64(e.maxRetryBytes))
 	}
-	return id.deadline.Sub(t.logTime) < time.Duration(2*(1-usedShare)*float64(pb.MaxWriteDeadline+deadlineSlack))
+	return usedShare
+}
+
+// hasAcknowledgingClient recognizes a client that has an ID for each shard, all
+// with one high half, and so a new ID for each child of a split.
+func (t *RetryTable) hasAcknowledgingClient(clientHigh uint64) bool {
+	return slices.ContainsFunc(t.generations, func(g *generation) bool { return g.acknowledgingClients[clientHigh] })
 }
 
 // isRetryReserveExhausted reports whether the node's tables exceed their pool by half.

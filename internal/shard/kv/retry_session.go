@@ -129,6 +129,8 @@ func countResultBytes(resultCount int, details []resultDetail) int {
 // generation holds the sessions that last changed in one interval of log time.
 type generation struct {
 	sessions map[clientID]*session
+	// acknowledgingClients has the high half of each client ID that has acknowledged a result.
+	acknowledgingClients map[uint64]bool
 	// endTime ends the interval, and deadline is the latest of any session.
 	endTime, deadline ids.Timestamp
 	byteCount         int
@@ -138,7 +140,13 @@ type generation struct {
 }
 
 func newGeneration(endTime ids.Timestamp) *generation {
-	return &generation{sessions: make(map[clientID]*session), endTime: endTime}
+	return &generation{sessions: make(map[clientID]*session), acknowledgingClients: make(map[uint64]bool), endTime: endTime}
+}
+
+func (g *generation) recordWatermark(client clientID, watermark uint64) {
+	if watermark > 1 {
+		g.acknowledgingClients[client.high] = true
+	}
 }
 
 func (g *generation) isShared() bool { return g.getSharedEncoding != nil }

@@ -92,3 +92,23 @@ func TestNoClientIsExemptFromRetryPool(t *testing.T) {
 		})
 	}
 }
+
+func TestFullChildAdmitsNewIDOfAcknowledgingClient(t *testing.T) {
+	s := newTestShard(t)
+	increment := func(clientHigh, clientLow, sequence uint64) *pb.Failure {
+		txn := newIncrement("n", 1)
+		txn.WriteId = s.newWriteID(sequence, false)
+		txn.WriteId.ClientHigh, txn.WriteId.ClientLow, txn.WriteId.Watermark = clientHigh, clientLow, sequence
+		return s.execute(txn).Failure
+	}
+	const acknowledgingHigh, oneTimeHigh = 1, 2
+	require.Nil(t, increment(acknowledgingHigh, 2, 1))
+	require.Nil(t, increment(acknowledgingHigh, 2, 2))
+	s.changeLeader()
+	s.evaluator.SetRetryLimit(16 << 10)
+	for clientLow := range uint64(200) {
+		increment(oneTimeHigh, clientLow, 1)
+	}
+	require.Equal(t, retryTableFull, increment(oneTimeHigh, 200, 1))
+	require.Nil(t, increment(acknowledgingHigh, 3, 1))
+}

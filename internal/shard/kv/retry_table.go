@@ -214,6 +214,7 @@ func (t *RetryTable) getMutableSession(client clientID) (*session, *generation) 
 	}
 	s.removeExpired(t.logTime)
 	newest.sessions[client], t.recent = s, locatedSession{client, s, newest}
+	newest.recordWatermark(client, s.watermark)
 	t.countChange(newest, s.byteCount, 1)
 	return s, newest
 }
@@ -239,6 +240,9 @@ func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult)
 		stored.result = stored.omitConflictValue()
 	}
 	s, g := t.getMutableSession(client)
+	if s.watermark <= 1 {
+		g.recordWatermark(client, watermark)
+	}
 	previousBytes := s.byteCount
 	s.add(watermark, stored)
 	g.deadline = max(g.deadline, s.deadline)
