@@ -30,17 +30,6 @@ func (s *scenario) delayAllLinks(delay time.Duration) {
 	s.RunFor(2 * time.Second)
 }
 
-func TestKnownBugLongRoundTripsElectNoLeader(t *testing.T) {
-	s := newScenario(t, 1, nil)
-	s.StartWorkloadThrough([]*Machine{s.follower, s.other})
-	s.delayAllLinks(300 * time.Millisecond)
-	s.leader.Pause()
-	hasLeader := s.RunUntil(func() bool {
-		return s.getLeaderStatus(s.follower, s.parentID) != nil || s.getLeaderStatus(s.other, s.parentID) != nil
-	}, 30*time.Second)
-	knownbugs.ExpectFailure(t, "HANG-27", !hasLeader, "two voters with round trips of 0.6 s had 30 s to elect a leader")
-}
-
 func TestKnownBugOneFaultOnQueueingNetworkPausesCutover(t *testing.T) {
 	s := newScenario(t, 1, nil)
 	s.StartWorkloadThrough([]*Machine{s.follower, s.other})

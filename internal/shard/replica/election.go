@@ -31,6 +31,8 @@ type electionDriver struct {
 	timer   election.Timer
 	// yieldedTerm is the last term in which the replica met a candidate of a lower rank.
 	yieldedTerm ids.Term
+	// electionTerm is the last term whose election the timer has counted.
+	electionTerm ids.Term
 	// leaderNode is that of the last leader heard, until a campaign.
 	leaderNode ids.NodeID
 }
@@ -143,7 +145,9 @@ func (e *electionDriver) observeMessage(message *raftpb.Message, quiesce bool) {
 			e.campaign()
 		}
 	case raftpb.MsgVote, raftpb.MsgPreVoteResp:
-		if r.leader == nil && r.group.raft.GetLatestTerm() > r.group.term {
+		// A candidate's term may have risen without a message, if its own pre-vote completed the quorum.
+		if term := r.group.raft.GetLatestTerm(); r.leader == nil && term > e.electionTerm && (term > r.group.term || r.group.raft.IsCandidate()) {
+			e.electionTerm = term
 			e.timer.RecordElection()
 		}
 		if message.GetType() == raftpb.MsgVote && r.group.raft.IsCandidate() {
