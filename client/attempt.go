@@ -95,7 +95,7 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 	connection := call.connection
 	connection.unansweredSince = cmp.Or(connection.unansweredSince, now)
 	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
-	if c.isReceiverLate(connection, now) || c.isTransferring(connection, now) {
+	if c.isReceiverLate(connection, now) || c.isTransferring(call, now) {
 		connection.pingedAt, connection.checkedAt = 0, now
 		return
 	}

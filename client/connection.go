@@ -46,10 +46,10 @@ func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool 
 	return connection.isSilentFor(c.selector.GetCheckInterval(), now) && connection.hasUnreadBytes.Load()
 }
 
-// isTransferring reports whether connection's attempts and pings wait behind a frame that is making progress.
+// isTransferring reports whether call's attempt, and any ping, waits behind a frame that will arrive in time.
 // Other nodes are likely behind the same link, so a repeat or a probe would only take its bandwidth.
-func (c *Client) isTransferring(connection *connection, now time.Duration) bool {
-	return connection.transfer.hasProgressedWithin(c.config.AttemptTimeout-c.selector.GetCheckInterval(), now)
+func (c *Client) isTransferring(call *call, now time.Duration) bool {
+	return call.connection.transfer.canFinish(call, c.config.AttemptTimeout-c.selector.GetCheckInterval(), now)
 }
 
 // checkLiveness pings a node that has answered nothing for half of its silence

@@ -15,8 +15,13 @@ type transferMeter struct {
 	mutex sync.Mutex
 	// progressTime is the last sample that showed progress, or zero.
 	progressTime time.Duration
+	// bytesPerSecond and remainingBytes are as of progressTime.
+	bytesPerSecond, remainingBytes float64
 	// silenceStart identifies the silence to which the fields below belong.
 	silenceStart time.Duration
+	// transferredBytes is all progress since transferStart. One sample's rate would drop with each retransmission.
+	transferredBytes int
+	transferStart    time.Duration
 	// receivedBytes is the part of the incoming frame that has counted as progress.
 	receivedBytes int
 	// The socket's cumulative counts at sendSampleTime.
@@ -30,9 +35,11 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 	defer m.mutex.Unlock()
 	if silenceStart != m.silenceStart {
 		m.silenceStart, m.receivedBytes, m.writtenBytes, m.sendSampleTime = silenceStart, 0, 0, 0
+		m.transferredBytes = 0
 	}
-	if receivedBytes := socket.GetPartialFrameBytes(); receivedBytes >= m.receivedBytes+minTransferBytes {
-		m.receivedBytes, m.progressTime = receivedBytes, now
+	if receivedBytes, frameBytes := socket.GetPartialFrameBytes(); receivedBytes >= m.receivedBytes+minTransferBytes {
+		m.recordProgress(receivedBytes-m.receivedBytes, frameBytes-receivedBytes, max(silenceStart, now-interval), now)
+		m.receivedBytes = receivedBytes
 	}
 	if now-m.sendSampleTime < interval {
 		return
@@ -40,13 +47,26 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 	// The kernel of a paused node acknowledges too, but it leaves no byte waiting for a whole interval until it stops.
 	acknowledgedBytes, writtenBytes := socket.Socket.GetSendCounts()
 	if m.acknowledgedBytes+minTransferBytes <= acknowledgedBytes && acknowledgedBytes < m.writtenBytes {
-		m.progressTime = now
+		m.recordProgress(int(acknowledgedBytes-m.acknowledgedBytes), int(writtenBytes-acknowledgedBytes), m.sendSampleTime, now)
 	}
 	m.acknowledgedBytes, m.writtenBytes, m.sendSampleTime = acknowledgedBytes, writtenBytes, now
 }
 
-func (m *transferMeter) hasProgressedWithin(duration, now time.Duration) bool {
+func (m *transferMeter) recordProgress(byteCount, remainingBytes int, since, now time.Duration) {
+	if m.transferredBytes == 0 {
+		m.transferStart = since
+	}
+	m.transferredBytes += byteCount
+	m.progressTime, m.remainingBytes = now, float64(remainingBytes)
+	m.bytesPerSecond = float64(m.transferredBytes) / (now - m.transferStart).Seconds()
+}
+
+// canFinish reports whether the transfer has progressed within maxSilence, at a rate that can still serve call.
+func (m *transferMeter) canFinish(call *call, maxSilence, now time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	return m.progressTime != 0 && now-m.progressTime < duration
+	// The kernel may hold only a part of the request.
+	return m.progressTime != 0 && now-m.progressTime < maxSilence &&
+		m.remainingBytes <= m.bytesPerSecond*(call.deadline-now).Seconds() &&
+		float64(call.byteCount) <= m.bytesPerSecond*call.getTimeout().Seconds()
 }

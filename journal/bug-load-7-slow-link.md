@@ -8,6 +8,8 @@
 
 **Fix.** The client samples a silent connection. While an incomplete frame grows, or bytes that have waited for 250 ms are being acknowledged, by 2 KiB at a time, it neither pings, probes nor times an attempt out. The call's deadline still applies. Acknowledgements alone would not do, because a paused node's kernel sends them too.
 
+**What failed.** At first any progress was enough. The model tester `loads` showed a client that stayed on a link of 300 kbit/s until every deadline, although other nodes were fast. Progress now counts only at a rate that can finish before the call's deadline (`TestTransferThatCannotFinishInTimeIsLeft`).
+
 **Test.** `TestLargeFrameOnSlowLinkOutlastsAttemptTimeout` does not finish without the fix, in either direction. The script passes.
 
 **Cost.** A node that fails in the middle of a large frame is left up to 0.75 s later. Only Linux reports the progress of a request.

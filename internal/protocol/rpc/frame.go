@@ -45,8 +45,8 @@ type Conn struct {
 	// payload is the received part of a frame, and its capacity the frame's size.
 	payload  []byte
 	checksum uint32
-	// partialFrameBytes is the length of payload, for other goroutines.
-	partialFrameBytes atomic.Int64
+	// partialFrameBytes and frameBytes are the length and the capacity of payload, for other goroutines.
+	partialFrameBytes, frameBytes atomic.Int64
 }
 
 func newConn(connection net.Conn, readBufferBytes int) *Conn {
@@ -93,6 +93,7 @@ func (c *Conn) Receive(message Message) error {
 			return err
 		}
 	}
+	c.frameBytes.Store(int64(cap(c.payload)))
 	for len(c.payload) < cap(c.payload) {
 		count, err := c.reader.Read(c.payload[len(c.payload):cap(c.payload)])
 		if c.payload = c.payload[:len(c.payload)+count]; len(c.payload) == cap(c.payload) {
@@ -109,8 +110,10 @@ func (c *Conn) Receive(message Message) error {
 	return message.UnmarshalVTUnsafe(payload)
 }
 
-// GetPartialFrameBytes returns how much of an incomplete frame has arrived. Any goroutine may call it.
-func (c *Conn) GetPartialFrameBytes() int { return int(c.partialFrameBytes.Load()) }
+// GetPartialFrameBytes returns how much of an incomplete frame has arrived, and its size. Any goroutine may call it.
+func (c *Conn) GetPartialFrameBytes() (receivedBytes, frameBytes int) {
+	return int(c.partialFrameBytes.Load()), int(c.frameBytes.Load())
+}
 
 func (c *Conn) receiveHeader() error {
 	header, err := c.reader.Peek(frameHeaderBytes)
