@@ -1,7 +1,6 @@
 // Package knownbugs marks the tests of open bugs as expected to fail.
 //
-// Each bug under "Known issues" in the README has a test whose name starts with
-// TestKnownBug, or a script in this directory, which TestKnownBugScripts runs.
+// Each bug under "Known issues" in the README has a test whose name starts with TestKnownBug.
 package knownbugs
 
 import "testing"
