@@ -26,7 +26,7 @@ The test's command fails with a `-race` build at low priority on three busy core
 
 ## `TestPacketLimitCausesNoCollapse`: open
 
-1 of 200 seeds fails; the default one passes. As [before](control-plane.md), a node with several leaderships is slower than its peers in the overload, here with round trips of 324 ms. It hands them over, and the test allows no request for votes. Goodput stays within the test's limits. No fix was tried.
+1 of 400 seeds fails; the default one passes. As [before](control-plane.md), a node with several leaderships is slower than its peers in the overload, here with round trips of 324 ms. It hands them over, and the test allows no request for votes. Goodput stays within the test's limits. No fix was tried.
 
 ## Timers under `synctest`
 
