@@ -106,7 +106,7 @@ func TestPartitionSampleFindsQuantilesInBoundedMemory(t *testing.T) {
 		sample.addRow(fmt.Appendf(nil, "%03d#%d", (row+500)/1000, row))
 	}
 	require.LessOrEqual(t, len(sample.partitions), maxSampledRows)
-	require.Equal(t, [][]byte{[]byte("100#"), []byte("200#"), []byte("300#")}, sample.findQuantiles(4))
+	require.Equal(t, [][]byte{[]byte("100#"), []byte("200#"), []byte("300#")}, sample.findQuantiles(4, nil))
 }
 
 func TestDifferenceOutranksUnverifiedReplica(t *testing.T) {

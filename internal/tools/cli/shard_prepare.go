@@ -39,8 +39,9 @@ func newShardPrepareCommand(options *globalOptions) *cobra.Command {
 
 --parts scans the range and divides its rows evenly. If a prefix has no rows
 yet, it divides the keys that continue with digits and lower-case letters.
-Existing boundaries are skipped, and count toward --parts, so the command can be
-repeated. It fails if a voter of the range stays down for a minute without a repair.`,
+An existing boundary within half a part of a chosen key replaces that key, so the
+command can be repeated. Other boundaries stay, and add to the count of shards.
+It fails if a voter of the range stays down for a minute without a repair.`,
 		Example: "  splitkv shard prepare --prefix seat/e42/ --parts 8",
 		Args:    cobra.NoArgs,
 		RunE: options.withAdmin(func(command *cobra.Command, admin *adminclient.Client, _ []string) error {
@@ -145,18 +146,17 @@ func (p *rangePreparation) run(ctx context.Context, splitKeys [][]byte, partCoun
 	})
 }
 
-// chooseMissingKeys returns the keys that bring the range to at most partCount shards.
+// chooseMissingKeys returns the keys that, with the existing boundaries, divide the range into partCount parts.
 func (p *rangePreparation) chooseMissingKeys(ctx context.Context, partCount int) ([][]byte, error) {
 	listing, err := p.admin.ListShards(ctx, &pb.ListShardsRequest{Start: p.span.Start, End: p.span.End})
-	if err != nil || len(listing.Shards) >= partCount {
+	if err != nil {
 		return nil, err
 	}
 	var boundaries [][]byte
 	for _, shard := range listing.Shards[1:] {
 		boundaries = append(boundaries, shard.Route.Shard.Start)
 	}
-	chosen, err := p.chooseKeys(ctx, partCount)
-	return omitSurplusKeys(chosen, boundaries, partCount), err
+	return p.chooseKeys(ctx, boundaries, partCount)
 }
 
 // omitSurplusKeys returns those of the ascending chosen keys that, with the existing boundaries,
@@ -179,8 +179,8 @@ func omitSurplusKeys(chosen, boundaries [][]byte, partCount int) [][]byte {
 	return chosen
 }
 
-// chooseKeys returns at most partCount-1 partition boundaries that divide the range's rows evenly.
-func (p *rangePreparation) chooseKeys(ctx context.Context, partCount int) ([][]byte, error) {
+// chooseKeys returns at most partCount-1 partition boundaries that, with the existing boundaries, divide the range's rows evenly.
+func (p *rangePreparation) chooseKeys(ctx context.Context, boundaries [][]byte, partCount int) ([][]byte, error) {
 	var sample partitionSample
 	for request := (&pb.ScanRequest{Start: p.span.Start, End: p.span.End, Limit: pb.MaxScanLimit}); ; {
 		page, err := pb.NewKVClient(p.admin).Scan(ctx, request)
@@ -196,19 +196,21 @@ func (p *rangePreparation) chooseKeys(ctx context.Context, partCount int) ([][]b
 		}
 	}
 	if sample.rowCount > 0 {
-		chosen := sample.findQuantiles(partCount)
-		if len(chosen) == 0 {
+		if len(sample.findQuantiles(partCount, nil)) == 0 {
 			return nil, withExitCode(exitConflict,
 				fmt.Errorf("partition %s holds nearly all rows of the range and cannot be divided; give keys with --at",
 					quoteKey(sample.partitions[0])))
 		}
-		return chosen, nil
+		return sample.findQuantiles(partCount, boundaries), nil
+	}
+	if len(boundaries)+1 >= partCount {
+		return nil, nil
 	}
 	generated := generateEvenKeys(p.span.Start, partCount)
 	if last := generated[len(generated)-1]; !p.span.Contains(last) || !keys.IsPartitionBoundary(last) {
 		return nil, newUsageError("the range %v has no rows from which to choose keys; give them with --at", p.span)
 	}
-	return generated, nil
+	return omitSurplusKeys(generated, boundaries, partCount), nil
 }
 
 // splitFirstOwner splits the shard that owns the first of the ascending splitKeys,
@@ -283,10 +285,18 @@ func (s *partitionSample) addRow(key []byte) {
 }
 
 // findQuantiles returns the distinct partitions, but the first, at which each of partCount equal parts starts.
-func (s *partitionSample) findQuantiles(partCount int) [][]byte {
-	quantiles := make([][]byte, partCount)
-	for part := range quantiles {
-		quantiles[part] = s.partitions[part*len(s.partitions)/partCount]
+// It omits a part's start if one of boundaries is within half a part's rows of it.
+func (s *partitionSample) findQuantiles(partCount int, boundaries [][]byte) [][]byte {
+	sampleCount, hasBoundary := len(s.partitions), make([]bool, partCount+1)
+	for _, boundary := range boundaries {
+		index, _ := slices.BinarySearchFunc(s.partitions, boundary, bytes.Compare)
+		hasBoundary[(index*partCount+sampleCount/2)/sampleCount] = true
+	}
+	quantiles := [][]byte{s.partitions[0]}
+	for part := 1; part < partCount; part++ {
+		if !hasBoundary[part] {
+			quantiles = append(quantiles, s.partitions[part*sampleCount/partCount])
+		}
 	}
 	return slices.CompactFunc(quantiles, bytes.Equal)[1:]
 }
