@@ -11,6 +11,10 @@ cold start no member can answer.
 ran counts as a possible member. `FORMATION` stores those addresses, in a field that both earlier releases ignore.
 Counting every silent address would have let another cluster's disk start whenever one join address was down.
 
+**Regression.** The first fix recognized the node's own join address by its text, so another spelling of it was always a silent
+member, and disabled the check. The model tester of commands found that with `commands/own-join-address-disables-cluster-check.sh`.
+Addresses are now resolved, and compared with `--advertise` and `--listen`.
+
 **Test.** `TestForeignJoinAddressDoesNotPreventColdStart`.
 
 **Cost.** Without `--cluster-id`, the disk of an earlier cluster on the same addresses starts if one of the others is down.

@@ -104,7 +104,7 @@ func (d *daemon) checkCluster(ctx context.Context) error {
 		err = bootstrap.CheckJoinAddresses(ctx, bootstrap.Options{
 			Dial: d.dial, DataDirectory: d.config.DataDirectory, JoinAddresses: d.config.JoinAddresses,
 			Self: &pb.Node{Address: d.config.AdvertiseAddress},
-		})
+		}, d.config.ListenAddress)
 	}
 	if err != nil {
 		return fmt.Errorf("%w: data directory %s belongs to another cluster, %s: %w",

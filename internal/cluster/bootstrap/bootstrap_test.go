@@ -328,9 +328,18 @@ func TestForeignJoinAddressDoesNotPreventColdStart(t *testing.T) {
 	checkAddresses := func(node *fakeNode, addresses ...string) error {
 		options := node.options
 		options.JoinAddresses = addresses
-		return CheckJoinAddresses(t.Context(), options)
+		return CheckJoinAddresses(t.Context(), options, node.address)
 	}
 	require.NoError(t, checkAddresses(nodes[0], request.Addresses...))
 	require.ErrorContains(t, checkAddresses(nodes[0], nodes[0].address, nodes[2].address), "belongs to cluster")
 	require.ErrorContains(t, checkAddresses(nodes[1], request.Addresses...), "belongs to cluster", "it never ran with these addresses")
+
+	_, port, err := net.SplitHostPort(nodes[0].address)
+	require.NoError(t, err)
+	nodes[0].restart("localhost:"+port, nodes[2].address)
+	nodes[0].failedMethod.Store(formationpb.Formation_Describe_FullMethodName)
+	options := nodes[0].options
+	require.ErrorContains(t, CheckJoinAddresses(t.Context(), options, nodes[0].address), "belongs to cluster", "an alias of its own address")
+	options.Self = &pb.Node{Address: "127.0.0.1:1"}
+	require.ErrorContains(t, CheckJoinAddresses(t.Context(), options, ":"+port), "belongs to cluster", "an address of its wildcard listener")
 }

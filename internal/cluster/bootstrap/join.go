@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"time"
 
@@ -163,16 +164,18 @@ func describeNodes(ctx context.Context, dial Dialer, addresses []string) []*form
 // CheckJoinAddresses fails if a member of another cluster than that of options.DataDirectory
 // answers at a join address, unless one of its own may be at another. A silent address
 // counts as such if the directory last ran with it: after a power loss, no member listens yet.
-func CheckJoinAddresses(ctx context.Context, options Options) error {
+// The node itself, which will listen at listenAddress, does not count.
+func CheckJoinAddresses(ctx context.Context, options Options, listenAddress string) error {
 	record, err := readRecord(options.DataDirectory)
 	if err != nil {
 		return err
 	}
 	var mismatch error
+	var silentAddresses []string
 	for index, description := range describeNodes(ctx, options.Dial, options.JoinAddresses) {
 		switch address, other := options.JoinAddresses[index], description.GetRecord().GetClusterId(); {
 		case description == nil && address != options.Self.Address && slices.Contains(record.GetJoinAddresses(), address):
-			return nil
+			silentAddresses = append(silentAddresses, address)
 		case description.GetNode().GetId() == 0:
 		case other == record.GetClusterId():
 			return nil
@@ -180,5 +183,40 @@ func CheckJoinAddresses(ctx context.Context, options Options) error {
 			mismatch = fmt.Errorf("--join address %s belongs to cluster %s", address, other)
 		}
 	}
+	if mismatch == nil {
+		return nil
+	}
+	ownEndpoints := slices.Concat(resolveEndpoints(ctx, options.Self.Address), resolveEndpoints(ctx, listenAddress))
+	for _, address := range silentAddresses {
+		if !slices.ContainsFunc(resolveEndpoints(ctx, address), func(endpoint string) bool { return slices.Contains(ownEndpoints, endpoint) }) {
+			return nil
+		}
+	}
 	return mismatch
+}
+
+// resolveEndpoints returns each IP:port that address names, or none if the lookup fails.
+// A wildcard host names the IP addresses of all local interfaces.
+func resolveEndpoints(ctx context.Context, address string) (endpoints []string) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return nil
+	}
+	var ips []net.IP
+	if host == "" || net.ParseIP(host).IsUnspecified() {
+		interfaceAddresses, _ := net.InterfaceAddrs()
+		for _, interfaceAddress := range interfaceAddresses {
+			if network, ok := interfaceAddress.(*net.IPNet); ok {
+				ips = append(ips, network.IP)
+			}
+		}
+	} else {
+		ctx, cancel := context.WithTimeout(ctx, describeTimeout)
+		defer cancel()
+		ips, _ = net.DefaultResolver.LookupIP(ctx, "ip", host)
+	}
+	for _, ip := range ips {
+		endpoints = append(endpoints, net.JoinHostPort(ip.String(), port))
+	}
+	return endpoints
 }
