@@ -40,6 +40,15 @@ func (c *Client) GetLastVersion(ctx context.Context) (lastVersion uint64, _ erro
 	return lastVersion, nil
 }
 
+// CheckConditionalLoads returns a RejectedError if any shard's leader runs a release that
+// cannot load conditionally. It writes to every shard's log, but changes no record.
+func (c *Client) CheckConditionalLoads(ctx context.Context) error {
+	return c.visitShardStarts(func(starts []string) error {
+		_, err := c.raiseVersionsConditionally(ctx, starts, 0)
+		return err
+	})
+}
+
 // visitShardStarts passes the first key of every shard to send, which must send a request for each.
 func (c *Client) visitShardStarts(send func(starts []string) error) error {
 	const firstKey = "\x00"
@@ -61,17 +70,22 @@ func (c *Client) visitShardStarts(send func(starts []string) error) error {
 	return nil
 }
 
-// takeVersions makes the shards of starts assign a version above version, with loads whose conditions fail.
+// takeVersions makes the shards of starts assign a version above version.
 func (c *Client) takeVersions(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
-	records := make([]Record, len(starts))
-	for index, start := range starts {
-		records[index] = Record{Key: start, Version: version}
-	}
-	results, err := c.LoadEach(ctx, records, slices.Repeat([]uint64{math.MaxUint64}, len(records)))
+	results, err := c.raiseVersionsConditionally(ctx, starts, version)
 	if rejected, ok := errors.AsType[*RejectedError](err); ok && rejected.Reason == ReasonInvalid {
 		return c.raiseVersionsUnconditionally(ctx, starts, version)
 	}
 	return results, err
+}
+
+// raiseVersionsConditionally loads each of starts with a condition that fails.
+func (c *Client) raiseVersionsConditionally(ctx context.Context, starts []string, version uint64) ([]LoadResult, error) {
+	records := make([]Record, len(starts))
+	for index, start := range starts {
+		records[index] = Record{Key: start, Version: version}
+	}
+	return c.LoadEach(ctx, records, slices.Repeat([]uint64{math.MaxUint64}, len(records)))
 }
 
 // raiseVersionsUnconditionally serves nodes of cluster version 1, which have no conditional

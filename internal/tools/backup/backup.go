@@ -33,6 +33,7 @@ import (
 type Store interface {
 	Load(ctx context.Context, records []client.Record) error
 	LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error)
+	CheckConditionalLoads(ctx context.Context) error
 	GetLastVersion(ctx context.Context) (uint64, error)
 	RaiseVersions(ctx context.Context, version uint64) error
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
@@ -126,6 +127,14 @@ func getLastVersion(ctx context.Context, store Store) (version uint64, err error
 func raiseVersions(ctx context.Context, store Store, version uint64) error {
 	return explainLoadError(repeatWhileOverloaded(ctx, func() error { return store.RaiseVersions(ctx, version) }))
 }
+
+// checkConditionalLoads returns errOldRelease before any record is written, instead of after some shards have taken theirs.
+func checkConditionalLoads(ctx context.Context, store Store) error {
+	return explainLoadError(repeatWhileOverloaded(ctx, func() error { return store.CheckConditionalLoads(ctx) }))
+}
+
+// ErrPartlyWritten marks a node's refusal of a load after the command may have written other records.
+var ErrPartlyWritten = errors.New("some records may have been written")
 
 var errOldRelease = errors.New("a node's release can only overwrite records; finish the upgrade first")
 

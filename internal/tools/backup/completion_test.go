@@ -78,6 +78,55 @@ func (s oldReleaseStore) LoadEach(ctx context.Context, records []client.Record, 
 	return s.fakeCluster.LoadEach(ctx, records, nil)
 }
 
+// mixedReleaseStore has a leader of cluster version 1 for the key "z".
+type mixedReleaseStore struct {
+	*fakeCluster
+	// isElectedLate means that this leader takes over after CheckConditionalLoads.
+	isElectedLate bool
+}
+
+func (s mixedReleaseStore) CheckConditionalLoads(ctx context.Context) error {
+	if s.isElectedLate {
+		return nil
+	}
+	_, err := oldReleaseStore{s.fakeCluster}.LoadEach(ctx, nil, []uint64{})
+	return err
+}
+
+func (s mixedReleaseStore) LoadEach(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
+	if slices.ContainsFunc(records, func(record client.Record) bool { return record.Key == "z" }) {
+		return oldReleaseStore{s.fakeCluster}.LoadEach(ctx, records, expectedVersions)
+	}
+	return s.fakeCluster.LoadEach(ctx, records, expectedVersions)
+}
+
+func TestRefusalByOldReleaseReportsWhetherRecordsWereWritten(t *testing.T) {
+	source := newFakeCluster()
+	for _, key := range []string{"a", "z"} {
+		source.putValue(key, strings.Repeat("x", pb.MaxValueBytes))
+	}
+	directory, _ := createBackup(t, source)
+	verified, err := Verify(t.Context(), directory, new(Progress))
+	require.NoError(t, err)
+	input := formatLine("a", "1") + chunkSeparator + formatLine("z", "1")
+	for name, runTransfer := range map[string]func(LineStore) error{
+		"restore": func(store LineStore) error { return verified.Restore(t.Context(), store, new(Progress)) },
+		"import": func(store LineStore) error {
+			_, err := Import(t.Context(), store, strings.NewReader(input), ImportOptions{}, new(Progress))
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			target := newFakeCluster()
+			err := runTransfer(mixedReleaseStore{target, false})
+			require.ErrorIs(t, err, errOldRelease)
+			require.Empty(t, target.getValues())
+			require.NotErrorIs(t, err, ErrPartlyWritten)
+			require.ErrorIs(t, runTransfer(mixedReleaseStore{target, true}), ErrPartlyWritten)
+		})
+	}
+}
+
 func TestResumedOverwriteOnOldReleaseWritesOnlyUnwrittenLines(t *testing.T) {
 	for _, isApplied := range []bool{false, true} {
 		cluster, input := newFakeCluster(), formatLine("hold", "1")+formatLine("seat", "1")

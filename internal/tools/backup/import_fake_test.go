@@ -29,6 +29,8 @@ func (c *fakeCluster) BatchGet(_ context.Context, keys ...string) (records []cli
 	return records, nil
 }
 
+func (c *fakeCluster) CheckConditionalLoads(context.Context) error { return nil }
+
 func (c *fakeCluster) GetLastVersion(context.Context) (uint64, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

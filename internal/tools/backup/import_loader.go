@@ -92,6 +92,11 @@ func (l *lineLoader) startEpoch(ctx context.Context) (err error) {
 		return nil
 	}
 	l.isEpochStarted = true
+	if !l.overwrite {
+		if err := checkConditionalLoads(ctx, l.store); err != nil {
+			return err
+		}
+	}
 	if l.lastVersion, err = getLastVersion(ctx, l.store); err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"slices"
 	"time"
@@ -104,7 +105,7 @@ func loadAtMostOnce(
 		}
 		return indexes
 	}
-	return results, repeatUnderLease(ctx, lease, func(ctx context.Context) error {
+	err := repeatUnderLease(ctx, lease, func(ctx context.Context) error {
 		indexes := listIndexes(pb.Outcome_OUTCOME_REJECTED)
 		sentResults, err := store.LoadEach(ctx, selectElements(records, indexes), selectElements(expectedVersions, indexes))
 		for position, result := range sentResults {
@@ -121,6 +122,10 @@ func loadAtMostOnce(
 		}
 		return err
 	})
+	if isRejected(err, client.ReasonInvalid) {
+		err = fmt.Errorf("%w; %w", err, ErrPartlyWritten)
+	}
+	return results, err
 }
 
 // proveUnwritten reports, for each of records, whether its shard's counter is still at or below its Version.

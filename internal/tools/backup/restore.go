@@ -103,6 +103,9 @@ func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
 		return err
 	}
+	if err := checkConditionalLoads(ctx, r.store); err != nil {
+		return err
+	}
 	lastVersion, err := getLastVersion(ctx, r.store)
 	if err != nil {
 		return err

@@ -62,6 +62,8 @@ func classifyTransferError(err error) error {
 	switch {
 	case errors.Is(err, backup.ErrCorrupt):
 		return withExitCode(exitViolation, err)
+	case errors.Is(err, backup.ErrPartlyWritten):
+		return withExitCode(exitUnavailable, err)
 	case errors.Is(err, backup.ErrNotEmpty), errors.Is(err, fs.ErrExist), errors.Is(err, backup.ErrResumeMismatch),
 		errors.Is(err, backup.ErrInUse), errors.Is(err, backup.ErrMissingKeys):
 		return withExitCode(exitConflict, err)
