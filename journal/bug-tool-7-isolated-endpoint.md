@@ -8,6 +8,6 @@
 
 **Fix.** `GetNode` says whether the node is cut off, and the client then probes the other endpoints. A cached cluster status also makes it move on. After "has split", the gateway asks the answering node for the range's routes. A single broken link between the answering node and one leader still shows that leader's shards as unavailable.
 
-**Test.** `TestCommandsLeaveAnIsolatedEndpoint`, `TestStatusQueryFindsChildrenWithoutTheDirectory`.
+**Test.** `TestCommandsLeaveAnIsolatedEndpoint`, `TestStatusQueryFindsChildrenWithoutTheDirectory`. `TestKnownBugOneBrokenLinkFailsStatusOfServingShard` shows the open case of one broken link.
 
 **Cost.** While the system shard is down and an endpoint is silent, choosing an endpoint takes up to 1 s longer.

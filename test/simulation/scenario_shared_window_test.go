@@ -9,6 +9,8 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 )
 
+var withLargeFiles = withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 4<<20, 4<<20 })
+
 // throttleLogs makes each machine's syncs take time in proportion to their size.
 func (s *scenario) throttleLogs(bytesPerSecond int) (cancel func()) {
 	writtenBytes := map[*Machine]uint64{}
@@ -22,15 +24,21 @@ func (s *scenario) throttleLogs(bytesPerSecond int) (cancel func()) {
 	})
 }
 
+// startChildWrites writes to each child of a split into childCount, except the first.
+func (s *scenario) startChildWrites(childCount, valueBytes int, maxInterval time.Duration, isStopped *bool) {
+	splitKeys, value := makeSplitKeys(childCount), strings.Repeat("x", valueBytes)
+	s.repeat(maxInterval, isStopped, func() {
+		// These writes stay out of the history: its checker cannot order so many concurrent requests.
+		s.leader.Send(NewPut(string(splitKeys[s.Rand().IntN(len(splitKeys))])+"#", value), func(*pb.Response) {})
+	})
+}
+
 func TestChildrenOfSaturatedShardQueueNoMoreThanTheirParent(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		const childCount = 48
 		defer s.throttleLogs(4 << 20)()
-		splitKeys, value, isStopped := makeSplitKeys(childCount), strings.Repeat("x", 32<<10), false
-		s.repeat(3*time.Millisecond, &isStopped, func() {
-			// These writes stay out of the history: its checker cannot order so many concurrent requests.
-			s.leader.Send(NewPut(string(splitKeys[s.Rand().IntN(len(splitKeys))])+"#", value), func(*pb.Response) {})
-		})
+		isStopped := false
+		s.startChildWrites(childCount, 32<<10, 3*time.Millisecond, &isStopped)
 		s.RunFor(time.Second)
 		split := s.beginSplitInto(childCount, pb.Cut_CUT_LINK)
 		s.waitForChildren(split)
@@ -39,5 +47,5 @@ func TestChildrenOfSaturatedShardQueueNoMoreThanTheirParent(t *testing.T) {
 		}
 		isStopped = true
 		s.requireWritePause(promisedWritePause)
-	}, withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 4<<20, 4<<20 }))
+	}, withLargeFiles)
 }
