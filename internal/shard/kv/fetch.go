@@ -27,7 +27,7 @@ type Write struct {
 	// RequestTime, if later than the entry's TimeBounds, is the time from which the write's TTLs count.
 	RequestTime ids.Timestamp
 	// operands holds the record of each condition, and then of each mutation that reads one.
-	// A load has that of each conditional record. They end early if their values pass pb.MaxStoredOperandBytes.
+	// A load has that of each conditional record. They end early if their unexpired values pass pb.MaxStoredOperandBytes.
 	operands []record
 	// droppedBytes is nil unless a transaction's fetch passed that limit. It has the size of
 	// each value that was dropped, by its index in operands.
@@ -65,7 +65,7 @@ func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount,
 	for start := 0; err == nil && writeCount < len(writes) && f.rowBytes < maxFetchBytes; writeCount++ {
 		end := f.targetEnds[writeCount]
 		writes[writeCount].operands = operands[start:end]
-		start, err = end, f.readRows(&writes[writeCount], f.targets[start:end])
+		start, err = end, f.readRows(&writes[writeCount], f.targets[start:end], cached.LogTime)
 	}
 	if err != nil {
 		return 0, 0, err
@@ -122,13 +122,17 @@ func (f *fetcher) addTarget(userKey []byte, tested *condition) {
 	f.targets = append(f.targets, fetchTarget{storeKey: f.keyBuffer[start:], condition: tested})
 }
 
-func (f *fetcher) readRows(write *Write, targets []fetchTarget) (err error) {
+func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Timestamp) (err error) {
 	operandBytes := 0
 	for index := range targets {
 		if !targets[index].isResolved {
 			if write.operands[index], err = f.readRecord(targets[index].storeKey); err != nil {
 				return err
 			}
+		}
+		// A load tests only versions. Its sender cannot read expired values, so those must not end it early.
+		if operand := &write.operands[index]; write.request.GetLoad() != nil && !operand.asOf(logTime).isPresent() {
+			f.rowBytes, operand.value = f.rowBytes-len(operand.value), nil
 		}
 		if operandBytes += len(write.operands[index].value); operandBytes > pb.MaxStoredOperandBytes && write.request.GetLoad() == nil {
 			retainedBytes := write.dropExpiringValues(index+1, operandBytes)

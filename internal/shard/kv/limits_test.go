@@ -70,6 +70,24 @@ func TestResultIsReplayedAfterOperandsOutgrowTheLimit(t *testing.T) {
 	require.Equal(t, first.Version, s.execute(txn).Version)
 }
 
+func TestOnlyUnexpiredValuesEndConditionalLoadEarly(t *testing.T) {
+	const recordCount = 20
+	for expiryOffset, expectedCount := range map[time.Duration]int{-time.Second: recordCount, time.Second: pb.MaxStoredOperandBytes/pb.MaxValueBytes + 1} {
+		s, load := newTestShard(t), &pb.LoadRequest{ExpectedVersions: make([]uint64, recordCount)}
+		row := append(AppendRecordHeader(nil, 1, s.now.Add(expiryOffset)), make([]byte, pb.MaxValueBytes)...)
+		for index := range recordCount {
+			key := fmt.Append(nil, "seat/", index)
+			s.rows[string(keys.AppendRecordKey(nil, key))] = row
+			load.ConditionalRecords = append(load.ConditionalRecords, &pb.Record{Key: key})
+		}
+		writes := []Write{{PreparedWrite: prepareWrite(&pb.Request{Load: load})}}
+		_, rowBytes, err := Fetch(s.rows, CachedVersions{LogTime: s.now}, writes)
+		require.NoError(t, err)
+		require.Less(t, rowBytes, pb.MaxStoredOperandBytes+2*pb.MaxValueBytes)
+		require.EqualValues(t, expectedCount, s.evaluate(&writes[0]).LoadedCount)
+	}
+}
+
 func TestLoadOfTinyRecordsEndsAtItsEvaluatedSize(t *testing.T) {
 	s := newTestShard(t)
 	records := make([]*pb.Record, pb.MaxRequestBytes/3)
