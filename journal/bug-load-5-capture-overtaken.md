@@ -11,3 +11,5 @@
 **Test.** `TestFlushDoesNotVoidCaptureThatWaitsForOtherShards` fails without the fix.
 
 **Cost.** A flush may wait for one checkpoint. The save still competes with the log for a saturated disk: in one run of the script the backup took 41 s and no write failed, but the slowest took 2.8 s, against 0.15 s before the backup.
+
+**Open.** `TestKnownBugCaptureSlowsWritesOnSaturatedDisk` shows that slowdown on one node, with 16 MB/s of writes on a disk of 29 MiB/s. In four of four runs, a write took over 0.5 s after the capture began. In three without a capture, the slowest took 0.13 s.
