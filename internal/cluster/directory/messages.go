@@ -22,6 +22,12 @@ func (s *Service) dispatch(from ids.NodeID, message *directorypb.Message) {
 	if isForLeader {
 		s.returnHops[origin] = from
 	}
+	// This node does not learn when a forwarded join stores its ID, so only the earlier tokens count. They stay unused.
+	for _, token := range message.Call.GetJoin().GetUnusedTokens() {
+		if token != message.Call.GetJoin().Token {
+			s.unusedTokens.Store(token, true)
+		}
+	}
 	if isForLeader && message.Capture != nil && s.leader != nil {
 		to = ids.NodeID(message.Capture.NodeId)
 	}

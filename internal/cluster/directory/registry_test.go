@@ -108,3 +108,23 @@ func TestUnusedIDsCutNoNodeOffFromTheDirectory(t *testing.T) {
 	c.scheduler.RunFor(liveTimeout)
 	require.Equal(t, 5, c.countSynchronizedNodes())
 }
+
+func TestForwardedJoinRulesOutOnlyItsEarlierIDs(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 5, shardCount: 1})
+	voter, contact := c.getSystemLeader(), c.nodes[4]
+	require.NotSame(t, voter, contact)
+	tokens := []uint64{1001, 1002}
+	for index, token := range tokens {
+		contact.service.Join(c.newRecord(5+index), token, nil, func(_ ids.NodeID, _ []byte, err error) { require.NoError(t, err) })
+		c.scheduler.RunFor(time.Second)
+	}
+	require.Len(t, voter.service.ListPossibleMembers(), 7)
+	c.shards.get(ids.SystemShard).setLeader(nil)
+	voter.service.updateLeader()
+	contact.service.Join(c.newRecord(6), tokens[1], tokens, func(ids.NodeID, []byte, error) {})
+	c.scheduler.RunFor(tickInterval)
+	require.Len(t, voter.service.ListRegisteredNodes(), 7)
+	members := voter.service.ListPossibleMembers()
+	require.Len(t, members, 6)
+	require.EqualValues(t, 7, members[5].Id)
+}

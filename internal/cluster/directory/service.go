@@ -123,7 +123,7 @@ type Service struct {
 	isChangePosted atomic.Bool
 	// These two describe upstream as of the last tick.
 	isCutOff, hasRelay atomic.Bool
-	// unusedTokens is the set of those that calls of Join have listed.
+	// unusedTokens is the set of those that calls of Join, here or forwarded from other nodes, have listed.
 	unusedTokens sync.Map
 
 	cache      *cache
@@ -197,7 +197,7 @@ func (s *Service) GetAddress(id ids.NodeID) string { return s.cache.addresses.ge
 // ListRegisteredNodes returns the registry as this node knows it, without removed nodes.
 func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.listNodes() }
 
-// ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join through this process, no disk has stored.
+// ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join that has reached this process, no disk has stored.
 func (s *Service) ListPossibleMembers() []*pb.Node {
 	return s.cache.addresses.selectNodes(func(entry *directorypb.Entry) bool {
 		_, isUnused := s.unusedTokens.Load(entry.JoinToken)
