@@ -8,6 +8,8 @@
 
 **Fix.** It waits for such a split to end, and then requests its own. It exits 4 unless every replica verified every completed split.
 
-**Test.** `TestVerificationNeedsEveryReplica`.
+The first fix skipped that check in a run without any split, as the model tester of commands showed with `commands/bench-verify-without-split.sh`.
+
+**Tests.** `TestVerificationNeedsEveryReplica`, `TestVerifyFailsWithoutSplit`.
 
 **Cost.** `--verify` with a fault that kills a replica can exit 4, as `shard split --verify` does.

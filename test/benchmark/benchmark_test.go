@@ -15,7 +15,10 @@ import (
 	"github.com/finchline/splitkv/test/harness"
 )
 
-const exitUsage = 3
+const (
+	exitUsage       = 3
+	exitUnavailable = 4
+)
 
 func TestMain(m *testing.M) { harness.Main(m) }
 
@@ -34,6 +37,13 @@ func TestDemo(t *testing.T) {
 	output := harness.Run(t, "demo").RequireSuccess(t)
 	require.Contains(t, output, "children equal the parent on 3 replicas")
 	require.Contains(t, output, "PASS")
+}
+
+func TestVerifyFailsWithoutSplit(t *testing.T) {
+	result := harness.Run(t, strings.Fields("bench onsale --local-nodes 1 --rate 300 --base-rate 100 --connections 2 "+
+		"--shard-size 1MiB --duration 3s --verify --no-split --freeze-automation")...)
+	require.Equal(t, exitUnavailable, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, "nothing was verified")
 }
 
 func TestClosedLoopsRunOnlyDuringTheSurge(t *testing.T) {

@@ -153,7 +153,7 @@ func (f *onSaleFlags) runOnSale(command *cobra.Command, options *globalOptions) 
 	if result != nil && result.ViolationCount > 0 {
 		return newViolationError(result)
 	}
-	if err == nil && f.Verify && len(result.Splits) > 0 {
+	if err == nil && f.Verify {
 		if err := result.CheckVerified(); err != nil {
 			return withExitCode(exitUnavailable, err)
 		}
