@@ -23,7 +23,7 @@ func (n *Node) startCaptureService() (err error) {
 	shared := n.shared
 	n.captures.archive, err = capture.OpenArchive(capture.ArchiveOptions{
 		Runtime: shared.Runtime, Logger: shared.Logger, FS: shared.FS, Directory: shared.Layout.Captures(), Engine: shared.Engine,
-		IsDiskLow: func() bool { return n.diskFreeBytes.Load() < 2*shared.Config.DiskReserveBytes },
+		IsDiskLow: n.IsDiskLow,
 	})
 	n.captures.participant = capture.NewParticipant(shared.Runtime, n.replicas.get, n.captures.archive, n.sendCaptureMessage)
 	n.captures.coordinator = capture.NewCoordinator(shared.Runtime, shared.Logger, n.routes, n.sendCaptureMessage)
@@ -66,3 +66,6 @@ func (n *Node) CaptureCluster(done func(*pb.CaptureClusterResponse, error)) (can
 
 // Captures returns the captured shards that the node keeps.
 func (n *Node) Captures() *capture.Archive { return n.captures.archive }
+
+// IsDiskLow reports whether the node needs the space of the files that backups pin.
+func (n *Node) IsDiskLow() bool { return n.diskFreeBytes.Load() < 2*n.shared.Config.DiskReserveBytes }

@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"errors"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -15,7 +16,11 @@ import (
 	"github.com/finchline/splitkv/internal/storage"
 )
 
-const readBatchBytes = 1 << 20
+const (
+	readBatchBytes = 1 << 20
+	// A node whose disk is low ends a read whose client accepts no batch for sendStallTimeout.
+	sendStallTimeout = 10 * time.Second
+)
 
 // CaptureCluster implements pb.AdminServer.
 func (s *Service) CaptureCluster(ctx context.Context, _ *pb.CaptureClusterRequest) (*pb.CaptureClusterResponse, error) {
@@ -67,29 +72,50 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 	if err != nil {
 		return err
 	}
-	// Send blocks for as long as the client stalls, and only the handler's return interrupts it.
+	return serveReader(reader, request, stream.Send, s.node.Load().IsDiskLow)
+}
+
+// serveReader runs sendShard, but returns early once the node needs the files that reader pins.
+// send blocks for as long as the client stalls, and only the handler's return interrupts it.
+func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*pb.ReadShardResponse) error, isDiskLow func() bool) error {
+	// stallTicker runs only during a send.
+	stallTicker := time.NewTicker(sendStallTimeout)
+	stallTicker.Stop()
 	result := make(chan error, 1)
-	go func() { result <- sendShard(reader, request.Start, stream) }()
-	select {
-	case err := <-result:
-		return err
-	case <-reader.Revoked:
-		if request.CaptureId != 0 {
-			return convertCaptureError(capture.ErrNotFound)
+	go func() {
+		result <- sendShard(reader, request.Start, func(batch *pb.ReadShardResponse) error {
+			stallTicker.Reset(sendStallTimeout)
+			defer stallTicker.Stop()
+			return send(batch)
+		})
+	}()
+	for {
+		select {
+		case err := <-result:
+			return err
+		case <-reader.Revoked:
+			if request.CaptureId != 0 {
+				return convertCaptureError(capture.ErrNotFound)
+			}
+			return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, storage.ErrClosed)
+		case <-stallTicker.C:
+			if isDiskLow() {
+				return status.Errorf(codes.Unavailable, "read shard %d: the client accepted no batch for %v, and the node is low on disk space",
+					reader.Shard.Id, sendStallTimeout)
+			}
 		}
-		return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, storage.ErrClosed)
 	}
 }
 
 // sendShard streams the rows of reader from start, and closes it.
-func sendShard(reader *kv.ShardReader, start []byte, stream pb.Admin_ReadShardServer) error {
+func sendShard(reader *kv.ShardReader, start []byte, send func(*pb.ReadShardResponse) error) error {
 	defer reader.Close()
 	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
 	batchBytes := 0
 	var sendErr error
 	sendIfFull := func(addedBytes int) (more bool) {
 		if batchBytes += addedBytes; batchBytes >= readBatchBytes {
-			sendErr = stream.Send(batch)
+			sendErr = send(batch)
 			batch, batchBytes = &pb.ReadShardResponse{}, 0
 		}
 		return sendErr == nil
@@ -110,5 +136,5 @@ func sendShard(reader *kv.ShardReader, start []byte, stream pb.Admin_ReadShardSe
 	case err != nil:
 		return status.Errorf(codes.Unavailable, "read shard %d: %v", reader.Shard.Id, err)
 	}
-	return stream.Send(batch)
+	return send(batch)
 }
