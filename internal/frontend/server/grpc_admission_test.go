@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"reflect"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -64,6 +66,35 @@ func TestOversizedRequestsAreRefusedUndecoded(t *testing.T) {
 		}
 	}
 	require.Zero(t, len(node.listExecuted()))
+}
+
+// It is not parallel, because it measures the allocations of the process.
+func TestRefusalAllocatesNoElements(t *testing.T) {
+	const mutationCount = pb.MaxLoadRecords + 1
+	server := startServer(t, newFakeNode(), nil)
+	txn := &pb.TxnRequest{Mutations: slices.Repeat([]*pb.Mutation{{}}, mutationCount)}
+	requireUndecoded := func(transport string, sendTxn func()) {
+		var before, after runtime.MemStats
+		runtime.ReadMemStats(&before)
+		sendTxn()
+		runtime.ReadMemStats(&after)
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(mutationCount*reflect.TypeFor[pb.Mutation]().Size()/2), transport)
+	}
+	kv := pb.NewKVClient(dialGRPC(t, server.address, nil))
+	requireUndecoded("unary", func() {
+		_, err := kv.Txn(t.Context(), txn)
+		require.Equal(t, codes.InvalidArgument, status.Code(err))
+		require.ErrorContains(t, err, fmt.Sprint(mutationCount, " elements"))
+	})
+	for transport, open := range streamKinds {
+		stream := open(t, server.address, nil)
+		requireUndecoded(transport, func() {
+			sendRequests(t, stream, &pb.Request{Id: 1, Txn: txn})
+			failure := receiveResponses(t, stream, 1)[1].Failure
+			require.Equal(t, pb.Failure_REASON_INVALID, failure.GetReason())
+			require.Contains(t, failure.Message, fmt.Sprint(mutationCount, " elements"))
+		})
+	}
 }
 
 func TestLoadNeedsRoomBeforeItIsDecoded(t *testing.T) {
