@@ -140,6 +140,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	}
 
 	parent, record := a.store, a.Split
+	verification := &splitVerification{host: a.shared.Host, childCount: len(deferred)}
 	a.staging.Activate(encoders, func(stores []*storage.Store, isLast bool, err error) {
 		if err != nil {
 			r.handleStoreError(err)
@@ -147,7 +148,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 		}
 		if record.Verify && slices.ContainsFunc(stores, func(store *storage.Store) bool { return store != nil }) {
 			// The task follows the children's start, so that it can stop one.
-			defer a.shared.Runtime.Go(r.prepareSplitVerification(record, parent, stores, states))
+			defer a.shared.Runtime.Go(r.prepareSplitVerification(record, parent, stores, states, verification))
 		}
 		if isLast {
 			a.shared.Runtime.After(memoryReleaseDelay, parent.ReleaseMemory)

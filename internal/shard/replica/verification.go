@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"sync"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -18,9 +19,10 @@ import (
 // blocking task that runs check on them, and records the result under id.
 func (r *Replica) prepareVerification(
 	id uint64, index ids.Index, stores []*storage.Store, check func([]*storage.Snapshot, *pb.Verification) error,
+	recordResult func(uint64, *pb.Verification),
 ) (task func()) {
 	result := &pb.Verification{NodeId: uint64(r.shared.NodeID), Index: uint64(index)}
-	r.shared.Host.RecordVerification(id, result.CloneVT())
+	recordResult(id, result.CloneVT())
 	var snapshots []*storage.Snapshot
 	var err error
 	for _, store := range stores {
@@ -45,7 +47,7 @@ func (r *Replica) prepareVerification(
 			}
 		}
 		result.Finished = true
-		r.shared.Host.RecordVerification(id, result)
+		recordResult(id, result)
 	}
 }
 
@@ -55,9 +57,43 @@ func countRow(result *pb.Verification, snapshot *storage.Snapshot, key, row []by
 	}
 }
 
+// splitVerification sums the comparisons of children that start at different times.
+// It records nothing but an error until all have started, and no success until all are compared.
+type splitVerification struct {
+	host       Host
+	childCount int
+
+	mu                          sync.Mutex
+	startedCount, comparedCount int
+	total                       pb.Verification
+}
+
+// addResult takes the start or the end of the comparison of childCount children.
+func (v *splitVerification) addResult(id uint64, part *pb.Verification, childCount int) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if part.Finished {
+		v.comparedCount += childCount
+	} else {
+		v.startedCount += childCount
+	}
+	v.total.NodeId, v.total.Index = part.NodeId, part.Index
+	v.total.RowCount += part.RowCount
+	v.total.RecordCount += part.RecordCount
+	if v.total.Error == "" {
+		v.total.Error = part.Error
+	}
+	v.total.Finished = v.total.Error != "" || v.comparedCount == v.childCount
+	if v.total.Finished || v.startedCount == v.childCount {
+		v.host.RecordVerification(id, v.total.CloneVT())
+	}
+}
+
 // prepareSplitVerification returns the task that compares the frozen parent with the
 // children that it built, which have not applied any entry yet. A child that differs is rebuilt.
-func (r *Replica) prepareSplitVerification(record *pb.Split, parent *storage.Store, children []*storage.Store, states []*State) func() {
+func (r *Replica) prepareSplitVerification(
+	record *pb.Split, parent *storage.Store, children []*storage.Store, states []*State, total *splitVerification,
+) func() {
 	stores := []*storage.Store{parent}
 	var shards []*pb.Shard
 	for index, child := range children {
@@ -76,7 +112,9 @@ func (r *Replica) prepareSplitVerification(record *pb.Split, parent *storage.Sto
 		}
 		return cmp.Or(mismatch, failure)
 	}
-	return r.prepareVerification(record.Id, ids.Index(record.EndIndex), stores, check)
+	return r.prepareVerification(record.Id, ids.Index(record.EndIndex), stores, check, func(id uint64, part *pb.Verification) {
+		total.addResult(id, part, len(stores)-1)
+	})
 }
 
 // startChecksum hashes every row at the applied index. It also finds all the
@@ -104,7 +142,7 @@ func (a *applier) startChecksum(id uint64) {
 		result.Digest = digest.Sum(nil)
 		return nil
 	}
-	a.shared.Runtime.Go(a.replica.prepareVerification(id, a.Entry.Index, []*storage.Store{store}, check))
+	a.shared.Runtime.Go(a.replica.prepareVerification(id, a.Entry.Index, []*storage.Store{store}, check, a.shared.Host.RecordVerification))
 }
 
 // VerifyLink checks, in the background, the replica's hard link to another
