@@ -49,7 +49,7 @@ func (s *replicaSet) getStoreFailure(record *statepb.Catalog) error {
 // isResourceShortage reports whether err would strike any store of the node, so that no snapshot can help.
 func (s *replicaSet) isResourceShortage(err error) bool {
 	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) ||
-		errors.Is(err, syscall.ENOSPC) && s.node.diskFreeBytes.Load() < 2*s.shared.Config.DiskReserveBytes
+		errors.Is(err, syscall.ENOSPC) && s.node.IsDiskLow()
 }
 
 // stopFailingReplicas evaluates each failing replica's survey, and starts the next.
@@ -106,7 +106,7 @@ func (s *replicaSet) stopFailingReplica(shard ids.ShardID, cause error) {
 	s.shared.Logger.Error("store keeps failing; waiting for a snapshot", "shard", shard, "error", cause)
 	s.mu.Lock()
 	report, r := s.getDamageReportLocked(shard), s.running[shard]
-	report.cause, report.isFailing, report.nextTime = cause, true, s.shared.Runtime.Elapsed()+snapshotWaitTimeout
+	report.cause, report.isFailing, report.snapshotDeadline = cause, true, s.shared.Runtime.Elapsed()+snapshotWaitTimeout
 	if s.isUnstartedChildLocked(shard) {
 		s.shared.Catalog.Update(nil, func(batch *catalog.Batch) { setState(batch, shard, statepb.Catalog_STATE_DAMAGED) })
 	}
@@ -121,8 +121,18 @@ func (s *replicaSet) isUnstartedChildLocked(shard ids.ShardID) bool {
 }
 
 // postponeReinstatementLocked keeps a failing store from preempting the snapshot that is arriving.
-func (s *replicaSet) postponeReinstatementLocked(shard ids.ShardID) {
-	if report := s.damageReports[shard]; report != nil && report.isFailing {
-		report.nextTime = s.shared.Runtime.Elapsed() + snapshotWaitTimeout
+// A voter's offer without a term means that the shard has no leader, and ends the wait instead.
+// A child that needs its parent still waits: a cut that failed again would keep out every snapshot.
+func (s *replicaSet) postponeReinstatementLocked(offer *peerpb.SnapshotOffer) {
+	shard := offer.Shard.ShardID()
+	report := s.damageReports[shard]
+	if report == nil || !report.isFailing {
+		return
+	}
+	isLeaderless := offer.LeaderTerm == 0 && offer.Shard.FindReplica(ids.ReplicaID(offer.ToReplicaId)).IsVoter()
+	if record := s.shared.Catalog.Get(shard); isLeaderless && record != nil && !mayNeedParent(record) {
+		report.snapshotDeadline = 0
+	} else if len(offer.Files) > 0 {
+		report.snapshotDeadline = s.shared.Runtime.Elapsed() + snapshotWaitTimeout
 	}
 }

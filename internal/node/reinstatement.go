@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -36,6 +38,8 @@ type damageReport struct {
 	cause error
 	// isFailing means that stopFailingReplica stopped it, without evidence of damage.
 	isFailing bool
+	// Until snapshotDeadline, a failing store is not inspected.
+	snapshotDeadline time.Duration
 	// missingMembers have said that they have no store either.
 	missingMembers      map[ids.ReplicaID]bool
 	isInspecting        bool
@@ -82,7 +86,8 @@ func (s *replicaSet) inspectIfDue(record *statepb.Catalog) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	report, startTime := s.getDamageReportLocked(record.Shard.ShardID()), s.shared.Runtime.Elapsed()
-	if !s.isUnchangedLocked(record) || report.isInspecting || startTime < report.nextTime || s.inspectionCount == maxParallelStores {
+	isDue := startTime >= max(report.nextTime, report.snapshotDeadline)
+	if !s.isUnchangedLocked(record) || report.isInspecting || !isDue || s.inspectionCount == maxParallelStores {
 		return
 	}
 	s.inspectionCount++
@@ -138,7 +143,10 @@ func (s *replicaSet) reinstateReplica(record *statepb.Catalog) error {
 	}
 	s.changing[shard] = true // also keeps the log from being released
 	s.mu.Unlock()
-	options, err := s.node.openStore(record, replica.Options{})
+	var options replica.Options
+	if err = s.checkWritable(directory); err == nil {
+		options, err = s.node.openStore(record, options)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	delete(s.changing, shard)
@@ -153,6 +161,16 @@ func (s *replicaSet) reinstateReplica(record *statepb.Catalog) error {
 	s.shared.Logger.Warn("store has verified, and returns to service", "shard", shard, "index", options.State.Entry.Index)
 	s.startLocked(options)
 	return nil
+}
+
+// checkWritable creates and removes a file in directory, because Pebble ends the process if it cannot create a manifest.
+func (s *replicaSet) checkWritable(directory string) error {
+	path := s.shared.FS.PathJoin(directory, "write-probe")
+	file, err := s.shared.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(file.Close(), s.shared.FS.Remove(path))
 }
 
 func (s *replicaSet) listChildRecords(parent ids.ShardID) (children []*statepb.Catalog) {

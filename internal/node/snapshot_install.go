@@ -79,9 +79,7 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}
 	}
-	if len(offer.Files) > 0 {
-		s.postponeReinstatementLocked(shard)
-	}
+	s.postponeReinstatementLocked(offer)
 	return nil
 }
 

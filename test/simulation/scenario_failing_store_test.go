@@ -2,11 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestReplicaRebuiltFromSnapshotKeepsItsVote(t *testing.T) {
@@ -113,6 +116,7 @@ func TestFailingCutDoesNotHoldUpSibling(t *testing.T) {
 		s.other.Kill()
 		s.put(leftKey, "1")
 		s.RunFor(20 * time.Second)
+		s.Nil(s.follower.Node().GetVerification(split.Id), "one child has not been compared")
 		s.follower.Disk.OnAccess = nil
 		s.put(rightKey, "1")
 		s.requireVerified(s.follower, split)
@@ -130,4 +134,63 @@ func TestChildThatCannotBeCutIsCollected(t *testing.T) {
 		supersedeChild(s, s.splitWithFailingCut())
 		s.waitForParentDeletion(s.follower)
 	}, withNodeCount(4))
+}
+
+func (s *scenario) waitForFailingReplicaStop(shardID uint64) {
+	s.waitForSuccess("the failing replica stops", func() error {
+		if reason := s.findUnavailableReason(s.follower, shardID); !strings.Contains(reason, "kept failing") {
+			return fmt.Errorf("its reason is %q", reason)
+		}
+		return nil
+	})
+}
+
+// killDuringRebuild ends the fault and kills victim while a snapshot for the failing replica of s.follower is in transit.
+// It reports whether a write of key is then applied before a second snapshot could arrive.
+func (s *scenario) killDuringRebuild(shardID uint64, key string, victim *Machine) (isApplied bool) {
+	s.waitForFailingReplicaStop(shardID)
+	s.follower.Disk.OnAccess = nil
+	s.RunFor(2 * time.Second)
+	victim.Kill()
+	s.RunFor(7 * time.Second)
+	client := s.NewClient()
+	client.Gateway = s.follower
+	write := client.Submit(NewPut(key, "1"))
+	s.RunFor(2 * time.Second)
+	s.Zero(s.countSnapshots(s.follower))
+	return write.Response.GetOutcome() == pb.Outcome_OUTCOME_APPLIED
+}
+
+var withMinimalSnapshotRate = withNodeOptions(func(o *node.Options) { o.Config.SnapshotBytesPerSecond = 1 << 10 })
+
+func TestLeaderlessSnapshotDoesNotDelayReinstatement(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario) *Machine{
+		"leader":   func(s *scenario) *Machine { return s.leader },
+		"follower": func(s *scenario) *Machine { return s.other },
+	}, func(s *scenario, getVictim func(*scenario) *Machine) {
+		s.putRows(12)
+		s.failFlushes(s.parentID, s.follower)
+		s.putRows(12)
+		s.True(s.killDuringRebuild(s.parentID, leftKey, getVictim(s)))
+	}, withMinimalSnapshotRate)
+}
+
+func TestLeaderlessSnapshotReplacesStoreThatStaysUnwritable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putRows(12)
+		s.failFlushes(s.parentID, s.follower)
+		s.putRows(12)
+		s.waitForFailingReplicaStop(s.parentID)
+		s.injectErrors(fmt.Sprintf("^create .*/%d-0/", s.parentID), syscall.EROFS, s.follower)
+		s.other.Kill()
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+		s.put(leftKey, "1")
+	}, withMinimalSnapshotRate)
+}
+
+func TestKnownBugUncutChildWaitsForLeaderlessSnapshot(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withMinimalSnapshotRate})
+	s.putRows(60)
+	isApplied := s.killDuringRebuild(s.splitWithFailingCut().RightId, rightKey, s.other)
+	knownbugs.ExpectFailure(t, "HANG-28", !isApplied, "a child took no write for 9 s, although its cut could succeed again")
 }
