@@ -11,3 +11,5 @@
 **Test.** `TestStalledBackupPinsNoFiles` fails without the fix.
 
 **Cost.** A per-shard read starts over if its shard splits or moves meanwhile. It used to finish, and to delay the deletion of the store.
+
+**A remainder**, found by the model tester `rebuilds` (`rebuilds/stalled-per-shard-backup-pins-tables.sh`): a stalled per-shard read kept the tables of expired rows on a full disk, as only the store's close revoked it. A read now also ends if one `Send` has blocked for 10 s and less than 1 GiB is free. A read that progresses continues, so such a node can still be backed up. `TestStalledReadEndsOnlyOnLowDisk` checks that.

@@ -14,4 +14,8 @@
 
 **Tests.** `TestStoreThatKeepsFailingEndsInRebuild` and `TestFailingStoresOfDifferentShardsAreAllRebuilt` fail without the fix. `TestFailingReplicaRunsWhileItsShardNeedsIt` and `TestFailedFlushesOnAllNodesStopNoReplica` show what must not stop.
 
-**Cost.** A fault of over 10 s on one replica costs a snapshot. If a second voter fails before that has arrived, the shard waits until the voter returns or the store can be opened again.
+**Cost.** A fault of over 10 s on one replica costs a snapshot. If a second voter fails before that has arrived, the shard waits until the voter returns, the store can be opened again, or a new snapshot has arrived.
+
+**A regression**, found by the model tester `rebuilds` (`rebuilds/snapshot-delays-reinstatement.sh`): after that second failure, the remaining voter started a snapshot, whose files kept postponing the inspection of a store that was writable again. An offer from a shard without a leader now ends the wait. That changes only the time of the inspection, not its checks. Opening a store in an unwritable directory ended the process in the simulation, so a write probe precedes it. See `TestLeaderlessSnapshotDoesNotDelayReinstatement` and `TestLeaderlessSnapshotReplacesStoreThatStaysUnwritable`.
+
+**Open (HANG-28).** A child that stopped before its first flush still waits for that snapshot. Its reinstatement repeats the cut, and a cut that failed again would refuse every snapshot until the voter returned. `TestKnownBugUncutChildWaitsForLeaderlessSnapshot` shows it.

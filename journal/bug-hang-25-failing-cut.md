@@ -12,4 +12,4 @@
 
 **Tests.** `TestCutThatKeepsFailingEndsInRebuild`, which the fix of LOSS-3 had removed, is back, and never clears its fault. It, `TestFailingCutDoesNotHoldUpSibling` and `TestChildThatCannotBeCutIsCollected` fail without the fix.
 
-**Cost.** If children start at different times, the row count of that node's split verification covers only the last of them. Each is still compared.
+**A regression**, found by the model tester `rebuilds` (`rebuilds/split-verify-omits-uncut-child.sh`): `shard split --verify` exited 0 for a node with an uncut child, because the first child's comparison was recorded as the whole result. `splitVerification` now sums the comparisons, and records success only after the last. `TestFailingCutDoesNotHoldUpSibling` checks that.
