@@ -29,3 +29,5 @@ The window was 4 MiB. A request above 64 KiB takes one more round trip, and a gR
 ## Alternatives
 
 Not built: unary calls that wait for room. Each holds up to 64 KiB meanwhile, so 4,096 of them would fill the pool again.
+
+**A test that was wrong.** `TestConcurrentLargePutsAreAppliedOrRejected` failed once in CI under `-race`, and in 6 of 8 copies on one core. The server closed the connection after a stall of 1 s, as documented. Counting unread bytes as progress still left 4 of 8 failures, so it is the starved client that stalls; that change was dropped. This test and that of batch reads now exempt their connection from eviction, so a deadlock shows as a timeout.

@@ -138,9 +138,21 @@ func TestIdleStreamsAreBoundedAndLockNobodyOut(t *testing.T) {
 	waitUntilPoolsAreEmpty(t, small)
 }
 
+// dialWithoutEviction returns a client whose connection the server never closes as stalled.
+// On a busy machine the client does stall for a second. A deadlock still ends the calls, at their timeout.
+func dialWithoutEviction(t *testing.T, server *testServer) pb.KVClient {
+	kv := pb.NewKVClient(dialGRPC(t, server.address, nil))
+	_, err := kv.GetRoutes(newTimeoutContext(t), &pb.GetRoutesRequest{})
+	require.NoError(t, err)
+	server.connections.mutex.Lock()
+	defer server.connections.mutex.Unlock()
+	clear(server.connections.open)
+	return kv
+}
+
 func TestConcurrentLargePutsAreAppliedOrRejected(t *testing.T) {
 	server, small := startSmallServer(t)
-	kv, ctx, value := pb.NewKVClient(dialGRPC(t, server.address, nil)), newTimeoutContext(t), make([]byte, pb.MaxValueBytes)
+	kv, ctx, value := dialWithoutEviction(t, server), newTimeoutContext(t), make([]byte, pb.MaxValueBytes)
 	var group errgroup.Group
 	var appliedCount atomic.Int64
 	for range 150 {
@@ -188,7 +200,7 @@ func (n waitingNode) Execute(requests []*pb.Request, responder Responder) {
 func TestConcurrentLargeBatchGetsAreServedOrRefused(t *testing.T) {
 	server, small := startSmallServer(t)
 	server.Start(waitingNode{(*server.node.Load()).(*fakeNode)})
-	kv, ctx := pb.NewKVClient(dialGRPC(t, server.address, nil)), newTimeoutContext(t)
+	kv, ctx := dialWithoutEviction(t, server), newTimeoutContext(t)
 	var group errgroup.Group
 	for range 8 {
 		group.Go(func() error {
