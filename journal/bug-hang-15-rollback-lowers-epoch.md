@@ -15,9 +15,12 @@ also drops the epochs of the nodes with which it shares no shard; pings have cor
 **Safety.** A higher floor only makes peers refuse more copies. An epoch protects against a copy that trusts its
 detector, and [none does](bug-loss-10-marked-disk-trusted-too-early.md) before every disk is marked.
 
-**Not covered.** A cluster that 729ebc2 raised to version 2 after a rollback keeps any wrong epoch. It cannot be told from
-a right one, which protects against an old copy.
+**A cluster that 729ebc2 raised to version 2** kept such epochs, and a wrong one cannot be told from a right one. It need
+not be: a shard's members now [relay their epochs](bug-limit-3-undetected-old-disks.md) to a node that joins it. So a node
+resets, at its start, each epoch that 729ebc2 stored for a node with which it shares no shard. Entries of this release have `is_monotonic`, and stay.
 
-**Tests.** `TestRollbackDoesNotLowerDiskEpoch`, `TestUpgradeDropsEpochsOfNodesThatShareNoShard`.
+**Tests.** `TestRollbackDoesNotLowerDiskEpoch`, `TestUpgradeDropsEpochsOfNodesThatShareNoShard`,
+`TestEpochFromBeforeRollbackDoesNotStopRepair`. As a known bug, the last gave the wrong epoch to a node that shared the system shard with
+its peer. Pings correct that before the version can rise, so the test now moves that replica away first.
 
-**Cost.** Nine bytes in the identity.
+**Cost.** Nine bytes in the identity, and two for each peer.

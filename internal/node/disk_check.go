@@ -114,7 +114,7 @@ func (n *Node) checkDisk() error {
 	// has risen, some peer may still accept such a release on a copy of this disk.
 	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()) &&
 		directory.DecodeSavedVersion(records.Identity().DirectoryState) >= ids.ClusterVersion2
-	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs)
+	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs, n.collectShardMembers())
 	n.detectorPeer = detector.LoadPeer()
 
 	c := &n.diskCheck

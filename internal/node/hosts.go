@@ -18,8 +18,8 @@ import (
 // replicaHost implements replica.Host.
 type replicaHost struct{ *Node }
 
-func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage) {
-	h.sendWithEpoch(to, &peerpb.Message{Replica: message})
+func (h replicaHost) Send(to ids.NodeID, message *peerpb.ReplicaMessage, members ...*pb.Replica) {
+	h.sendWithEpoch(to, &peerpb.Message{Replica: message, MemberEpochs: h.listMemberEpochs(members)})
 }
 
 func (h replicaHost) GetQueuedBytes(to ids.NodeID) int { return h.options.Network.GetQueuedBytes(to) }

@@ -224,6 +224,7 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 		if !n.checkPeerEpoch(from, message) {
 			continue
 		}
+		n.adoptMemberEpochs(message.MemberEpochs)
 		if message.CarriedPing != nil {
 			n.shared.Peers.ReceiveCarried(from, message.CarriedPing)
 		}

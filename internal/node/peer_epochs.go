@@ -11,12 +11,12 @@ import (
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
-// peerEpochs holds the highest disk epoch that each other node has announced.
+// peerEpochs holds the highest disk epoch that each other node is known to have announced.
 //
 // A disk that starts on another machine begins a higher epoch, and its replicas
 // recover. Each needs replies from a majority of the other voters, and a node
 // replies only once the epoch is durable here. So every majority that an older
-// copy could join has a node that refuses its messages.
+// copy could join has a node that refuses its messages, and tells the others (member_epochs.go).
 type peerEpochs struct {
 	mu                         sync.RWMutex
 	highest, appended, durable map[ids.NodeID]diskEpoch
@@ -24,9 +24,16 @@ type peerEpochs struct {
 	rollbacks map[ids.NodeID]*peerRollback
 }
 
-func newPeerEpochs(stored []*statepb.PeerEpoch) *peerEpochs {
+// newPeerEpochs resets an epoch that may be too high, unless its node is in shardMembers, whose
+// pings have corrected it. The members of a shard that this node joins later relay the right one.
+func newPeerEpochs(stored []*statepb.PeerEpoch, shardMembers map[ids.NodeID]bool) *peerEpochs {
 	p := &peerEpochs{durable: make(map[ids.NodeID]diskEpoch), rollbacks: make(map[ids.NodeID]*peerRollback)}
 	p.markStored(p.durable, stored)
+	for _, entry := range stored {
+		if peer := ids.NodeID(entry.NodeId); !entry.IsMonotonic && !shardMembers[peer] {
+			p.durable[peer] = 0 // The key remains a sign of the node.
+		}
+	}
 	p.highest, p.appended = maps.Clone(p.durable), maps.Clone(p.durable)
 	return p
 }
@@ -44,6 +51,21 @@ func (p *peerEpochs) recordEpoch(peer ids.NodeID, epoch diskEpoch) diskEpoch {
 		delete(p.rollbacks, peer)
 	}
 	return previous
+}
+
+// raiseEpoch is recordEpoch for an epoch that does not show which release peer runs now.
+func (p *peerEpochs) raiseEpoch(peer ids.NodeID, epoch diskEpoch) diskEpoch {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	previous := p.highest[peer]
+	p.highest[peer] = max(previous, epoch)
+	return previous
+}
+
+func (p *peerEpochs) getHighest(peer ids.NodeID) diskEpoch {
+	p.mu.RLock()
+	defer p.mu.RUnlock()
+	return p.highest[peer]
 }
 
 func (p *peerEpochs) isDurable(peer ids.NodeID, epoch diskEpoch) bool {
@@ -82,7 +104,7 @@ func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
 	p.mu.RLock()
 	defer p.mu.RUnlock()
 	for _, peer := range slices.Sorted(maps.Keys(p.highest)) {
-		entries = append(entries, &statepb.PeerEpoch{NodeId: uint64(peer), DiskEpoch: uint64(p.highest[peer])})
+		entries = append(entries, &statepb.PeerEpoch{NodeId: uint64(peer), DiskEpoch: uint64(p.highest[peer]), IsMonotonic: true})
 	}
 	return entries
 }

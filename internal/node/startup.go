@@ -104,10 +104,7 @@ func (n *Node) Start() (err error) {
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
-		VerifyFile: shared.Engine.VerifyFile,
-		Send: func(to ids.NodeID, message *peerpb.SnapshotMessage) {
-			options.Network.Send(to, &peerpb.Message{Snapshot: message})
-		},
+		VerifyFile: shared.Engine.VerifyFile, Send: n.sendSnapshotMessage,
 	})
 	n.gateway = gateway.New(gateway.Options{
 		Runtime: options.Runtime, Self: shared.NodeID, Routes: n.routes, Send: n.sendWithPing,

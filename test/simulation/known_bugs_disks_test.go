@@ -7,8 +7,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -54,19 +52,6 @@ func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {
 	s.expectLostWrite("LIMIT-3", s.leader)
 }
 
-func TestKnownBugOldCopyElectsReplicaThatNeverHeardFromNewerCopy(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
-	returnToOriginal := s.follower.Migrate()
-	s.Network.Block(s.follower, s.spare)
-	s.follower.Start()
-	s.waitForRecovery(s.follower, s.parentID)
-	s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
-	s.WaitUntil("the replica has moved", func() bool { return len(s.listStores(s.other, s.parentID)) == 0 })
-	s.other.Kill()
-	s.loseWriteOfFollower(s.spare, returnToOriginal)
-	s.expectLostWrite("LIMIT-3", s.spare)
-}
-
 func TestKnownBugEarlierReleaseChangesCopiesUnnoticed(t *testing.T) {
 	s := newScenario(t, 1, []scenarioOption{withFirstClusterVersion})
 	s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
@@ -77,21 +62,4 @@ func TestKnownBugEarlierReleaseChangesCopiesUnnoticed(t *testing.T) {
 	s.RunFor(100 * time.Millisecond)
 	s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
 	s.expectLostWrite("LOSS-9", s.other)
-}
-
-func TestKnownBugEpochFromBeforeRollbackStopsRepair(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
-	// 729ebc2 kept this epoch when it raised the version, although a rollback had lowered the leader's.
-	reboot(s.spare)
-	s.editIdentity(s.spare, ids.MaxClusterVersion, func(identity *statepb.Identity) {
-		identity.PeerEpochs = []*statepb.PeerEpoch{{NodeId: uint64(s.leader.ID), DiskEpoch: 1 << 63}}
-	})
-	s.other.Kill()
-	s.spare.Start()
-	s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
-	s.RunFor(5 * time.Second)
-	write := s.NewClient().Submit(NewPut(leftKey, "1"))
-	s.RunUntil(write.IsApplied, 8*time.Second)
-	knownbugs.ExpectFailure(t, "HANG-15", !write.IsApplied(),
-		fmt.Sprintf("with two intact voters, the shard reports %q", s.findUnavailableReason(s.leader, s.parentID)))
 }

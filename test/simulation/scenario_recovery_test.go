@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -242,11 +241,7 @@ func (s *scenario) requireCandidateLoses(appends *Filter, finishElection func())
 
 func TestForgottenVoteElectsNoLeaderAmongFiveVoters(t *testing.T) {
 	runScenario(t, func(s *scenario) {
-		for _, m := range s.Machines {
-			if !slices.Contains([]*Machine{s.leader, s.follower, s.other}, m) {
-				s.moveReplica(s.parentID, &Machine{}, m)
-			}
-		}
+		s.addTwoVoters()
 		s.RunFor(500 * time.Millisecond)
 		finishElection := s.forgetVote(s.FindRoute(splitKey).Shard, s.spare)
 		s.waitForRecovery(s.follower, s.parentID)

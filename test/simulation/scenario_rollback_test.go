@@ -6,6 +6,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/raftlog"
@@ -207,4 +208,28 @@ func TestSoleVoterConsultsNodesOfEarlierRelease(t *testing.T) {
 		replicaMessages.Release()
 		s.requireValue(leftKey, "1")
 	}, withFirstClusterVersion, withNodeCount(1))
+}
+
+func TestEpochFromBeforeRollbackDoesNotStopRepair(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		// Between nodes that share a shard, the first ping corrects a wrong epoch.
+		systemID := uint64(ids.SystemShard)
+		for _, m := range s.Machines {
+			if m != s.spare && len(s.listStores(m, systemID)) == 0 {
+				s.executeCommandThrough(s.leader, s.newMove(systemID, s.spare, m))
+			}
+		}
+		s.WaitUntil("the spare node holds no replica", func() bool { return len(s.listStores(s.spare, systemID)) == 0 })
+		// 729ebc2 kept this epoch when it raised the version, although a rollback had lowered the leader's.
+		reboot(s.spare)
+		s.editIdentity(s.spare, ids.MaxClusterVersion, func(identity *statepb.Identity) {
+			identity.PeerEpochs = []*statepb.PeerEpoch{{NodeId: uint64(s.leader.ID), DiskEpoch: 1 << 63}}
+		})
+		s.other.Kill()
+		s.spare.Start()
+		s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
+		s.RunFor(5 * time.Second)
+		write := s.NewClient().Submit(NewPut(leftKey, "1"))
+		s.True(s.RunUntil(write.IsApplied, 8*time.Second), s.findUnavailableReason(s.leader, s.parentID))
+	}, withNodeCount(4))
 }

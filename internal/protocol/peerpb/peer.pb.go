@@ -76,7 +76,7 @@ func (x Absence_Reason) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Absence_Reason.Descriptor instead.
 func (Absence_Reason) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12, 0}
 }
 
 // In the order of an attempt.
@@ -136,14 +136,16 @@ func (x CaptureMessage_Step) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use CaptureMessage_Step.Descriptor instead.
 func (CaptureMessage_Step) EnumDescriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28, 0}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29, 0}
 }
 
-// Message is one-way. Besides disk_epoch and carried_ping, exactly one field is set.
+// Message is one-way. Exactly one of the fields after carried_ping is set.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The epoch of the sender's disk, on the messages that an old copy of it must not send.
 	DiskEpoch uint64 `protobuf:"fixed64,12,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	// The highest epochs that the sender knows for the members of the message's shard.
+	MemberEpochs []*MemberEpoch `protobuf:"bytes,7,rep,name=member_epochs,json=memberEpochs,proto3" json:"member_epochs,omitempty"`
 	// A ping that costs no packet of its own. Its reply may wait for another message.
 	CarriedPing *Ping `protobuf:"bytes,11,opt,name=carried_ping,json=carriedPing,proto3" json:"carried_ping,omitempty"`
 	// Control lane.
@@ -200,6 +202,13 @@ func (x *Message) GetDiskEpoch() uint64 {
 		return x.DiskEpoch
 	}
 	return 0
+}
+
+func (x *Message) GetMemberEpochs() []*MemberEpoch {
+	if x != nil {
+		return x.MemberEpochs
+	}
+	return nil
 }
 
 func (x *Message) GetCarriedPing() *Ping {
@@ -279,6 +288,58 @@ func (x *Message) GetDirectory() []byte {
 	return nil
 }
 
+type MemberEpoch struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskEpoch     uint64                 `protobuf:"fixed64,2,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MemberEpoch) Reset() {
+	*x = MemberEpoch{}
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MemberEpoch) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MemberEpoch) ProtoMessage() {}
+
+func (x *MemberEpoch) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MemberEpoch.ProtoReflect.Descriptor instead.
+func (*MemberEpoch) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *MemberEpoch) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *MemberEpoch) GetDiskEpoch() uint64 {
+	if x != nil {
+		return x.DiskEpoch
+	}
+	return 0
+}
+
 type MessageBatch struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Messages []*Message             `protobuf:"bytes,1,rep,name=messages,proto3" json:"messages,omitempty"`
@@ -290,7 +351,7 @@ type MessageBatch struct {
 
 func (x *MessageBatch) Reset() {
 	*x = MessageBatch{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +363,7 @@ func (x *MessageBatch) String() string {
 func (*MessageBatch) ProtoMessage() {}
 
 func (x *MessageBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[1]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +376,7 @@ func (x *MessageBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MessageBatch.ProtoReflect.Descriptor instead.
 func (*MessageBatch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{1}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MessageBatch) GetMessages() []*Message {
@@ -352,7 +413,7 @@ type ReplicaMessage struct {
 
 func (x *ReplicaMessage) Reset() {
 	*x = ReplicaMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +425,7 @@ func (x *ReplicaMessage) String() string {
 func (*ReplicaMessage) ProtoMessage() {}
 
 func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[2]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +438,7 @@ func (x *ReplicaMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMessage.ProtoReflect.Descriptor instead.
 func (*ReplicaMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaMessage) GetShardId() uint64 {
@@ -468,7 +529,7 @@ type CommitHint struct {
 
 func (x *CommitHint) Reset() {
 	*x = CommitHint{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +541,7 @@ func (x *CommitHint) String() string {
 func (*CommitHint) ProtoMessage() {}
 
 func (x *CommitHint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[3]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +554,7 @@ func (x *CommitHint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitHint.ProtoReflect.Descriptor instead.
 func (*CommitHint) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CommitHint) GetTerm() uint64 {
@@ -539,7 +600,7 @@ type Raft struct {
 
 func (x *Raft) Reset() {
 	*x = Raft{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +612,7 @@ func (x *Raft) String() string {
 func (*Raft) ProtoMessage() {}
 
 func (x *Raft) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[4]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +625,7 @@ func (x *Raft) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Raft.ProtoReflect.Descriptor instead.
 func (*Raft) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Raft) GetType() int32 {
@@ -684,7 +745,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +757,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[5]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +770,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -752,7 +813,7 @@ type SplitReport struct {
 
 func (x *SplitReport) Reset() {
 	*x = SplitReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -764,7 +825,7 @@ func (x *SplitReport) String() string {
 func (*SplitReport) ProtoMessage() {}
 
 func (x *SplitReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[6]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -777,7 +838,7 @@ func (x *SplitReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitReport.ProtoReflect.Descriptor instead.
 func (*SplitReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SplitReport) GetSplitId() uint64 {
@@ -812,7 +873,7 @@ type RecoveryQuery struct {
 
 func (x *RecoveryQuery) Reset() {
 	*x = RecoveryQuery{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +885,7 @@ func (x *RecoveryQuery) String() string {
 func (*RecoveryQuery) ProtoMessage() {}
 
 func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[7]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +898,7 @@ func (x *RecoveryQuery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryQuery.ProtoReflect.Descriptor instead.
 func (*RecoveryQuery) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{7}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RecoveryQuery) GetNonce() uint64 {
@@ -874,7 +935,7 @@ type RecoveryReply struct {
 
 func (x *RecoveryReply) Reset() {
 	*x = RecoveryReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +947,7 @@ func (x *RecoveryReply) String() string {
 func (*RecoveryReply) ProtoMessage() {}
 
 func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[8]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +960,7 @@ func (x *RecoveryReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoveryReply.ProtoReflect.Descriptor instead.
 func (*RecoveryReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RecoveryReply) GetNonce() uint64 {
@@ -971,7 +1032,7 @@ type DescriptorExchange struct {
 
 func (x *DescriptorExchange) Reset() {
 	*x = DescriptorExchange{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -983,7 +1044,7 @@ func (x *DescriptorExchange) String() string {
 func (*DescriptorExchange) ProtoMessage() {}
 
 func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[9]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -996,7 +1057,7 @@ func (x *DescriptorExchange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescriptorExchange.ProtoReflect.Descriptor instead.
 func (*DescriptorExchange) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DescriptorExchange) GetShardId() uint64 {
@@ -1031,7 +1092,7 @@ type Wake struct {
 
 func (x *Wake) Reset() {
 	*x = Wake{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1104,7 @@ func (x *Wake) String() string {
 func (*Wake) ProtoMessage() {}
 
 func (x *Wake) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[10]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1117,7 @@ func (x *Wake) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wake.ProtoReflect.Descriptor instead.
 func (*Wake) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Wake) GetResignedTerm() uint64 {
@@ -1076,7 +1137,7 @@ type Absence struct {
 
 func (x *Absence) Reset() {
 	*x = Absence{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1149,7 @@ func (x *Absence) String() string {
 func (*Absence) ProtoMessage() {}
 
 func (x *Absence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[11]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1162,7 @@ func (x *Absence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Absence.ProtoReflect.Descriptor instead.
 func (*Absence) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Absence) GetReason() Absence_Reason {
@@ -1148,7 +1209,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1160,7 +1221,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[12]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1173,7 +1234,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Ping) GetBootId() uint64 {
@@ -1305,7 +1366,7 @@ type HealthSample struct {
 
 func (x *HealthSample) Reset() {
 	*x = HealthSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1317,7 +1378,7 @@ func (x *HealthSample) String() string {
 func (*HealthSample) ProtoMessage() {}
 
 func (x *HealthSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[13]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1330,7 +1391,7 @@ func (x *HealthSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HealthSample.ProtoReflect.Descriptor instead.
 func (*HealthSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{13}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *HealthSample) GetLogSyncMicros() uint32 {
@@ -1391,7 +1452,7 @@ type LinkSample struct {
 
 func (x *LinkSample) Reset() {
 	*x = LinkSample{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1464,7 @@ func (x *LinkSample) String() string {
 func (*LinkSample) ProtoMessage() {}
 
 func (x *LinkSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[14]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1477,7 @@ func (x *LinkSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LinkSample.ProtoReflect.Descriptor instead.
 func (*LinkSample) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{14}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *LinkSample) GetNodeId() uint64 {
@@ -1474,7 +1535,7 @@ type Forward struct {
 
 func (x *Forward) Reset() {
 	*x = Forward{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1547,7 @@ func (x *Forward) String() string {
 func (*Forward) ProtoMessage() {}
 
 func (x *Forward) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[15]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1560,7 @@ func (x *Forward) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Forward.ProtoReflect.Descriptor instead.
 func (*Forward) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{15}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Forward) GetId() uint64 {
@@ -1558,7 +1619,7 @@ type ForwardReply struct {
 
 func (x *ForwardReply) Reset() {
 	*x = ForwardReply{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1631,7 @@ func (x *ForwardReply) String() string {
 func (*ForwardReply) ProtoMessage() {}
 
 func (x *ForwardReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[16]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1644,7 @@ func (x *ForwardReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardReply.ProtoReflect.Descriptor instead.
 func (*ForwardReply) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{16}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ForwardReply) GetId() uint64 {
@@ -1638,7 +1699,7 @@ type ForwardProbe struct {
 
 func (x *ForwardProbe) Reset() {
 	*x = ForwardProbe{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1650,7 +1711,7 @@ func (x *ForwardProbe) String() string {
 func (*ForwardProbe) ProtoMessage() {}
 
 func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[17]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1663,7 +1724,7 @@ func (x *ForwardProbe) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ForwardProbe.ProtoReflect.Descriptor instead.
 func (*ForwardProbe) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{17}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ForwardProbe) GetSentNanos() int64 {
@@ -1715,7 +1776,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1788,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[18]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1801,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{18}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Command) GetShardId() uint64 {
@@ -1889,7 +1950,7 @@ type GetStatus struct {
 
 func (x *GetStatus) Reset() {
 	*x = GetStatus{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1962,7 @@ func (x *GetStatus) String() string {
 func (*GetStatus) ProtoMessage() {}
 
 func (x *GetStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[19]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1975,7 @@ func (x *GetStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetStatus.ProtoReflect.Descriptor instead.
 func (*GetStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{19}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
 }
 
 // Move replaces a replica: learner, snapshot, joint consensus. With only
@@ -1937,7 +1998,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1949,7 +2010,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[20]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1962,7 +2023,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{20}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetFromNodeId() uint64 {
@@ -2020,7 +2081,7 @@ type CommandResult struct {
 
 func (x *CommandResult) Reset() {
 	*x = CommandResult{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2093,7 @@ func (x *CommandResult) String() string {
 func (*CommandResult) ProtoMessage() {}
 
 func (x *CommandResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[21]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2106,7 @@ func (x *CommandResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommandResult.ProtoReflect.Descriptor instead.
 func (*CommandResult) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{21}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CommandResult) GetCode() uint32 {
@@ -2095,7 +2156,7 @@ type SnapshotMessage struct {
 
 func (x *SnapshotMessage) Reset() {
 	*x = SnapshotMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2168,7 @@ func (x *SnapshotMessage) String() string {
 func (*SnapshotMessage) ProtoMessage() {}
 
 func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[22]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2181,7 @@ func (x *SnapshotMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotMessage.ProtoReflect.Descriptor instead.
 func (*SnapshotMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{22}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SnapshotMessage) GetTransferId() uint64 {
@@ -2197,7 +2258,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2209,7 +2270,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[23]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2222,7 +2283,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{23}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SnapshotOffer) GetShard() *v1.Shard {
@@ -2311,7 +2372,7 @@ type SeedReport struct {
 
 func (x *SeedReport) Reset() {
 	*x = SeedReport{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2323,7 +2384,7 @@ func (x *SeedReport) String() string {
 func (*SeedReport) ProtoMessage() {}
 
 func (x *SeedReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[24]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2336,7 +2397,7 @@ func (x *SeedReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeedReport.ProtoReflect.Descriptor instead.
 func (*SeedReport) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{24}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SeedReport) GetLearnerId() uint64 {
@@ -2384,7 +2445,7 @@ type SnapshotFile struct {
 
 func (x *SnapshotFile) Reset() {
 	*x = SnapshotFile{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2396,7 +2457,7 @@ func (x *SnapshotFile) String() string {
 func (*SnapshotFile) ProtoMessage() {}
 
 func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[25]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2409,7 +2470,7 @@ func (x *SnapshotFile) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFile.ProtoReflect.Descriptor instead.
 func (*SnapshotFile) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{25}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *SnapshotFile) GetName() string {
@@ -2438,7 +2499,7 @@ type SnapshotChunk struct {
 
 func (x *SnapshotChunk) Reset() {
 	*x = SnapshotChunk{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2450,7 +2511,7 @@ func (x *SnapshotChunk) String() string {
 func (*SnapshotChunk) ProtoMessage() {}
 
 func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[26]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2463,7 +2524,7 @@ func (x *SnapshotChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotChunk.ProtoReflect.Descriptor instead.
 func (*SnapshotChunk) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{26}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SnapshotChunk) GetIndex() uint64 {
@@ -2497,7 +2558,7 @@ type SnapshotEnd struct {
 
 func (x *SnapshotEnd) Reset() {
 	*x = SnapshotEnd{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2509,7 +2570,7 @@ func (x *SnapshotEnd) String() string {
 func (*SnapshotEnd) ProtoMessage() {}
 
 func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[27]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2522,7 +2583,7 @@ func (x *SnapshotEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotEnd.ProtoReflect.Descriptor instead.
 func (*SnapshotEnd) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{27}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SnapshotEnd) GetError() string {
@@ -2553,7 +2614,7 @@ type CaptureMessage struct {
 
 func (x *CaptureMessage) Reset() {
 	*x = CaptureMessage{}
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2565,7 +2626,7 @@ func (x *CaptureMessage) String() string {
 func (*CaptureMessage) ProtoMessage() {}
 
 func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[28]
+	mi := &file_internal_protocol_peerpb_peer_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2578,7 +2639,7 @@ func (x *CaptureMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CaptureMessage.ProtoReflect.Descriptor instead.
 func (*CaptureMessage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{28}
+	return file_internal_protocol_peerpb_peer_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *CaptureMessage) GetCaptureId() uint64 {
@@ -2641,10 +2702,11 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xa1\x05\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xe4\x05\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
-	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x128\n" +
+	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
+	"\rmember_epochs\x18\a \x03(\v2\x1c.splitkv.peer.v1.MemberEpochR\fmemberEpochs\x128\n" +
 	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x129\n" +
 	"\areplica\x18\x01 \x01(\v2\x1f.splitkv.peer.v1.ReplicaMessageR\areplica\x12)\n" +
 	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +
@@ -2655,7 +2717,11 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +
-	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"s\n" +
+	"\tdirectory\x18\x06 \x01(\fR\tdirectory\"E\n" +
+	"\vMemberEpoch\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\"s\n" +
 	"\fMessageBatch\x124\n" +
 	"\bmessages\x18\x01 \x03(\v2\x18.splitkv.peer.v1.MessageR\bmessages\x12-\n" +
 	"\x12is_acknowledgement\x18\x02 \x01(\bR\x11isAcknowledgement\"\xcc\x04\n" +
@@ -2897,100 +2963,102 @@ func file_internal_protocol_peerpb_peer_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_peerpb_peer_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_protocol_peerpb_peer_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(Absence_Reason)(0),           // 0: splitkv.peer.v1.Absence.Reason
 	(CaptureMessage_Step)(0),      // 1: splitkv.peer.v1.CaptureMessage.Step
 	(*Message)(nil),               // 2: splitkv.peer.v1.Message
-	(*MessageBatch)(nil),          // 3: splitkv.peer.v1.MessageBatch
-	(*ReplicaMessage)(nil),        // 4: splitkv.peer.v1.ReplicaMessage
-	(*CommitHint)(nil),            // 5: splitkv.peer.v1.CommitHint
-	(*Raft)(nil),                  // 6: splitkv.peer.v1.Raft
-	(*Entry)(nil),                 // 7: splitkv.peer.v1.Entry
-	(*SplitReport)(nil),           // 8: splitkv.peer.v1.SplitReport
-	(*RecoveryQuery)(nil),         // 9: splitkv.peer.v1.RecoveryQuery
-	(*RecoveryReply)(nil),         // 10: splitkv.peer.v1.RecoveryReply
-	(*DescriptorExchange)(nil),    // 11: splitkv.peer.v1.DescriptorExchange
-	(*Wake)(nil),                  // 12: splitkv.peer.v1.Wake
-	(*Absence)(nil),               // 13: splitkv.peer.v1.Absence
-	(*Ping)(nil),                  // 14: splitkv.peer.v1.Ping
-	(*HealthSample)(nil),          // 15: splitkv.peer.v1.HealthSample
-	(*LinkSample)(nil),            // 16: splitkv.peer.v1.LinkSample
-	(*Forward)(nil),               // 17: splitkv.peer.v1.Forward
-	(*ForwardReply)(nil),          // 18: splitkv.peer.v1.ForwardReply
-	(*ForwardProbe)(nil),          // 19: splitkv.peer.v1.ForwardProbe
-	(*Command)(nil),               // 20: splitkv.peer.v1.Command
-	(*GetStatus)(nil),             // 21: splitkv.peer.v1.GetStatus
-	(*Move)(nil),                  // 22: splitkv.peer.v1.Move
-	(*CommandResult)(nil),         // 23: splitkv.peer.v1.CommandResult
-	(*SnapshotMessage)(nil),       // 24: splitkv.peer.v1.SnapshotMessage
-	(*SnapshotOffer)(nil),         // 25: splitkv.peer.v1.SnapshotOffer
-	(*SeedReport)(nil),            // 26: splitkv.peer.v1.SeedReport
-	(*SnapshotFile)(nil),          // 27: splitkv.peer.v1.SnapshotFile
-	(*SnapshotChunk)(nil),         // 28: splitkv.peer.v1.SnapshotChunk
-	(*SnapshotEnd)(nil),           // 29: splitkv.peer.v1.SnapshotEnd
-	(*CaptureMessage)(nil),        // 30: splitkv.peer.v1.CaptureMessage
-	(*v1.SplitProgress)(nil),      // 31: splitkv.v1.SplitProgress
-	(*v1.Shard)(nil),              // 32: splitkv.v1.Shard
-	(*v1.Request)(nil),            // 33: splitkv.v1.Request
-	(*v1.Response)(nil),           // 34: splitkv.v1.Response
-	(*v1.SplitShardRequest)(nil),  // 35: splitkv.v1.SplitShardRequest
-	(*v1.SetCopyRateRequest)(nil), // 36: splitkv.v1.SetCopyRateRequest
-	(*v1.ShardStatus)(nil),        // 37: splitkv.v1.ShardStatus
-	(*v1.SplitShardResponse)(nil), // 38: splitkv.v1.SplitShardResponse
+	(*MemberEpoch)(nil),           // 3: splitkv.peer.v1.MemberEpoch
+	(*MessageBatch)(nil),          // 4: splitkv.peer.v1.MessageBatch
+	(*ReplicaMessage)(nil),        // 5: splitkv.peer.v1.ReplicaMessage
+	(*CommitHint)(nil),            // 6: splitkv.peer.v1.CommitHint
+	(*Raft)(nil),                  // 7: splitkv.peer.v1.Raft
+	(*Entry)(nil),                 // 8: splitkv.peer.v1.Entry
+	(*SplitReport)(nil),           // 9: splitkv.peer.v1.SplitReport
+	(*RecoveryQuery)(nil),         // 10: splitkv.peer.v1.RecoveryQuery
+	(*RecoveryReply)(nil),         // 11: splitkv.peer.v1.RecoveryReply
+	(*DescriptorExchange)(nil),    // 12: splitkv.peer.v1.DescriptorExchange
+	(*Wake)(nil),                  // 13: splitkv.peer.v1.Wake
+	(*Absence)(nil),               // 14: splitkv.peer.v1.Absence
+	(*Ping)(nil),                  // 15: splitkv.peer.v1.Ping
+	(*HealthSample)(nil),          // 16: splitkv.peer.v1.HealthSample
+	(*LinkSample)(nil),            // 17: splitkv.peer.v1.LinkSample
+	(*Forward)(nil),               // 18: splitkv.peer.v1.Forward
+	(*ForwardReply)(nil),          // 19: splitkv.peer.v1.ForwardReply
+	(*ForwardProbe)(nil),          // 20: splitkv.peer.v1.ForwardProbe
+	(*Command)(nil),               // 21: splitkv.peer.v1.Command
+	(*GetStatus)(nil),             // 22: splitkv.peer.v1.GetStatus
+	(*Move)(nil),                  // 23: splitkv.peer.v1.Move
+	(*CommandResult)(nil),         // 24: splitkv.peer.v1.CommandResult
+	(*SnapshotMessage)(nil),       // 25: splitkv.peer.v1.SnapshotMessage
+	(*SnapshotOffer)(nil),         // 26: splitkv.peer.v1.SnapshotOffer
+	(*SeedReport)(nil),            // 27: splitkv.peer.v1.SeedReport
+	(*SnapshotFile)(nil),          // 28: splitkv.peer.v1.SnapshotFile
+	(*SnapshotChunk)(nil),         // 29: splitkv.peer.v1.SnapshotChunk
+	(*SnapshotEnd)(nil),           // 30: splitkv.peer.v1.SnapshotEnd
+	(*CaptureMessage)(nil),        // 31: splitkv.peer.v1.CaptureMessage
+	(*v1.SplitProgress)(nil),      // 32: splitkv.v1.SplitProgress
+	(*v1.Shard)(nil),              // 33: splitkv.v1.Shard
+	(*v1.Request)(nil),            // 34: splitkv.v1.Request
+	(*v1.Response)(nil),           // 35: splitkv.v1.Response
+	(*v1.SplitShardRequest)(nil),  // 36: splitkv.v1.SplitShardRequest
+	(*v1.SetCopyRateRequest)(nil), // 37: splitkv.v1.SetCopyRateRequest
+	(*v1.ShardStatus)(nil),        // 38: splitkv.v1.ShardStatus
+	(*v1.SplitShardResponse)(nil), // 39: splitkv.v1.SplitShardResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
-	14, // 0: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
-	4,  // 1: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
-	14, // 2: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
-	11, // 3: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
-	11, // 4: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
-	30, // 5: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
-	17, // 6: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
-	18, // 7: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
-	24, // 8: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
-	2,  // 9: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
-	6,  // 10: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
-	8,  // 11: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
-	9,  // 12: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
-	10, // 13: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
-	13, // 14: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
-	26, // 15: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
-	12, // 16: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
-	5,  // 17: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
-	7,  // 18: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
-	31, // 19: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
-	32, // 20: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
-	32, // 21: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
-	32, // 22: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
-	0,  // 23: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
-	15, // 24: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
-	16, // 25: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
-	33, // 26: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
-	20, // 27: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
-	19, // 28: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	34, // 29: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
-	23, // 30: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
-	19, // 31: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
-	21, // 32: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
-	35, // 33: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
-	22, // 34: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
-	36, // 35: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
-	37, // 36: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
-	38, // 37: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	25, // 38: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	28, // 39: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	28, // 40: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	29, // 41: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	32, // 42: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	27, // 43: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 44: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	37, // 45: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
+	15, // 1: splitkv.peer.v1.Message.carried_ping:type_name -> splitkv.peer.v1.Ping
+	5,  // 2: splitkv.peer.v1.Message.replica:type_name -> splitkv.peer.v1.ReplicaMessage
+	15, // 3: splitkv.peer.v1.Message.ping:type_name -> splitkv.peer.v1.Ping
+	12, // 4: splitkv.peer.v1.Message.descriptor_query:type_name -> splitkv.peer.v1.DescriptorExchange
+	12, // 5: splitkv.peer.v1.Message.descriptor_reply:type_name -> splitkv.peer.v1.DescriptorExchange
+	31, // 6: splitkv.peer.v1.Message.capture:type_name -> splitkv.peer.v1.CaptureMessage
+	18, // 7: splitkv.peer.v1.Message.forward:type_name -> splitkv.peer.v1.Forward
+	19, // 8: splitkv.peer.v1.Message.forward_reply:type_name -> splitkv.peer.v1.ForwardReply
+	25, // 9: splitkv.peer.v1.Message.snapshot:type_name -> splitkv.peer.v1.SnapshotMessage
+	2,  // 10: splitkv.peer.v1.MessageBatch.messages:type_name -> splitkv.peer.v1.Message
+	7,  // 11: splitkv.peer.v1.ReplicaMessage.raft:type_name -> splitkv.peer.v1.Raft
+	9,  // 12: splitkv.peer.v1.ReplicaMessage.split_report:type_name -> splitkv.peer.v1.SplitReport
+	10, // 13: splitkv.peer.v1.ReplicaMessage.recovery_query:type_name -> splitkv.peer.v1.RecoveryQuery
+	11, // 14: splitkv.peer.v1.ReplicaMessage.recovery_reply:type_name -> splitkv.peer.v1.RecoveryReply
+	14, // 15: splitkv.peer.v1.ReplicaMessage.absence:type_name -> splitkv.peer.v1.Absence
+	27, // 16: splitkv.peer.v1.ReplicaMessage.seed_report:type_name -> splitkv.peer.v1.SeedReport
+	13, // 17: splitkv.peer.v1.ReplicaMessage.wake:type_name -> splitkv.peer.v1.Wake
+	6,  // 18: splitkv.peer.v1.ReplicaMessage.commit_hint:type_name -> splitkv.peer.v1.CommitHint
+	8,  // 19: splitkv.peer.v1.Raft.entries:type_name -> splitkv.peer.v1.Entry
+	32, // 20: splitkv.peer.v1.SplitReport.progress:type_name -> splitkv.v1.SplitProgress
+	33, // 21: splitkv.peer.v1.SplitReport.frozen_shard:type_name -> splitkv.v1.Shard
+	33, // 22: splitkv.peer.v1.RecoveryReply.shard:type_name -> splitkv.v1.Shard
+	33, // 23: splitkv.peer.v1.DescriptorExchange.shard:type_name -> splitkv.v1.Shard
+	0,  // 24: splitkv.peer.v1.Absence.reason:type_name -> splitkv.peer.v1.Absence.Reason
+	16, // 25: splitkv.peer.v1.Ping.health:type_name -> splitkv.peer.v1.HealthSample
+	17, // 26: splitkv.peer.v1.HealthSample.links:type_name -> splitkv.peer.v1.LinkSample
+	34, // 27: splitkv.peer.v1.Forward.requests:type_name -> splitkv.v1.Request
+	21, // 28: splitkv.peer.v1.Forward.command:type_name -> splitkv.peer.v1.Command
+	20, // 29: splitkv.peer.v1.Forward.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	35, // 30: splitkv.peer.v1.ForwardReply.responses:type_name -> splitkv.v1.Response
+	24, // 31: splitkv.peer.v1.ForwardReply.result:type_name -> splitkv.peer.v1.CommandResult
+	20, // 32: splitkv.peer.v1.ForwardReply.probe:type_name -> splitkv.peer.v1.ForwardProbe
+	22, // 33: splitkv.peer.v1.Command.get_status:type_name -> splitkv.peer.v1.GetStatus
+	36, // 34: splitkv.peer.v1.Command.split:type_name -> splitkv.v1.SplitShardRequest
+	23, // 35: splitkv.peer.v1.Command.move:type_name -> splitkv.peer.v1.Move
+	37, // 36: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	38, // 37: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
+	39, // 38: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
+	26, // 39: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	29, // 40: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	29, // 41: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	30, // 42: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	33, // 43: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	28, // 44: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 45: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	38, // 46: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }
@@ -2998,7 +3066,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 	if File_internal_protocol_peerpb_peer_proto != nil {
 		return
 	}
-	file_internal_protocol_peerpb_peer_proto_msgTypes[18].OneofWrappers = []any{
+	file_internal_protocol_peerpb_peer_proto_msgTypes[19].OneofWrappers = []any{
 		(*Command_GetStatus)(nil),
 		(*Command_Split)(nil),
 		(*Command_AbortSplitId)(nil),
@@ -3014,7 +3082,7 @@ func file_internal_protocol_peerpb_peer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_peerpb_peer_proto_rawDesc), len(file_internal_protocol_peerpb_peer_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -670,7 +670,7 @@ type Identity struct {
 	DiskEpoch uint64 `protobuf:"varint,4,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// What the directory service needs to start while the system shard is down.
 	DirectoryState []byte `protobuf:"bytes,5,opt,name=directory_state,json=directoryState,proto3" json:"directory_state,omitempty"`
-	// The highest disk_epoch that each other node has announced.
+	// The highest disk_epoch of each other node, as announced by it or relayed by a member of its shards.
 	PeerEpochs []*PeerEpoch `protobuf:"bytes,6,rep,name=peer_epochs,json=peerEpochs,proto3" json:"peer_epochs,omitempty"`
 	// The floor of the next disk_epoch. Earlier releases preserve it as an unknown field.
 	HighestDiskEpoch uint64 `protobuf:"fixed64,7,opt,name=highest_disk_epoch,json=highestDiskEpoch,proto3" json:"highest_disk_epoch,omitempty"`
@@ -758,9 +758,11 @@ func (x *Identity) GetHighestDiskEpoch() uint64 {
 }
 
 type PeerEpoch struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	DiskEpoch     uint64                 `protobuf:"fixed64,2,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	NodeId    uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskEpoch uint64                 `protobuf:"fixed64,2,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	// Unset if 729ebc2 wrote the entry. That release can keep an epoch that a rollback has since lowered.
+	IsMonotonic   bool `protobuf:"varint,3,opt,name=is_monotonic,json=isMonotonic,proto3" json:"is_monotonic,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -807,6 +809,13 @@ func (x *PeerEpoch) GetDiskEpoch() uint64 {
 		return x.DiskEpoch
 	}
 	return 0
+}
+
+func (x *PeerEpoch) GetIsMonotonic() bool {
+	if x != nil {
+		return x.IsMonotonic
+	}
+	return false
 }
 
 var File_internal_protocol_statepb_state_proto protoreflect.FileDescriptor
@@ -886,11 +895,12 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x0fdirectory_state\x18\x05 \x01(\fR\x0edirectoryState\x12<\n" +
 	"\vpeer_epochs\x18\x06 \x03(\v2\x1b.splitkv.state.v1.PeerEpochR\n" +
 	"peerEpochs\x12,\n" +
-	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\"C\n" +
+	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\"f\n" +
 	"\tPeerEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
-	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpochB8Z6github.com/finchline/splitkv/internal/protocol/statepbb\x06proto3"
+	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\x12!\n" +
+	"\fis_monotonic\x18\x03 \x01(\bR\visMonotonicB8Z6github.com/finchline/splitkv/internal/protocol/statepbb\x06proto3"
 
 var (
 	file_internal_protocol_statepb_state_proto_rawDescOnce sync.Once

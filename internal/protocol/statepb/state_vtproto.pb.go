@@ -267,6 +267,7 @@ func (m *PeerEpoch) CloneVT() *PeerEpoch {
 	r := new(PeerEpoch)
 	r.NodeId = m.NodeId
 	r.DiskEpoch = m.DiskEpoch
+	r.IsMonotonic = m.IsMonotonic
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -675,6 +676,9 @@ func (this *PeerEpoch) EqualVT(that *PeerEpoch) bool {
 		return false
 	}
 	if this.DiskEpoch != that.DiskEpoch {
+		return false
+	}
+	if this.IsMonotonic != that.IsMonotonic {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1312,6 +1316,16 @@ func (m *PeerEpoch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsMonotonic {
+		i--
+		if m.IsMonotonic {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.DiskEpoch != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.DiskEpoch))
@@ -1613,6 +1627,9 @@ func (m *PeerEpoch) SizeVT() (n int) {
 	}
 	if m.DiskEpoch != 0 {
 		n += 9
+	}
+	if m.IsMonotonic {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3043,6 +3060,26 @@ func (m *PeerEpoch) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMonotonic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMonotonic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4496,6 +4533,26 @@ func (m *PeerEpoch) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.DiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsMonotonic", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsMonotonic = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

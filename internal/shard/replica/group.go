@@ -152,7 +152,7 @@ func (g *group) sendRaft(message *raftpb.Message) {
 func (g *group) send(to ids.ReplicaID, message *peerpb.ReplicaMessage) {
 	message.ShardId, message.FromReplicaId, message.ToReplicaId = uint64(g.replica.shardID), uint64(g.replica.id), uint64(to)
 	if node := g.findNode(to); node != 0 {
-		g.replica.shared.Host.Send(node, message)
+		g.replica.shared.Host.Send(node, message, listRelayedMembers(g.replica.applied.Shard, message)...)
 	}
 }
 

@@ -49,8 +49,8 @@ type Shared struct {
 
 // Host is a replica's view of its node. No method blocks.
 type Host interface {
-	// Send may lose message.
-	Send(to ids.NodeID, message *peerpb.ReplicaMessage)
+	// Send may lose message. It relays the disk epochs of members.
+	Send(to ids.NodeID, message *peerpb.ReplicaMessage, members ...*pb.Replica)
 	// GetQueuedBytes returns the size of the messages of Send that have not left for the node yet.
 	GetQueuedBytes(to ids.NodeID) int
 	// SendDescriptorQuery may lose query. A reply goes to Replica.ReceiveDescriptor.

@@ -55,15 +55,19 @@ func (c *recoveryDriver) restart() {
 // recover. done follows every message that its Raft queue had been given to send.
 func (r *Replica) RestartRecovery(done func()) {
 	r.post(func() {
-		r.processBatch()
-		if raft := r.group.raft; raft.IsCandidate() || raft.IsPreCandidate() || r.group.isLeader() {
-			raft.RaiseTerm(raft.GetLatestTerm() + 1)
-		}
-		r.wake()
+		r.returnToFollower()
 		r.recovery.restart()
 		r.processBatch()
 	})
 	r.queue.Post(done)
+}
+
+func (r *Replica) returnToFollower() {
+	r.processBatch()
+	if raft := r.group.raft; raft.IsCandidate() || raft.IsPreCandidate() || r.group.isLeader() {
+		raft.RaiseTerm(raft.GetLatestTerm() + 1)
+	}
+	r.wake()
 }
 
 func (c *recoveryDriver) tick() {
