@@ -146,6 +146,14 @@ type Message struct {
 	DiskEpoch uint64 `protobuf:"fixed64,12,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// The highest epochs that the sender knows for the members of the message's shard.
 	MemberEpochs []*MemberEpoch `protobuf:"bytes,7,rep,name=member_epochs,json=memberEpochs,proto3" json:"member_epochs,omitempty"`
+	// As in Ping. For a release of cluster version 1, the receiver sets it from the last ping on the connection.
+	BootId uint64 `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	// The synced position of the sender's log when its process started, and now.
+	StartPosition uint64 `protobuf:"varint,9,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
+	LogPosition   uint64 `protobuf:"varint,10,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	// The latest disk_epoch and log_position that the sender has seen from the receiver.
+	ReceiverDiskEpoch   uint64 `protobuf:"fixed64,16,opt,name=receiver_disk_epoch,json=receiverDiskEpoch,proto3" json:"receiver_disk_epoch,omitempty"`
+	ReceiverLogPosition uint64 `protobuf:"varint,17,opt,name=receiver_log_position,json=receiverLogPosition,proto3" json:"receiver_log_position,omitempty"`
 	// A ping that costs no packet of its own. Its reply may wait for another message.
 	CarriedPing *Ping `protobuf:"bytes,11,opt,name=carried_ping,json=carriedPing,proto3" json:"carried_ping,omitempty"`
 	// Control lane.
@@ -209,6 +217,41 @@ func (x *Message) GetMemberEpochs() []*MemberEpoch {
 		return x.MemberEpochs
 	}
 	return nil
+}
+
+func (x *Message) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *Message) GetStartPosition() uint64 {
+	if x != nil {
+		return x.StartPosition
+	}
+	return 0
+}
+
+func (x *Message) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
+func (x *Message) GetReceiverDiskEpoch() uint64 {
+	if x != nil {
+		return x.ReceiverDiskEpoch
+	}
+	return 0
+}
+
+func (x *Message) GetReceiverLogPosition() uint64 {
+	if x != nil {
+		return x.ReceiverLogPosition
+	}
+	return 0
 }
 
 func (x *Message) GetCarriedPing() *Ping {
@@ -2702,11 +2745,17 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xe4\x05\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xab\a\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
-	"\rmember_epochs\x18\a \x03(\v2\x1c.splitkv.peer.v1.MemberEpochR\fmemberEpochs\x128\n" +
+	"\rmember_epochs\x18\a \x03(\v2\x1c.splitkv.peer.v1.MemberEpochR\fmemberEpochs\x12\x17\n" +
+	"\aboot_id\x18\b \x01(\x06R\x06bootId\x12%\n" +
+	"\x0estart_position\x18\t \x01(\x04R\rstartPosition\x12!\n" +
+	"\flog_position\x18\n" +
+	" \x01(\x04R\vlogPosition\x12.\n" +
+	"\x13receiver_disk_epoch\x18\x10 \x01(\x06R\x11receiverDiskEpoch\x122\n" +
+	"\x15receiver_log_position\x18\x11 \x01(\x04R\x13receiverLogPosition\x128\n" +
 	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x129\n" +
 	"\areplica\x18\x01 \x01(\v2\x1f.splitkv.peer.v1.ReplicaMessageR\areplica\x12)\n" +
 	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +

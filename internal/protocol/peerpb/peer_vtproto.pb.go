@@ -29,6 +29,11 @@ func (m *Message) CloneVT() *Message {
 	}
 	r := new(Message)
 	r.DiskEpoch = m.DiskEpoch
+	r.BootId = m.BootId
+	r.StartPosition = m.StartPosition
+	r.LogPosition = m.LogPosition
+	r.ReceiverDiskEpoch = m.ReceiverDiskEpoch
+	r.ReceiverLogPosition = m.ReceiverLogPosition
 	r.CarriedPing = m.CarriedPing.CloneVT()
 	r.Replica = m.Replica.CloneVT()
 	r.Ping = m.Ping.CloneVT()
@@ -917,6 +922,15 @@ func (this *Message) EqualVT(that *Message) bool {
 			}
 		}
 	}
+	if this.BootId != that.BootId {
+		return false
+	}
+	if this.StartPosition != that.StartPosition {
+		return false
+	}
+	if this.LogPosition != that.LogPosition {
+		return false
+	}
 	if !this.CarriedPing.EqualVT(that.CarriedPing) {
 		return false
 	}
@@ -930,6 +944,12 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.DescriptorReply.EqualVT(that.DescriptorReply) {
+		return false
+	}
+	if this.ReceiverDiskEpoch != that.ReceiverDiskEpoch {
+		return false
+	}
+	if this.ReceiverLogPosition != that.ReceiverLogPosition {
 		return false
 	}
 	if !this.Capture.EqualVT(that.Capture) {
@@ -2228,6 +2248,21 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.ReceiverLogPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverLogPosition))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
+	}
+	if m.ReceiverDiskEpoch != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceiverDiskEpoch))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
+	}
 	if m.DescriptorReply != nil {
 		size, err := m.DescriptorReply.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2269,6 +2304,22 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
 		i--
 		dAtA[i] = 0x5a
+	}
+	if m.LogPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogPosition))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.StartPosition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartPosition))
+		i--
+		dAtA[i] = 0x48
+	}
+	if m.BootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.BootId))
+		i--
+		dAtA[i] = 0x41
 	}
 	if len(m.MemberEpochs) > 0 {
 		for iNdEx := len(m.MemberEpochs) - 1; iNdEx >= 0; iNdEx-- {
@@ -4681,6 +4732,15 @@ func (m *Message) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.BootId != 0 {
+		n += 9
+	}
+	if m.StartPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartPosition))
+	}
+	if m.LogPosition != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogPosition))
+	}
 	if m.CarriedPing != nil {
 		l = m.CarriedPing.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -4698,6 +4758,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.DescriptorReply != nil {
 		l = m.DescriptorReply.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReceiverDiskEpoch != 0 {
+		n += 10
+	}
+	if m.ReceiverLogPosition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiverLogPosition))
 	}
 	if m.Capture != nil {
 		l = m.Capture.SizeVT()
@@ -5925,6 +5991,54 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartPosition", wireType)
+			}
+			m.StartPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogPosition", wireType)
+			}
+			m.LogPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CarriedPing", wireType)
@@ -6053,6 +6167,35 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverDiskEpoch", wireType)
+			}
+			m.ReceiverDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiverDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverLogPosition", wireType)
+			}
+			m.ReceiverLogPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverLogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capture", wireType)
@@ -11632,6 +11775,54 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 8:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BootId", wireType)
+			}
+			m.BootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.BootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartPosition", wireType)
+			}
+			m.StartPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LogPosition", wireType)
+			}
+			m.LogPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 11:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CarriedPing", wireType)
@@ -11760,6 +11951,35 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverDiskEpoch", wireType)
+			}
+			m.ReceiverDiskEpoch = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiverDiskEpoch = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverLogPosition", wireType)
+			}
+			m.ReceiverLogPosition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverLogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Capture", wireType)

@@ -674,8 +674,10 @@ type Identity struct {
 	PeerEpochs []*PeerEpoch `protobuf:"bytes,6,rep,name=peer_epochs,json=peerEpochs,proto3" json:"peer_epochs,omitempty"`
 	// The floor of the next disk_epoch. Earlier releases preserve it as an unknown field.
 	HighestDiskEpoch uint64 `protobuf:"fixed64,7,opt,name=highest_disk_epoch,json=highestDiskEpoch,proto3" json:"highest_disk_epoch,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Earlier releases preserve it as an unknown field.
+	PeerPositions []*PeerPosition `protobuf:"bytes,8,rep,name=peer_positions,json=peerPositions,proto3" json:"peer_positions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Identity) Reset() {
@@ -757,6 +759,90 @@ func (x *Identity) GetHighestDiskEpoch() uint64 {
 	return 0
 }
 
+func (x *Identity) GetPeerPositions() []*PeerPosition {
+	if x != nil {
+		return x.PeerPositions
+	}
+	return nil
+}
+
+// PeerPosition holds the highest log position that a node has announced, with the other fields of that peer.v1.Message.
+type PeerPosition struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	DiskEpoch     uint64                 `protobuf:"fixed64,2,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
+	BootId        uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
+	StartPosition uint64                 `protobuf:"varint,4,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
+	LogPosition   uint64                 `protobuf:"varint,5,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PeerPosition) Reset() {
+	*x = PeerPosition{}
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PeerPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PeerPosition) ProtoMessage() {}
+
+func (x *PeerPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PeerPosition.ProtoReflect.Descriptor instead.
+func (*PeerPosition) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *PeerPosition) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *PeerPosition) GetDiskEpoch() uint64 {
+	if x != nil {
+		return x.DiskEpoch
+	}
+	return 0
+}
+
+func (x *PeerPosition) GetBootId() uint64 {
+	if x != nil {
+		return x.BootId
+	}
+	return 0
+}
+
+func (x *PeerPosition) GetStartPosition() uint64 {
+	if x != nil {
+		return x.StartPosition
+	}
+	return 0
+}
+
+func (x *PeerPosition) GetLogPosition() uint64 {
+	if x != nil {
+		return x.LogPosition
+	}
+	return 0
+}
+
 type PeerEpoch struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	NodeId    uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
@@ -769,7 +855,7 @@ type PeerEpoch struct {
 
 func (x *PeerEpoch) Reset() {
 	*x = PeerEpoch{}
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +867,7 @@ func (x *PeerEpoch) String() string {
 func (*PeerEpoch) ProtoMessage() {}
 
 func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_statepb_state_proto_msgTypes[6]
+	mi := &file_internal_protocol_statepb_state_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +880,7 @@ func (x *PeerEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PeerEpoch.ProtoReflect.Descriptor instead.
 func (*PeerEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{6}
+	return file_internal_protocol_statepb_state_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PeerEpoch) GetNodeId() uint64 {
@@ -884,7 +970,7 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
 	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
-	"\vDAMAGE_ROWS\x10\x03\"\x9d\x02\n" +
+	"\vDAMAGE_ROWS\x10\x03\"\xe4\x02\n" +
 	"\bIdentity\x12%\n" +
 	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
 	"\n" +
@@ -895,7 +981,15 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x0fdirectory_state\x18\x05 \x01(\fR\x0edirectoryState\x12<\n" +
 	"\vpeer_epochs\x18\x06 \x03(\v2\x1b.splitkv.state.v1.PeerEpochR\n" +
 	"peerEpochs\x12,\n" +
-	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\"f\n" +
+	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\x12E\n" +
+	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\"\xa9\x01\n" +
+	"\fPeerPosition\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\x12\x17\n" +
+	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12%\n" +
+	"\x0estart_position\x18\x04 \x01(\x04R\rstartPosition\x12!\n" +
+	"\flog_position\x18\x05 \x01(\x04R\vlogPosition\"f\n" +
 	"\tPeerEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
@@ -915,7 +1009,7 @@ func file_internal_protocol_statepb_state_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_statepb_state_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_protocol_statepb_state_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(Catalog_State)(0),            // 0: splitkv.state.v1.Catalog.State
 	(Catalog_Damage)(0),           // 1: splitkv.state.v1.Catalog.Damage
@@ -925,28 +1019,30 @@ var file_internal_protocol_statepb_state_proto_goTypes = []any{
 	(*SplitAbort)(nil),            // 5: splitkv.state.v1.SplitAbort
 	(*Catalog)(nil),               // 6: splitkv.state.v1.Catalog
 	(*Identity)(nil),              // 7: splitkv.state.v1.Identity
-	(*PeerEpoch)(nil),             // 8: splitkv.state.v1.PeerEpoch
-	(*v1.Shard)(nil),              // 9: splitkv.v1.Shard
-	(*v1.Split)(nil),              // 10: splitkv.v1.Split
-	(*v1.SetCopyRateRequest)(nil), // 11: splitkv.v1.SetCopyRateRequest
+	(*PeerPosition)(nil),          // 8: splitkv.state.v1.PeerPosition
+	(*PeerEpoch)(nil),             // 9: splitkv.state.v1.PeerEpoch
+	(*v1.Shard)(nil),              // 10: splitkv.v1.Shard
+	(*v1.Split)(nil),              // 11: splitkv.v1.Split
+	(*v1.SetCopyRateRequest)(nil), // 12: splitkv.v1.SetCopyRateRequest
 }
 var file_internal_protocol_statepb_state_proto_depIdxs = []int32{
-	9,  // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
-	10, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
-	10, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
+	10, // 0: splitkv.state.v1.Applied.shard:type_name -> splitkv.v1.Shard
+	11, // 1: splitkv.state.v1.Applied.split:type_name -> splitkv.v1.Split
+	11, // 2: splitkv.state.v1.Control.split_begin:type_name -> splitkv.v1.Split
 	4,  // 3: splitkv.state.v1.Control.split_commit:type_name -> splitkv.state.v1.SplitCommit
 	5,  // 4: splitkv.state.v1.Control.split_abort:type_name -> splitkv.state.v1.SplitAbort
-	9,  // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
-	11, // 6: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
+	10, // 5: splitkv.state.v1.Control.membership:type_name -> splitkv.v1.Shard
+	12, // 6: splitkv.state.v1.Control.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
 	0,  // 7: splitkv.state.v1.Catalog.state:type_name -> splitkv.state.v1.Catalog.State
-	9,  // 8: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
+	10, // 8: splitkv.state.v1.Catalog.shard:type_name -> splitkv.v1.Shard
 	1,  // 9: splitkv.state.v1.Catalog.damage:type_name -> splitkv.state.v1.Catalog.Damage
-	8,  // 10: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	9,  // 10: splitkv.state.v1.Identity.peer_epochs:type_name -> splitkv.state.v1.PeerEpoch
+	8,  // 11: splitkv.state.v1.Identity.peer_positions:type_name -> splitkv.state.v1.PeerPosition
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_statepb_state_proto_init() }
@@ -968,7 +1064,7 @@ func file_internal_protocol_statepb_state_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_statepb_state_proto_rawDesc), len(file_internal_protocol_statepb_state_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
