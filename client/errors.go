@@ -7,10 +7,15 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 )
 
 // ErrNotFound is returned by Get for an absent key.
 var ErrNotFound = errors.New("key not found")
+
+// ErrSnapshotLost is wrapped by the RejectedError of a read that cannot finish a large partition from
+// the snapshot of its first records. Discard that partition's records, and read it again from its start.
+var ErrSnapshotLost = partitionread.ErrSnapshotLost
 
 // Reason says why a request was rejected.
 type Reason = pb.Failure_Reason
@@ -95,6 +100,9 @@ func convertOutcome(ctx context.Context, response *pb.Response) error {
 	// The call's timer can fire just before the context's own.
 	if deadline, ok := ctx.Deadline(); ok && cause == nil && time.Until(deadline) <= 0 {
 		cause = context.DeadlineExceeded
+	}
+	if failure.GetSnapshotLost() {
+		cause = ErrSnapshotLost
 	}
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return &RejectedError{Reason: failure.GetReason(), Message: failure.GetMessage(), RetryDelay: failure.RetryDelay(), cause: cause}

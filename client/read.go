@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 )
 
 // Record is a key with its value.
@@ -20,8 +21,8 @@ type Record struct {
 	Version uint64
 	// ExpiresAt is the zero Time if the record has no TTL.
 	ExpiresAt time.Time
-	// DividesPartition means that the read reached a limit at this record, so the rest of its
-	// partition comes from a later snapshot. The caller may then see part of a transaction.
+	// DividesPartition means that the rest of the record's partition comes from a later snapshot: a page
+	// has reached a limit below 1,000, or a node runs an earlier release. The two may each hold part of a transaction.
 	DividesPartition bool
 }
 
@@ -48,7 +49,7 @@ func (c *Client) Get(ctx context.Context, key string) (Record, error) {
 
 // BatchGet returns one record for each key, in order, with Version 0 for an
 // absent key. Each read is linearizable. The keys of one partition are read from one
-// snapshot, unless their records reach 2 MiB (see Record.DividesPartition); different partitions are not.
+// snapshot; different partitions are not.
 func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error) {
 	if len(keys) == 0 {
 		return nil, nil
@@ -63,14 +64,17 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 	}
 	records := make([]Record, len(keys))
 	err := c.executeByShard(ctx, sorted, func(start, end int, timeout time.Duration) (int, error) {
-		response, err := c.executeWithin(ctx, &pb.Request{Get: &pb.BatchGetRequest{Keys: sorted[start:end]}}, timeout)
-		for offset, record := range response.Records[:min(len(response.Records), end-start)] {
+		deadline := readClock() + timeout
+		result, err := partitionread.ReadBatch(sorted[start:end], func(get *pb.BatchGetRequest) (*pb.Response, error) {
+			return c.executeWithin(ctx, &pb.Request{Get: get}, deadline-readClock())
+		}, func() {})
+		for offset, record := range result.Records {
 			index := order[start+offset]
 			records[index] = convertRecord(record)
 			records[index].Key = keys[index]
-			records[index].DividesPartition = offset == len(response.Records)-1 && continuesPartition(sorted[start+offset:])
+			records[index].DividesPartition = slices.Contains(result.DividedIndexes, offset)
 		}
-		return len(response.Records), err
+		return len(result.Records), err
 	})
 	if err != nil {
 		return nil, err
@@ -78,22 +82,21 @@ func (c *Client) BatchGet(ctx context.Context, keys ...string) ([]Record, error)
 	return records, nil
 }
 
-// continuesPartition reports whether ascending has a second key, in the partition of its first.
-func continuesPartition(ascending [][]byte) bool {
-	return len(ascending) > 1 && bytes.Equal(keys.Partition(ascending[0]), keys.Partition(ascending[1]))
-}
-
 // Page is one part of a scan.
 type Page struct {
 	Records []Record
 	// NextStart continues the scan, and is empty after the last page. A page
 	// ends at a shard's or a partition's boundary, so it can be short or empty before then.
+	// Pass it back unchanged: inside a large partition, it also names the snapshot.
 	NextStart string
 }
 
 // ScanPage returns the first records of [start, end), at most limit of them.
 // An empty end means no upper bound, and a zero limit means 1,000 plus the rest of
 // the last partition. A page is one snapshot.
+//
+// The pages of a large partition share one snapshot, or fail with ErrSnapshotLost. The exception
+// is a page of exactly limit records, for a limit below 1,000: the next page is a new read.
 func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Page, error) {
 	if limit < 0 || limit > pb.MaxScanLimit {
 		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
@@ -106,29 +109,35 @@ func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Pa
 		page.Records = append(page.Records, convertRecord(record))
 	}
 	if count := len(page.Records); count > 0 {
-		page.Records[count-1].DividesPartition = !keys.IsPartitionBoundary(response.NextStart)
+		page.Records[count-1].DividesPartition = !keys.IsPartitionBoundary(response.NextStart) && !partitionread.IsCursor(page.NextStart)
 	}
 	return page, err
 }
 
 // Scan yields the records of [start, end) in key order, and stops after an
-// error. Each partition below 10,000 records and 2 MiB is read linearizably from one
-// snapshot, so the scan sees all of a transaction or none. Record.DividesPartition marks
-// where a larger one is divided. The whole scan is not one snapshot.
+// error. Each partition is read linearizably from one snapshot, so the scan sees
+// all of a transaction or none. The whole scan is not one snapshot.
+//
+// It reads about 64 MiB of a partition before it yields the first record. Within
+// that, it starts again if the snapshot is lost; later, it may yield ErrSnapshotLost.
 func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, error] {
+	readPage := func(start string) ([]Record, string, error) {
+		page, err := c.ScanPage(ctx, start, end, 0)
+		return page.Records, page.NextStart, err
+	}
 	return func(yield func(Record, error) bool) {
 		for next := start; ; {
-			page, err := c.ScanPage(ctx, next, end, 0)
+			records, nextStart, err := partitionread.JoinPages(next, readPage)
 			if err != nil {
 				yield(Record{}, err)
 				return
 			}
-			for _, record := range page.Records {
+			for _, record := range records {
 				if !yield(record, nil) {
 					return
 				}
 			}
-			if next = page.NextStart; next == "" {
+			if next = nextStart; next == "" {
 				return
 			}
 		}

@@ -1,30 +1,56 @@
-# LIMIT-2: a read divided a partition silently (partly fixed)
+# LIMIT-2: a read of a large partition could see half of a transaction
 
 **Found by** the model that listed the promises: docs/guarantees.md excused it.
 
-**How it showed.** A page ended after 200,000 deleted or expired rows, even inside a partition of two records. It also
-ends at 10,000 records or 2 MiB. The next page is another snapshot, and nothing told the caller.
+**How it showed.** A response ended inside a partition at 10,000 records, 2 MiB or 200,000 dead rows. A transaction deleted
+`p#a` and `p#c` between two pages, and the scan returned `p#a` without `p#c`.
 
-**Cause.** The bound on a page's work applied to its first partition too.
+**Cause.** Each request read a new snapshot.
 
-**Fix.** Dead rows end a page only between partitions. Where records divide one, the Go client sets
-`Record.DividesPartition`, and `get`, `scan` and `export` warn. Both follow from the existing response.
+## Fix
 
-**Cost.** A page's work is no longer bounded within its first partition. One with so many dead rows that passing them
-outlasts the request's timeout cannot be scanned whole until compactions drop them, and each attempt occupies one of
-the node's tasks for scans. This was not measured.
+- The node pins the snapshot (`storage.Pins`), within limits of time, count and memory. A store that closes drops its pins.
+- A scan's `next_start` names the pin (`keys.Cursor`). It is still a bound between two keys, so existing programs get
+  the snapshot, earlier releases forward it, and no cluster version is needed. A get names it in `snapshot_id`.
+- The cursor holds a CRC-64 of the keys and versions returned. A leader without the pin reads that range again. Versions
+  never repeat, so after a match the earlier pages are also pages of the new snapshot. A mismatch is `snapshot_lost`.
+- A caller that still holds all of the partition's records starts again (`partitionread`).
 
-## Open
+## What failed, or was not built
 
-A partition of 10,000 records or 2 MiB is still several snapshots. The mark is a warning, not a fix, and a unary
-`BatchGet` has none. A fix is possible. These were considered, and none was built:
-
-| Option | Obstacle |
+| Option | Result |
 |---|---|
-| One page for the whole partition | A response's memory is unbounded |
-| Read twice, and compare | Wrong: a record that transactions move between two pages can be missed both times |
-| The first page carries a digest of the rest, and a mismatch fails the scan | A partition that is written constantly could never be scanned or exported |
-| The leader keeps the snapshot between pages | The right design. It needs a cursor in the protocol and in relays, a bound on pinned memory tables, and an error once a failover or a split loses it |
+| Never end a page at dead rows of its first partition (the first fix) | Nothing bounded or cancelled a page's work. With cursors the bound is back, and counts bytes too: a partition loaded with 3,000,000 rows that expired took 15 pages, the slowest 67 ms |
+| Pin the first page's snapshot as it is | Wrong: on an idle shard, later pages returned records that had expired before the scan began. The read now advances log time first |
+| Hide those records by the clock | Not built: a write in flight may still extend one |
+| A cursor in a new field | Not built: existing programs would stay wrong, and 729ebc2 refuses unknown fields |
+| The digest alone | Not built: a partition that is written constantly could never be read |
+| Read twice, and compare | Not built: a record that moves between two pages can be missed both times |
+| Copy the partition's rows out of the memory tables | Not built: readers would no longer share that memory |
 
-**Tests.** `TestAbsentRowsDivideNoPartition` and `TestReadsReportDividedPartition`;
-`TestKnownBugScanOfLargePartitionSeesHalfOfTransaction` shows the open part.
+## What remains two reads
+
+- **A page that fills a `limit` below 1,000.** After a transaction on both sides of the boundary, the next page is stale or
+  torn, or fails. `test/faults` checks each such page as a linearizable read, and programs keep such a `next_start` for
+  a user's next click, so these pages stay current. The threshold is a choice: the default page size.
+- **A `get` on a stream without `snapshot_id`.** The node cannot tell it from a new read of the same keys, which must not be stale.
+- **A read that an earlier release serves.**
+
+## Cost
+
+- A scan can fail where it used to return a torn partition, and also where the change to its returned records tore nothing.
+- On a shard with TTLs, a large partition's first response is read twice, and waits for one log entry.
+- `Scan` reads up to 32 pages before its first record, even if the caller then stops.
+- Pins keep up to 11% of a node's memory and, for 5 minutes after an abandoned read, overwritten rows on disk.
+- An earlier release refuses a cursor above 4,097 bytes.
+
+## Tests
+
+These fail with pins turned off, or without the rule that they name: `TestScanOfLargePartitionSeesWholeTransaction`,
+`TestEveryReaderTakesLargePartitionFromOneSnapshot`, `TestScanAfterElectionContinuesOrReportsLostSnapshot`,
+`TestLaterResponsesOmitRecordThatExpiredBeforeRead` and `TestAbsentRowsEndPageButNotSnapshot`.
+`internal/storage/pins_test.go` covers the limits.
+
+One run of 100 s on three nodes of 512 MiB read three constantly written partitions (35,000 records, 9 MB and 80 MB) through
+9 splits, 8 transfers and 8 kills of the leader. None of 1,094 successful reads was torn. Go's `Scan` and `BatchGet` failed
+once in 469 reads, on the 80 MB partition. Callers of single pages lost their snapshot 69 times. The largest node peaked at 268 MiB.

@@ -84,8 +84,9 @@ func (n *Node) measureDisk() {
 	n.shared.Peers.SetDiskExhausted(n.diskFreeBytes.Load() < n.shared.GetReserveBytes(replica.AppendReserveShare))
 }
 
-// scheduleBackgroundIO tells compactions how much space is left, and the disk how far they and flushes are behind.
+// scheduleBackgroundIO tells pinned snapshots and compactions how much space is left, and the disk how far they and flushes are behind.
 func (n *Node) scheduleBackgroundIO() {
+	n.shared.Engine.Pins.Trim(n.IsDiskLow())
 	n.shared.Engine.ScheduleCompactions(n.diskFreeBytes.Load())
 	if setUrgency := n.options.SetDiskUrgency; setUrgency != nil {
 		urgency := 0.0

@@ -65,6 +65,8 @@ const (
 
 // Engine holds the caches and budgets that a node's stores share.
 type Engine struct {
+	Pins *Pins
+
 	options  Options
 	shared   *database.Shared
 	rowCache *rowcache.Cache
@@ -89,6 +91,7 @@ func NewEngine(options Options) *Engine {
 		coreCount = 1
 	}
 	return &Engine{
+		Pins:    &Pins{runtime: options.Runtime, maxRetainedBytes: options.MemoryBytes / 2, byID: map[uint64]pin{}},
 		options: options,
 		shared: &database.Shared{
 			FS:               health.NewHaltingFS(options.FS, options.OnFailure),

@@ -214,5 +214,6 @@ func (s *Store) beginClose() fileSet {
 		close(s.closeSignal)
 	}
 	s.isClosed = true
+	s.engine.Pins.removeStore(s)
 	return s.files
 }

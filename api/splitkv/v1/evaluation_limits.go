@@ -7,9 +7,8 @@ import "time"
 // cannot check it, so the shard's leader does.
 const MaxStoredOperandBytes = 8 << 20
 
-// A scan or a batch reads a partition from one snapshot if it returns fewer than
-// MaxScanLimit records and MaxSnapshotReadBytes of keys and values from it. A page that has
-// passed MaxSnapshotSkippedRows deleted or expired rows leaves any partition but its first to the next page.
+// A response to a scan or a batch ends once it has MaxSnapshotReadBytes of keys and values.
+// A page also ends once it has passed MaxSnapshotSkippedRows deleted or expired rows, or fewer large ones.
 const (
 	MaxSnapshotReadBytes   = 2 << 20
 	MaxSnapshotSkippedRows = 200_000

@@ -475,8 +475,10 @@ func (x *GetResponse) GetRecord() *Record {
 }
 
 type BatchGetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Keys          [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Keys  [][]byte               `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Only on a stream: the snapshot_id of the Response that ended inside the partition of the first key.
+	SnapshotId    uint64 `protobuf:"fixed64,2,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -516,6 +518,13 @@ func (x *BatchGetRequest) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *BatchGetRequest) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
 }
 
 type BatchGetResponse struct {
@@ -565,12 +574,14 @@ func (x *BatchGetResponse) GetRecords() []*Record {
 
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Inclusive.
+	// Inclusive: a key, or the next_start of the previous page.
 	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Exclusive; empty means no upper bound.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The most records in the page; zero means 1000 plus the rest of the last
 	// partition. A page divides a partition only if that alone exceeds a limit.
+	// The next page then continues the same snapshot, unless this one holds
+	// exactly limit records, and limit is below 1000.
 	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -631,6 +642,7 @@ type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// The start of the next page; empty after the last page. A page may be short.
+	// Pass it back unchanged: inside a partition, it also names the snapshot.
 	NextStart     []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1288,8 +1300,11 @@ type Failure struct {
 	// The WriteID conflicted and will never apply, but the conflicting value is
 	// no longer known. It is safe to repeat the write with a new sequence.
 	ConflictValueLost bool `protobuf:"varint,6,opt,name=conflict_value_lost,json=conflictValueLost,proto3" json:"conflict_value_lost,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With REASON_INVALID: the read continues a snapshot that no longer exists. Discard
+	// the records of its partition, and read that again. A unary call fails with ABORTED.
+	SnapshotLost  bool `protobuf:"varint,7,opt,name=snapshot_lost,json=snapshotLost,proto3" json:"snapshot_lost,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Failure) Reset() {
@@ -1360,6 +1375,13 @@ func (x *Failure) GetShardTimeMicros() int64 {
 func (x *Failure) GetConflictValueLost() bool {
 	if x != nil {
 		return x.ConflictValueLost
+	}
+	return false
+}
+
+func (x *Failure) GetSnapshotLost() bool {
+	if x != nil {
+		return x.SnapshotLost
 	}
 	return false
 }
@@ -1736,6 +1758,9 @@ type Response struct {
 	// Get: one record for each key of the handled prefix. Scan: the page.
 	Records   []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	NextStart []byte    `protobuf:"bytes,8,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// Get: set if the prefix ends inside a partition, or the request named this snapshot.
+	// Send it with the remaining keys if the first of them is in the last record's partition.
+	SnapshotId uint64 `protobuf:"fixed64,21,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// Load: the length of the handled prefix.
 	LoadedCount uint32 `protobuf:"varint,9,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
 	// Load: the conditional records of that prefix whose keys had another version.
@@ -1834,6 +1859,13 @@ func (x *Response) GetNextStart() []byte {
 		return x.NextStart
 	}
 	return nil
+}
+
+func (x *Response) GetSnapshotId() uint64 {
+	if x != nil {
+		return x.SnapshotId
+	}
+	return 0
 }
 
 func (x *Response) GetLoadedCount() uint32 {
@@ -2476,9 +2508,11 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"GetRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\"9\n" +
 	"\vGetResponse\x12*\n" +
-	"\x06record\x18\x01 \x01(\v2\x12.splitkv.v1.RecordR\x06record\"%\n" +
+	"\x06record\x18\x01 \x01(\v2\x12.splitkv.v1.RecordR\x06record\"F\n" +
 	"\x0fBatchGetRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys\"@\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\x12\x1f\n" +
+	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
+	"snapshotId\"@\n" +
 	"\x10BatchGetResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"K\n" +
 	"\vScanRequest\x12\x14\n" +
@@ -2558,14 +2592,15 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xad\x03\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xd2\x03\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_delay_ms\x18\x03 \x01(\rR\fretryDelayMs\x12\x1c\n" +
 	"\ttransient\x18\x04 \x01(\bR\ttransient\x12*\n" +
 	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
-	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\"\xb3\x01\n" +
+	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\x12#\n" +
+	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\"\xb3\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -2605,7 +2640,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
-	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\x80\x04\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xa1\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2615,7 +2650,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12,\n" +
 	"\arecords\x18\a \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\b \x01(\fR\tnextStart\x12!\n" +
+	"next_start\x18\b \x01(\fR\tnextStart\x12\x1f\n" +
+	"\vsnapshot_id\x18\x15 \x01(\x06R\n" +
+	"snapshotId\x12!\n" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12/\n" +
 	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x12)\n" +
 	"\x06routes\x18\n" +

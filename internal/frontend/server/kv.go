@@ -105,7 +105,7 @@ func (k *kvService) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.WriteR
 	}, nil
 }
 
-// execute waits for the response to request. An invalid request is an error.
+// execute waits for the response to request. An invalid request is an error, beside its response.
 func (k *kvService) execute(ctx context.Context, request *pb.Request, partial *partialResult) (*pb.Response, error) {
 	node, err := k.server.getNode()
 	if err != nil {
@@ -117,9 +117,12 @@ func (k *kvService) execute(ctx context.Context, request *pb.Request, partial *p
 		return nil, status.FromContextError(ctx.Err()).Err()
 	}
 	k.server.counters.requestDurations.Observe(time.Since(start), 1)
+	if response.Failure.GetSnapshotLost() {
+		return response, status.Error(codes.Aborted, response.Failure.Message)
+	}
 	// An unknown outcome stays a response: INVALID_ARGUMENT would say that nothing was written.
 	if response.Outcome == pb.Outcome_OUTCOME_REJECTED && response.Failure.GetReason() == pb.Failure_REASON_INVALID {
-		return nil, status.Error(codes.InvalidArgument, response.Failure.Message)
+		return response, status.Error(codes.InvalidArgument, response.Failure.Message)
 	}
 	return response, nil
 }

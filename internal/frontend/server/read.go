@@ -14,6 +14,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 	"github.com/finchline/splitkv/internal/protocol/routing"
 )
 
@@ -63,6 +64,9 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 	if err := validate(&pb.Request{Get: request}); err != nil {
 		return nil, err
 	}
+	if request.SnapshotId != 0 {
+		return nil, status.Error(codes.InvalidArgument, "snapshot_id is only valid on a stream")
+	}
 	records := make([]*pb.Record, len(request.Keys))
 	var totalBytes atomic.Int64
 	partial := &partialResult{caller: getCaller(ctx).connection}
@@ -71,24 +75,20 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 	group.SetLimit(maxParallelReads)
 	for _, indexes := range groupByShard(node.Routes(), request.Keys) {
 		group.Go(func() error {
+			ascending := make([][]byte, len(indexes))
+			for position, index := range indexes {
+				ascending[position] = request.Keys[index]
+			}
 			// A stale route or a full response leaves a remainder.
 			for len(indexes) > 0 && ctx.Err() == nil {
-				get := &pb.BatchGetRequest{Keys: make([][]byte, len(indexes))}
-				for position, index := range indexes {
-					get.Keys[position] = request.Keys[index]
-				}
-				response, err := k.read(ctx, &pb.Request{Get: get}, partial)
+				prefix, err := k.readBatchPrefix(ctx, ascending, partial, &totalBytes)
 				if err != nil {
 					return err
 				}
-				partial.addResponse(response)
-				if totalBytes.Add(int64(response.SizeVT())) > maxBatchGetBytes {
-					return status.Errorf(codes.OutOfRange, "the records exceed %d bytes; ask for fewer keys", maxBatchGetBytes)
-				}
-				for position, record := range response.Records {
+				for position, record := range prefix {
 					records[indexes[position]] = record
 				}
-				indexes = indexes[len(response.Records):]
+				indexes, ascending = indexes[len(prefix):], ascending[len(prefix):]
 			}
 			if len(indexes) > 0 {
 				return status.FromContextError(ctx.Err()).Err()
@@ -100,6 +100,27 @@ func (k *kvService) BatchGet(ctx context.Context, request *pb.BatchGetRequest) (
 		return nil, err
 	}
 	return &pb.BatchGetResponse{Records: records}, nil
+}
+
+// readBatchPrefix reads whole partitions from the start of the ascending keys, and adds their size to totalBytes.
+func (k *kvService) readBatchPrefix(ctx context.Context, ascending [][]byte, partial *partialResult, totalBytes *atomic.Int64) ([]*pb.Record, error) {
+	var prefixBytes int64
+	result, err := partitionread.ReadBatch(ascending, func(get *pb.BatchGetRequest) (*pb.Response, error) {
+		response, err := k.read(ctx, &pb.Request{Get: get}, partial)
+		if err != nil {
+			return response, err
+		}
+		partial.addResponse(response)
+		byteCount := int64(response.SizeVT())
+		if prefixBytes += byteCount; totalBytes.Add(byteCount) > maxBatchGetBytes {
+			return nil, status.Errorf(codes.OutOfRange, "the records exceed %d bytes; ask for fewer keys", maxBatchGetBytes)
+		}
+		return response, nil
+	}, func() {
+		totalBytes.Add(-prefixBytes)
+		prefixBytes = 0
+	})
+	return result.Records, err
 }
 
 // groupByShard returns the indexes of the keys of each route, in key order, so
@@ -145,6 +166,9 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 		page.Records, page.NextStart = append(page.Records, response.Records...), response.NextStart
 		if size += response.SizeVT(); size >= scanPageBytes || len(page.Records) >= limit || len(page.NextStart) == 0 {
 			break
+		}
+		if !keys.IsPartitionBoundary(page.NextStart) {
+			break // absent rows have used up the work of one page
 		}
 	}
 	return page, nil

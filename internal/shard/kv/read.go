@@ -13,8 +13,8 @@ import (
 // A response ends with the record that takes it to maxResponseBytes.
 const maxResponseBytes = pb.MaxSnapshotReadBytes
 
-// ErrExpiryPending means that a read found a record whose expiry has passed by the clock
-// but not in log time. The caller advances log time and reads again.
+// ErrExpiryPending means that a read found, or may find in a later response, a record whose expiry
+// has passed by the clock but not in log time. The caller advances log time and reads again.
 var ErrExpiryPending = errors.New("record is due to expire")
 
 // Reader answers reads from one snapshot of a shard.
@@ -24,12 +24,19 @@ type Reader struct {
 	LogTime ids.Timestamp
 	// Now is a lower bound on the present; zero disables ErrExpiryPending.
 	Now ids.Timestamp
+	// LatestExpiry is at least the expiry of every record in Source.
+	LatestExpiry ids.Timestamp
+	// PinSource keeps Source for the request that continues a partition, and returns its ID.
+	PinSource func() (snapshotID uint64)
+	// SnapshotID is the ID under which an earlier request pinned Source, or zero.
+	SnapshotID uint64
 
 	storeKey []byte
 }
 
-// Read answers the part of a get or scan that the shard owns. The caller reads
-// the rest from a later snapshot, so the part ends between partitions if it can.
+// Read answers the part of a get or scan that the shard owns. The part ends between
+// partitions if it can, and otherwise names Source for the next request. A request
+// that continues a partition reads no other, because its snapshot may be old.
 func (r *Reader) Read(request *pb.Request) (*pb.Response, error) {
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	if request.Get != nil {
@@ -46,15 +53,34 @@ func (r *Reader) decodeVisible(row []byte) (record, error) {
 	return stored, err
 }
 
+// pinSource returns ErrExpiryPending if any record may be due, because a pinned snapshot's log time cannot advance.
+func (r *Reader) pinSource() (snapshotID uint64, _ error) {
+	if min(r.Now, r.LatestExpiry) > r.LogTime {
+		return 0, ErrExpiryPending
+	}
+	return r.PinSource(), nil
+}
+
 func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
+	if request.SnapshotId != r.SnapshotID {
+		rejectLostSnapshot(response, request.Keys[0])
+		return nil
+	}
+	response.SnapshotId = r.SnapshotID
+	isInFirstPartition := func(key []byte) bool { return bytes.Equal(keys.Partition(key), keys.Partition(request.Keys[0])) }
 	size := 0
 	for _, key := range request.Keys {
-		if !r.Range.Contains(key) {
+		if !r.Range.Contains(key) || r.SnapshotID != 0 && !isInFirstPartition(key) {
 			break
 		}
 		if size >= maxResponseBytes {
-			response.Records = trimPartition(response.Records, keys.Partition(key))
-			break
+			if whole := trimPartition(response.Records, keys.Partition(key)); len(whole) > 0 {
+				response.Records = whole
+				break
+			}
+			var err error
+			response.SnapshotId, err = r.pinSource()
+			return err
 		}
 		r.storeKey = keys.AppendRecordKey(r.storeKey[:0], key)
 		row, err := r.Source.Get(r.storeKey)
@@ -71,28 +97,57 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 	return nil
 }
 
-// trimPartition removes the trailing records of partition, unless no others precede them.
+// trimPartition removes the trailing records of partition.
 func trimPartition(records []*pb.Record, partition []byte) []*pb.Record {
 	for count := len(records); count > 0; count-- {
 		if !bytes.Equal(keys.Partition(records[count-1].Key), partition) {
 			return records[:count]
 		}
 	}
-	return records
+	return nil
 }
 
 func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
-	scanned := r.Range.Intersect(keys.Range{Start: request.Start, End: request.End})
-	page := newScanPage(request)
+	requested := keys.Range{Start: request.Start, End: request.End}
+	cursor, isContinued := keys.DecodeCursor(request.Start)
+	if isContinued {
+		requested.Start = keys.Successor(cursor.LastKey)
+		requested = requested.Intersect(keys.Range{End: keys.PrefixEnd(keys.Partition(cursor.LastKey))})
+	}
+	if isContinued && r.SnapshotID == 0 {
+		if matches, err := r.matchesCursor(cursor); err != nil || !matches {
+			rejectLostSnapshot(response, cursor.LastKey)
+			return err
+		}
+	}
+	scanned, page := r.Range.Intersect(requested), newScanPage(request)
 	if !bytes.Equal(scanned.End, request.End) {
 		page.nextStart = scanned.End
 	}
-	err := r.scanRecords(scanned, page.addRow)
+	if err := r.scanRecords(scanned, page.addRow); err != nil {
+		return err
+	}
 	response.Records, response.NextStart = page.records, page.nextStart
-	return err
+	if !page.needsCursor {
+		return nil
+	}
+	snapshotID, err := r.pinSource()
+	if err != nil {
+		return err
+	}
+	if !isContinued {
+		cursor.Start = scanned.Intersect(keys.Range{Start: page.partition}).Start
+	}
+	digest := recordDigest{sum: cursor.Digest}
+	for _, record := range page.records {
+		digest.addRecord(record.Key, record.Version)
+	}
+	cursor.LastKey, cursor.Digest, cursor.SnapshotID = page.lastKey, digest.sum, snapshotID
+	response.NextStart = cursor.Encode(page.nextStart)
+	return nil
 }
 
-// scanRecords visits each stored row of scanned. An expired row is absent.
+// scanRecords visits each stored row of scanned. An expired row is absent, and its value is the whole row, for getScanCost.
 func (r *Reader) scanRecords(scanned keys.Range, visit func(key []byte, stored record) bool) error {
 	if !scanned.Contains(scanned.Start) {
 		return nil
@@ -100,7 +155,9 @@ func (r *Reader) scanRecords(scanned keys.Range, visit func(key []byte, stored r
 	var decodeErr error
 	err := r.Source.Scan(scanned.RecordSpan(), func(storeKey, row []byte) bool {
 		var stored record
-		stored, decodeErr = r.decodeVisible(row)
+		if stored, decodeErr = r.decodeVisible(row); !stored.isPresent() {
+			stored.value = row
+		}
 		return decodeErr == nil && visit(keys.UserKey(storeKey), stored)
 	})
 	return cmp.Or(err, decodeErr)

@@ -11,9 +11,15 @@ import (
 // targetSkippedRows ends a page at the next partition, to bound its work among absent rows.
 const targetSkippedRows = 20_000
 
+// getScanCost returns the work of passing a row, in small rows.
+func getScanCost(key []byte, stored record) int {
+	const smallRowBytes = 512
+	return 1 + (len(key)+len(stored.value))/smallRowBytes
+}
+
 // scanPage collects the records of one page. Transactions are atomic within a
-// partition, and two pages are two snapshots. So a page divides a partition only
-// if its records alone reach a limit, however many absent rows lie between them.
+// partition, so the pages of one need a pinned snapshot. A page therefore divides
+// a partition only if that alone reaches a limit.
 type scanPage struct {
 	// The page ends between partitions from targetCount records on, and never exceeds maxCount.
 	targetCount, maxCount int
@@ -29,6 +35,12 @@ type scanPage struct {
 	partition           []byte
 	partitionOffset     int
 	hasEarlierPartition bool
+
+	// lastKey is that of the last row taken. For an absent row, it aliases skippedKey.
+	lastKey, skippedKey []byte
+	// needsCursor means that the page ends inside a partition whose snapshot the next page continues.
+	// One that fills a limit below the default is a complete read instead, and the next must not be stale.
+	needsCursor bool
 }
 
 func newScanPage(request *pb.ScanRequest) *scanPage {
@@ -48,18 +60,20 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 		p.hasEarlierPartition = p.partition != nil
 		p.partition, p.partitionOffset = append(p.partition[:0], partition...), len(p.records)
 	}
-	isFull := len(p.records) == p.maxCount || p.byteCount >= maxResponseBytes ||
-		p.hasEarlierPartition && p.skippedCount > pb.MaxSnapshotSkippedRows
+	isFull := len(p.records) == p.maxCount || p.byteCount >= maxResponseBytes || p.skippedCount > pb.MaxSnapshotSkippedRows
 	switch {
 	case isFull && p.hasEarlierPartition:
 		p.records, p.nextStart = p.records[:p.partitionOffset], p.partition
 	case isFull:
-		p.nextStart = bytes.Clone(key)
+		p.nextStart, p.needsCursor = bytes.Clone(key), len(p.records) < p.maxCount || p.maxCount >= pb.DefaultScanLimit
 	case stored.isPresent():
 		p.records = append(p.records, p.copyRecord(key, stored))
 		p.byteCount += len(key) + len(stored.value)
+		p.lastKey = p.records[len(p.records)-1].Key
 	default:
-		p.skippedCount++
+		p.skippedCount += getScanCost(key, stored)
+		p.skippedKey = append(p.skippedKey[:0], key...)
+		p.lastKey = p.skippedKey
 	}
 	return !isFull
 }

@@ -50,19 +50,3 @@ func TestBatchEndsBetweenPartitions(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Records, 1)
 }
-
-func TestAbsentRowsDivideNoPartition(t *testing.T) {
-	readPage := func(firstKey string) *scanPage {
-		page := newScanPage(&pb.ScanRequest{})
-		more := page.addRow([]byte(firstKey), record{version: 1})
-		for index := 0; more && index < 2*pb.MaxSnapshotSkippedRows; index++ {
-			more = page.addRow(fmt.Appendf(nil, "p#m%07d", index), record{})
-		}
-		if more {
-			page.addRow([]byte("p#z"), record{version: 1})
-		}
-		return page
-	}
-	require.Len(t, readPage("p#a").records, 2)
-	require.Equal(t, "p#", string(readPage("o#a").nextStart))
-}

@@ -49,6 +49,8 @@ type applier struct {
 	sealedIndex ids.Index
 	// frozenIndex is the cutover's index, set before any reader can see a store at that index.
 	frozenIndex atomic.Uint64
+	// visibleExpiry is LatestExpiry, raised before any reader can see the entry that raises it. It is zero until then.
+	visibleExpiry atomic.Int64
 
 	// next is the index of the next entry in the first of pending.
 	pending []raftgroup.Committed
@@ -193,6 +195,9 @@ func (a *applier) applyEntry(logged *raftpb.Entry) error {
 			return errWait
 		}
 		a.frozenIndex.Store(uint64(id.Index))
+	}
+	if entry.LatestExpiry > a.LatestExpiry {
+		a.visibleExpiry.Store(int64(entry.LatestExpiry))
 	}
 
 	if err := entry.ApplyEffects(func(effects []byte) error {

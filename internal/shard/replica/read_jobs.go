@@ -89,6 +89,7 @@ func (p *readPipeline) startJob(calls []Call, now ids.Timestamp) {
 	l, class := p.leader, getReadClass(calls[0])
 	r, reads := l.replica, &p.classes[class]
 	job := &readJob{replica: r, store: r.applied.store, reader: kv.Reader{Range: r.applied.Shard.Range(), Now: now}}
+	job.reader.LatestExpiry = r.applied.LatestExpiry
 	reads.jobCount++
 	r.shared.ReadSchedulers[class].Submit(&reads.flow, func() (isDone bool) {
 		r.shared.Runtime.HitFailpoint("read.before")
@@ -131,6 +132,8 @@ func (j *readJob) serveCalls(calls []Call) {
 	defer snapshot.Close()
 	snapshot.VisitsDeletions = true
 	j.reader.Source, j.reader.LogTime = snapshot, snapshot.Mark().LogTime
+	j.reader.LatestExpiry = max(j.reader.LatestExpiry, ids.Timestamp(r.applier.visibleExpiry.Load()))
+	j.reader.PinSource = func() uint64 { return r.shared.Engine.Pins.Add(snapshot, j.reader.Range) }
 	now, servedCount := r.shared.Runtime.Elapsed(), int64(0)
 	for _, call := range calls {
 		if now > call.GetDeadline().GetExpiry() {
@@ -140,7 +143,7 @@ func (j *readJob) serveCalls(calls []Call) {
 		if call.DeferUnlessRoom() {
 			continue
 		}
-		switch response, err := j.reader.Read(call.Request()); {
+		switch response, err := j.readRequest(call.Request()); {
 		case err == nil:
 			servedCount++
 			j.countResponse(response)
@@ -153,6 +156,36 @@ func (j *readJob) serveCalls(calls []Call) {
 		}
 	}
 	r.shared.Counters.Reads.Add(servedCount)
+}
+
+// readRequest reads the snapshot that request continues, if the node still has it, and otherwise the job's.
+func (j *readJob) readRequest(request *pb.Request) (*pb.Response, error) {
+	id, pins := kv.GetSnapshotID(request), j.replica.shared.Engine.Pins
+	if id == 0 {
+		return j.reader.Read(request)
+	}
+	pinned := pins.Open(id, request.FirstKey())
+	if pinned == nil {
+		return j.reader.Read(request)
+	}
+	defer pinned.Close()
+	isFinished := true
+	// Now stays zero: a record that has expired since is still part of the snapshot.
+	reader := kv.Reader{Source: pinned, Range: j.reader.Range, LogTime: pinned.Mark().LogTime, SnapshotID: id}
+	reader.PinSource = func() uint64 {
+		isFinished = false
+		return id
+	}
+	response, err := reader.Read(request)
+	if err != nil {
+		// The snapshot may be a split parent's, so err says nothing of this replica's store.
+		pins.Remove(id)
+		return j.reader.Read(request)
+	}
+	if isFinished {
+		pins.MarkFinished(id)
+	}
+	return response, nil
 }
 
 func (j *readJob) countResponse(response *pb.Response) {

@@ -207,6 +207,9 @@ type View struct {
 // KeyCount returns the number of distinct keys.
 func (v View) KeyCount() int { return v.keyCount }
 
+// GetTable returns the table that the view keeps in memory, or nil for the zero View.
+func (v View) GetTable() *Table { return v.table }
+
 // Prefetch makes a Get of each of keys that follows shortly faster.
 func Prefetch(views []View, keys [][]byte) {
 	hashes, found := make([]uint32, 0, batchRowCount), make([]position, 0, batchRowCount)

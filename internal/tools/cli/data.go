@@ -50,7 +50,7 @@ func classifyOutcome(err error) (outcome string, exitCode int) {
 	switch {
 	case !ok:
 		return "", exitFailure
-	case rejected.Reason == client.ReasonInvalid:
+	case rejected.Reason == client.ReasonInvalid && !errors.Is(err, client.ErrSnapshotLost):
 		return "rejected", exitUsage
 	case rejected.Reason == client.ReasonPermissionDenied:
 		return "rejected", exitPermissionDenied

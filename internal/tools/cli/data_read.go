@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
 
@@ -61,8 +62,7 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		Use:   "scan [PREFIX]",
 		Short: "List records in key order",
 		Long: `List records in key order, one a line: a quoted key and value, or a JSON object.
-Each partition below 10,000 records and 2 MiB is one snapshot; the whole scan is not.
-Standard error names each key after which a larger partition is divided.`,
+Each partition is one snapshot; the whole scan is not.`,
 		Args: cobra.MaximumNArgs(1),
 	}
 	selection := addRangeFlags(command)
@@ -81,7 +81,14 @@ Standard error names each key after which a larger partition is divided.`,
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
 			output, scanner := bufio.NewWriter(command.OutOrStdout()), reportingScanner{store, command}
 			for start, remaining := string(span.Start), int(*limit); ; {
-				page, err := scanner.ScanPage(command.Context(), start, string(span.End), min(max(remaining, 0), pb.MaxScanLimit))
+				scanPage := scanner.ScanPage
+				if *limit > 0 && remaining < pb.MaxScanLimit {
+					scanPage = store.ScanPage // reads no record past --limit
+				}
+				page, err := scanPage(command.Context(), start, string(span.End), min(max(remaining, 0), pb.MaxScanLimit))
+				if *limit > 0 {
+					page.Records = page.Records[:min(len(page.Records), remaining)]
+				}
 				for _, record := range page.Records {
 					err = cmp.Or(err, options.printRecord(output, record))
 				}
@@ -95,16 +102,25 @@ Standard error names each key after which a larger partition is divided.`,
 	return command
 }
 
-// reportingScanner is a client whose scans call reportDividedPartitions.
+// reportingScanner is a client whose scans join the pages of a large partition, so that
+// a page can exceed limit, and call reportDividedPartitions.
 type reportingScanner struct {
 	*client.Client
 	command *cobra.Command
 }
 
 func (s reportingScanner) ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error) {
-	page, err := s.Client.ScanPage(ctx, start, end, limit)
-	reportDividedPartitions(s.command, page.Records)
-	return page, err
+	records, nextStart, err := partitionread.JoinPages(start, func(start string) ([]client.Record, string, error) {
+		page, err := s.Client.ScanPage(ctx, start, end, limit)
+		return page.Records, page.NextStart, err
+	})
+	// An export outlasts overload, so it must keep the pages that it has read.
+	rejected, isRejected := errors.AsType[*client.RejectedError](err)
+	if keepsPages := isRejected && rejected.Reason == client.ReasonOverloaded && nextStart != start; err != nil && !keepsPages {
+		return client.Page{}, err
+	}
+	reportDividedPartitions(s.command, records)
+	return client.Page{Records: records, NextStart: nextStart}, nil
 }
 
 func reportDividedPartitions(command *cobra.Command, records []client.Record) {

@@ -1,0 +1,69 @@
+package partitionread
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+func TestReadBatchContinuesOneSnapshot(t *testing.T) {
+	type exchange struct {
+		requestID, responseID uint64
+		failure               *pb.Failure
+	}
+	lost := &pb.Failure{Reason: pb.Failure_REASON_INVALID, SnapshotLost: true}
+	invalid := &pb.Failure{Reason: pb.Failure_REASON_INVALID}
+	for name, test := range map[string]struct {
+		exchanges      []exchange
+		versions       []uint64
+		dividedIndexes []int
+	}{
+		"pinned":             {[]exchange{{0, 5, nil}, {5, 5, nil}}, []uint64{1, 2}, nil},
+		"lost":               {[]exchange{{0, 5, nil}, {5, 0, lost}, {0, 7, nil}, {7, 7, nil}}, []uint64{3, 4}, nil},
+		"old leader":         {[]exchange{{0, 0, nil}, {0, 0, nil}}, []uint64{1, 2}, []int{0}},
+		"node ignores field": {[]exchange{{0, 5, nil}, {5, 0, nil}}, []uint64{1, 2}, []int{0}},
+		"node refuses field": {[]exchange{{0, 5, nil}, {5, 0, invalid}, {0, 0, nil}}, []uint64{1, 3}, []int{0}},
+	} {
+		requestCount := 0
+		result, err := ReadBatch([][]byte{[]byte("p#a"), []byte("p#b"), []byte("q#a")}, func(get *pb.BatchGetRequest) (*pb.Response, error) {
+			next := test.exchanges[requestCount]
+			requestCount++
+			require.Equal(t, next.requestID, get.SnapshotId, name)
+			if next.failure != nil {
+				return &pb.Response{Failure: next.failure}, errors.New("rejected")
+			}
+			return &pb.Response{SnapshotId: next.responseID, Records: []*pb.Record{{Key: get.Keys[0], Version: uint64(requestCount)}}}, nil
+		}, func() {})
+		require.NoError(t, err, name)
+		require.Len(t, result.Records, 2, name)
+		require.Equal(t, test.versions, []uint64{result.Records[0].Version, result.Records[1].Version}, name)
+		require.Equal(t, test.dividedIndexes, result.DividedIndexes, name)
+	}
+}
+
+func TestJoinPagesRestartsOnlyAtPartitionStart(t *testing.T) {
+	cursor := string(keys.Cursor{Start: []byte("p#"), LastKey: []byte("p#a")}.Encode([]byte("p#b")))
+	joinPages := func(start string, lossCount int) ([]int, error) {
+		requestCount := 0
+		records, _, err := JoinPages(start, func(start string) ([]int, string, error) {
+			if requestCount++; start == cursor && lossCount > 0 {
+				lossCount--
+				return nil, "", ErrSnapshotLost
+			}
+			return []int{requestCount}, cursor, nil
+		})
+		return records, err
+	}
+	records, err := joinPages("p#", 1)
+	require.NoError(t, err)
+	require.Len(t, records, maxJoinedPageCount)
+	require.Equal(t, 3, records[0])
+	_, err = joinPages(cursor, 1)
+	require.ErrorIs(t, err, ErrSnapshotLost)
+	_, err = joinPages("p#", maxRestartCount+1)
+	require.ErrorIs(t, err, ErrSnapshotLost)
+}
