@@ -87,6 +87,7 @@ func (c *Cluster) sendUntilCutover(command *peerpb.Command) {
 // TestCrashAtEachStepOfSplit cuts one machine's power on each side of every
 // durable step, at the step's first and last occurrence.
 func TestCrashAtEachStepOfSplit(t *testing.T) {
+	t.Parallel()
 	for _, cut := range []pb.Cut{pb.Cut_CUT_LINK, pb.Cut_CUT_COPY} {
 		for _, isLeader := range []bool{true, false} {
 			splitRun{cut: cut, isLeader: isLeader}.crashAtEachStep(t)

@@ -12,6 +12,7 @@ import (
 
 // The pause exceeds the limit with only some seeds.
 func TestKnownBugLargeValuesFloodSaturatedLog(t *testing.T) {
+	t.Parallel()
 	const childCount, valueBytes, logBytesPerSecond = 64, 500_000, 5 << 20
 	s := newScenario(t, 6, []scenarioOption{withLargeFiles})
 	defer s.throttleLogs(logBytesPerSecond)()

@@ -121,6 +121,7 @@ func healAndCheck(t *testing.T, c *Cluster) Report {
 }
 
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			c, report := runRandomFaults(t, seed)
@@ -130,6 +131,7 @@ func TestRandomFaults(t *testing.T) {
 }
 
 func TestRandomCorrelatedFaults(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/5, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			c := NewCluster(t, drawOptions(seed))
@@ -146,6 +148,7 @@ func TestRandomCorrelatedFaults(t *testing.T) {
 }
 
 func TestSeedReplaysExactly(t *testing.T) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+max(*seedCount/10, 1); seed++ {
 		runParallel(t, fmt.Sprint(seed), func(t *testing.T) {
 			first, _ := runRandomFaults(t, seed)

@@ -61,6 +61,7 @@ func (s *surge) listEvents() (events []*pb.Event) {
 }
 
 func TestOverloadEndsAndPlacementComesToRest(t *testing.T) {
+	t.Parallel()
 	const overload = 1.5
 	for expectedReason, test := range map[string]struct {
 		Capacity

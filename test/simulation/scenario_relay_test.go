@@ -85,6 +85,7 @@ func (s *relayedSale) findRelay() *Machine {
 }
 
 func TestRelayedSaleSurvivesFault(t *testing.T) {
+	t.Parallel()
 	for name, test := range map[string]struct {
 		inject       func(*relayedSale)
 		maxLatency   time.Duration
