@@ -34,6 +34,8 @@ const (
 	ReasonDeadlinePassed = pb.Failure_REASON_DEADLINE_PASSED
 	// ReasonPermissionDenied means that the certificate's role forbids the request.
 	ReasonPermissionDenied = pb.Failure_REASON_PERMISSION_DENIED
+	// ReasonResultsMissing means that a restored cluster cannot tell, until RetryDelay has passed, whether the idempotency key was used.
+	ReasonResultsMissing = pb.Failure_REASON_RESULTS_MISSING
 )
 
 // ConflictError reports that a condition or bound failed. Nothing was written.

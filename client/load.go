@@ -56,6 +56,20 @@ type LoadResult struct {
 // for each record. Also after an error, it returns the result of each record's key, so that the
 // caller can repeat only the rejected records. Repeating any other could undo a later write.
 func (c *Client) LoadEach(ctx context.Context, records []Record, expectedVersions []uint64) ([]LoadResult, error) {
+	return c.loadParts(ctx, records, expectedVersions, func(part []*pb.Record, versions []uint64, timeout time.Duration) (*pb.Response, error) {
+		load := &pb.LoadRequest{Records: part}
+		if expectedVersions != nil {
+			load = &pb.LoadRequest{ConditionalRecords: part, ExpectedVersions: versions}
+		}
+		return c.executeWithin(ctx, &pb.Request{Load: load}, timeout)
+	})
+}
+
+// loadParts passes the records of each request, with their expected versions, to executePart.
+func (c *Client) loadParts(
+	ctx context.Context, records []Record, expectedVersions []uint64,
+	executePart func(part []*pb.Record, versions []uint64, timeout time.Duration) (*pb.Response, error),
+) ([]LoadResult, error) {
 	results := slices.Repeat([]LoadResult{{Outcome: pb.Outcome_OUTCOME_REJECTED}}, len(records))
 	if expectedVersions != nil && len(expectedVersions) != len(records) {
 		return results, newInvalidError(fmt.Errorf("load has %d expectedVersions for %d records", len(expectedVersions), len(records)))
@@ -75,11 +89,7 @@ func (c *Client) LoadEach(ctx context.Context, records []Record, expectedVersion
 	err = c.executeByShard(ctx, keys, func(start, end int, timeout time.Duration) (int, error) {
 		part := limitLoad(sorted[start:end])
 		end = start + len(part)
-		load := &pb.LoadRequest{Records: part}
-		if expectedVersions != nil {
-			load = &pb.LoadRequest{ConditionalRecords: part, ExpectedVersions: sortedVersions[start:end]}
-		}
-		response, err := c.executeWithin(ctx, &pb.Request{Load: load}, timeout)
+		response, err := executePart(part, sortedVersions[start:end], timeout)
 		return int(response.LoadedCount), cmp.Or(err, fillLoadResults(sortedResults[start:end], response))
 	})
 	for index, position := range positions {

@@ -22,3 +22,4 @@ To keep the proof available, each shard gets one request at a time, with ascendi
 **Rejected.** Reporting every absent key of the chunk in flight: most resumes after a kill would fail, even in an idle cluster. Idempotency keys on loads: they expire, and the released nodes refuse the field.
 
 **The replaced script.** `backup/import-overload-undoes-delete.sh` passed unchanged after this fix. It fills a shard's retry table with the values of conflicts, which CRASH-1's fix later bounded, so its set-up now fails. Its replacement keeps the checks, and fills the table from 45 s on with conflicts on a key of 4,000 bytes, from 64 clients, and 16 more that each acknowledge a small result with every large one. It shows the bug on 729ebc2 and passes now, also in a second model's runs.
+`TestImportWaitsOutOverloadOfOneShardWithoutUndoingDeleteInAnother` has its case.

@@ -18,10 +18,21 @@ The model tester of commands then showed, with `commands/resumed-import-over-exp
 
 **Regression.** Reading the counter had also detected an old leader. Without that, an import into a cluster of mixed releases wrote the lines of some shards and exited with 3, as the model tester of commands showed with `commands/refused-transfer-writes-during-upgrade.sh`. `import` and `restore` now probe every shard first, which costs one more log entry in each. If an old node becomes a leader after that, they exit with 4 and say that records may have been written. `TestRefusalByOldReleaseReportsWhetherRecordsWereWritten` shows both.
 
-**Still open.** Another import raises the counter too (`parallel-imports-drop-lines.sh`, `TestKnownBugAnotherImportMakesResumedImportOmitLines`). No step helps, because each import's would have to exceed all of the other's. These designs were rejected, and not built:
+## Beside another import
 
-- A temporary key in each load would prove its outcome, but would show in applications' scans.
-- Rewriting an imported record in each load would too, but would fail clients' conditions on its version.
-- Excluding other imports would let an abandoned checkpoint block them all.
+Another import raises the counter too (`parallel-imports-drop-lines.sh`). No step helps, because each import's would have to exceed all of the other's.
 
-A fix needs a hidden, lasting row that a shard writes with the load, and so a new cluster version.
+**Fix.** An import has a random session ID, which its checkpoint keeps. With each load, the shard writes a receipt: the load's given version, and the span of the keys that it has handled at that version. To resolve a load, the import probes every shard, which fences the load (see LOSS-31) and returns the receipts. A record is unwritten if no receipt has a higher version, and none of its version spans its key.
+
+The receipt is an idempotency row, which earlier releases replicate like any other, so it needs no new cluster version. Its partition is the shard's first key: shards never merge, so the probes find it after any splits. Each probe's response names the next shard's start, so a stale route hides none. A receipt does not count toward `LatestExpiry`, which would make the shard sweep permanently. `imports/import-beside-729ebc2.sh` checks imports and a backup in a cluster of both releases.
+
+**Test.** `TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport`, `TestImportResumesWholeAndAtOnceAfterAnotherImport` and `TestReceiptCoversEveryLoadOfItsVersionAndIsHidden`.
+
+**Cost.** One more row in each load, and one more log entry in each shard at the end. Resolving an unknown outcome needs every shard. An abandoned import leaves one row in each shard that it wrote. With three nodes and the command on three cores, 133 MiB of random keys took 14.3, 14.2 and 14.7 s, alternating with 14.4, 14.7 and 14.8 s before.
+
+**Still open.** Nodes of earlier releases write no receipt (`TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease`). A load changes only their records, their counter, and a retry result that lasts at most 2 minutes. So there, a load whose records were all deleted leaves the state of one that never applied, unless it also writes a record that applications see:
+
+- A temporary key in each load would show in scans.
+- Rewriting an imported record in each load would fail clients' conditions on its version.
+
+Excluding other imports would let an abandoned checkpoint block them all.

@@ -12,7 +12,6 @@ import (
 
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
@@ -64,13 +63,18 @@ func TestCheckpointIdentifiesClusterOfReleasedNodes(t *testing.T) {
 	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
 }
 
-func TestKnownBugBackupOfReleasedNodeLacksIdempotencyKeys(t *testing.T) {
+func TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode(t *testing.T) {
 	source := harness.StartCluster(t, localcluster.Options{NodeCount: 1, Binary: harness.BuildRelease(t, "7744f2b")})
 	target, directory := harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir()
 	increment := []string{"incr", "sold", "--idempotency-key", "order-1"}
 	harness.RunOn(t, source, increment...).RequireSuccess(t)
 	harness.RunOn(t, source, "backup", directory, "--per-shard").RequireSuccess(t)
 	harness.RunOn(t, target, "restore", directory).RequireSuccess(t)
-	harness.RunOn(t, target, increment...).RequireSuccess(t)
-	knownbugs.ExpectFailure(t, "LOSS-16", harness.RunOn(t, target, "get", "sold").RequireSuccess(t) != "1\n", "the retry applied twice")
+	const exitRejected = 4
+	harness.RunOn(t, target, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
+	harness.RunOn(t, target, "shard", "split", "2", "--at", "m").RequireSuccess(t)
+	require.NoError(t, target.Restart(harness.NewContext(t), 0))
+	harness.RunOn(t, target, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
+	require.Equal(t, "1\n", harness.RunOn(t, target, "get", "sold").RequireSuccess(t))
+	harness.RunOn(t, target, "incr", "sold").RequireSuccess(t)
 }

@@ -207,6 +207,9 @@ const (
 	// The WriteID's deadline has passed; a retry with that deadline cannot succeed.
 	Failure_REASON_DEADLINE_PASSED   Failure_Reason = 5
 	Failure_REASON_PERMISSION_DENIED Failure_Reason = 6
+	// The cluster was restored from a backup without idempotency results, so the write's
+	// idempotency key may have been used. A retry cannot succeed before retry_delay_ms.
+	Failure_REASON_RESULTS_MISSING Failure_Reason = 7
 )
 
 // Enum value maps for Failure_Reason.
@@ -219,6 +222,7 @@ var (
 		4: "REASON_DISK_FULL",
 		5: "REASON_DEADLINE_PASSED",
 		6: "REASON_PERMISSION_DENIED",
+		7: "REASON_RESULTS_MISSING",
 	}
 	Failure_Reason_value = map[string]int32{
 		"REASON_UNSPECIFIED":       0,
@@ -228,6 +232,7 @@ var (
 		"REASON_DISK_FULL":         4,
 		"REASON_DEADLINE_PASSED":   5,
 		"REASON_PERMISSION_DENIED": 6,
+		"REASON_RESULTS_MISSING":   7,
 	}
 )
 
@@ -312,7 +317,7 @@ func (x Replica_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Replica_Role.Descriptor instead.
 func (Replica_Role) EnumDescriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27, 0}
 }
 
 type Record struct {
@@ -1484,12 +1489,15 @@ type LoadRequest struct {
 	WriteId *WriteID  `protobuf:"bytes,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// In place of records: each is written only if its key has the expected version.
 	ConditionalRecords []*Record `protobuf:"bytes,3,rep,name=conditional_records,json=conditionalRecords,proto3" json:"conditional_records,omitempty"`
-	// One for each of conditional_records; 0 means absent.
+	// One for each of conditional_records; 0 means absent. With a session, one more follows: a version
+	// that the shard has reported, or 0. Releases without sessions reject the load because of it.
 	ExpectedVersions []uint64 `protobuf:"varint,4,rep,packed,name=expected_versions,json=expectedVersions,proto3" json:"expected_versions,omitempty"`
 	// Set by a restore, in place of records. They ascend by partition, then by key.
 	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,10,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Set by an import, with conditional_records.
+	Session       *LoadSession `protobuf:"bytes,11,opt,name=session,proto3" json:"session,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LoadRequest) Reset() {
@@ -1557,6 +1565,233 @@ func (x *LoadRequest) GetIdempotencyResults() []*IdempotencyResult {
 	return nil
 }
 
+func (x *LoadRequest) GetSession() *LoadSession {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
+// LoadSession lets a later process settle a load, and learn whether it applied.
+//
+// A load whose first expected version is 2^64 - 1 is a probe. A shard handles no record of a
+// session's load if shard_start is not its start, or if it may have handled a probe since it reported
+// the load's last expected version. The response is then applied, with loaded_count 0,
+// the version to send instead, and a status. A probe needs only the right shard_start.
+type LoadSession struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 64 bytes.
+	Id         []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	ShardStart []byte `protobuf:"bytes,2,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
+	// At most 2^16 - 1. The records get a version from 2^36 on, whose low 20 bits are the tag and
+	// then four ones. No write outside a session gets such a version.
+	VersionTag uint32 `protobuf:"varint,3,opt,name=version_tag,json=versionTag,proto3" json:"version_tag,omitempty"`
+	// The records replace any existing ones.
+	Unconditional bool `protobuf:"varint,4,opt,name=unconditional,proto3" json:"unconditional,omitempty"`
+	// In a probe: delete the session's receipt.
+	DeleteReceipt bool `protobuf:"varint,5,opt,name=delete_receipt,json=deleteReceipt,proto3" json:"delete_receipt,omitempty"`
+	// In a probe: for this long, at most 10 minutes, reject the idempotency keys that have no result.
+	MissingResultsMs uint32 `protobuf:"varint,6,opt,name=missing_results_ms,json=missingResultsMs,proto3" json:"missing_results_ms,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *LoadSession) Reset() {
+	*x = LoadSession{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadSession) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadSession) ProtoMessage() {}
+
+func (x *LoadSession) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadSession.ProtoReflect.Descriptor instead.
+func (*LoadSession) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *LoadSession) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *LoadSession) GetShardStart() []byte {
+	if x != nil {
+		return x.ShardStart
+	}
+	return nil
+}
+
+func (x *LoadSession) GetVersionTag() uint32 {
+	if x != nil {
+		return x.VersionTag
+	}
+	return 0
+}
+
+func (x *LoadSession) GetUnconditional() bool {
+	if x != nil {
+		return x.Unconditional
+	}
+	return false
+}
+
+func (x *LoadSession) GetDeleteReceipt() bool {
+	if x != nil {
+		return x.DeleteReceipt
+	}
+	return false
+}
+
+func (x *LoadSession) GetMissingResultsMs() uint32 {
+	if x != nil {
+		return x.MissingResultsMs
+	}
+	return 0
+}
+
+type LoadSessionStatus struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	ShardStart []byte                 `protobuf:"bytes,1,opt,name=shard_start,json=shardStart,proto3" json:"shard_start,omitempty"`
+	ShardEnd   []byte                 `protobuf:"bytes,2,opt,name=shard_end,json=shardEnd,proto3" json:"shard_end,omitempty"`
+	// For a probe: unset if no shard with this start has handled a record of the session.
+	Receipt       *LoadReceipt `protobuf:"bytes,3,opt,name=receipt,proto3" json:"receipt,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadSessionStatus) Reset() {
+	*x = LoadSessionStatus{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadSessionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadSessionStatus) ProtoMessage() {}
+
+func (x *LoadSessionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadSessionStatus.ProtoReflect.Descriptor instead.
+func (*LoadSessionStatus) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *LoadSessionStatus) GetShardStart() []byte {
+	if x != nil {
+		return x.ShardStart
+	}
+	return nil
+}
+
+func (x *LoadSessionStatus) GetShardEnd() []byte {
+	if x != nil {
+		return x.ShardEnd
+	}
+	return nil
+}
+
+func (x *LoadSessionStatus) GetReceipt() *LoadReceipt {
+	if x != nil {
+		return x.Receipt
+	}
+	return nil
+}
+
+// LoadReceipt is written atomically with each load of a session.
+type LoadReceipt struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The highest version that a handled record gave.
+	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	// These bound, inclusively, the handled records of the loads with that version.
+	FirstKey      []byte `protobuf:"bytes,2,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey       []byte `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoadReceipt) Reset() {
+	*x = LoadReceipt{}
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoadReceipt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoadReceipt) ProtoMessage() {}
+
+func (x *LoadReceipt) ProtoReflect() protoreflect.Message {
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoadReceipt.ProtoReflect.Descriptor instead.
+func (*LoadReceipt) Descriptor() ([]byte, []int) {
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *LoadReceipt) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *LoadReceipt) GetFirstKey() []byte {
+	if x != nil {
+		return x.FirstKey
+	}
+	return nil
+}
+
+func (x *LoadReceipt) GetLastKey() []byte {
+	if x != nil {
+		return x.LastKey
+	}
+	return nil
+}
+
 // IdempotencyResult carries the stored result of an idempotency key through a backup.
 type IdempotencyResult struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1571,7 +1806,7 @@ type IdempotencyResult struct {
 
 func (x *IdempotencyResult) Reset() {
 	*x = IdempotencyResult{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1583,7 +1818,7 @@ func (x *IdempotencyResult) String() string {
 func (*IdempotencyResult) ProtoMessage() {}
 
 func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[17]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1596,7 +1831,7 @@ func (x *IdempotencyResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IdempotencyResult.ProtoReflect.Descriptor instead.
 func (*IdempotencyResult) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{17}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IdempotencyResult) GetPartition() []byte {
@@ -1655,7 +1890,7 @@ type Request struct {
 
 func (x *Request) Reset() {
 	*x = Request{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1667,7 +1902,7 @@ func (x *Request) String() string {
 func (*Request) ProtoMessage() {}
 
 func (x *Request) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[18]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1680,7 +1915,7 @@ func (x *Request) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Request.ProtoReflect.Descriptor instead.
 func (*Request) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{18}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Request) GetId() uint64 {
@@ -1765,6 +2000,8 @@ type Response struct {
 	LoadedCount uint32 `protobuf:"varint,9,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
 	// Load: the conditional records of that prefix whose keys had another version.
 	ConflictingIndexes []uint32 `protobuf:"varint,20,rep,packed,name=conflicting_indexes,json=conflictingIndexes,proto3" json:"conflicting_indexes,omitempty"`
+	// Load: set for a session's probe, and if the shard handled no record of a session's load.
+	Session *LoadSessionStatus `protobuf:"bytes,22,opt,name=session,proto3" json:"session,omitempty"`
 	// Set when the caller's route was stale or led to a node that is not the leader.
 	Routes []*Route `protobuf:"bytes,10,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Set when the leader's advice differs from the request's relay_advice_id.
@@ -1777,7 +2014,7 @@ type Response struct {
 
 func (x *Response) Reset() {
 	*x = Response{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1789,7 +2026,7 @@ func (x *Response) String() string {
 func (*Response) ProtoMessage() {}
 
 func (x *Response) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[19]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1802,7 +2039,7 @@ func (x *Response) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Response.ProtoReflect.Descriptor instead.
 func (*Response) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{19}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Response) GetId() uint64 {
@@ -1882,6 +2119,13 @@ func (x *Response) GetConflictingIndexes() []uint32 {
 	return nil
 }
 
+func (x *Response) GetSession() *LoadSessionStatus {
+	if x != nil {
+		return x.Session
+	}
+	return nil
+}
+
 func (x *Response) GetRoutes() []*Route {
 	if x != nil {
 		return x.Routes
@@ -1916,7 +2160,7 @@ type RelayAdvice struct {
 
 func (x *RelayAdvice) Reset() {
 	*x = RelayAdvice{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2172,7 @@ func (x *RelayAdvice) String() string {
 func (*RelayAdvice) ProtoMessage() {}
 
 func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[20]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2185,7 @@ func (x *RelayAdvice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelayAdvice.ProtoReflect.Descriptor instead.
 func (*RelayAdvice) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{20}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RelayAdvice) GetRelays() []*Relay {
@@ -1970,7 +2214,7 @@ type Relay struct {
 
 func (x *Relay) Reset() {
 	*x = Relay{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1982,7 +2226,7 @@ func (x *Relay) String() string {
 func (*Relay) ProtoMessage() {}
 
 func (x *Relay) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[21]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1995,7 +2239,7 @@ func (x *Relay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relay.ProtoReflect.Descriptor instead.
 func (*Relay) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{21}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Relay) GetNodeId() uint64 {
@@ -2032,7 +2276,7 @@ type RequestBatch struct {
 
 func (x *RequestBatch) Reset() {
 	*x = RequestBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2288,7 @@ func (x *RequestBatch) String() string {
 func (*RequestBatch) ProtoMessage() {}
 
 func (x *RequestBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[22]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2301,7 @@ func (x *RequestBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RequestBatch.ProtoReflect.Descriptor instead.
 func (*RequestBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{22}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *RequestBatch) GetRequests() []*Request {
@@ -2087,7 +2331,7 @@ type ResponseBatch struct {
 
 func (x *ResponseBatch) Reset() {
 	*x = ResponseBatch{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2343,7 @@ func (x *ResponseBatch) String() string {
 func (*ResponseBatch) ProtoMessage() {}
 
 func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[23]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2356,7 @@ func (x *ResponseBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResponseBatch.ProtoReflect.Descriptor instead.
 func (*ResponseBatch) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{23}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ResponseBatch) GetResponses() []*Response {
@@ -2151,7 +2395,7 @@ type Replica struct {
 
 func (x *Replica) Reset() {
 	*x = Replica{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2163,7 +2407,7 @@ func (x *Replica) String() string {
 func (*Replica) ProtoMessage() {}
 
 func (x *Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[24]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2176,7 +2420,7 @@ func (x *Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replica.ProtoReflect.Descriptor instead.
 func (*Replica) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{24}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Replica) GetReplicaId() uint64 {
@@ -2231,7 +2475,7 @@ type Shard struct {
 
 func (x *Shard) Reset() {
 	*x = Shard{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2243,7 +2487,7 @@ func (x *Shard) String() string {
 func (*Shard) ProtoMessage() {}
 
 func (x *Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[25]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2256,7 +2500,7 @@ func (x *Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shard.ProtoReflect.Descriptor instead.
 func (*Shard) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{25}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Shard) GetId() uint64 {
@@ -2315,7 +2559,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2327,7 +2571,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[26]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2340,7 +2584,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{26}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Route) GetShard() *Shard {
@@ -2383,7 +2627,7 @@ type GetRoutesRequest struct {
 
 func (x *GetRoutesRequest) Reset() {
 	*x = GetRoutesRequest{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2639,7 @@ func (x *GetRoutesRequest) String() string {
 func (*GetRoutesRequest) ProtoMessage() {}
 
 func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[27]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2652,7 @@ func (x *GetRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesRequest.ProtoReflect.Descriptor instead.
 func (*GetRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{27}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *GetRoutesRequest) GetStart() []byte {
@@ -2444,7 +2688,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2700,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_splitkv_v1_kv_proto_msgTypes[28]
+	mi := &file_api_splitkv_v1_kv_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2713,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{28}
+	return file_api_splitkv_v1_kv_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -2592,7 +2836,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\tmutations\x18\x02 \x03(\v2\x14.splitkv.v1.MutationR\tmutations\x12'\n" +
 	"\x0fidempotency_key\x18\x03 \x01(\fR\x0eidempotencyKey\x12.\n" +
-	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xd2\x03\n" +
+	"\bwrite_id\x18\x04 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\"\xee\x03\n" +
 	"\aFailure\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Failure.ReasonR\x06reason\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2600,7 +2844,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\ttransient\x18\x04 \x01(\bR\ttransient\x12*\n" +
 	"\x11shard_time_micros\x18\x05 \x01(\x03R\x0fshardTimeMicros\x12.\n" +
 	"\x13conflict_value_lost\x18\x06 \x01(\bR\x11conflictValueLost\x12#\n" +
-	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\"\xb3\x01\n" +
+	"\rsnapshot_lost\x18\a \x01(\bR\fsnapshotLost\"\xcf\x01\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_INVALID\x10\x01\x12\x15\n" +
@@ -2608,21 +2852,41 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\x12REASON_UNAVAILABLE\x10\x03\x12\x14\n" +
 	"\x10REASON_DISK_FULL\x10\x04\x12\x1a\n" +
 	"\x16REASON_DEADLINE_PASSED\x10\x05\x12\x1c\n" +
-	"\x18REASON_PERMISSION_DENIED\x10\x06\"\xed\x01\n" +
+	"\x18REASON_PERMISSION_DENIED\x10\x06\x12\x1a\n" +
+	"\x16REASON_RESULTS_MISSING\x10\a\"\xed\x01\n" +
 	"\rWriteResponse\x12-\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1a\n" +
 	"\bcounters\x18\x03 \x03(\x12R\bcounters\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.splitkv.v1.RecordR\acurrent\x12-\n" +
 	"\afailure\x18\x05 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12\x1a\n" +
-	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xad\x02\n" +
+	"\breplayed\x18\x06 \x01(\bR\breplayed\"\xe0\x02\n" +
 	"\vLoadRequest\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12.\n" +
 	"\bwrite_id\x18\x02 \x01(\v2\x13.splitkv.v1.WriteIDR\awriteId\x12C\n" +
 	"\x13conditional_records\x18\x03 \x03(\v2\x12.splitkv.v1.RecordR\x12conditionalRecords\x12+\n" +
 	"\x11expected_versions\x18\x04 \x03(\x04R\x10expectedVersions\x12N\n" +
 	"\x13idempotency_results\x18\n" +
-	" \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\"\x9e\x01\n" +
+	" \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x121\n" +
+	"\asession\x18\v \x01(\v2\x17.splitkv.v1.LoadSessionR\asession\"\xda\x01\n" +
+	"\vLoadSession\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\x12\x1f\n" +
+	"\vshard_start\x18\x02 \x01(\fR\n" +
+	"shardStart\x12\x1f\n" +
+	"\vversion_tag\x18\x03 \x01(\rR\n" +
+	"versionTag\x12$\n" +
+	"\runconditional\x18\x04 \x01(\bR\runconditional\x12%\n" +
+	"\x0edelete_receipt\x18\x05 \x01(\bR\rdeleteReceipt\x12,\n" +
+	"\x12missing_results_ms\x18\x06 \x01(\rR\x10missingResultsMs\"\x84\x01\n" +
+	"\x11LoadSessionStatus\x12\x1f\n" +
+	"\vshard_start\x18\x01 \x01(\fR\n" +
+	"shardStart\x12\x1b\n" +
+	"\tshard_end\x18\x02 \x01(\fR\bshardEnd\x121\n" +
+	"\areceipt\x18\x03 \x01(\v2\x17.splitkv.v1.LoadReceiptR\areceipt\"_\n" +
+	"\vLoadReceipt\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
+	"\tfirst_key\x18\x02 \x01(\fR\bfirstKey\x12\x19\n" +
+	"\blast_key\x18\x03 \x01(\fR\alastKey\"\x9e\x01\n" +
 	"\x11IdempotencyResult\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +
@@ -2640,7 +2904,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
-	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xa1\x04\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xda\x04\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2654,7 +2918,8 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x15 \x01(\x06R\n" +
 	"snapshotId\x12!\n" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12/\n" +
-	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x12)\n" +
+	"\x13conflicting_indexes\x18\x14 \x03(\rR\x12conflictingIndexes\x127\n" +
+	"\asession\x18\x16 \x01(\v2\x1d.splitkv.v1.LoadSessionStatusR\asession\x12)\n" +
 	"\x06routes\x18\n" +
 	" \x03(\v2\x11.splitkv.v1.RouteR\x06routes\x12:\n" +
 	"\frelay_advice\x18\v \x01(\v2\x17.splitkv.v1.RelayAdviceR\vrelayAdvice\x12\x1a\n" +
@@ -2739,7 +3004,7 @@ func file_api_splitkv_v1_kv_proto_rawDescGZIP() []byte {
 }
 
 var file_api_splitkv_v1_kv_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_splitkv_v1_kv_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(Outcome)(0),              // 0: splitkv.v1.Outcome
 	(Condition_Kind)(0),       // 1: splitkv.v1.Condition.Kind
@@ -2763,18 +3028,21 @@ var file_api_splitkv_v1_kv_proto_goTypes = []any{
 	(*Failure)(nil),           // 19: splitkv.v1.Failure
 	(*WriteResponse)(nil),     // 20: splitkv.v1.WriteResponse
 	(*LoadRequest)(nil),       // 21: splitkv.v1.LoadRequest
-	(*IdempotencyResult)(nil), // 22: splitkv.v1.IdempotencyResult
-	(*Request)(nil),           // 23: splitkv.v1.Request
-	(*Response)(nil),          // 24: splitkv.v1.Response
-	(*RelayAdvice)(nil),       // 25: splitkv.v1.RelayAdvice
-	(*Relay)(nil),             // 26: splitkv.v1.Relay
-	(*RequestBatch)(nil),      // 27: splitkv.v1.RequestBatch
-	(*ResponseBatch)(nil),     // 28: splitkv.v1.ResponseBatch
-	(*Replica)(nil),           // 29: splitkv.v1.Replica
-	(*Shard)(nil),             // 30: splitkv.v1.Shard
-	(*Route)(nil),             // 31: splitkv.v1.Route
-	(*GetRoutesRequest)(nil),  // 32: splitkv.v1.GetRoutesRequest
-	(*GetRoutesResponse)(nil), // 33: splitkv.v1.GetRoutesResponse
+	(*LoadSession)(nil),       // 22: splitkv.v1.LoadSession
+	(*LoadSessionStatus)(nil), // 23: splitkv.v1.LoadSessionStatus
+	(*LoadReceipt)(nil),       // 24: splitkv.v1.LoadReceipt
+	(*IdempotencyResult)(nil), // 25: splitkv.v1.IdempotencyResult
+	(*Request)(nil),           // 26: splitkv.v1.Request
+	(*Response)(nil),          // 27: splitkv.v1.Response
+	(*RelayAdvice)(nil),       // 28: splitkv.v1.RelayAdvice
+	(*Relay)(nil),             // 29: splitkv.v1.Relay
+	(*RequestBatch)(nil),      // 30: splitkv.v1.RequestBatch
+	(*ResponseBatch)(nil),     // 31: splitkv.v1.ResponseBatch
+	(*Replica)(nil),           // 32: splitkv.v1.Replica
+	(*Shard)(nil),             // 33: splitkv.v1.Shard
+	(*Route)(nil),             // 34: splitkv.v1.Route
+	(*GetRoutesRequest)(nil),  // 35: splitkv.v1.GetRoutesRequest
+	(*GetRoutesResponse)(nil), // 36: splitkv.v1.GetRoutesResponse
 }
 var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 0: splitkv.v1.GetResponse.record:type_name -> splitkv.v1.Record
@@ -2797,48 +3065,51 @@ var file_api_splitkv_v1_kv_proto_depIdxs = []int32{
 	5,  // 17: splitkv.v1.LoadRequest.records:type_name -> splitkv.v1.Record
 	14, // 18: splitkv.v1.LoadRequest.write_id:type_name -> splitkv.v1.WriteID
 	5,  // 19: splitkv.v1.LoadRequest.conditional_records:type_name -> splitkv.v1.Record
-	22, // 20: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
-	18, // 21: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
-	8,  // 22: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
-	10, // 23: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
-	21, // 24: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
-	32, // 25: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
-	0,  // 26: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
-	5,  // 27: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
-	19, // 28: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
-	5,  // 29: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
-	31, // 30: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
-	25, // 31: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
-	26, // 32: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
-	23, // 33: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
-	24, // 34: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
-	4,  // 35: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
-	29, // 36: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
-	30, // 37: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
-	31, // 38: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
-	6,  // 39: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
-	8,  // 40: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
-	10, // 41: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
-	15, // 42: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
-	16, // 43: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
-	17, // 44: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
-	18, // 45: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
-	32, // 46: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
-	27, // 47: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
-	7,  // 48: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
-	9,  // 49: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
-	11, // 50: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
-	20, // 51: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
-	20, // 52: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
-	20, // 53: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
-	20, // 54: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
-	33, // 55: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
-	28, // 56: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
-	48, // [48:57] is the sub-list for method output_type
-	39, // [39:48] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 20: splitkv.v1.LoadRequest.idempotency_results:type_name -> splitkv.v1.IdempotencyResult
+	22, // 21: splitkv.v1.LoadRequest.session:type_name -> splitkv.v1.LoadSession
+	24, // 22: splitkv.v1.LoadSessionStatus.receipt:type_name -> splitkv.v1.LoadReceipt
+	18, // 23: splitkv.v1.Request.txn:type_name -> splitkv.v1.TxnRequest
+	8,  // 24: splitkv.v1.Request.get:type_name -> splitkv.v1.BatchGetRequest
+	10, // 25: splitkv.v1.Request.scan:type_name -> splitkv.v1.ScanRequest
+	21, // 26: splitkv.v1.Request.load:type_name -> splitkv.v1.LoadRequest
+	35, // 27: splitkv.v1.Request.get_routes:type_name -> splitkv.v1.GetRoutesRequest
+	0,  // 28: splitkv.v1.Response.outcome:type_name -> splitkv.v1.Outcome
+	5,  // 29: splitkv.v1.Response.current:type_name -> splitkv.v1.Record
+	19, // 30: splitkv.v1.Response.failure:type_name -> splitkv.v1.Failure
+	5,  // 31: splitkv.v1.Response.records:type_name -> splitkv.v1.Record
+	23, // 32: splitkv.v1.Response.session:type_name -> splitkv.v1.LoadSessionStatus
+	34, // 33: splitkv.v1.Response.routes:type_name -> splitkv.v1.Route
+	28, // 34: splitkv.v1.Response.relay_advice:type_name -> splitkv.v1.RelayAdvice
+	29, // 35: splitkv.v1.RelayAdvice.relays:type_name -> splitkv.v1.Relay
+	26, // 36: splitkv.v1.RequestBatch.requests:type_name -> splitkv.v1.Request
+	27, // 37: splitkv.v1.ResponseBatch.responses:type_name -> splitkv.v1.Response
+	4,  // 38: splitkv.v1.Replica.role:type_name -> splitkv.v1.Replica.Role
+	32, // 39: splitkv.v1.Shard.replicas:type_name -> splitkv.v1.Replica
+	33, // 40: splitkv.v1.Route.shard:type_name -> splitkv.v1.Shard
+	34, // 41: splitkv.v1.GetRoutesResponse.routes:type_name -> splitkv.v1.Route
+	6,  // 42: splitkv.v1.KV.Get:input_type -> splitkv.v1.GetRequest
+	8,  // 43: splitkv.v1.KV.BatchGet:input_type -> splitkv.v1.BatchGetRequest
+	10, // 44: splitkv.v1.KV.Scan:input_type -> splitkv.v1.ScanRequest
+	15, // 45: splitkv.v1.KV.Put:input_type -> splitkv.v1.PutRequest
+	16, // 46: splitkv.v1.KV.Delete:input_type -> splitkv.v1.DeleteRequest
+	17, // 47: splitkv.v1.KV.Increment:input_type -> splitkv.v1.IncrementRequest
+	18, // 48: splitkv.v1.KV.Txn:input_type -> splitkv.v1.TxnRequest
+	35, // 49: splitkv.v1.KV.GetRoutes:input_type -> splitkv.v1.GetRoutesRequest
+	30, // 50: splitkv.v1.KV.Stream:input_type -> splitkv.v1.RequestBatch
+	7,  // 51: splitkv.v1.KV.Get:output_type -> splitkv.v1.GetResponse
+	9,  // 52: splitkv.v1.KV.BatchGet:output_type -> splitkv.v1.BatchGetResponse
+	11, // 53: splitkv.v1.KV.Scan:output_type -> splitkv.v1.ScanResponse
+	20, // 54: splitkv.v1.KV.Put:output_type -> splitkv.v1.WriteResponse
+	20, // 55: splitkv.v1.KV.Delete:output_type -> splitkv.v1.WriteResponse
+	20, // 56: splitkv.v1.KV.Increment:output_type -> splitkv.v1.WriteResponse
+	20, // 57: splitkv.v1.KV.Txn:output_type -> splitkv.v1.WriteResponse
+	36, // 58: splitkv.v1.KV.GetRoutes:output_type -> splitkv.v1.GetRoutesResponse
+	31, // 59: splitkv.v1.KV.Stream:output_type -> splitkv.v1.ResponseBatch
+	51, // [51:60] is the sub-list for method output_type
+	42, // [42:51] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_api_splitkv_v1_kv_proto_init() }
@@ -2854,7 +3125,7 @@ func file_api_splitkv_v1_kv_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_splitkv_v1_kv_proto_rawDesc), len(file_api_splitkv_v1_kv_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

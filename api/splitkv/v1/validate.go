@@ -174,7 +174,7 @@ func (r *LoadRequest) validate() error {
 	if len(r.IdempotencyResults) > 0 && len(r.ListRecords())+len(r.ExpectedVersions) > 0 {
 		return errors.New("load has both records and idempotency results")
 	} else if len(r.IdempotencyResults) > 0 {
-		return ValidateIdempotencyResults(r.IdempotencyResults)
+		return cmp.Or(r.validateSession(), ValidateIdempotencyResults(r.IdempotencyResults))
 	}
 	records := r.ListRecords()
 	switch {
@@ -182,9 +182,9 @@ func (r *LoadRequest) validate() error {
 		return errors.New("load has no record")
 	case len(r.Records) > 0 && len(r.ConditionalRecords) > 0:
 		return errors.New("load has both records and conditional_records")
-	case len(r.ExpectedVersions) != len(r.ConditionalRecords):
-		return fmt.Errorf("load has %d expected_versions for %d conditional_records",
-			len(r.ExpectedVersions), len(r.ConditionalRecords))
+	}
+	if err := r.validateSession(); err != nil {
+		return err
 	}
 	size := 0
 	for index, record := range records {

@@ -60,6 +60,10 @@ type Evaluator struct {
 	conflictValueLimiter *rate.Limiter
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
+	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
+	fenceVersion ids.Version
+	// missingResultsExpiry caches the deadline of missingResultsClient in retries.
+	missingResultsExpiry ids.Timestamp
 
 	// The entry being built.
 	entry   entryBuilder
@@ -86,6 +90,8 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 			Entry: Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 		},
 		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
+		fenceVersion:         base.LastVersion,
+		missingResultsExpiry: base.Retries.getMissingResultsExpiry(),
 	}
 }
 
@@ -153,6 +159,10 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		}
 	case len(write.request.Load.IdempotencyResults) > 0:
 		e.loadIdempotencyResults(write.request.Load.IdempotencyResults, response)
+	case write.request.Load.Session != nil:
+		if err := e.evaluateSessionLoad(write, response); err != nil {
+			return err
+		}
 	default:
 		e.evaluateLoad(write, response)
 	}
@@ -231,6 +241,10 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 		response.Replayed = true
 		return first.fillResponse(response)
 	}
+	if failure := e.checkNewIdempotencyKey(); failure != nil {
+		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
+		return nil
+	}
 	if e.evaluateTxn(write, response); response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return nil
 	}
@@ -263,7 +277,8 @@ func (e *Evaluator) evaluateLoad(write *Write, response *pb.Response) {
 		return
 	}
 	e.entry.LastVersion = max(e.entry.LastVersion, ids.Version(highestVersion))
-	version := e.assignVersion()
+	version := e.assignLoadVersion(load)
+	isConditional = isConditional && !load.Session.GetUnconditional()
 	for index, loaded := range records {
 		key := hashKey(loaded.Key)
 		if isConditional && e.getRecord(key, &write.operands[index]).version != ids.Version(load.ExpectedVersions[index]) {
@@ -287,8 +302,24 @@ func (e *Evaluator) Purge(storeKeys [][]byte) {
 	}
 }
 
+func (e *Evaluator) getNextVersion() ids.Version {
+	return ids.Version(pb.GetNextVersion(uint64(e.entry.LastVersion)))
+}
+
 func (e *Evaluator) assignVersion() ids.Version {
-	e.entry.LastVersion++
+	e.entry.LastVersion = e.getNextVersion()
+	return e.entry.LastVersion
+}
+
+func (e *Evaluator) assignLoadVersion(load *pb.LoadRequest) ids.Version {
+	switch {
+	case load.IsProbe():
+		e.fenceVersion = e.assignVersion()
+	case load.Session != nil:
+		e.entry.LastVersion = ids.Version(pb.GetNextTaggedVersion(uint64(e.entry.LastVersion), uint16(load.Session.VersionTag)))
+	default:
+		e.assignVersion()
+	}
 	return e.entry.LastVersion
 }
 

@@ -32,7 +32,7 @@ type Write struct {
 	// droppedBytes is nil unless a transaction's fetch passed that limit. It has the size of
 	// each value that was dropped, by its index in operands.
 	droppedBytes map[int]int
-	// idempotency is nil without an idempotency key.
+	// idempotency is the row of an idempotency key, the receipt of a load session, or nil.
 	idempotency *idempotencyRow
 }
 
@@ -146,6 +146,10 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 	// An oversized transaction may still have a stored result to replay.
 	if txn := write.request.GetTxn(); txn != nil {
 		write.idempotency = newIdempotencyRow(txn)
+	} else if session := write.request.GetLoad().GetSession(); session != nil {
+		write.idempotency = newReceiptRow(session)
+	}
+	if write.idempotency != nil {
 		write.idempotency.stored, err = f.readRecord(write.idempotency.key)
 	}
 	return err

@@ -29,6 +29,9 @@ func (s *ShardReader) ScanIdempotencyResults(start []byte, visit func(*pb.Idempo
 		if len(stored.value) > maxIdempotencyRowBytes {
 			return true // Earlier releases let a load store such a row. It is no transaction's result.
 		}
+		if stored.expiry == receiptExpiry {
+			return true // A load session does not continue in another cluster.
+		}
 		partition, idempotencyKey := keys.DecodeIdempotencyKey(storeKey)
 		return visit(&pb.IdempotencyResult{
 			Partition: partition, IdempotencyKey: idempotencyKey, Result: bytes.Clone(stored.value),
@@ -66,8 +69,19 @@ func (e *Evaluator) loadIdempotencyResults(results []*pb.IdempotencyResult, resp
 }
 
 func isIdempotencyRowValid(value []byte) bool {
+	if len(value) > maxIdempotencyRowBytes {
+		return false
+	}
+	_, err := decodeIdempotencyRow(value)
+	return err == nil
+}
+
+func decodeIdempotencyRow(value []byte) (*pb.Response, error) {
 	d := decoder{data: value}
 	d.readBytes(fingerprintBytes)
-	stored := d.readResult()
-	return len(value) <= maxIdempotencyRowBytes && d.err == nil && stored.fillResponse(&pb.Response{}) == nil
+	stored, response := d.readResult(), &pb.Response{}
+	if d.err != nil {
+		return response, d.err
+	}
+	return response, stored.fillResponse(response)
 }

@@ -30,7 +30,7 @@ func (e *Evaluator) evaluateTxn(write *Write, response *pb.Response) {
 		}
 	}
 
-	version, keptBytes, operands := e.entry.LastVersion+1, 0, write.operands[len(write.conditions):]
+	version, keptBytes, operands := e.getNextVersion(), 0, write.operands[len(write.conditions):]
 	e.staged = e.staged[:0]
 	defer func() { clear(e.staged) }() // The values alias the request's frame.
 	for index := range write.mutations {

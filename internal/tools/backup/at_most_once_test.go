@@ -323,9 +323,17 @@ func (s *delayingStore) LoadEach(_ context.Context, records []client.Record, exp
 	return nil, errInterrupted
 }
 
+func (s *delayingStore) LoadInSession(
+	_ context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
+) ([]client.LoadResult, error) {
+	applyLoad := s.newSessionApplier(session, versionTag)
+	s.applyDelayedLoad = func() { applyLoad(records, expectedVersions) }
+	return nil, errInterrupted
+}
+
 func TestDelayedOverwriteReplacesNoLaterRecord(t *testing.T) {
 	store := &delayingStore{fakeCluster: newFakeCluster()}
-	_, err := Import(t.Context(), store, strings.NewReader(exportedSeat), ImportOptions{Overwrite: true}, new(Progress))
+	_, err := Import(t.Context(), sessionlessStore{store}, strings.NewReader(exportedSeat), ImportOptions{Overwrite: true}, new(Progress))
 	require.ErrorIs(t, err, errInterrupted)
 	importSeat(t, store.fakeCluster, exportedSeat, true)
 	store.putValue("seat", "sold")

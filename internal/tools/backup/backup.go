@@ -36,6 +36,7 @@ type Store interface {
 	CheckConditionalLoads(ctx context.Context) error
 	GetLastVersion(ctx context.Context) (uint64, error)
 	RaiseVersions(ctx context.Context, version uint64) error
+	MarkResultsMissing(ctx context.Context, duration time.Duration) error
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
 	GetClusterTime() time.Time
@@ -138,9 +139,11 @@ var ErrPartlyWritten = errors.New("some records may have been written")
 
 var errOldRelease = errors.New("a node's release can only overwrite records; finish the upgrade first")
 
+const noRecordMessage = "load has no record"
+
 // explainLoadError recognizes a node of cluster version 1, which does not know the field of conditional records.
 func explainLoadError(err error) error {
-	if rejected, ok := errors.AsType[*client.RejectedError](err); ok && strings.Contains(rejected.Message, "load has no record") {
+	if rejected, ok := errors.AsType[*client.RejectedError](err); ok && strings.Contains(rejected.Message, noRecordMessage) {
 		return fmt.Errorf("%w: %w", errOldRelease, err)
 	}
 	return err

@@ -36,6 +36,12 @@ type checkpoint struct {
 	// JournalByteCount bytes of the key journal belong to the prefix, and the rest to Started.
 	JournalByteCount  int64 `json:"journal_byte_count"`
 	HasMaxLoadTimeout bool  `json:"has_max_load_timeout"`
+	// SessionID is the ID of the client.LoadSession of every run.
+	SessionID string `json:"session_id"`
+	// IsSessionRefused means that a node has refused the session, so that later loads left no receipts.
+	IsSessionRefused bool `json:"is_session_refused"`
+	// VersionTag is the tag of the last chunk of the prefix that has a record, or zero if none has.
+	VersionTag uint16 `json:"version_tag"`
 }
 
 func (c *checkpoint) isEmpty() bool { return c.ByteCount == 0 && c.Started.ByteCount == 0 }
@@ -70,6 +76,7 @@ func readCheckpoint(path, clusterID string, overwrite bool) (checkpoint, error) 
 		return empty, fmt.Errorf("%w: %s records an import with --overwrite=%t; delete it to start over",
 			ErrResumeMismatch, path, saved.Overwrite)
 	}
+	saved.IsSessionRefused = saved.IsSessionRefused || saved.SessionID == ""
 	return saved, nil
 }
 

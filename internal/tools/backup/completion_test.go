@@ -27,7 +27,17 @@ func (s killedStore) LoadEach(ctx context.Context, records []client.Record, expe
 	if len(records) == 1 {
 		return s.fakeCluster.LoadEach(ctx, records, expectedVersions)
 	}
-	s.applyLoad(records[:countWithinLimit(records, s.maxByteCount, s.getByteCount)], expectedVersions)
+	return s.applyFirstRequest(s.applyLoad, records, expectedVersions)
+}
+
+func (s killedStore) LoadInSession(
+	_ context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
+) ([]client.LoadResult, error) {
+	return s.applyFirstRequest(s.newSessionApplier(session, versionTag), records, expectedVersions)
+}
+
+func (s killedStore) applyFirstRequest(applyLoad loadApplier, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
+	applyLoad(records[:countWithinLimit(records, s.maxByteCount, s.getByteCount)], expectedVersions)
 	s.cancel()
 	return slices.Repeat([]client.LoadResult{{Outcome: pb.Outcome_OUTCOME_UNKNOWN}}, len(records)), &client.UnknownError{}
 }
@@ -78,6 +88,12 @@ func (s oldReleaseStore) LoadEach(ctx context.Context, records []client.Record, 
 	return s.fakeCluster.LoadEach(ctx, records, nil)
 }
 
+func (s oldReleaseStore) LoadInSession(
+	ctx context.Context, _ *client.LoadSession, _ uint16, records []client.Record, _ []uint64,
+) ([]client.LoadResult, error) {
+	return s.LoadEach(ctx, records, []uint64{})
+}
+
 // mixedReleaseStore has a leader of cluster version 1 for the key "z".
 type mixedReleaseStore struct {
 	*fakeCluster
@@ -98,6 +114,15 @@ func (s mixedReleaseStore) LoadEach(ctx context.Context, records []client.Record
 		return oldReleaseStore{s.fakeCluster}.LoadEach(ctx, records, expectedVersions)
 	}
 	return s.fakeCluster.LoadEach(ctx, records, expectedVersions)
+}
+
+func (s mixedReleaseStore) LoadInSession(
+	ctx context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
+) ([]client.LoadResult, error) {
+	if records[len(records)-1].Key == "z" {
+		return oldReleaseStore{s.fakeCluster}.LoadInSession(ctx, session, versionTag, records, expectedVersions)
+	}
+	return s.fakeCluster.LoadInSession(ctx, session, versionTag, records, expectedVersions)
 }
 
 func TestRefusalByOldReleaseReportsWhetherRecordsWereWritten(t *testing.T) {

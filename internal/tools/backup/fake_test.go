@@ -35,6 +35,11 @@ type fakeCluster struct {
 	injectFault func(part []client.Record) (isApplied bool, err error)
 	// clockOffset is the error of GetClusterTime.
 	clockOffset time.Duration
+	// receipts is keyed by the session's ID, and then by the shard's start.
+	receipts map[string]map[string]*pb.LoadReceipt
+	// fenceCount counts the probes of all shards.
+	fenceCount             int
+	missingResultsDuration time.Duration
 }
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {
@@ -42,6 +47,7 @@ func newFakeCluster(splitKeys ...string) *fakeCluster {
 	c := &fakeCluster{
 		records: map[string]client.Record{}, lastVersions: map[string]uint64{"": 0}, beforeLoad: succeed,
 		beforeRead: succeed, captures: map[uint64]*fakeCluster{}, logTime: time.Unix(1e9, 0),
+		receipts: map[string]map[string]*pb.LoadReceipt{},
 	}
 	for _, key := range splitKeys {
 		c.split(key)

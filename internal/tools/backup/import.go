@@ -5,7 +5,8 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"os"
+
+	"github.com/finchline/splitkv/client"
 )
 
 // LineError reports the first bad line of an import. All lines before it have
@@ -57,8 +58,9 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 	}
 	loader := &lineLoader{
 		store: store, state: state, expiry: expiryChecker{store: store}, overwrite: options.Overwrite,
-		offset: drawEpochOffset(minImportOffset),
+		offset: drawEpochOffset(minImportOffset), session: &client.LoadSession{ID: state.SessionID},
 	}
+	defer loader.endSession(ctx)
 	if err := importLines(ctx, loader, input, progress); err != nil {
 		return Omissions{}, err
 	}
@@ -66,7 +68,7 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 	if err != nil || options.CheckpointPath == "" || omissions.MissingCount > 0 || options.Overwrite && omissions.ConflictCount > 0 {
 		return omissions, err
 	}
-	return omissions, os.Remove(options.CheckpointPath)
+	return omissions, state.removeCheckpoint()
 }
 
 func importLines(ctx context.Context, loader *lineLoader, input io.Reader, progress *Progress) error {

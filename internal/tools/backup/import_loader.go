@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -25,6 +26,11 @@ const (
 type LineStore interface {
 	Store
 	ClusterID() string
+	LoadInSession(
+		ctx context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
+	) ([]client.LoadResult, error)
+	FenceLoads(ctx context.Context, session *client.LoadSession) ([]*pb.LoadReceipt, error)
+	DeleteLoadReceipts(ctx context.Context, session *client.LoadSession) error
 }
 
 // importLine is the last line of a chunk for one key.
@@ -35,9 +41,21 @@ type importLine struct {
 	storedByteCount int
 	// hasUnexpiredLine is true if any of the key's lines in the chunk is unexpired.
 	hasUnexpiredLine bool
+	// previous is the key's preceding line in the chunk, or nil.
+	previous *importLine
 }
 
 func (l *importLine) isExpired() bool { return l.ExpiresAt.Equal(pastExpiry) }
+
+// hasLineEqualTo reports whether any of the key's lines in the chunk has the content of record.
+func (l *importLine) hasLineEqualTo(record client.Record) bool {
+	for line := l; line != nil; line = line.previous {
+		if hasEqualContent(record, line.Record) {
+			return true
+		}
+	}
+	return false
+}
 
 // setHandled records the line's result, given the key's record.
 func (l *importLine) setHandled(status keyStatus, version uint64, expiry time.Time) {
@@ -58,8 +76,8 @@ func listLastLines(records []client.Record, isExpired func(client.Record) bool) 
 	}
 	slices.SortStableFunc(lines, func(a, b *importLine) int { return cmp.Compare(a.Key, b.Key) })
 	for index := len(lines) - 1; index > 0; index-- {
-		if lines[index].hasUnexpiredLine && lines[index].Key == lines[index-1].Key {
-			lines[index-1].hasUnexpiredLine = true
+		if earlier, later := lines[index], lines[index-1]; earlier.Key == later.Key {
+			later.previous, later.hasUnexpiredLine = earlier, later.hasUnexpiredLine || earlier.hasUnexpiredLine
 		}
 	}
 	return slices.CompactFunc(lines, func(a, b *importLine) bool { return a.Key == b.Key })
@@ -71,7 +89,8 @@ func filterLines(lines []*importLine, isSelected func(keyState) bool) []*importL
 
 // lineLoader writes the chunks of an import, one after the other.
 type lineLoader struct {
-	store     Store
+	store     LineStore
+	session   *client.LoadSession
 	state     *importState
 	expiry    expiryChecker
 	overwrite bool
@@ -83,6 +102,37 @@ type lineLoader struct {
 	lastVersion uint64
 	// hasOldRelease means that a node refuses conditional loads.
 	hasOldRelease bool
+	// versionTag marks the records that the current chunk writes.
+	versionTag uint16
+}
+
+// getVersionTag returns the tag of the chunk with records, given that of the previous chunk. Tags count up from a
+// hash of the input's first record and skip zero, so every import of one input gives a chunk the same tag.
+func getVersionTag(previousTag uint16, records []client.Record) uint16 {
+	if len(records) == 0 {
+		return previousTag
+	}
+	if previousTag == 0 {
+		previousTag = uint16(crc32.ChecksumIEEE(append([]byte(records[0].Key), records[0].Value...)))
+	}
+	return max(previousTag+1, 1)
+}
+
+func (l *lineLoader) getSender() loadSender {
+	if l.state.IsSessionRefused {
+		return counterSender{l.store}
+	}
+	return sessionSender{l.store, l.session, l.versionTag}
+}
+
+// endSession deletes the receipts once no run can need them. A failure leaves one small row in each shard.
+func (l *lineLoader) endSession(ctx context.Context) {
+	const timeout = 10 * time.Second
+	if l.versionTag != 0 && !l.state.isResumable() {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		_ = l.store.DeleteLoadReceipts(ctx, l.session)
+	}
 }
 
 // startEpoch covers the keys that the input lacks: they may have existed in its source.
@@ -104,8 +154,12 @@ func (l *lineLoader) startEpoch(ctx context.Context) (err error) {
 	return raiseVersions(ctx, l.store, uint64(l.offset))
 }
 
-// acceptOldRelease returns err, unless unconditional loads can avoid it.
+// acceptOldRelease returns err, unless loads without a session or without conditions can avoid it.
 func (l *lineLoader) acceptOldRelease(ctx context.Context, err error) error {
+	if !l.state.IsSessionRefused && isSessionRefused(err) {
+		l.state.IsSessionRefused = true
+		return l.state.save(l.state.checkpointPath)
+	}
 	if !l.overwrite || !errors.Is(err, errOldRelease) {
 		return err
 	}
@@ -119,6 +173,7 @@ func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount 
 	if err != nil {
 		return 0, err
 	}
+	l.versionTag = getVersionTag(l.state.VersionTag, next.records)
 	lines := listLastLines(next.records, l.expiry.isKnownExpired)
 	if err := errors.Join(l.state.index.readStates(lines), l.state.startChunk(next)); err != nil {
 		return 0, err
@@ -153,6 +208,7 @@ func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount 
 	if err := l.state.finishChunk(ctx, next, lines); err != nil {
 		return 0, err
 	}
+	l.state.VersionTag = l.versionTag
 	l.state.ExpiredCount += int64(len(next.records) - len(records))
 	return len(records) + previousOmittedCount - len(filterLines(lines, isOmitted)), nil
 }
@@ -167,14 +223,11 @@ func (l *lineLoader) resolveEarlierLoads(ctx context.Context, lines []*importLin
 	if len(lines) == 0 {
 		return nil
 	}
-	if err := waitForEarlierLoads(ctx, l.state.getLoadTimeout()); err != nil {
-		return err
-	}
 	records := make([]client.Record, len(lines))
 	for index, line := range lines {
 		records[index] = client.Record{Key: line.Key, Version: line.state.sentVersion}
 	}
-	isUnwritten, err := proveUnwritten(ctx, l.store, records)
+	isUnwritten, err := l.settleEarlierLoads(ctx, records)
 	if err != nil {
 		return err
 	}
@@ -184,6 +237,19 @@ func (l *lineLoader) resolveEarlierLoads(ctx context.Context, lines []*importLin
 		}
 	}
 	return errors.Join(l.compareLines(ctx, filterLines(lines, isSent)), l.state.journalStates(lines))
+}
+
+// settleEarlierLoads returns once no load of an earlier run can apply, and reports which of records are unwritten.
+func (l *lineLoader) settleEarlierLoads(ctx context.Context, records []client.Record) ([]bool, error) {
+	if sender, hasSession := l.getSender().(sessionSender); hasSession {
+		if isUnwritten, err := sender.fenceRecords(ctx, records); !isSessionRefused(err) {
+			return isUnwritten, err
+		}
+	}
+	if err := waitForEarlierLoads(ctx, l.state.getLoadTimeout()); err != nil {
+		return nil, err
+	}
+	return proveUnwritten(ctx, l.store, records)
 }
 
 // loadLines makes one attempt to handle each of lines. Without --overwrite, a key
@@ -211,7 +277,11 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 	for _, line := range lines {
 		version = max(version, l.offset.raiseVersion(line.Version, now))
 	}
-	version = epochOffset(importVersionStep).raiseVersion(version, now)
+	step := epochOffset(importVersionStep)
+	if !l.state.IsSessionRefused {
+		step /= 2 // The shard rounds up to the next version with the tag, which adds the other half.
+	}
+	version = step.raiseVersion(version, now)
 	records := make([]client.Record, len(lines))
 	var expectedVersions []uint64
 	for index, line := range lines {
@@ -224,7 +294,7 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 	if err := l.state.journalStates(lines); err != nil {
 		return err
 	}
-	results, err := loadAtMostOnce(ctx, l.store, l.state, records, expectedVersions)
+	results, err := loadAtMostOnce(ctx, l.getSender(), l.state, records, expectedVersions)
 	for index, result := range results {
 		l.lastVersion = max(l.lastVersion, version, result.Version)
 		if line := lines[index]; result.Outcome == pb.Outcome_OUTCOME_APPLIED {
@@ -282,11 +352,16 @@ func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) erro
 func (l *lineLoader) compareLine(line *importLine, current client.Record) {
 	state, isEqual := &line.state, hasEqualContent(current, line.Record)
 	isUnwritten := !isSent(*state) || current.Version <= state.sentVersion || current.Version == state.version
+	// Only an import gets a version with this tag, for this chunk, and any later write would have replaced it.
+	isImported := pb.HasVersionTag(current.Version, l.versionTag) && line.hasLineEqualTo(current)
 	switch {
 	case isUnwritten && (l.overwrite || state.status == keyOwned && current.Version == state.version):
 		state.version, state.sentVersion = current.Version, 0
-	case !isUnwritten && isEqual && current.Version == state.sentVersion+1:
+	case isEqual && (isImported || !isUnwritten && current.Version <= pb.GetNextVersion(state.sentVersion)):
 		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
+	case isUnwritten && isImported:
+		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
+		state.isPending = true
 	case isEqual:
 		line.setHandled(keyEqual, current.Version, current.ExpiresAt)
 	default:

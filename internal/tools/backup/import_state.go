@@ -1,13 +1,19 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"os"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/finchline/splitkv/internal/platform/diskio"
 )
 
 // minImportLoadTimeout is the first load timeout of an import with a checkpoint.
@@ -35,6 +41,7 @@ func openImportState(ctx context.Context, clusterID string, options ImportOption
 		s.close()
 		return nil, err
 	}
+	s.SessionID = cmp.Or(s.SessionID, rand.Text()) // startChunk saves it before the first load.
 	return s, nil
 }
 
@@ -66,10 +73,23 @@ func (s *importState) loadCheckpoint(ctx context.Context, clusterID string, over
 	})
 }
 
+func (s *importState) isResumable() bool {
+	_, err := os.Stat(s.checkpointPath)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// removeCheckpoint is durable, because a checkpoint must not outlast its session's receipts.
+func (s *importState) removeCheckpoint() error {
+	if err := os.Remove(s.checkpointPath); err != nil {
+		return err
+	}
+	return diskio.SyncDirectory(vfs.Default, filepath.Dir(s.checkpointPath))
+}
+
 func (s *importState) close() {
 	s.index.close()
 	if s.journal != nil {
-		if _, err := os.Stat(s.checkpointPath); errors.Is(err, fs.ErrNotExist) {
+		if !s.isResumable() {
 			os.Remove(s.journal.file.Name())
 		}
 		s.journal.file.Close()

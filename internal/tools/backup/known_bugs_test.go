@@ -10,22 +10,22 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestKnownBugDelayedLoadWithoutCheckpointRecreatesKey(t *testing.T) {
+func TestKnownBugDelayedLoadWithoutCheckpointRecreatesKeyOnEarlierRelease(t *testing.T) {
 	store := &delayingStore{fakeCluster: newFakeCluster()}
-	require.ErrorIs(t, runImport(t, store, strings.NewReader(exportedSeat), "", new(Progress)), errInterrupted)
+	require.ErrorIs(t, runImport(t, sessionlessStore{store}, strings.NewReader(exportedSeat), "", new(Progress)), errInterrupted)
 	importSeat(t, store.fakeCluster, exportedSeat, false)
 	store.deleteKey("seat")
 	store.applyDelayedLoad()
 	knownbugs.ExpectFailure(t, "LOSS-31", len(store.records) > 0, "the first import's load recreated a key that was deleted after the second")
 }
 
-func TestKnownBugAnotherImportMakesResumedImportOmitLines(t *testing.T) {
+func TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease(t *testing.T) {
 	cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
 	input := formatLine("order", "paid")
-	_, err := Import(interruptAt(t, cluster, "paid", false), cluster, strings.NewReader(input), options, new(Progress))
+	_, err := Import(interruptAt(t, cluster, "paid", false), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
 	require.Error(t, err)
 	importSeat(t, cluster, exportedSeat, false)
-	omissions, err := Import(t.Context(), cluster, strings.NewReader(input), options, new(Progress))
+	omissions, err := Import(t.Context(), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
 	require.NoError(t, err)
 	knownbugs.ExpectFailure(t, "LOSS-37", omissions.MissingCount > 0, "the resumed import omitted a key that no client had deleted")
 }

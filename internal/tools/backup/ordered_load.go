@@ -20,6 +20,7 @@ import (
 //
 // Import and restore keep the proof available by sending each shard one request at a time, with
 // Versions that ascend in steps larger than the count of other writes expected meanwhile.
+// An import needs that only on nodes of earlier releases; see sessionSender.
 
 const (
 	// maxLoadTimeout suits large requests, which can queue behind a disk.
@@ -36,6 +37,23 @@ type loadLease interface {
 	extendLoadTimeout(ctx context.Context) error
 	// checkOwnership fails once a successor has begun to wait.
 	checkOwnership(ctx context.Context) error
+}
+
+// loadSender sends records in a way that lets it prove, once a load has settled, that they were not written.
+type loadSender interface {
+	sendRecords(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error)
+	proveUnwritten(ctx context.Context, records []client.Record) ([]bool, error)
+}
+
+// counterSender is the loadSender whose proof is the version counter.
+type counterSender struct{ store Store }
+
+func (s counterSender) sendRecords(ctx context.Context, records []client.Record, expectedVersions []uint64) ([]client.LoadResult, error) {
+	return s.store.LoadEach(ctx, records, expectedVersions)
+}
+
+func (s counterSender) proveUnwritten(ctx context.Context, records []client.Record) ([]bool, error) {
+	return proveUnwritten(ctx, s.store, records)
 }
 
 // waitUntil is replaced in tests.
@@ -91,7 +109,7 @@ func repeatUnderLease(ctx context.Context, lease loadLease, send, resolve func(c
 // loadAtMostOnce is client.LoadEach, repeated for the records that are proved unwritten. After a nil
 // error, no result is a rejection, and an unknown one is settled. The results also hold after an error.
 func loadAtMostOnce(
-	ctx context.Context, store Store, lease loadLease, records []client.Record, expectedVersions []uint64,
+	ctx context.Context, sender loadSender, lease loadLease, records []client.Record, expectedVersions []uint64,
 ) ([]client.LoadResult, error) {
 	results := slices.Repeat([]client.LoadResult{{Outcome: pb.Outcome_OUTCOME_REJECTED}}, len(records))
 	if len(records) == 0 {
@@ -107,14 +125,14 @@ func loadAtMostOnce(
 	}
 	err := repeatUnderLease(ctx, lease, func(ctx context.Context) error {
 		indexes := listIndexes(pb.Outcome_OUTCOME_REJECTED)
-		sentResults, err := store.LoadEach(ctx, selectElements(records, indexes), selectElements(expectedVersions, indexes))
+		sentResults, err := sender.sendRecords(ctx, selectElements(records, indexes), selectElements(expectedVersions, indexes))
 		for position, result := range sentResults {
 			results[indexes[position]] = result
 		}
 		return err
 	}, func(ctx context.Context) error {
 		indexes := listIndexes(pb.Outcome_OUTCOME_UNKNOWN)
-		isUnwritten, err := proveUnwritten(ctx, store, selectElements(records, indexes))
+		isUnwritten, err := sender.proveUnwritten(ctx, selectElements(records, indexes))
 		for position := range isUnwritten {
 			if isUnwritten[position] {
 				results[indexes[position]].Outcome = pb.Outcome_OUTCOME_REJECTED

@@ -97,7 +97,7 @@ func (r *restoreRun) finishRestore(ctx context.Context) error {
 }
 
 // prepareCluster starts the epoch and restores the idempotency results. They precede every record,
-// so a retry is either replayed, or leaves a record that the second check finds.
+// so a retry is either replayed or rejected, or leaves a record that the second check finds.
 func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	// Another restore may have begun, or even finished, before the marker was written.
 	if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
@@ -114,17 +114,50 @@ func (r *restoreRun) prepareCluster(ctx context.Context) error {
 	if err := raiseVersions(ctx, r.store, epochStart); err != nil {
 		return err
 	}
+	missingDuration := r.backup.getMissingResultsDuration()
+	if err := r.markResultsMissing(ctx, missingDuration); err != nil {
+		return err
+	}
 	if r.backup.hasResults.Load() {
 		if err := r.backup.visitBlocks(ctx, new(Progress), func(ctx context.Context, next block) error {
 			return r.loadIdempotencyResults(ctx, next.results)
 		}); err != nil {
 			return err
 		}
+	}
+	if r.backup.hasResults.Load() || missingDuration > 0 {
 		if err := checkEmptyExcept(ctx, r.store, r.isOwnKey); err != nil {
 			return err
 		}
 	}
 	return r.marker.updateValue(ctx, time.Time{}, func(value *markerValue) { value.Versions = newVersionPlan(epochStart) })
+}
+
+// getMissingResultsDuration returns the time until the idempotency results that the backup lacks would have expired, or zero.
+func (b *Verified) getMissingResultsDuration() time.Duration {
+	switch {
+	case b.Manifest.HasAllIdempotencyResults():
+		return 0
+	case b.finishedAt.Before(b.Manifest.StartedAt): // A copy has lost the time.
+		return pb.IdempotencyWindow
+	}
+	return min(max(pb.IdempotencyWindow-time.Since(b.finishedAt), 0), pb.IdempotencyWindow)
+}
+
+// markResultsMissing keeps a retry whose result the backup lacks from applying to the restored records.
+// Nodes of earlier releases cannot reject it, so there the records wait for duration.
+func (r *restoreRun) markResultsMissing(ctx context.Context, duration time.Duration) error {
+	if duration == 0 {
+		return nil
+	}
+	err := repeatWhileOverloaded(ctx, func() error { return r.store.MarkResultsMissing(ctx, duration) })
+	if !isSessionRefused(err) {
+		return err
+	}
+	if r.backup.Notify != nil {
+		r.backup.Notify(fmt.Sprintf("a node's release cannot reject idempotency keys, so the restore waits %v", duration.Round(time.Second)))
+	}
+	return waitUntil(ctx, time.Now().Add(duration))
 }
 
 // drawEpochStart returns the version above which a restored cluster continues.

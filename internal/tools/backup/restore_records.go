@@ -113,7 +113,7 @@ func (r *restoreRun) restoreBlock(ctx context.Context, span keys.Range, records 
 			return err
 		}
 	}
-	results, err := loadAtMostOnce(ctx, r.store, r.marker, records, make([]uint64, len(records)))
+	results, err := loadAtMostOnce(ctx, counterSender{r.store}, r.marker, records, make([]uint64, len(records)))
 	if err != nil {
 		return err
 	}

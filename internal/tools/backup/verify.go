@@ -5,9 +5,11 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,14 +20,19 @@ import (
 // parallelBlockCount blocks of one piece are loaded at once.
 const parallelBlockCount = 4
 
+// modificationTimeResolution covers archives and file systems that round times down.
+const modificationTimeResolution = 2 * time.Second
+
 // Verified is a backup whose every byte has been checked.
 type Verified struct {
 	Manifest *Manifest
-	// Notify, if set, receives a message for each key that a restore leaves absent.
+	// Notify, if set, receives a message for each key that a restore leaves absent, and for a long wait.
 	Notify func(message string)
 
 	directory  string
 	hasResults atomic.Bool
+	// finishedAt is after the manifest was written.
+	finishedAt time.Time
 	// blockStarts holds the start of every block of records, in ascending order.
 	blockStarts []string
 }
@@ -36,7 +43,11 @@ func Verify(ctx context.Context, directory string, progress *Progress) (*Verifie
 	if err != nil {
 		return nil, err
 	}
-	backup := &Verified{Manifest: manifest, directory: directory}
+	info, err := os.Stat(filepath.Join(directory, manifestName))
+	if err != nil {
+		return nil, err
+	}
+	backup := &Verified{Manifest: manifest, directory: directory, finishedAt: info.ModTime().Add(modificationTimeResolution)}
 	var mutex sync.Mutex
 	if err := backup.visitBlocks(ctx, progress, func(_ context.Context, next block) error {
 		if next.results != nil {

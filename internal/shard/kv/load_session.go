@@ -1,0 +1,80 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
+)
+
+// A session's receipt is an idempotency row, which every release stores and no scan returns. Its
+// partition is the shard's first key. Shards never merge, so that key stays the first of some shard.
+const (
+	receiptKeyPrefix = "\x00load-receipt/"
+	// receiptExpiry is later than that of any transaction's result.
+	receiptExpiry ids.Timestamp = pb.MaxExpiryMicros
+)
+
+func newReceiptRow(session *pb.LoadSession) *idempotencyRow {
+	partition := []byte(cmp.Or(string(session.ShardStart), "\x00"))
+	return &idempotencyRow{hashedKey: hashKey(append(keys.AppendIdempotencyKey(nil, partition, []byte(receiptKeyPrefix)), session.Id...))}
+}
+
+// evaluateSessionLoad writes the records and their receipt in one entry, or neither.
+func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) error {
+	load, row := write.request.Load, write.idempotency
+	status := &pb.LoadSessionStatus{ShardStart: e.keyRange.Start, ShardEnd: e.keyRange.End}
+	isFenced := !load.IsProbe() && ids.Version(load.ExpectedVersions[len(load.ConditionalRecords)]) < e.fenceVersion
+	if isFenced || !bytes.Equal(load.Session.ShardStart, e.keyRange.Start) {
+		response.Outcome, response.Version, response.Session = pb.Outcome_OUTCOME_APPLIED, uint64(e.entry.LastVersion), status
+		return nil
+	}
+	receipt, err := decodeReceipt(e.idempotency.get(row.hashedKey, &row.stored))
+	if err != nil {
+		return err
+	}
+	switch e.evaluateLoad(write, response); {
+	case response.LoadedCount == 0:
+	case load.IsProbe():
+		status.Receipt, response.Session = receipt, status
+		if load.Session.DeleteReceipt && receipt != nil {
+			e.putIdempotencyRow(row.hashedKey, record{})
+		}
+		e.recordMissingResults(write)
+	default:
+		status = &pb.LoadSessionStatus{Receipt: extendReceipt(receipt, load.ConditionalRecords[:response.LoadedCount])}
+		value := newResult(&pb.Response{Session: status}).appendTo(make([]byte, fingerprintBytes))
+		// With receiptExpiry as its LatestExpiry, the shard would sweep, and confirm the time of conditional writes, permanently.
+		latestExpiry := e.entry.LatestExpiry
+		e.putIdempotencyRow(row.hashedKey, record{ids.Version(response.Version), receiptExpiry, value})
+		e.entry.LatestExpiry = latestExpiry
+	}
+	return nil
+}
+
+// decodeReceipt returns nil if stored is absent.
+func decodeReceipt(stored record) (*pb.LoadReceipt, error) {
+	if !stored.isPresent() {
+		return nil, nil
+	}
+	response, err := decodeIdempotencyRow(stored.value)
+	return response.Session.GetReceipt(), err
+}
+
+// extendReceipt returns the receipt after a load of records. previous may be nil.
+func extendReceipt(previous *pb.LoadReceipt, records []*pb.Record) *pb.LoadReceipt {
+	next := &pb.LoadReceipt{FirstKey: records[0].Key, LastKey: records[len(records)-1].Key}
+	for _, loaded := range records {
+		next.Version = max(next.Version, loaded.Version)
+	}
+	if previous == nil || previous.Version < next.Version {
+		return next
+	}
+	return &pb.LoadReceipt{
+		Version:  previous.Version,
+		FirstKey: []byte(min(string(previous.FirstKey), string(next.FirstKey))),
+		LastKey:  []byte(max(string(previous.LastKey), string(next.LastKey))),
+	}
+}

@@ -1,0 +1,44 @@
+package kv
+
+import (
+	"fmt"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+// missingResultsClient is a reserved client ID. Until the deadline of its session, an idempotency key
+// without a result may have been used before a restore. The retry table holds that time because
+// every child of a split inherits it, and every release stores it.
+var missingResultsClient = clientID{0x6d697373696e672d, 0x726573756c747321}
+
+func (t *RetryTable) getMissingResultsExpiry() ids.Timestamp {
+	if s, _ := t.findSession(missingResultsClient); s != nil {
+		return s.deadline
+	}
+	return 0
+}
+
+// recordMissingResults applies the missing_results_ms of a session's probe.
+func (e *Evaluator) recordMissingResults(write *Write) {
+	if duration := time.Duration(write.request.Load.Session.MissingResultsMs) * time.Millisecond; duration > 0 {
+		e.missingResultsExpiry = max(e.missingResultsExpiry, e.getTTLBase(write).Add(duration))
+		stored := storedResult{deadline: e.missingResultsExpiry}
+		e.retries.add(missingResultsClient, 0, stored)
+		e.entry.addResult(missingResultsClient, 0, stored)
+	}
+}
+
+// checkNewIdempotencyKey returns nil if the absence of a result proves that its idempotency key is unused.
+func (e *Evaluator) checkNewIdempotencyKey() *pb.Failure {
+	if e.missingResultsExpiry <= e.entry.LogTime {
+		return nil
+	}
+	delay := e.missingResultsExpiry.Sub(e.entry.LogTime).Truncate(time.Second) + time.Second
+	return &pb.Failure{
+		Reason: pb.Failure_REASON_RESULTS_MISSING, RetryDelayMs: uint32(delay.Milliseconds()),
+		Message: fmt.Sprintf("the cluster was restored from a backup that lacks its idempotency keys, so this one may have been used; "+
+			"idempotency keys are accepted again in %v", delay),
+	}
+}
