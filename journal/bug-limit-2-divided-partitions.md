@@ -1,4 +1,4 @@
-# LIMIT-2: a read of a large partition could see half of a transaction
+# LIMIT-2: a read of a large partition could see half of a transaction (partly fixed)
 
 **Found by** the model that listed the promises: docs/guarantees.md excused it.
 
@@ -20,7 +20,7 @@
 
 | Option | Result |
 |---|---|
-| Never end a page at dead rows of its first partition (the first fix) | Nothing bounded or cancelled a page's work. With cursors the bound is back, and counts bytes too: a partition loaded with 3,000,000 rows that expired took 15 pages, the slowest 67 ms |
+| Never end a page at dead rows of its first partition (the first fix) | Nothing bounded or cancelled a page's work. With cursors the bound is back, and counts bytes too: a partition loaded with 3,000,000 rows that expired took 15 pages, the slowest 89 ms |
 | Pin the first page's snapshot as it is | Wrong: on an idle shard, later pages returned records that had expired before the scan began. The read now advances log time first |
 | Hide those records by the clock | Not built: a write in flight may still extend one |
 | A cursor in a new field | Not built: existing programs would stay wrong, and 729ebc2 refuses unknown fields |
@@ -33,6 +33,7 @@
 - **A page that fills a `limit` below 1,000.** After a transaction on both sides of the boundary, the next page is stale or
   torn, or fails. `test/faults` checks each such page as a linearizable read, and programs keep such a `next_start` for
   a user's next click, so these pages stay current. The threshold is a choice: the default page size.
+  `TestKnownBugPagesWithSmallLimitSeeHalfOfTransaction` shows it.
 - **A `get` on a stream without `snapshot_id`.** The node cannot tell it from a new read of the same keys, which must not be stale.
 - **A read that an earlier release serves.**
 
@@ -52,5 +53,5 @@ These fail with pins turned off, or without the rule that they name: `TestScanOf
 `internal/storage/pins_test.go` covers the limits.
 
 One run of 100 s on three nodes of 512 MiB read three constantly written partitions (35,000 records, 9 MB and 80 MB) through
-9 splits, 8 transfers and 8 kills of the leader. None of 1,094 successful reads was torn. Go's `Scan` and `BatchGet` failed
-once in 469 reads, on the 80 MB partition. Callers of single pages lost their snapshot 69 times. The largest node peaked at 268 MiB.
+10 splits, 9 transfers and 9 kills of the leader. None of 2,124 successful reads was torn. Go's `Scan` lost its snapshot only
+on the 80 MB partition, in 6 of 90 reads. Callers of single pages lost theirs 75 times. No node that ran at the end had exceeded 275 MiB.

@@ -19,6 +19,7 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // startWithLargePartition returns a cluster whose partition p# fills a response after p#b.
@@ -75,6 +76,19 @@ func TestPageAfterSmallLimitIsNewRead(t *testing.T) {
 	page, err = store.ScanPage(t.Context(), page.NextStart, "", 1)
 	require.NoError(t, err)
 	require.Len(t, page.Records[0].Value, len("new"))
+}
+
+func TestKnownBugPagesWithSmallLimitSeeHalfOfTransaction(t *testing.T) {
+	t.Parallel()
+	_, store := startWithLargePartition(t, 1)
+	first, err := store.ScanPage(t.Context(), "p#", "", 2)
+	require.NoError(t, err)
+	_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
+	require.NoError(t, err)
+	second, err := store.ScanPage(t.Context(), first.NextStart, "", 2)
+	require.NoError(t, err)
+	knownbugs.ExpectFailure(t, "LIMIT-2", len(second.Records) == 0,
+		fmt.Sprintf("one transaction deleted p#a and p#c; the first page has p#a, and the second %d records", len(second.Records)))
 }
 
 func TestScanAfterElectionContinuesOrReportsLostSnapshot(t *testing.T) {
