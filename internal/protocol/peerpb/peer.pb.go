@@ -156,6 +156,8 @@ type Message struct {
 	ReceiverLogPosition uint64 `protobuf:"varint,17,opt,name=receiver_log_position,json=receiverLogPosition,proto3" json:"receiver_log_position,omitempty"`
 	// A ping that costs no packet of its own. Its reply may wait for another message.
 	CarriedPing *Ping `protobuf:"bytes,11,opt,name=carried_ping,json=carriedPing,proto3" json:"carried_ping,omitempty"`
+	// With replica: the receiver's monotonic clock in its latest ping request, plus the time since that arrived.
+	EchoMicros int64 `protobuf:"varint,21,opt,name=echo_micros,json=echoMicros,proto3" json:"echo_micros,omitempty"`
 	// Control lane.
 	Replica *ReplicaMessage `protobuf:"bytes,1,opt,name=replica,proto3" json:"replica,omitempty"`
 	Ping    *Ping           `protobuf:"bytes,2,opt,name=ping,proto3" json:"ping,omitempty"`
@@ -259,6 +261,13 @@ func (x *Message) GetCarriedPing() *Ping {
 		return x.CarriedPing
 	}
 	return nil
+}
+
+func (x *Message) GetEchoMicros() int64 {
+	if x != nil {
+		return x.EchoMicros
+	}
+	return 0
 }
 
 func (x *Message) GetReplica() *ReplicaMessage {
@@ -1488,7 +1497,11 @@ type LinkSample struct {
 	SentSegmentCount float32 `protobuf:"fixed32,3,opt,name=sent_segment_count,json=sentSegmentCount,proto3" json:"sent_segment_count,omitempty"`
 	LostSegmentCount float32 `protobuf:"fixed32,4,opt,name=lost_segment_count,json=lostSegmentCount,proto3" json:"lost_segment_count,omitempty"`
 	// The time since the latest round trip began.
-	AgeMicros     uint32 `protobuf:"varint,5,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	AgeMicros uint32 `protobuf:"varint,5,opt,name=age_micros,json=ageMicros,proto3" json:"age_micros,omitempty"`
+	// How far the echo_micros of the peer's latest message lagged. Zero if there is no recent one.
+	MessageDelayMicros uint32 `protobuf:"varint,6,opt,name=message_delay_micros,json=messageDelayMicros,proto3" json:"message_delay_micros,omitempty"`
+	// The peer's messages reach a majority so late that it must not lead.
+	IsCongested   bool `protobuf:"varint,7,opt,name=is_congested,json=isCongested,proto3" json:"is_congested,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1556,6 +1569,20 @@ func (x *LinkSample) GetAgeMicros() uint32 {
 		return x.AgeMicros
 	}
 	return 0
+}
+
+func (x *LinkSample) GetMessageDelayMicros() uint32 {
+	if x != nil {
+		return x.MessageDelayMicros
+	}
+	return 0
+}
+
+func (x *LinkSample) GetIsCongested() bool {
+	if x != nil {
+		return x.IsCongested
+	}
+	return false
 }
 
 // Forward hands requests to the node that is believed to lead their shard.
@@ -2745,7 +2772,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xab\a\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcc\a\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -2756,7 +2783,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	" \x01(\x04R\vlogPosition\x12.\n" +
 	"\x13receiver_disk_epoch\x18\x10 \x01(\x06R\x11receiverDiskEpoch\x122\n" +
 	"\x15receiver_log_position\x18\x11 \x01(\x04R\x13receiverLogPosition\x128\n" +
-	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x129\n" +
+	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x12\x1f\n" +
+	"\vecho_micros\x18\x15 \x01(\x03R\n" +
+	"echoMicros\x129\n" +
 	"\areplica\x18\x01 \x01(\v2\x1f.splitkv.peer.v1.ReplicaMessageR\areplica\x12)\n" +
 	"\x04ping\x18\x02 \x01(\v2\x15.splitkv.peer.v1.PingR\x04ping\x12(\n" +
 	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +
@@ -2880,7 +2909,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x05links\x18\x04 \x03(\v2\x1b.splitkv.peer.v1.LinkSampleR\x05links\x12\x17\n" +
 	"\ais_slow\x18\x05 \x01(\bR\x06isSlow\x12\x1d\n" +
 	"\n" +
-	"is_suspect\x18\x06 \x01(\bR\tisSuspect\"\xcc\x01\n" +
+	"is_suspect\x18\x06 \x01(\bR\tisSuspect\"\xa1\x02\n" +
 	"\n" +
 	"LinkSample\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12*\n" +
@@ -2888,7 +2917,9 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12sent_segment_count\x18\x03 \x01(\x02R\x10sentSegmentCount\x12,\n" +
 	"\x12lost_segment_count\x18\x04 \x01(\x02R\x10lostSegmentCount\x12\x1d\n" +
 	"\n" +
-	"age_micros\x18\x05 \x01(\rR\tageMicros\"\xee\x01\n" +
+	"age_micros\x18\x05 \x01(\rR\tageMicros\x120\n" +
+	"\x14message_delay_micros\x18\x06 \x01(\rR\x12messageDelayMicros\x12!\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"\xee\x01\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +

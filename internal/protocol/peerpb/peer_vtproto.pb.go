@@ -35,6 +35,7 @@ func (m *Message) CloneVT() *Message {
 	r.ReceiverDiskEpoch = m.ReceiverDiskEpoch
 	r.ReceiverLogPosition = m.ReceiverLogPosition
 	r.CarriedPing = m.CarriedPing.CloneVT()
+	r.EchoMicros = m.EchoMicros
 	r.Replica = m.Replica.CloneVT()
 	r.Ping = m.Ping.CloneVT()
 	r.NewerDiskEpoch = m.NewerDiskEpoch
@@ -427,6 +428,8 @@ func (m *LinkSample) CloneVT() *LinkSample {
 	r.SentSegmentCount = m.SentSegmentCount
 	r.LostSegmentCount = m.LostSegmentCount
 	r.AgeMicros = m.AgeMicros
+	r.MessageDelayMicros = m.MessageDelayMicros
+	r.IsCongested = m.IsCongested
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -953,6 +956,9 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if !this.Capture.EqualVT(that.Capture) {
+		return false
+	}
+	if this.EchoMicros != that.EchoMicros {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1494,6 +1500,12 @@ func (this *LinkSample) EqualVT(that *LinkSample) bool {
 		return false
 	}
 	if this.AgeMicros != that.AgeMicros {
+		return false
+	}
+	if this.MessageDelayMicros != that.MessageDelayMicros {
+		return false
+	}
+	if this.IsCongested != that.IsCongested {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2235,6 +2247,13 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EchoMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMicros))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if m.Capture != nil {
 		size, err := m.Capture.MarshalToSizedBufferVT(dAtA[:i])
@@ -3486,6 +3505,21 @@ func (m *LinkSample) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsCongested {
+		i--
+		if m.IsCongested {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
+	if m.MessageDelayMicros != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MessageDelayMicros))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.AgeMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AgeMicros))
@@ -4769,6 +4803,9 @@ func (m *Message) SizeVT() (n int) {
 		l = m.Capture.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EchoMicros != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMicros))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5209,6 +5246,12 @@ func (m *LinkSample) SizeVT() (n int) {
 	}
 	if m.AgeMicros != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AgeMicros))
+	}
+	if m.MessageDelayMicros != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MessageDelayMicros))
+	}
+	if m.IsCongested {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6232,6 +6275,25 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMicros", wireType)
+			}
+			m.EchoMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8821,6 +8883,45 @@ func (m *LinkSample) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessageDelayMicros", wireType)
+			}
+			m.MessageDelayMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MessageDelayMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCongested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12016,6 +12117,25 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EchoMicros", wireType)
+			}
+			m.EchoMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EchoMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14599,6 +14719,45 @@ func (m *LinkSample) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MessageDelayMicros", wireType)
+			}
+			m.MessageDelayMicros = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MessageDelayMicros |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCongested", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCongested = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
