@@ -51,9 +51,15 @@ func TestTwoVotersWithSlowSyncsElectLeader(t *testing.T) {
 		s.other.SlowDown(Slowdown{LogSyncDelay: delays[1]})
 		s.leader.Kill()
 		start := s.Elapsed()
-		s.waitForLeader(s.parentID, s.follower, s.other)
+		leader := s.waitForLeader(s.parentID, s.follower, s.other)
 		// A split vote, a request and a vote may each wait for a running sync, and then for their own.
 		s.Less(s.Elapsed()-start, time.Second+6*delays[0])
+
+		// The leader keeps its term, although its first entry commits late, and serves.
+		term := s.getLeaderStatus(leader, s.parentID).GetRoute().GetTerm()
+		s.RunFor(10 * delays[0])
+		s.Equal(term, s.getLeaderStatus(leader, s.parentID).GetRoute().GetTerm())
+		s.executeThrough(leader, NewGet(leftKey))
 	})
 }
 
