@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -30,6 +31,8 @@ const (
 	// The delay is also at least inspectionIdleFactor times the duration of the last inspection, up to maxInspectionIdleTime.
 	inspectionIdleFactor  = 10
 	maxInspectionIdleTime = time.Minute
+
+	writeProbeBytes = 64 << 10
 )
 
 // damageReport is what the process knows of a damaged replica. replicaSet.mu guards it.
@@ -163,14 +166,10 @@ func (s *replicaSet) reinstateReplica(record *statepb.Catalog) error {
 	return nil
 }
 
-// checkWritable creates and removes a file in directory, because Pebble ends the process if it cannot create a manifest.
+// checkWritable writes and removes a file in directory, because each open that fails at a write leaves a partial MANIFEST.
 func (s *replicaSet) checkWritable(directory string) error {
 	path := s.shared.FS.PathJoin(directory, "write-probe")
-	file, err := s.shared.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(file.Close(), s.shared.FS.Remove(path))
+	return cmp.Or(diskio.WriteFile(s.shared.FS, path, make([]byte, writeProbeBytes), vfs.WriteCategoryUnspecified), s.shared.FS.Remove(path))
 }
 
 func (s *replicaSet) listChildRecords(parent ids.ShardID) (children []*statepb.Catalog) {

@@ -3,6 +3,7 @@
 package database
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -92,18 +93,21 @@ func (s *Shared) Open(directory string, mode Mode) (_ *DB, err error) {
 	}
 	d := s.newDB(directory, mode)
 	options := d.newPebbleOptions(mode.Create)
+	files := &openingFS{FS: options.FS}
+	options.FS = files
 	var hasManifestWriter atomic.Bool
 	options.EventListener.ManifestCreated = func(pebble.ManifestCreateInfo) { hasManifestWriter.Store(true) }
 	if d.pebble, err = pebble.Open(directory, options); err != nil {
-		return nil, s.classifyOpenError(directory, err)
+		return nil, cmp.Or(files.finishOpen(), s.classifyOpenError(directory, err))
 	}
 	// Pebble starts a MANIFEST only if it finds the empty WAL of the last Open, which
 	// a crash or an error may have interrupted. Until it has, its checkpoints get an empty one.
 	if !hasManifestWriter.Load() {
-		if err := d.pebble.Flush(); err != nil {
-			d.CloseUnused()
-			return nil, err
-		}
+		err = d.pebble.Flush()
+	}
+	if err = cmp.Or(files.finishOpen(), err); err != nil {
+		d.CloseUnused()
+		return nil, err
 	}
 	return d, nil
 }

@@ -16,14 +16,17 @@ import (
 	"github.com/finchline/splitkv/internal/storage/tableindex"
 )
 
-func openDB(t *testing.T) *DB {
-	fs, runtime := vfs.NewMem(), sim.NewScheduler(1).NewProcess("node")
-	shared := &Shared{
+func newShared(t *testing.T, fs vfs.FS) *Shared {
+	runtime := sim.NewScheduler(1).NewProcess("node")
+	return &Shared{
 		FS: health.NewHaltingFS(fs, func(err error) { t.Error(err) }), Runtime: runtime, Logger: slog.New(slog.DiscardHandler),
 		Tables: tablefile.NewFactory(nil), TableLoader: tableindex.NewLoader(fs, runtime, 1<<20, 100),
 		CompactionBudget: compaction.NewBudget(runtime, 1), Deterministic: true,
 	}
-	db, err := shared.Open("/parent", Mode{Create: true})
+}
+
+func openDB(t *testing.T) *DB {
+	db, err := newShared(t, vfs.NewMem()).Open("/parent", Mode{Create: true})
 	require.NoError(t, err)
 	t.Cleanup(db.CloseUnused)
 	return db
