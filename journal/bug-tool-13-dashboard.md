@@ -6,8 +6,8 @@
 
 **Cause.** The fetch had no timeout, and the state had no field for a degraded shard or an unmeasured rate.
 
-**Fix.** A 10 s timeout; an outline for degraded shards; "unknown" for unmeasured rates, unknown liveness and the split history. `split status` queries the children concurrently, and `--check` says "not known to serve" for shards without a report. Once the answering node has lost the system shard for several seconds, `shard split` names that cause and `--dry-run` fails. `bench spread` writes in no partition of the user's. Still open: the benchmark's checker accepts an order whose version and TTL another client changed, and unavailable shards can fill "Busiest shards".
+**Fix.** A 10 s timeout; an outline for degraded shards; "unknown" for unmeasured rates, unknown liveness and the split history. `split status` queries the children concurrently, and `--check` says "not known to serve" for shards without a report. Once the answering node has lost the system shard for several seconds, `shard split` names that cause and `--dry-run` fails. `bench spread` writes in no partition of the user's. The benchmark's checker, which accepted an order whose version and TTL another client had changed, compares the low 32 bits of its version. Unavailable shards, which could fill "Busiest shards", have rows of their own.
 
-**Test.** `TestToolsReportMissingNodes` and `TestDashboardWorksWithoutTheSystemShard` check the state document; also `TestRunWritesInNoPartitionOfTheUser` and `TestBegunSplitCompletesWhileSystemShardIsDown`. The script's changes were not run in a browser.
+**Test.** `TestToolsReportMissingNodes` and `TestDashboardWorksWithoutTheSystemShard` check the state document; also `TestRunWritesInNoPartitionOfTheUser` and `TestBegunSplitCompletesWhileSystemShardIsDown`. `TestCheckerAcceptsOnlyTheAcknowledgedVersionOfAnOrder` covers the checker. Of the script's changes, only the last is tested in a browser, by `TestUnavailableShardsDoNotHideTheBusiest`.
 
-**Cost.** None.
+**Cost.** The driver needs 4 bytes for each order.

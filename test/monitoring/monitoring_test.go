@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"html"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"regexp"
@@ -157,7 +158,11 @@ func TestLoopbackDashboardRefusesOtherHostNames(t *testing.T) {
 }
 
 // renderPage returns the document as Chromium holds it after the script has run.
-func renderPage(t *testing.T, chromium, url string) string {
+func renderPage(t *testing.T, url string) string {
+	chromium, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not on PATH")
+	}
 	arguments := []string{
 		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking",
 		"--disable-component-update",
@@ -172,13 +177,9 @@ func renderPage(t *testing.T, chromium, url string) string {
 }
 
 func TestDashboardShowsKeysAsText(t *testing.T) {
-	chromium, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("chromium is not on PATH")
-	}
 	cluster, splitID := startBusyCluster(t)
 	getText := func() string {
-		document := renderPage(t, chromium, "http://"+cluster.HTTPAddress(0)+"/")
+		document := renderPage(t, "http://"+cluster.HTTPAddress(0)+"/")
 		// The heat map's tooltips hold keys too; a serializer may leave '<' in an attribute.
 		document = regexp.MustCompile(` title="[^"]*"`).ReplaceAllString(document, "")
 		require.Contains(t, document, "<title>splitkv</title>")
@@ -190,8 +191,22 @@ func TestDashboardShowsKeysAsText(t *testing.T) {
 		fmt.Sprintf("Split %d: shard 2 into", splitID), ">cut</td>", ">Backlog<", " splitting\">2<",
 		cluster.Endpoints()[2], "<dd>3 of 3</dd>")
 
-	_, err = cluster.Admin().AbortSplit(harness.NewContext(t), &pb.AbortSplitRequest{SplitId: splitID})
+	_, err := cluster.Admin().AbortSplit(harness.NewContext(t), &pb.AbortSplitRequest{SplitId: splitID})
 	require.NoError(t, err)
 	require.NoError(t, cluster.Kill(2))
 	waitForText(t, getText, "No split is running.", "aborted: ", ">down<", ">2 of 3<")
+}
+
+func TestUnavailableShardsDoNotHideTheBusiest(t *testing.T) {
+	routes := http.NewServeMux()
+	files := http.FileServer(http.Dir("../../internal/frontend/dashboard/static"))
+	routes.Handle("/", files)
+	routes.Handle("/static/", http.StripPrefix("/static", files))
+	routes.HandleFunc("/state.json", func(writer http.ResponseWriter, _ *http.Request) {
+		unavailable := strings.Repeat(`{"id": 3, "range": "stopped-range", "unavailable": "no leader", "writeRate": 0, "readRate": 0, "diskBytes": 0},`, 9)
+		fmt.Fprintf(writer, `{"shards": [%s {"id": 2, "range": "busy-range", "leader": 1, "writeRate": 9, "readRate": 0, "diskBytes": 0}]}`, unavailable)
+	})
+	server := httptest.NewServer(routes)
+	defer server.Close()
+	waitForText(t, func() string { return renderPage(t, server.URL) }, ">stopped-range<", ">busy-range<")
 }

@@ -118,8 +118,9 @@ function renderState(state) {
   renderHeatMap(shards);
   setContent("running-splits", ...(state.runningSplits?.map(createRunningSplit) ?? [createTable([], "No split is running.")]));
 
-  const rankShard = (shard) => (shard.unavailable ? Number.MAX_SAFE_INTEGER : getRequestRate(shard));
-  setContent("busiest-shards", createTable(shards.toSorted((a, b) => rankShard(b) - rankShard(a)).slice(0, BUSIEST_SHARD_COUNT), "No shard is known.", [
+  const busiestShards = shards.filter((shard) => !shard.unavailable).sort((a, b) => getRequestRate(b) - getRequestRate(a));
+  const listedShards = [shards.filter((shard) => shard.unavailable), busiestShards].flatMap((group) => group.slice(0, BUSIEST_SHARD_COUNT));
+  setContent("busiest-shards", createTable(listedShards, "No shard is known.", [
     ["Shard", (shard) => shard.id],
     ["Range", (shard) => createCode(shard.range)],
     ["Leader", (shard) => (shard.unavailable ? createProblem(shard.unavailable) : shard.leader)],

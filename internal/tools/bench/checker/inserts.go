@@ -1,5 +1,7 @@
 package checker
 
+import "github.com/finchline/splitkv/internal/base/ids"
+
 // Bitset is a growing set of small integers. The zero value is empty.
 type Bitset []uint64
 
@@ -19,21 +21,25 @@ func (b *Bitset) Contains(index int) bool {
 // Inserts checks keys that each get one put-if-absent. An insert whose outcome
 // is unknown needs no End call. The zero value has no keys.
 type Inserts struct {
-	keyCount         int
+	// versions holds the low bits of each applied insert's version.
+	versions         []uint32
 	applied, refused Bitset
 }
 
 // GetKeyCount returns the number of inserts begun.
-func (i *Inserts) GetKeyCount() int { return i.keyCount }
+func (i *Inserts) GetKeyCount() int { return len(i.versions) }
 
 // BeginInsert returns the index of a new key.
 func (i *Inserts) BeginInsert() (key int) {
-	i.keyCount++
-	return i.keyCount - 1
+	i.versions = append(i.versions, 0)
+	return len(i.versions) - 1
 }
 
-// EndApplied ends an insert that was acknowledged.
-func (i *Inserts) EndApplied(key int) { i.applied.Add(key) }
+// EndApplied ends an insert that was acknowledged with version.
+func (i *Inserts) EndApplied(key int, version ids.Version) {
+	i.applied.Add(key)
+	i.versions[key] = uint32(version)
+}
 
 // EndRefused ends an insert that certainly had no effect.
 func (i *Inserts) EndRefused(key int) { i.refused.Add(key) }
@@ -44,13 +50,15 @@ func (i *Inserts) EndConflict() *Violation {
 	return newViolation(RepeatedWrite, "the only write of a new key got a conflict")
 }
 
-// CheckFinal checks a key that was read after all other requests ended.
-func (i *Inserts) CheckFinal(key int, isPresent bool) *Violation {
-	switch {
+// CheckFinal checks a key that was read after all other requests ended. version is zero if it is absent.
+func (i *Inserts) CheckFinal(key int, version ids.Version) *Violation {
+	switch isPresent := version != 0; {
 	case !isPresent && i.applied.Contains(key):
 		return newViolation(LostWrite, "an acknowledged insert is absent from the final scan")
 	case isPresent && i.refused.Contains(key):
 		return newViolation(PhantomWrite, "a refused insert is present in the final scan")
+	case i.applied.Contains(key) && uint32(version) != i.versions[key]:
+		return newViolation(RepeatedWrite, "the final scan has another version of an insert than was acknowledged")
 	}
 	return nil
 }

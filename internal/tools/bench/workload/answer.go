@@ -91,7 +91,7 @@ func (g *Generator) endApplied(operation *Operation, response *pb.Response, end 
 	}
 	switch t {
 	case orderTable:
-		g.orders.EndApplied(index)
+		g.orders.EndApplied(index, version)
 	case counterTable:
 		g.reportViolation(t, index, g.counters[index].EndApplied(operation.floor,
 			checker.Count{Value: response.Counters[0], Version: version}))

@@ -99,7 +99,7 @@ func (f *finalState) checkKey(t table, index int, record checker.Record, count c
 	case counterTable:
 		g.reportViolation(t, index, g.counters[index].CheckFinal(count))
 	case orderTable:
-		g.reportViolation(t, index, g.orders.CheckFinal(index, record.Stamp != 0))
+		g.reportViolation(t, index, g.orders.CheckFinal(index, record.Version))
 	default:
 		g.reportViolation(t, index, g.getRegisters(t).CheckFinal(index, record, start, end))
 	}
