@@ -2,6 +2,7 @@ package node
 
 import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -114,4 +115,14 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 		}
 	}
 	return statuses
+}
+
+// SetDescriber sets the function that answers other nodes' QueryNode.
+func (n *Node) SetDescriber(describe func() *pb.GetNodeResponse) {
+	n.gateway.DescribeNode.Store(&describe)
+}
+
+// QueryNode asks another node to describe itself. done gets nil if it does not.
+func (n *Node) QueryNode(node ids.NodeID, done func(*pb.GetNodeResponse)) {
+	n.gateway.QueryNode(node, done)
 }

@@ -146,11 +146,10 @@ func TestRefusedTransferLeavesPlacementOn(t *testing.T) {
 }
 
 // The node's advertised address is closed, as it is to an operator behind a load balancer.
-func TestKnownBugNodeStatusNeedsTheAdvertisedAddress(t *testing.T) {
+func TestNodeStatusNeedsNoAdvertisedAddress(t *testing.T) {
 	t.Parallel()
 	cluster := startClusterWithUndialableNode(t)
-	result := cluster.run("node", "status", "2")
-	knownbugs.ExpectFailure(t, "TOOL-14", result.ExitCode != 0, fmt.Sprintf("node status 2 exited with %d", result.ExitCode))
+	require.Regexp(t, `(?s)Node: +2\n.*Machine: +unreachable\n`, cluster.mustRun("node", "status", "2"))
 }
 
 func TestKnownBugPrepareGuessesKeysOfEmptyPrefix(t *testing.T) {

@@ -1,13 +1,11 @@
 package simulation
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestCutoverPauseIsRecordedOnlyByALeaderThatCommits(t *testing.T) {
@@ -37,14 +35,19 @@ func TestStatusQueryFindsChildrenWithoutTheDirectory(t *testing.T) {
 }
 
 // The Admin service reports a shard as unavailable if this query fails.
-func TestKnownBugOneBrokenLinkFailsStatusOfServingShard(t *testing.T) {
-	s := newScenario(t, 1, nil)
-	s.Network.Block(s.follower, s.leader)
-	s.Network.Block(s.leader, s.follower)
-	s.RunFor(5 * time.Second)
-	_, err := s.follower.ExecuteCommand(&peerpb.Command{
-		ShardId: s.parentID, Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}},
-	})
-	s.executeOnce(s.other, NewPut(leftKey, "1"))
-	knownbugs.ExpectFailure(t, "TOOL-7", err != nil, fmt.Sprint("the status query of a serving shard returned the error ", err))
+func TestStatusQueryReachesLeaderDespiteOneBrokenLink(t *testing.T) {
+	runScenarios(t, map[string]bool{"voter": true, "other node": false}, func(s *scenario, isVoter bool) {
+		gateway := map[bool]*Machine{true: s.follower, false: s.spare}[isVoter]
+		s.Network.Block(gateway, s.leader)
+		s.Network.Block(s.leader, gateway)
+		for _, delay := range []time.Duration{0, 5 * time.Second} {
+			s.RunFor(delay)
+			result, err := gateway.ExecuteCommand(&peerpb.Command{
+				ShardId: s.parentID, Action: &peerpb.Command_GetStatus{GetStatus: &peerpb.GetStatus{}},
+			})
+			s.NoError(err)
+			s.EqualValues(s.leader.ID, result.Status.Route.LeaderNodeId)
+		}
+		s.executeOnce(s.other, NewPut(leftKey, "1"))
+	}, withNodeCount(4))
 }

@@ -700,8 +700,10 @@ type GetNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Also return this split's or checksum's result on the node.
 	VerificationId uint64 `protobuf:"varint,1,opt,name=verification_id,json=verificationId,proto3" json:"verification_id,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If not zero, the receiver asks this node for its description. It excludes verification_id.
+	NodeId        uint64 `protobuf:"varint,2,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeRequest) Reset() {
@@ -737,6 +739,13 @@ func (*GetNodeRequest) Descriptor() ([]byte, []int) {
 func (x *GetNodeRequest) GetVerificationId() uint64 {
 	if x != nil {
 		return x.VerificationId
+	}
+	return 0
+}
+
+func (x *GetNodeRequest) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
 	}
 	return 0
 }
@@ -2452,9 +2461,10 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x14degraded_shard_count\x18\v \x01(\rR\x12degradedShardCount\x12'\n" +
 	"\x0fcluster_version\x18\f \x01(\rR\x0eclusterVersion\x124\n" +
 	"\x16upgrade_blocked_reason\x18\r \x01(\tR\x14upgradeBlockedReason\x127\n" +
-	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"9\n" +
+	"\x18shard_status_age_seconds\x18\x0e \x01(\x02R\x15shardStatusAgeSeconds\"R\n" +
 	"\x0eGetNodeRequest\x12'\n" +
-	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\"\xd1\x04\n" +
+	"\x0fverification_id\x18\x01 \x01(\x04R\x0everificationId\x12\x17\n" +
+	"\anode_id\x18\x02 \x01(\x04R\x06nodeId\"\xd1\x04\n" +
 	"\x0fGetNodeResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12$\n" +

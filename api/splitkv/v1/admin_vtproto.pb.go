@@ -213,6 +213,7 @@ func (m *GetNodeRequest) CloneVT() *GetNodeRequest {
 	}
 	r := new(GetNodeRequest)
 	r.VerificationId = m.VerificationId
+	r.NodeId = m.NodeId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1145,6 +1146,9 @@ func (this *GetNodeRequest) EqualVT(that *GetNodeRequest) bool {
 		return false
 	}
 	if this.VerificationId != that.VerificationId {
+		return false
+	}
+	if this.NodeId != that.NodeId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2542,6 +2546,11 @@ func (m *GetNodeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.NodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NodeId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.VerificationId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VerificationId))
@@ -4260,6 +4269,9 @@ func (m *GetNodeRequest) SizeVT() (n int) {
 	_ = l
 	if m.VerificationId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.VerificationId))
+	}
+	if m.NodeId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NodeId))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6164,6 +6176,25 @@ func (m *GetNodeRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VerificationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10812,6 +10843,25 @@ func (m *GetNodeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.VerificationId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeId", wireType)
+			}
+			m.NodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NodeId |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

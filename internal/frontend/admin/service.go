@@ -19,6 +19,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/buildinfo"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/platform/cputime"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -47,7 +48,10 @@ type Service struct {
 func New(options Options) *Service { return &Service{options: options} }
 
 // Start makes the service operate through a started node.
-func (s *Service) Start(started *node.Node) { s.node.Store(started) }
+func (s *Service) Start(started *node.Node) {
+	s.node.Store(started)
+	started.SetDescriber(func() *pb.GetNodeResponse { return s.describeNode(0) })
+}
 
 // GetStartedNode returns the node that was passed to Start, or an Unavailable status error.
 func (s *Service) GetStartedNode() (*node.Node, error) {
@@ -109,7 +113,29 @@ func (s *Service) InitCluster(ctx context.Context, request *pb.InitClusterReques
 }
 
 // GetNode implements pb.AdminServer.
-func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+func (s *Service) GetNode(ctx context.Context, request *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+	if request.NodeId == 0 {
+		return s.describeNode(request.VerificationId), nil
+	}
+	if request.VerificationId != 0 {
+		return nil, status.Error(codes.InvalidArgument, "node_id and verification_id exclude each other")
+	}
+	return awaitNode(ctx, s, func(n *node.Node, done func(*pb.GetNodeResponse, error)) {
+		if _, self := n.Identity(); uint64(self) == request.NodeId {
+			done(s.describeNode(0), nil)
+			return
+		}
+		n.QueryNode(ids.NodeID(request.NodeId), func(response *pb.GetNodeResponse) {
+			if response == nil {
+				done(nil, status.Errorf(codes.Unavailable, "node %d did not describe itself", request.NodeId))
+				return
+			}
+			done(response, nil)
+		})
+	})
+}
+
+func (s *Service) describeNode(verificationID uint64) *pb.GetNodeResponse {
 	response := &pb.GetNodeResponse{
 		Node:        s.options.Self.CloneVT(),
 		Version:     buildinfo.GetVersion(),
@@ -125,7 +151,7 @@ func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.Ge
 	}
 	started := s.node.Load()
 	if started == nil {
-		return response, nil
+		return response
 	}
 	clusterID, nodeID := started.Identity()
 	response.ClusterId, response.Node.Id = clusterID, uint64(nodeID)
@@ -134,10 +160,10 @@ func (s *Service) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.Ge
 	counters := started.Stats().Counters
 	response.PeakBufferMemoryBytes = uint64(counters.PeakBufferMemoryBytes.Load())
 	response.PeakBufferDiskBytes = uint64(counters.PeakBufferDiskBytes.Load())
-	if request.VerificationId != 0 {
-		response.Verification = started.GetVerification(request.VerificationId)
+	if verificationID != 0 {
+		response.Verification = started.GetVerification(verificationID)
 	}
-	return response, nil
+	return response
 }
 
 // SetNodeState implements pb.AdminServer.

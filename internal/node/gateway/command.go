@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -12,12 +13,63 @@ import (
 	"github.com/finchline/splitkv/internal/shard/replica"
 )
 
-// commandTimeout is how long a command looks for a leader.
-const commandTimeout = 3 * time.Second
+const (
+	// commandTimeout is how long a command looks for a leader.
+	commandTimeout = 3 * time.Second
+	// statusRelayDelay is how long a status query waits before it also goes through the shard's other voters.
+	statusRelayDelay = 2 * silenceTimeout
+)
 
 // ExecuteCommand runs command on its shard's leader.
 func (g *Gateway) ExecuteCommand(command *peerpb.Command, done func(*peerpb.CommandResult)) {
-	g.attemptCommand(command, g.Runtime.Elapsed()+commandTimeout, 0, done)
+	var isDone atomic.Bool
+	finish := func(result *peerpb.CommandResult) {
+		if !isDone.Swap(true) {
+			done(result)
+		}
+	}
+	g.attemptCommand(command, g.Runtime.Elapsed()+commandTimeout, 0, finish)
+	if command.GetGetStatus() != nil {
+		g.Runtime.After(statusRelayDelay, func() {
+			if !isDone.Load() {
+				g.relayStatusQuery(command, finish)
+			}
+		})
+	}
+}
+
+// relayStatusQuery asks the shard's voters to reach the leader, because a shard serves
+// even if this node's link to its leader is broken. onSuccess may run any number of times.
+func (g *Gateway) relayStatusQuery(command *peerpb.Command, onSuccess func(*peerpb.CommandResult)) {
+	onResult := func(result *peerpb.CommandResult) {
+		if result != nil && codes.Code(result.Code) == codes.OK {
+			onSuccess(result)
+		}
+	}
+	for _, member := range g.Routes.Get(ids.ShardID(command.ShardId)).GetShard().GetReplicas() {
+		if node := member.NodeID(); member.IsVoter() && node != g.Self {
+			g.forwarder.send(&forward{node: node, onResult: onResult}, &peerpb.Forward{Command: command, MayRelayCommand: true})
+		}
+	}
+}
+
+// QueryNode asks node to describe itself. done gets nil if it does not.
+func (g *Gateway) QueryNode(node ids.NodeID, done func(*pb.GetNodeResponse)) {
+	onResult := func(result *peerpb.CommandResult) { done(result.GetNode()) }
+	if !g.forwarder.send(&forward{node: node, onResult: onResult}, &peerpb.Forward{Command: &peerpb.Command{}, DescribeNode: true}) {
+		done(nil)
+	}
+}
+
+func (g *Gateway) receiveCommand(message *peerpb.Forward, done func(*peerpb.CommandResult)) {
+	switch describe := g.DescribeNode.Load(); {
+	case message.DescribeNode && describe != nil:
+		g.Runtime.Go(func() { done(&peerpb.CommandResult{Node: (*describe)()}) })
+	case message.MayRelayCommand:
+		g.attemptCommand(message.Command, 0, 0, done)
+	default:
+		g.executeLocalCommand(message.Command, done)
+	}
 }
 
 // QueryDescriptor asks node, and not the leader, for its descriptor of shard. onReply

@@ -74,6 +74,8 @@ type Gateway struct {
 	forwarder forwarder
 	searches  searchLimiter
 	replies   replySender
+	// DescribeNode, once set, answers other nodes' QueryNode.
+	DescribeNode atomic.Pointer[func() *pb.GetNodeResponse]
 
 	// ForwardedCount and RedirectCount are cumulative numbers of requests.
 	ForwardedCount, RedirectCount atomic.Int64
@@ -172,7 +174,7 @@ func (g *Gateway) ReceiveForward(from ids.NodeID, message *peerpb.Forward) {
 		return
 	}
 	if message.Command != nil {
-		g.executeLocalCommand(message.Command, func(result *peerpb.CommandResult) {
+		g.receiveCommand(message, func(result *peerpb.CommandResult) {
 			g.replies.send(from, &peerpb.ForwardReply{Id: message.Id, Result: result})
 		})
 		return

@@ -1598,7 +1598,11 @@ type Forward struct {
 	// The clock_micros of the receiver's last ForwardReply, plus the time since it arrived.
 	ClockMicros int64 `protobuf:"varint,5,opt,name=clock_micros,json=clockMicros,proto3" json:"clock_micros,omitempty"`
 	// Set in place of requests.
-	Probe         *ForwardProbe `protobuf:"bytes,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	Probe *ForwardProbe `protobuf:"bytes,6,opt,name=probe,proto3" json:"probe,omitempty"`
+	// A receiver that does not lead passes command on to the leader, once.
+	MayRelayCommand bool `protobuf:"varint,7,opt,name=may_relay_command,json=mayRelayCommand,proto3" json:"may_relay_command,omitempty"`
+	// The receiver describes its node. An earlier release runs command instead, which is empty.
+	DescribeNode  bool `protobuf:"varint,8,opt,name=describe_node,json=describeNode,proto3" json:"describe_node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1673,6 +1677,20 @@ func (x *Forward) GetProbe() *ForwardProbe {
 		return x.Probe
 	}
 	return nil
+}
+
+func (x *Forward) GetMayRelayCommand() bool {
+	if x != nil {
+		return x.MayRelayCommand
+	}
+	return false
+}
+
+func (x *Forward) GetDescribeNode() bool {
+	if x != nil {
+		return x.DescribeNode
+	}
+	return false
 }
 
 type ForwardReply struct {
@@ -2145,6 +2163,7 @@ type CommandResult struct {
 	Message       string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	Status        *v1.ShardStatus        `protobuf:"bytes,3,opt,name=status,proto3" json:"status,omitempty"`
 	Split         *v1.SplitShardResponse `protobuf:"bytes,4,opt,name=split,proto3" json:"split,omitempty"`
+	Node          *v1.GetNodeResponse    `protobuf:"bytes,5,opt,name=node,proto3" json:"node,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,6 +2222,13 @@ func (x *CommandResult) GetStatus() *v1.ShardStatus {
 func (x *CommandResult) GetSplit() *v1.SplitShardResponse {
 	if x != nil {
 		return x.Split
+	}
+	return nil
+}
+
+func (x *CommandResult) GetNode() *v1.GetNodeResponse {
+	if x != nil {
+		return x.Node
 	}
 	return nil
 }
@@ -2772,7 +2798,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcc\a\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcc\a\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -2919,14 +2945,16 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"age_micros\x18\x05 \x01(\rR\tageMicros\x120\n" +
 	"\x14message_delay_micros\x18\x06 \x01(\rR\x12messageDelayMicros\x12!\n" +
-	"\fis_congested\x18\a \x01(\bR\visCongested\"\xee\x01\n" +
+	"\fis_congested\x18\a \x01(\bR\visCongested\"\xbf\x02\n" +
 	"\aForward\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12/\n" +
 	"\brequests\x18\x03 \x03(\v2\x13.splitkv.v1.RequestR\brequests\x122\n" +
 	"\acommand\x18\x04 \x01(\v2\x18.splitkv.peer.v1.CommandR\acommand\x12!\n" +
 	"\fclock_micros\x18\x05 \x01(\x03R\vclockMicros\x123\n" +
-	"\x05probe\x18\x06 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\"\xe2\x01\n" +
+	"\x05probe\x18\x06 \x01(\v2\x1d.splitkv.peer.v1.ForwardProbeR\x05probe\x12*\n" +
+	"\x11may_relay_command\x18\a \x01(\bR\x0fmayRelayCommand\x12#\n" +
+	"\rdescribe_node\x18\b \x01(\bR\fdescribeNode\"\xe2\x01\n" +
 	"\fForwardReply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x122\n" +
 	"\tresponses\x18\x02 \x03(\v2\x14.splitkv.v1.ResponseR\tresponses\x126\n" +
@@ -2964,12 +2992,13 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"generation\x18\x04 \x01(\x04R\n" +
 	"generation\x12$\n" +
 	"\x0esource_node_id\x18\x05 \x01(\x04R\fsourceNodeId\x12.\n" +
-	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\"\xa4\x01\n" +
+	"\x13concurrent_node_ids\x18\x06 \x03(\x04R\x11concurrentNodeIds\"\xd5\x01\n" +
 	"\rCommandResult\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12/\n" +
 	"\x06status\x18\x03 \x01(\v2\x17.splitkv.v1.ShardStatusR\x06status\x124\n" +
-	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\"\xc1\x02\n" +
+	"\x05split\x18\x04 \x01(\v2\x1e.splitkv.v1.SplitShardResponseR\x05split\x12/\n" +
+	"\x04node\x18\x05 \x01(\v2\x1b.splitkv.v1.GetNodeResponseR\x04node\"\xc1\x02\n" +
 	"\x0fSnapshotMessage\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x04R\n" +
 	"transferId\x124\n" +
@@ -3085,6 +3114,7 @@ var file_internal_protocol_peerpb_peer_proto_goTypes = []any{
 	(*v1.SetCopyRateRequest)(nil), // 37: splitkv.v1.SetCopyRateRequest
 	(*v1.ShardStatus)(nil),        // 38: splitkv.v1.ShardStatus
 	(*v1.SplitShardResponse)(nil), // 39: splitkv.v1.SplitShardResponse
+	(*v1.GetNodeResponse)(nil),    // 40: splitkv.v1.GetNodeResponse
 }
 var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	3,  // 0: splitkv.peer.v1.Message.member_epochs:type_name -> splitkv.peer.v1.MemberEpoch
@@ -3126,19 +3156,20 @@ var file_internal_protocol_peerpb_peer_proto_depIdxs = []int32{
 	37, // 36: splitkv.peer.v1.Command.set_copy_rate:type_name -> splitkv.v1.SetCopyRateRequest
 	38, // 37: splitkv.peer.v1.CommandResult.status:type_name -> splitkv.v1.ShardStatus
 	39, // 38: splitkv.peer.v1.CommandResult.split:type_name -> splitkv.v1.SplitShardResponse
-	26, // 39: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
-	29, // 40: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
-	29, // 41: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
-	30, // 42: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
-	33, // 43: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
-	28, // 44: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
-	1,  // 45: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
-	38, // 46: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	40, // 39: splitkv.peer.v1.CommandResult.node:type_name -> splitkv.v1.GetNodeResponse
+	26, // 40: splitkv.peer.v1.SnapshotMessage.offer:type_name -> splitkv.peer.v1.SnapshotOffer
+	29, // 41: splitkv.peer.v1.SnapshotMessage.pull:type_name -> splitkv.peer.v1.SnapshotChunk
+	29, // 42: splitkv.peer.v1.SnapshotMessage.chunk:type_name -> splitkv.peer.v1.SnapshotChunk
+	30, // 43: splitkv.peer.v1.SnapshotMessage.end:type_name -> splitkv.peer.v1.SnapshotEnd
+	33, // 44: splitkv.peer.v1.SnapshotOffer.shard:type_name -> splitkv.v1.Shard
+	28, // 45: splitkv.peer.v1.SnapshotOffer.files:type_name -> splitkv.peer.v1.SnapshotFile
+	1,  // 46: splitkv.peer.v1.CaptureMessage.step:type_name -> splitkv.peer.v1.CaptureMessage.Step
+	38, // 47: splitkv.peer.v1.CaptureMessage.shards:type_name -> splitkv.v1.ShardStatus
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_peerpb_peer_proto_init() }

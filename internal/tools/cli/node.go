@@ -38,8 +38,8 @@ func newNodeStatusCommand(options *globalOptions) *cobra.Command {
 		Use:   "status [NODE_ID]",
 		Short: "Show one node (default: the first of --endpoints) and its replicas that cannot serve",
 		Args:  cobra.MaximumNArgs(1),
-		RunE: options.withNode(func(command *cobra.Command, direct *adminclient.Client, node *pb.GetNodeResponse) error {
-			removeNeedlessAdvice(command.Context(), direct, node.UnavailableReplicas)
+		RunE: options.withNode(func(command *cobra.Command, _, reachable *adminclient.Client, node *pb.GetNodeResponse) error {
+			removeNeedlessAdvice(command.Context(), reachable, node.UnavailableReplicas)
 			return options.printResult(command, node, func(output io.Writer) {
 				load := node.Load
 				printRow(output, "Cluster:", cmp.Or(node.ClusterId, "none; waiting for `splitkv cluster init` or for --join"))
@@ -94,8 +94,9 @@ func isUnavailable(shard *pb.ShardStatus) bool { return shard.UnavailableReason 
 
 // withNode adapts a command for one node to cobra's RunE. The node is the one
 // that the optional NODE_ID argument names, else the first of --endpoints.
+// direct calls that node. reachable does too, or an endpoint if the node's address does not answer.
 func (o *globalOptions) withNode(
-	run func(*cobra.Command, *adminclient.Client, *pb.GetNodeResponse) error,
+	run func(command *cobra.Command, direct, reachable *adminclient.Client, node *pb.GetNodeResponse) error,
 ) func(*cobra.Command, []string) error {
 	return o.withAdmin(func(command *cobra.Command, admin *adminclient.Client, arguments []string) (err error) {
 		target := &pb.Node{Address: o.endpoints[0]}
@@ -110,10 +111,16 @@ func (o *globalOptions) withNode(
 		}
 		defer direct.Close()
 		node, err := direct.GetNode(command.Context(), &pb.GetNodeRequest{})
+		if adminclient.IsTransient(err) && target.Id != 0 {
+			// An endpoint of an earlier release refuses the request, or describes itself.
+			if relayed, _ := admin.GetNode(command.Context(), &pb.GetNodeRequest{NodeId: target.Id}); relayed.GetNode().GetId() == target.Id {
+				return run(command, direct, admin, relayed)
+			}
+		}
 		if err != nil {
 			return err
 		}
-		return run(command, direct, node)
+		return run(command, direct, direct, node)
 	})
 }
 
@@ -148,7 +155,7 @@ otherwise acknowledged writes can be lost.`,
 			}
 			return nil
 		},
-		RunE: options.withNode(func(command *cobra.Command, direct *adminclient.Client, node *pb.GetNodeResponse) error {
+		RunE: options.withNode(func(command *cobra.Command, direct, _ *adminclient.Client, node *pb.GetNodeResponse) error {
 			response, err := direct.ConfirmDisk(command.Context(), &pb.ConfirmDiskRequest{})
 			if err != nil {
 				return err
