@@ -56,8 +56,10 @@ type Evaluator struct {
 	// maxRetryBytes is zero if retries has no limit.
 	maxRetryBytes int
 	retryPool     *budget.Pool
-	// conflictValueLimiter counts bytes, and runs on log time.
-	conflictValueLimiter *rate.Limiter
+	// The limiters count the bytes of conflicts that are logged with their values, and run on log time.
+	conflictValueLimiter, upgradeValueLimiter *rate.Limiter
+	hasEarlierRelease                         bool
+	conflictValues                            conflictValueCache
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
@@ -90,6 +92,8 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 			Entry: Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 		},
 		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
+		upgradeValueLimiter:  rate.NewLimiter(upgradeValueBytesPerSecond, upgradeValueBurstBytes),
+		conflictValues:       conflictValueCache{creditTime: base.LogTime},
 		fenceVersion:         base.LastVersion,
 		missingResultsExpiry: base.Retries.getMissingResultsExpiry(),
 	}
@@ -124,7 +128,7 @@ func (e *Evaluator) FinishEntry(control []byte) []byte { return e.entry.finish(c
 
 // Trim frees the buffers that a burst of writes has grown.
 func (e *Evaluator) Trim() {
-	e.entry.effects, e.entry.results, e.staged = nil, nil, nil
+	e.entry.effects, e.entry.results, e.staged, e.conflictValues.index = nil, nil, nil, nil
 	if e.records.isEmpty() {
 		e.records = newOverlay()
 	}
@@ -176,7 +180,7 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 	// A rejection holds only for its attempt, unless another attempt may
 	// be in flight: that one must not apply after the caller has heard this one.
 	if id.sequence != 0 && (response.Outcome != pb.Outcome_OUTCOME_REJECTED || id.isInDoubt) {
-		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(response, id.isInDoubt)}
+		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(write, response)}
 		e.retries.add(id.client, id.watermark, stored)
 		e.entry.addResult(id.client, id.watermark, stored)
 	}
@@ -327,6 +331,7 @@ func (e *Evaluator) putRecord(userKey hashedKey, r record) {
 	e.storeKey = keys.AppendRecordKey(e.storeKey[:0], userKey.key)
 	e.entry.addEffect(e.storeKey, r)
 	e.records.put(e.index, userKey, r)
+	e.conflictValues.creditBytes += float64(len(r.value))
 }
 
 func (e *Evaluator) putIdempotencyRow(storeKey hashedKey, r record) {

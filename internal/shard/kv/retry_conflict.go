@@ -9,22 +9,26 @@ import (
 
 // A conflict reports a record, so a request of a few bytes can have a result of 1 MiB.
 // Without room for that in the table or the log, a conflict is kept without its value. A key
-// and a version identify a value, so a retry takes it from the record that it fetched.
+// and a version identify a value, so a retry takes it from the record that it fetched,
+// or from the cache of conflict_values.go.
 
 const (
 	// A value of at most smallValueBytes is always kept.
 	smallValueBytes = 64
 	// Other values of first attempts take at most this much of a shard's log.
 	conflictValueBytesPerSecond, conflictValueBurstBytes = 32 << 10, 128 << 10
+	// While a member runs an earlier release, those above smallConflictBytes take this much more.
+	upgradeValueBytesPerSecond, upgradeValueBurstBytes = 4 << 20, 2 << 20
 	// A write in doubt always keeps the value of a conflict of at most smallConflictBytes.
 	smallConflictBytes = 512
 	// A larger one keeps it only while the table stays within maxValueTableBytes.
 	maxValueTableBytes = 8 << 20
 )
 
-// conflictValueOmitted is stored in place of the value. A release that cannot
-// restore the value replays this failure, and so does not report an empty value.
-var conflictValueOmitted = &pb.Failure{Reason: pb.Failure_REASON_UNAVAILABLE, Message: "conflict value omitted"}
+// conflictValueOmitted is stored in place of the value. A release that cannot restore the value
+// replays this failure to every retry, so it has the reason and the flag of conflictValueReplaced.
+// Its message is short, because each such result logs it.
+var conflictValueOmitted = &pb.Failure{Reason: pb.Failure_REASON_INVALID, ConflictValueLost: true, Message: "conflicted"}
 
 // conflictValueReplaced has a reason that ends the retries, because a version never returns.
 var conflictValueReplaced = &pb.Failure{
@@ -38,22 +42,29 @@ func (r result) omitConflictValue() result {
 	if response.UnmarshalVTUnsafe(r.detail) != nil || len(response.Current.GetValue()) == 0 {
 		return r
 	}
-	return newResultWithoutValue(&response)
+	return newResultWithoutValue(&response, 0)
 }
 
-func newResultWithoutValue(conflict *pb.Response) result {
+// newResultWithoutValue stores cacheSequence in Id, which every release overwrites before it responds.
+func newResultWithoutValue(conflict *pb.Response, cacheSequence uint64) result {
 	current := conflict.Current
 	return newResult(&pb.Response{
-		Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: conflictValueOmitted, Replayed: conflict.Replayed,
+		Id: cacheSequence, Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: conflictValueOmitted, Replayed: conflict.Replayed,
 		Current: &pb.Record{Key: current.Key, Version: current.Version, ExpiresAtMicros: current.ExpiresAtMicros},
 	})
 }
 
-func (e *Evaluator) newBoundedResult(response *pb.Response, isInDoubt bool) result {
-	if len(response.Current.GetValue()) > smallValueBytes && !e.admitConflictValue(response.SizeVT(), isInDoubt) {
-		return newResultWithoutValue(response)
+// SetEarlierRelease says whether a member of the shard runs a release that cannot restore an omitted value.
+func (e *Evaluator) SetEarlierRelease(isPresent bool) { e.hasEarlierRelease = isPresent }
+
+func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result {
+	switch {
+	case len(response.Current.GetValue()) <= smallValueBytes || e.admitConflictValue(response.SizeVT(), write.id.isInDoubt):
+		return newResult(response)
+	case write.idempotency != nil: // Its row has the value.
+		return newResultWithoutValue(response, 0)
 	}
-	return newResult(response)
+	return newResultWithoutValue(response, e.cacheConflictValue(response.Current, write.id.deadline))
 }
 
 // admitConflictValue lets values take a quarter of the table's limit, so that they alone cause no refusal.
@@ -63,19 +74,29 @@ func (e *Evaluator) admitConflictValue(conflictBytes int, isInDoubt bool) bool {
 	if isInDoubt {
 		return hasRoom || conflictBytes <= smallConflictBytes
 	}
-	return hasRoom && e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes)
+	return hasRoom && (e.admitUpgradeValue(conflictBytes) || e.conflictValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes))
+}
+
+// admitUpgradeValue omits large values while entries are compressed, which means that the disk is contended.
+func (e *Evaluator) admitUpgradeValue(conflictBytes int) bool {
+	return e.hasEarlierRelease && (conflictBytes <= smallConflictBytes ||
+		!e.entry.compressor.isEnabled && e.upgradeValueLimiter.AllowN(e.entry.LogTime.Time(), conflictBytes))
 }
 
 func (t *RetryTable) canKeepValue(detailBytes int) bool {
 	return detailBytes <= smallConflictBytes || t.byteCount+detailBytes <= maxValueTableBytes
 }
 
-// replayResult leaves the outcome unknown if the value of a conflict is neither stored nor fetched.
+// replayResult leaves the outcome unknown if the value of a conflict is not stored, fetched or cached.
 func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Response) error {
 	if err := stored.fillResponse(response); err != nil || response.Outcome != pb.Outcome_OUTCOME_UNKNOWN || response.Current == nil {
 		return err
 	}
-	if response.Current.Value = e.findConflictValue(write, response.Current); len(response.Current.Value) > 0 {
+	current := response.Current
+	if current.Value = e.findConflictValue(write, current); len(current.Value) == 0 {
+		current.Value = e.retries.findCachedValue(response.Id, current)
+	}
+	if response.Id = 0; len(current.Value) > 0 {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_CONFLICT, nil
 	} else {
 		response.Failure, response.Current, response.Replayed = conflictValueReplaced, nil, false

@@ -11,6 +11,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
 func newLargePut(key string, fill byte) *pb.TxnRequest {
@@ -126,8 +127,7 @@ func TestConflictsLogValuesAtBoundedRate(t *testing.T) {
 		s.execute(newDelete("seat"))
 		s.changeLeader()
 		require.True(t, conflict.EqualVT(s.execute(laterHold)), "the token bucket had refilled")
-		require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, s.execute(hold).Outcome)
-		require.True(t, s.execute(hold).Failure.GetConflictValueLost())
+		require.True(t, conflict.EqualVT(s.execute(hold)), "the cache has the value")
 		require.Zero(t, s.get("seat").Version)
 	}
 }
@@ -143,4 +143,102 @@ func TestConflictsLeaveRetryRoomForOtherWrites(t *testing.T) {
 	require.True(t, response.EqualVT(&pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: retryTableFull}))
 	response = s.execute(newHoldWithID("free", &pb.WriteID{ClientLow: 2, Sequence: 1}, s.now.Add(time.Minute)))
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, response.Outcome)
+}
+
+func (s *testShard) putValue(key string, value []byte) {
+	s.execute(&pb.TxnRequest{Mutations: []*pb.Mutation{{Kind: pb.Mutation_KIND_PUT, Key: []byte(key), Value: value}}})
+}
+
+// executeConflicts makes conflictsPerVersion first attempts conflict with each of versionCount versions of one record.
+func (s *testShard) executeConflicts(versionCount, conflictsPerVersion, valueBytes int) (holds []*pb.TxnRequest, conflicts []*pb.Response) {
+	for version := range versionCount {
+		s.putValue("seat", bytes.Repeat([]byte{byte(version)}, valueBytes))
+		for range conflictsPerVersion {
+			hold := newHoldWithID("seat", &pb.WriteID{ClientLow: 1, Sequence: uint64(len(s.log))}, s.now.Add(10*time.Second))
+			holds, conflicts = append(holds, hold), append(conflicts, s.execute(hold))
+		}
+	}
+	return holds, conflicts
+}
+
+func TestNewLeaderReplaysConflictsOfReplacedRecord(t *testing.T) {
+	const versionCount, conflictsPerVersion = 40, 50
+	for _, valueBytes := range []int{200, 32 << 10} {
+		for _, version := range []ids.ClusterVersion{ids.ClusterVersion1, ids.ClusterVersion2} {
+			s := newTestShard(t)
+			s.evaluator.SetClusterVersion(version)
+			holds, conflicts := s.executeConflicts(versionCount, conflictsPerVersion, valueBytes)
+			require.Less(t, len(slices.Concat(s.log...)), 2*versionCount*valueBytes+conflictValueBurstBytes+200*len(holds))
+			s.changeLeader()
+			s.executeConflicts(100, 1, 32<<10) // They must not evict what the leader inherited.
+			s.execute(newDelete("seat"))
+			for index, hold := range holds {
+				hold.WriteId.InDoubt = true
+				require.True(t, conflicts[index].EqualVT(s.execute(hold)), "conflict %d", index)
+			}
+			require.Zero(t, s.get("seat").Version)
+		}
+	}
+}
+
+func TestEvictionOfCachedValueLeavesConflictFinal(t *testing.T) {
+	s := newTestShard(t)
+	holds, conflicts := s.executeConflicts(40, 2, 256<<10)
+	s.execute(newDelete("seat"))
+	s.changeLeader()
+	require.Less(t, s.base.Retries.GetSize(), maxValueCacheBytes+200*len(holds))
+	first, last := s.execute(holds[0]), len(holds)-1
+	require.True(t, first.EqualVT(&pb.Response{Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: conflictValueReplaced}))
+	require.True(t, conflicts[last].EqualVT(s.execute(holds[last])))
+	require.Zero(t, s.get("seat").Version)
+
+	s.now = s.now.Add(valueRetryDuration + valueReuseDuration + time.Second)
+	s.execute(newDelete("seat"))
+	require.Zero(t, s.evaluator.retries.GetSize())
+}
+
+func TestConflictsOnManyRecordsLogValuesAtBoundedRate(t *testing.T) {
+	const recordCount, conflictCount = 200, 2000
+	s := newTestShard(t)
+	for index := range recordCount {
+		s.putValue(fmt.Sprint(index), make([]byte, 32<<10))
+	}
+	for sequence := uint64(1); sequence <= conflictCount; sequence++ {
+		id := &pb.WriteID{ClientLow: 1, Sequence: sequence, Watermark: sequence}
+		s.execute(newHoldWithID(fmt.Sprint(sequence%recordCount), id, s.now.Add(time.Minute)))
+	}
+	require.Less(t, len(slices.Concat(s.log[recordCount:]...)), maxValueCacheBytes+conflictValueBurstBytes+200*conflictCount)
+}
+
+// replayAsEarlierRelease returns the stored result unchanged.
+func (s *testShard) replayAsEarlierRelease(hold *pb.TxnRequest) *pb.Response {
+	s.applyAll()
+	stored, _ := s.base.Retries.find(new(newWriteID(hold.WriteId)))
+	response := &pb.Response{}
+	require.NoError(s.t, stored.fillResponse(response))
+	return response
+}
+
+func TestConflictWithoutValueEndsRetriesAtEarlierRelease(t *testing.T) {
+	s := newTestShard(t)
+	holds, _ := s.executeConflicts(1, 1, 256<<10)
+	state := retry.State{IsWrite: true}
+	state.BeginAttempt()
+	decision := state.Decide(s.replayAsEarlierRelease(holds[0]), &retry.Budget{}, func() float64 { return 0 })
+	require.True(t, decision.Result.GetFailure().GetConflictValueLost())
+}
+
+func TestConflictsKeepValuesForEarlierRelease(t *testing.T) {
+	for _, test := range []struct {
+		valueBytes, conflictCount int
+		isDiskContended, isKept   bool
+	}{
+		{200, 12_000, true, true}, {32 << 10, 50, false, true}, {32 << 10, 50, true, false}, {32 << 10, 100, false, false},
+	} {
+		s := newTestShard(t)
+		s.evaluator.SetEarlierRelease(true)
+		s.evaluator.SetCompression(test.isDiskContended)
+		holds, conflicts := s.executeConflicts(1, test.conflictCount, test.valueBytes)
+		require.Equal(t, test.isKept, conflicts[0].EqualVT(s.replayAsEarlierRelease(holds[len(holds)-1])), "%+v", test)
+	}
 }

@@ -73,12 +73,15 @@ func (t *RetryTable) hasAcknowledgingClient(clientHigh uint64) bool {
 }
 
 // isRetryReserveExhausted reports whether the node's tables exceed their pool by half.
-func (e *Evaluator) isRetryReserveExhausted() bool {
+func (e *Evaluator) isRetryReserveExhausted() bool { return e.getRetryPoolShare() >= 1.5 }
+
+// getRetryPoolShare returns the size of the node's tables, divided by that of their pool.
+func (e *Evaluator) getRetryPoolShare() float64 {
 	if e.retryPool == nil {
-		return false
+		return 0
 	}
 	usedBytes, limitBytes := e.retryPool.GetUsage()
-	return usedBytes >= limitBytes+limitBytes/2
+	return float64(usedBytes) / float64(limitBytes)
 }
 
 // getMaxResultBytes bounds the memory of the write's result in a table that has no room for large values.

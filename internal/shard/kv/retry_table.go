@@ -237,7 +237,7 @@ func (t *RetryTable) countChange(g *generation, byteCount, sessionCount int) {
 }
 
 func (t *RetryTable) add(client clientID, watermark uint64, stored storedResult) {
-	if !t.canKeepValue(len(stored.detail)) { // earlier releases logged and stored every value
+	if !t.canKeepValue(len(stored.detail)) && client != conflictValuesClient { // earlier releases logged and stored every value
 		stored.result = stored.omitConflictValue()
 	}
 	s, g := t.getMutableSession(client)
