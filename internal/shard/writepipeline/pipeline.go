@@ -30,6 +30,8 @@ const (
 	compressionDuration = 30 * time.Second
 	// maxUnappliedBytes bounds the evaluator's overlay, and the wait of a read.
 	maxUnappliedBytes = 16 << 20
+	// maxConflictBytes bounds the records in the conflicts that await commit, which an entry need not hold.
+	maxConflictBytes = 16 << 20
 )
 
 // Pipeline is not safe for concurrent use. Like its evaluator, it must be
@@ -43,6 +45,7 @@ type Pipeline[C any] struct {
 	unevaluatedCalls int
 	unevaluatedBytes int
 	proposals        []*Proposal[C] // in log order
+	conflictBytes    int            // the sum over proposals
 	needsEntry       bool
 	pacer            entryPacer
 	isDiskContended  bool
@@ -77,6 +80,8 @@ type Proposal[C any] struct {
 	// windowBytes is what awaited commit when it was proposed, itself included.
 	windowBytes int
 	sharedEntry windowEntry
+	// conflictBytes is the size of the values in Outcomes.
+	conflictBytes int
 }
 
 // Outcome stands for a response. Most hold only a version, and a whole one would cost
@@ -133,7 +138,7 @@ func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Dura
 
 // isWithinOwnLimits is IsEntryDue without the Scheduler, for fetched writes of the given size.
 func (p *Pipeline[C]) isWithinOwnLimits(hasWork bool, size int, now time.Duration) (isDue bool, delay time.Duration) {
-	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.window.getFreeBytes() <= 0 ||
+	if !hasWork || p.unappliedBytes >= maxUnappliedBytes || p.conflictBytes >= maxConflictBytes || p.window.getFreeBytes() <= 0 ||
 		len(p.proposals) >= maxPipelineDepth || size < (len(p.proposals)-1)*entryGrowthBytes {
 		return false, 0
 	}
@@ -172,7 +177,7 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 		limitBytes = min(limitBytes, p.member.grantedBytes)
 	}
 	hasRoom := func(writeCount int) bool {
-		return p.evaluator.EntryBytes() < limitBytes || writeCount == 0 && limitBytes > 0
+		return p.evaluator.EntryBytes() < limitBytes && p.conflictBytes+next.conflictBytes < maxConflictBytes || writeCount == 0 && limitBytes > 0
 	}
 	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]Outcome, callCount)}
@@ -183,7 +188,9 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 			if count%kv.MaxPrefetchCount == 0 {
 				p.evaluator.Prefetch(f.Writes[count:min(count+kv.MaxPrefetchCount, len(f.Writes))])
 			}
-			next.Outcomes[len(next.Calls)+count], err = p.evaluateWrite(&f.Writes[count])
+			outcome := &next.Outcomes[len(next.Calls)+count]
+			*outcome, err = p.evaluateWrite(&f.Writes[count])
+			next.conflictBytes += len(outcome.Response.GetCurrent().GetValue())
 		}
 		next.Calls, f.Calls, f.Writes = append(next.Calls, f.Calls[:count]...), f.Calls[count:], f.Writes[count:]
 		if p.unevaluatedCalls -= count; len(f.Writes) > 0 {
@@ -219,6 +226,7 @@ func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
 	next.index, next.EntryBytes = index, p.evaluator.EntryBytes()
 	p.proposals, p.needsEntry = append(p.proposals, next), false
 	p.unapplied, p.unappliedBytes = append(p.unapplied, entrySize{index, next.EntryBytes}), p.unappliedBytes+next.EntryBytes
+	p.conflictBytes += next.conflictBytes
 	p.window.usedBytes += next.EntryBytes
 	next.windowBytes = p.window.usedBytes
 	if p.member != nil {
@@ -235,7 +243,7 @@ func (p *Pipeline[C]) PopCommitted(commit ids.Index, now time.Duration) *Proposa
 		return nil
 	}
 	first := p.proposals[0]
-	p.proposals = slices.Delete(p.proposals, 0, 1)
+	p.proposals, p.conflictBytes = slices.Delete(p.proposals, 0, 1), p.conflictBytes-first.conflictBytes
 	p.window.recordCommit(first.EntryBytes, first.windowBytes, now-first.Time)
 	if p.member != nil {
 		p.member.recordCommit(first.sharedEntry, now-first.Time, now)
@@ -247,7 +255,8 @@ func (p *Pipeline[C]) PopCommitted(commit ids.Index, now time.Duration) *Proposa
 func (p *Pipeline[C]) AbandonProposed(cutoff time.Duration) (calls []C) {
 	for _, proposal := range p.proposals {
 		if proposal.Time < cutoff {
-			calls, proposal.Calls = append(calls, proposal.Calls...), nil
+			calls, p.conflictBytes = append(calls, proposal.Calls...), p.conflictBytes-proposal.conflictBytes
+			proposal.Calls, proposal.Outcomes, proposal.conflictBytes = nil, nil, 0
 		}
 	}
 	return calls
