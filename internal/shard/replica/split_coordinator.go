@@ -36,6 +36,7 @@ type splitCoordinator struct {
 	reports    reshard.Coordinator
 	// catchUpStarts holds, for each lagging member, since when the cutover has waited and writes have been paced for it.
 	catchUpStarts map[ids.ReplicaID]time.Duration
+	backlogs      map[ids.ReplicaID]*reshard.Backlog
 }
 
 // begin chooses the keys, allocates the IDs, and logs the begin entry.
@@ -191,12 +192,12 @@ func (c *splitCoordinator) tick() {
 	l := c.leader
 	applied := &l.replica.applied
 	if !reshard.IsRunning(applied.Split) {
-		c.pressure, c.catchUpStarts = 0, nil
+		c.pressure, c.catchUpStarts, c.backlogs = 0, nil, nil
 		return
 	}
 	var members []reshard.Member
 	var ready []ids.ReplicaID
-	catchUpStarts := make(map[ids.ReplicaID]time.Duration)
+	catchUpStarts, backlogs := make(map[ids.ReplicaID]time.Duration), make(map[ids.ReplicaID]*reshard.Backlog)
 	for _, replica := range applied.Shard.Replicas {
 		member := reshard.Member{Progress: c.getProgress(replica.ReplicaID()), Current: l.followers.canTakeOver(replica.ReplicaID())}
 		if member.Progress == nil && l.followers.isResponsive(replica.ReplicaID()) {
@@ -209,12 +210,16 @@ func (c *splitCoordinator) tick() {
 		if member.IsCatchingUp = c.isCatchingUp(replica); member.IsCatchingUp {
 			catchUpStarts[replica.ReplicaID()] = cmp.Or(c.catchUpStarts[replica.ReplicaID()], l.now)
 		}
+		if id, byteCount := replica.ReplicaID(), c.estimateMissingBytes(replica); byteCount >= reshard.MinBacklogBytes && !member.Current {
+			backlogs[id] = cmp.Or(c.backlogs[id], &reshard.Backlog{})
+			member.IsReceivingBacklog = backlogs[id].Update(byteCount, l.now)
+		}
 		if members = append(members, member); member.IsReady() {
 			ready = append(ready, replica.ReplicaID())
 		}
 	}
 	decision := c.reports.Decide(members, l.now)
-	c.pressure, c.catchUpStarts = decision.Pressure, nil
+	c.pressure, c.catchUpStarts, c.backlogs = decision.Pressure, nil, backlogs
 	if decision.HasMajority {
 		c.catchUpStarts = catchUpStarts
 		decision.AbortReason = c.describeSlowCatchUp()
@@ -237,6 +242,17 @@ func (c *splitCoordinator) isCatchingUp(member *pb.Replica) bool {
 	_, isAwaited := c.catchUpStarts[id]
 	return pace.MayLag() && pace.GetStallDuration() < stalledMemberTimeout && l.shared.Peers.IsLive(member.NodeID()) &&
 		(isAwaited || l.followers.getProgress(id).Match >= l.followers.recentTicks[currentLagTicks].commit)
+}
+
+// estimateMissingBytes returns how much of a snapshot and of the committed log the member has yet to receive. It is zero on a silent node.
+func (c *splitCoordinator) estimateMissingBytes(member *pb.Replica) int64 {
+	l, id := c.leader, member.ReplicaID()
+	if id == l.replica.id || l.shared.Peers.GetSilence(member.NodeID()) > responsiveTimeout && (c.backlogs[id] == nil || !l.shared.Peers.IsLive(member.NodeID())) {
+		return 0
+	}
+	snapshot := &l.followers.get(id).snapshot
+	sentBytes, totalBytes := snapshot.getProgress()
+	return int64(totalBytes-sentBytes) + l.followers.estimateBytes(max(l.followers.getProgress(id).Match, snapshot.minIndex), l.group.commit)
 }
 
 // describeSlowCatchUp returns why the split must not slow writes for a lagging member any longer, or "".

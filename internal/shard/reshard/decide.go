@@ -26,6 +26,8 @@ type Member struct {
 	// IsCatchingUp is whether it acknowledges the parent's entries, and is applying a backlog of them.
 	// It would vote in no child until it had, so the children could not survive a crash that the parent can.
 	IsCatchingUp bool
+	// IsReceivingBacklog is whether its Backlog is awaited. If another member failed at the cutover, every write would wait for that.
+	IsReceivingBacklog bool
 }
 
 // IsReady reports whether the member could serve a child at once.
@@ -82,7 +84,7 @@ func decide(members []Member, age, majorityAge time.Duration) Decision {
 	}
 	decision := Decision{HasMajority: builtCount >= majority}
 	decision.Commit = readyCount >= majority && (stragglerCount == 0 || majorityAge >= max(minStragglerWait, age/10)) &&
-		!slices.ContainsFunc(members, func(member Member) bool { return member.IsCatchingUp })
+		!slices.ContainsFunc(members, func(member Member) bool { return member.IsCatchingUp || member.IsReceivingBacklog })
 	// A lone slow replica slows nobody: it drops its staging stores at the cap.
 	if len(pressures) >= majority {
 		slices.Sort(pressures)
