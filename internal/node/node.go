@@ -214,12 +214,16 @@ func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
 	if message.Ping == nil {
 		message.CarriedPing = n.shared.Peers.TakeCarriedPing(to)
 	}
+	if message.Replica != nil {
+		message.EchoMicros = n.shared.Health.GetEchoMicros(to, n.shared.Runtime.Elapsed())
+	}
 	return n.options.Network.Send(to, message)
 }
 
 // Receive handles messages from another node.
 func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 	n.shared.Peers.RecordMessage(from)
+	n.shared.Health.ObserveMessages(from, messages, n.shared.Runtime.Elapsed())
 	for _, message := range messages {
 		if !n.checkPeerEpoch(from, message) {
 			continue

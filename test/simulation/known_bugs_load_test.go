@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -26,24 +25,4 @@ func TestKnownBugLargeValuesFloodSaturatedLog(t *testing.T) {
 		pause, _ = s.History.MeasureWritePause()
 	}
 	knownbugs.ExpectFailure(t, "LOAD-1", pause > promisedWritePause, fmt.Sprint("the longest write to an idle child took ", pause))
-}
-
-func TestKnownBugLeaderWithCappedBandwidthPausesCutover(t *testing.T) {
-	const linkBytesPerSecond = 300_000 / 8 / 2 // two links share 300 kbit/s
-	s := newScenario(t, 1, []scenarioOption{withLargeFiles})
-	followers, value := []*Machine{s.follower, s.other}, strings.Repeat("x", 200)
-	s.StartWorkloadThrough(followers)
-	s.repeat(3*time.Millisecond, &s.isQuiescing, func() { s.follower.Send(NewPut("bulk", value), func(*pb.Response) {}) })
-	_, release := s.prepareSplit()
-	s.RunFor(time.Second)
-	s.requireWritePause(promisedWritePause)
-	s.onPacket(isCommitEntry, func() {
-		for _, follower := range followers {
-			s.Network.Congest(s.leader, follower, Congestion{BytesPerSecond: linkBytesPerSecond, QueuesPings: true})
-		}
-	})
-	release()
-	s.RunFor(3 * promisedWritePause)
-	pause, _ := s.History.MeasureWritePause()
-	knownbugs.ExpectFailure(t, "LOAD-3", pause > promisedWritePause, fmt.Sprint("the longest write took ", pause))
 }

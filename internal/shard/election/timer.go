@@ -15,6 +15,8 @@ import (
 const (
 	// A follower that was woken wakes the other members unless it hears its leader in wakeDelayTicks.
 	wakeDelayTicks = 2
+	// A leader that is not suspended sends some message within overdueTicks.
+	overdueTicks = 6
 	// SuspicionTicks of silence from its leader's node restart a quiescent follower's Timer.
 	SuspicionTicks = 8
 	// After leaderLeaseTicks of silence, a follower grants votes to others.
@@ -58,6 +60,8 @@ type Timer struct {
 	FailedCount uint64
 
 	elapsedTicks, timeoutTicks int
+	// rank is zero unless the timeout follows a message of the leader.
+	rank int
 	// retryTicks is the timeout of the next pre-vote.
 	retryTicks int
 	// isLeaderSuspended means that the leader sends nothing unless it is woken.
@@ -66,8 +70,8 @@ type Timer struct {
 	awakeTicks int
 }
 
-// Decision is the result of a tick.
-type Decision struct{ MustWakeMembers, MustForgetLeader, HasTimedOut bool }
+// Decision is the result of a tick. IsLeaderOverdue alone disregards the extension.
+type Decision struct{ IsLeaderOverdue, MustWakeMembers, MustForgetLeader, HasTimedOut bool }
 
 // Tick advances the timer. Each timeout is longer by the ticks that getExtension returns.
 func (t *Timer) Tick(getExtension func() int) (decision Decision) {
@@ -79,8 +83,10 @@ func (t *Timer) Tick(getExtension func() int) (decision Decision) {
 	if t.isLeaderSuspended && (t.awakeTicks >= wakeDelayTicks+extension/2 || t.elapsedTicks >= SuspicionTicks+extension) {
 		t.isLeaderSuspended, decision.MustWakeMembers = false, true
 	}
+	decision.IsLeaderOverdue = t.awakeTicks >= overdueTicks
 	decision.MustForgetLeader = t.elapsedTicks >= leaderLeaseTicks+extension
-	decision.HasTimedOut = t.elapsedTicks >= t.timeoutTicks+extension
+	// A quarter of the extension is about one round trip. Candidates that start closer together split the vote.
+	decision.HasTimedOut = t.elapsedTicks >= t.timeoutTicks+extension+t.rank*extension/4
 	return decision
 }
 
@@ -96,6 +102,7 @@ func (t *Timer) ExtendForFounding() { t.timeoutTicks += foundingTicks }
 func (t *Timer) RecordLeader(rank int, isSuspended bool) {
 	t.FailedCount, t.isLeaderSuspended = 0, isSuspended
 	t.setTimeout(electionTicks + rankTicks*rank)
+	t.rank = rank
 }
 
 // RecordElection gives an election that is starting a full timeout, and a longer one than the last.
@@ -109,7 +116,7 @@ func (t *Timer) Resume(silentTicks int) { t.elapsedTicks = silentTicks }
 
 // ScheduleRetry starts the timeout of a pre-vote.
 func (t *Timer) ScheduleRetry() {
-	t.elapsedTicks, t.timeoutTicks = 0, t.retryTicks+int(t.Random.Uint64()%uint64(t.retryTicks))
+	t.rank, t.elapsedTicks, t.timeoutTicks = 0, 0, t.retryTicks+int(t.Random.Uint64()%uint64(t.retryTicks))
 	t.retryTicks = min(2*t.retryTicks, electionTicks)
 }
 
@@ -117,6 +124,6 @@ func (t *Timer) ScheduleRetry() {
 func (t *Timer) ResetRetries() { t.retryTicks = preVoteRetryTicks }
 
 func (t *Timer) setTimeout(ticks int) {
-	t.elapsedTicks, t.awakeTicks, t.timeoutTicks = 0, 0, ticks
+	t.rank, t.elapsedTicks, t.awakeTicks, t.timeoutTicks = 0, 0, 0, ticks
 	t.ResetRetries()
 }

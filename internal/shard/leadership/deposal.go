@@ -22,7 +22,7 @@ const (
 // Condition is a leader's health, as a follower sees it.
 type Condition int
 
-// Slow is the leader's own verdict, and Lossy the follower's.
+// Slow is the leader's own verdict, and Lossy the follower's, which includes congestion.
 const (
 	Healthy Condition = iota
 	Slow

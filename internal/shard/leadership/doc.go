@@ -6,7 +6,7 @@
 // that is clearly the worst declares itself slow, hands over its shards, and gets
 // none back until it has been healthy for a while. Only differences count: nodes
 // that are all slow, or all far apart, keep their roles. Only heavy packet loss
-// is judged by the node's peers.
+// and congestion are judged by the node's peers.
 //
 // Transfer and StallDetector hold one leader's state. Nothing here affects safety.
 package leadership

@@ -42,6 +42,11 @@ type linkHealth struct {
 	segmentCounts
 	// measuredAt estimates when the latest round trip began, by this node's clock.
 	measuredAt time.Duration
+	// latestRoundTrip is known only for this node's links.
+	latestRoundTrip time.Duration
+	// delay and isCongested describe the replica messages that the node receives from the peer.
+	delay       messageDelay
+	isCongested bool
 }
 
 // healthView is one node's knowledge of itself and of its live peers.

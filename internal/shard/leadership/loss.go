@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/signals"
 )
 
 const (
@@ -16,6 +17,12 @@ const (
 	// severeLossRate on, a link's latency includes all of it.
 	retransmissionTimeout = 200 * time.Millisecond
 	severeLossRate        = 0.05
+	// A link with fewer than minSegmentCount is judged with sparseHalfLife, once that shows minSparseLossRate and
+	// losses at minSparseLossCount readings, the latest within half of sparseHalfLife. A burst spans fewer readings.
+	sparseHalfLife                        = 8 * time.Second
+	minSparseLossRate, minSparseLossCount = severeLossRate / 2, 5
+	// maxSparseSegmentCount keeps an earlier busy period from diluting that rate.
+	maxSparseSegmentCount = 4 * minSegmentCount
 )
 
 // segmentCounts holds the decaying counts of the TCP segments that one node sent to another.
@@ -32,16 +39,34 @@ func getLossPenalty(lossRate float64) time.Duration {
 // lossMeter turns cumulative counts into segmentCounts.
 type lossMeter struct {
 	segmentCounts
+	recent, sparse segmentCounts
+	// lossReadingCount decays like sparse. It counts readings with a loss, at most one each retransmissionTimeout.
+	lossReadingCount             float64
+	sinceLossReading             time.Duration
 	lastSentCount, lastLostCount int64
 }
 
-func (m *lossMeter) update(sentCount, lostCount int64, decay float64) {
+func (c *segmentCounts) add(sentCount, lostCount int64, decay float64) {
+	c.sent = c.sent*decay + float64(sentCount)
+	// lostCount is negative when a retransmission turns out to have been spurious.
+	c.lost = max(c.lost*decay+float64(lostCount), 0)
+}
+
+func (m *lossMeter) update(sentCount, lostCount int64, elapsed time.Duration) {
 	if m.lastSentCount > 0 {
-		m.sent = m.sent*decay + float64(sentCount-m.lastSentCount)
-		// lostCount falls when a retransmission turns out to have been spurious.
-		m.lost = max(m.lost*decay+float64(lostCount-m.lastLostCount), 0)
+		sent, lost, sparseDecay := sentCount-m.lastSentCount, lostCount-m.lastLostCount, signals.GetDecayFactor(elapsed, sparseHalfLife)
+		m.recent.add(sent, lost, signals.GetDecayFactor(elapsed, lossHalfLife))
+		m.sparse.add(sent, lost, min(sparseDecay, maxSparseSegmentCount/max(m.sparse.sent, 1)))
+		m.lossReadingCount *= sparseDecay
+		if m.sinceLossReading += elapsed; lost > 0 && m.sinceLossReading >= retransmissionTimeout {
+			m.lossReadingCount, m.sinceLossReading = m.lossReadingCount+1, 0
+		}
 	}
-	m.lastSentCount, m.lastLostCount = sentCount, lostCount
+	m.lastSentCount, m.lastLostCount, m.segmentCounts = sentCount, lostCount, m.recent
+	if m.recent.sent < minSegmentCount && min(m.lossReadingCount, m.sparse.lost) >= minSparseLossCount &&
+		m.sinceLossReading < sparseHalfLife/2 && m.sparse.getLossRate(0) >= minSparseLossRate {
+		m.segmentCounts = m.sparse
+	}
 }
 
 // findProbeTarget returns a peer whose link needs more traffic to show its loss,
@@ -51,10 +76,15 @@ func (v *healthView) findProbeTarget(voterSets [][]ids.NodeID) ids.NodeID {
 	links := v.nodes[v.self].links
 	for _, voters := range voterSets {
 		lossyIndex := slices.IndexFunc(voters, func(voter ids.NodeID) bool {
-			return getLossPenalty(links[voter].getLossRate(toleratedLossCount)) > recoveryMargin.difference && !v.nodes[voter].isSlow
+			return getLossPenalty(v.getOwnLossRate(voter)) > recoveryMargin.difference && !v.nodes[voter].isSlow
 		})
+		if lossyIndex < 0 {
+			continue
+		}
+		lossyPeer := voters[lossyIndex]
+		targetCount := min(2*minSegmentCount, max(links[lossyPeer].sent, v.nodes[lossyPeer].links[v.self].sent))
 		for _, voter := range voters {
-			if link, isLive := links[voter]; lossyIndex >= 0 && isLive && link.sent < min(2*minSegmentCount, links[voters[lossyIndex]].sent) {
+			if link, isLive := links[voter]; isLive && voter != lossyPeer && link.sent < targetCount {
 				return voter
 			}
 		}

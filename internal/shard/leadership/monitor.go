@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -42,7 +41,8 @@ type Readings struct {
 type Monitor struct {
 	self ids.NodeID
 	// published is immutable, so that readers take no lock.
-	published atomic.Pointer[assessment]
+	published   atomic.Pointer[assessment]
+	delayMeters sync.Map // ids.NodeID to *delayMeter
 
 	mu                      sync.Mutex
 	peers                   map[ids.NodeID]*peerSamples
@@ -51,17 +51,18 @@ type Monitor struct {
 	lastUpdate              time.Duration
 	verdict                 verdict
 	losses                  lossyPeerDetector
+	congestion              congestionDetector
 }
 
 type assessment struct {
 	view   healthView
 	sample *peerpb.HealthSample
 	// slowReason is empty unless the node is slow.
-	slowReason  string
-	probeTarget ids.NodeID
-	urgentPeers []ids.NodeID
-	lossyPeers  []ids.NodeID
-	verdict     verdict
+	slowReason                 string
+	probeTarget                ids.NodeID
+	urgentPeers                []ids.NodeID
+	lossyPeers, congestedPeers []ids.NodeID
+	verdict                    verdict
 }
 
 type peerSamples struct {
@@ -76,6 +77,7 @@ type peerSamples struct {
 // NewMonitor returns a Monitor to which every node is healthy.
 func NewMonitor(self ids.NodeID) *Monitor {
 	m := &Monitor{self: self, peers: map[ids.NodeID]*peerSamples{}, losses: lossyPeerDetector{}}
+	m.congestion.onsets = map[ids.NodeID]messageDelay{}
 	m.published.Store(&assessment{})
 	return m
 }
@@ -118,15 +120,20 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	}
 	isSuspect := next.view.isMostlyOutperformed(readings.VoterSets, by)
 	recentView := m.buildConfirmingView(next.view)
-	m.verdict.update(isSuspect, isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
+	isCongested := next.view.isReportedCongested(readings.VoterSets)
+	m.verdict.update(isCongested || isSuspect, isCongested || isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	if !m.verdict.isSlow {
 		next.slowReason = ""
+	} else if next.slowReason == "" && isCongested {
+		next.slowReason = "its messages reach its peers late"
 	} else if next.slowReason == "" {
 		next.slowReason = next.view.describeSlowness()
 	}
-	next.sample = m.encodeHealth(next.view.nodes[m.self], now)
+	next.congestedPeers, next.urgentPeers = m.congestion.update(&next.view, readings.VoterSets, now)
+	next.sample = m.encodeHealth(next.view.nodes[m.self], next.congestedPeers, now)
 	next.sample.IsSuspect, next.verdict = isSuspect, m.verdict
-	next.probeTarget, next.urgentPeers = next.view.findProbeTarget(readings.VoterSets), next.view.listUrgentPeers(readings.VoterSets)
+	next.probeTarget = next.view.findProbeTarget(readings.VoterSets)
+	next.urgentPeers = append(next.urgentPeers, next.view.listUrgentPeers(readings.VoterSets)...)
 	next.lossyPeers = m.losses.update(m.self, readings, now)
 	m.published.Store(next)
 }
@@ -137,11 +144,10 @@ func (m *Monitor) addReadings(readings Readings, elapsed, now time.Duration) {
 	} else if readings.PendingSyncDuration > elapsed && !readings.IsCatchingUp {
 		m.syncs.add(readings.PendingSyncDuration, now, medianSampleCount)
 	}
-	decay := signals.GetDecayFactor(elapsed, lossHalfLife)
 	for node, peer := range m.peers {
-		if now-peer.roundTrips.lastTime < sampleLifetime {
+		if now-peer.roundTrips.lastTime < sampleLifetime || m.getMessageDelay(node).getRecent(now) >= minLateDelay {
 			sentCount, lostCount := readings.GetSegmentCounts(node)
-			peer.loss.update(sentCount, lostCount, decay)
+			peer.loss.update(sentCount, lostCount, elapsed)
 		} else {
 			delete(m.peers, node)
 		}
@@ -163,7 +169,10 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 	}
 	for node, peer := range m.peers {
 		latest := peer.roundTrips.getLatest()
-		own.links[node] = linkHealth{min(peer.roundTrips.getQuantile(0.5), latest), peer.loss.segmentCounts, peer.previousReplyTime}
+		own.links[node] = linkHealth{
+			roundTrip: min(peer.roundTrips.getQuantile(0.5), latest), segmentCounts: peer.loss.segmentCounts, measuredAt: peer.previousReplyTime,
+			latestRoundTrip: latest, delay: m.getMessageDelay(node),
+		}
 		if peer.health != nil {
 			view.nodes[node] = *peer.health
 		}
@@ -199,7 +208,7 @@ func (m *Monitor) GetSample() *peerpb.HealthSample { return m.published.Load().s
 // GetProbeTarget returns the peer to which the node should send a stream of empty messages, or zero.
 func (m *Monitor) GetProbeTarget() ids.NodeID { return m.published.Load().probeTarget }
 
-// ListUrgentPeers returns the peers to which a suspect peer needs new round trips. It may repeat one.
+// ListUrgentPeers returns the peers to which the verdict on a suspect or late peer needs new round trips. It may repeat one.
 func (m *Monitor) ListUrgentPeers() []ids.NodeID { return m.published.Load().urgentPeers }
 
 // GetMaxUncommittedBytes returns the size of uncommitted entries at which a leader on this node stops proposing, or zero.
@@ -210,17 +219,18 @@ func (m *Monitor) GetMaxUncommittedBytes() int {
 // GetSlowReason says why this node is slow, or returns "".
 func (m *Monitor) GetSlowReason() string { return m.published.Load().slowReason }
 
-// IsSlow reports whether node, which may be this one, has declared itself slow, or IsLossy.
+// IsSlow reports whether node, which may be this one, has declared itself slow, or IsImpaired.
 func (m *Monitor) IsSlow(node ids.NodeID) bool {
 	if node == m.self {
 		return m.GetSlowReason() != ""
 	}
-	return m.published.Load().view.nodes[node].isSlow || m.IsLossy(node)
+	return m.published.Load().view.nodes[node].isSlow || m.IsImpaired(node)
 }
 
-// IsLossy reports whether this node loses many of its packets to node, and none to at least half of its fellow voters.
-func (m *Monitor) IsLossy(node ids.NodeID) bool {
-	return slices.Contains(m.published.Load().lossyPeers, node)
+// IsImpaired reports whether node is a lossy or congested peer, whose network does not let it hand over.
+func (m *Monitor) IsImpaired(node ids.NodeID) bool {
+	published := m.published.Load()
+	return slices.Contains(published.lossyPeers, node) || slices.Contains(published.congestedPeers, node)
 }
 
 // IsProbablySlow is IsSlow, but includes this node from halfway to its verdict.

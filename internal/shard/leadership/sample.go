@@ -12,7 +12,7 @@ import (
 
 // encodeHealth reports a rise of a round trip at once, so that a peer does not
 // take a slowdown of the whole network for its own.
-func (m *Monitor) encodeHealth(own nodeHealth, now time.Duration) *peerpb.HealthSample {
+func (m *Monitor) encodeHealth(own nodeHealth, congestedPeers []ids.NodeID, now time.Duration) *peerpb.HealthSample {
 	sample := &peerpb.HealthSample{
 		LogSyncMicros: encodeDelay(m.syncs.getQuantile(0.5)), SchedulingDelayMicros: encodeDelay(own.schedulingDelay),
 		CoreCount: float32(own.coreCount), IsSlow: m.verdict.isSlow,
@@ -23,6 +23,7 @@ func (m *Monitor) encodeHealth(own nodeHealth, now time.Duration) *peerpb.Health
 			NodeId: uint64(node), RoundTripMicros: encodeDelay(max(peer.roundTrips.getQuantile(0.5), peer.roundTrips.getLatest())),
 			AgeMicros:        encodeDelay(now - peer.roundTrips.lastTime + peer.roundTrips.getLatest()),
 			SentSegmentCount: float32(peer.loss.sent), LostSegmentCount: float32(peer.loss.lost),
+			MessageDelayMicros: encodeDelay(own.links[node].delay.getRecent(now)), IsCongested: slices.Contains(congestedPeers, node),
 		})
 	}
 	return sample
@@ -42,7 +43,10 @@ func decodeHealth(sample *peerpb.HealthSample, sentAt time.Duration) *nodeHealth
 	}
 	for _, link := range sample.Links {
 		counts := segmentCounts{float64(link.SentSegmentCount), float64(link.LostSegmentCount)}
-		health.links[ids.NodeID(link.NodeId)] = linkHealth{decodeDelay(link.RoundTripMicros), counts, sentAt - decodeDelay(link.AgeMicros)}
+		health.links[ids.NodeID(link.NodeId)] = linkHealth{
+			roundTrip: decodeDelay(link.RoundTripMicros), segmentCounts: counts, measuredAt: sentAt - decodeDelay(link.AgeMicros),
+			delay: messageDelay{duration: decodeDelay(link.MessageDelayMicros), observedAt: sentAt}, isCongested: link.IsCongested,
+		}
 	}
 	return health
 }

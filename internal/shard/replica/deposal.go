@@ -47,7 +47,7 @@ func (r *Replica) getCondition(member ids.ReplicaID) leadership.Condition {
 	switch health, node := r.shared.Health, r.group.findNode(member); {
 	case !health.IsSlow(node) || !r.hasWorkingQuorumWithout(member):
 		return leadership.Healthy
-	case health.IsLossy(node):
+	case health.IsImpaired(node):
 		return leadership.Lossy
 	case health.IsSlow(r.shared.NodeID):
 		return leadership.Healthy

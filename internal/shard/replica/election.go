@@ -35,6 +35,8 @@ type electionDriver struct {
 	electionTerm ids.Term
 	// leaderNode is that of the last leader heard, until a campaign.
 	leaderNode ids.NodeID
+	// lastLeaderNode also outlasts campaigns.
+	lastLeaderNode ids.NodeID
 }
 
 func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
@@ -59,8 +61,12 @@ func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
 // awaitFirstLeader takes over from a child's named leader if it stays silent.
 func (e *electionDriver) awaitFirstLeader(firstLeader ids.ReplicaID) {
 	r := e.replica
-	term, delay := r.group.term, candidateStagger*time.Duration(1+e.getRank(firstLeader))
-	if node := r.group.findNode(firstLeader); r.shared.Peers.IsLive(node) && !r.shared.Health.IsLossy(node) {
+	stagger := candidateStagger + r.shared.Peers.GetQueueingDelay()
+	term, delay := r.group.term, candidateStagger+stagger*time.Duration(e.getRank(firstLeader))
+	node := r.group.findNode(firstLeader)
+	// The parent's election may have waited for the same node already.
+	hasTimedOut := min(r.shared.Health.GetLeaderSilence(node), r.shared.Peers.GetSilence(node)) >= responsiveTimeout
+	if r.shared.Peers.IsLive(node) && !r.shared.Health.IsImpaired(node) && !hasTimedOut {
 		delay += appointmentTimeout + r.shared.Peers.GetTimeoutExtension(node)/2
 	}
 	e.campaignAfter(delay, func() bool { return r.group.term == term })
@@ -102,6 +108,9 @@ func (e *electionDriver) tick() {
 		return
 	}
 	decision := e.timer.Tick(func() int { return countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode)) })
+	if e.lastLeaderNode != 0 && (decision.IsLeaderOverdue || e.leaderNode == 0) {
+		r.shared.Health.ObserveSilence(e.lastLeaderNode, r.shared.Runtime.Elapsed())
+	}
 	if decision.MustWakeMembers {
 		r.sendWakes(&peerpb.Wake{})
 	}
@@ -128,6 +137,7 @@ func (e *electionDriver) observeMessage(message *raftpb.Message, quiesce bool) {
 	switch message.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat:
 		e.leaderNode = r.group.findNode(ids.ReplicaID(message.GetFrom()))
+		e.lastLeaderNode = e.leaderNode
 		if len(message.Entries)+len(message.Context) > 0 {
 			r.watchTicks.Store(leaderWatchTicks)
 		}

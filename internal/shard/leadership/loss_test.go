@@ -1,15 +1,15 @@
 package leadership
 
 import (
-	"fmt"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestKnownBugLossOfSparseLinksIsNotFound(t *testing.T) {
+func TestLossOfSparseLinksIsFound(t *testing.T) {
 	const segmentInterval, segmentsPerLoss = 25 * time.Millisecond, 20
 	m := newModel()
 	start, startCount := m.now, int64(m.segments[0].sent)
@@ -18,6 +18,5 @@ func TestKnownBugLossOfSparseLinksIsNotFound(t *testing.T) {
 		return startCount + count, count / segmentsPerLoss
 	}
 	m.runFor(time.Minute)
-	knownbugs.ExpectFailure(t, "TEST-3", m.transferCount == 0,
-		fmt.Sprintf("a leader that lost 5%% of 40 segments a second handed over %d times in a minute", m.transferCount))
+	require.Equal(t, 1, m.transferCount)
 }
