@@ -26,6 +26,8 @@ Another import raises the counter too (`parallel-imports-drop-lines.sh`). No ste
 
 The receipt is an idempotency row, which earlier releases replicate like any other, so it needs no new cluster version. Its partition is the shard's first key: shards never merge, so the probes find it after any splits. Each probe's response names the next shard's start, so a stale route hides none. A receipt does not count toward `LatestExpiry`, which would make the shard sweep permanently. `imports/import-beside-729ebc2.sh` checks imports and a backup in a cluster of both releases.
 
+`transfers/import-under-writes.sh` then found one deleted key that existed again. Its lines were a record, an expired one, and a record. That run was not traced, but the result follows if a client deletes the key just before the expired line's load, and a kill loses the conflict: the resumed import took the deletion for its own. The receipt therefore also lists the conflicts of the shard's last load, up to 64 KiB of keys. `TestResumedImportDoesNotTakeClientsDeleteForItsOwn` fails without them, and the script then passed 10 runs. A deletion that no receipt lists still counts as the import's.
+
 **Test.** `TestResumedImportWritesExactlyUnwrittenLinesAfterSplitsAndAnotherImport`, `TestImportResumesWholeAndAtOnceAfterAnotherImport` and `TestReceiptCoversEveryLoadOfItsVersionAndIsHidden`.
 
 **Cost.** One more row in each load, and one more log entry in each shard at the end. Resolving an unknown outcome needs every shard. An abandoned import leaves one row in each shard that it wrote. With three nodes and the command on three cores, 133 MiB of random keys took 14.3, 14.2 and 14.7 s, alternating with 14.4, 14.7 and 14.8 s before.

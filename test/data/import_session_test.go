@@ -1,6 +1,7 @@
 package data_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -85,4 +86,33 @@ func TestLastLineWinsInImportRepeatedAfterBadLine(t *testing.T) {
 	harness.RunOn(t, cluster, "import", writeFile(t, held+"{\n"+sold)).RequireFailure(t, exitFailure, "line 2")
 	harness.RunOn(t, cluster, "import", writeFile(t, held+sold)).RequireSuccess(t)
 	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
+}
+
+// racingStore deletes the key of its import's first expired line just before the load, and reports no outcome.
+type racingStore struct{ *client.Client }
+
+func (s racingStore) LoadInSession(
+	ctx context.Context, session *client.LoadSession, versionTag uint16, records []client.Record, expectedVersions []uint64,
+) ([]client.LoadResult, error) {
+	if records[0].ExpiresAt.IsZero() {
+		return s.Client.LoadInSession(ctx, session, versionTag, records, expectedVersions)
+	}
+	if err := s.Delete(ctx, records[0].Key, client.IfPresent()); err != nil {
+		return nil, err
+	}
+	_, err := s.Client.LoadInSession(ctx, session, versionTag, records, expectedVersions)
+	return []client.LoadResult{{Outcome: pb.Outcome_OUTCOME_UNKNOWN}}, cmp.Or(err, io.ErrUnexpectedEOF)
+}
+
+func TestResumedImportDoesNotTakeClientsDeleteForItsOwn(t *testing.T) {
+	cluster, checkpoint := startCluster(t, 1), filepath.Join(t.TempDir(), "checkpoint")
+	store, chunkSeparator := connect(t, cluster.Endpoints()...), "\n"+strings.Repeat(" ", 1<<20)+"\n"
+	input := strings.Join([]string{
+		formatLines("free", "seat"), `{"key":"seat","value":"held","expires_at":"2020-01-01T00:00:00Z"}`, formatLines("sold", "seat"),
+	}, chunkSeparator)
+	_, err := backup.Import(t.Context(), racingStore{store}, strings.NewReader(input),
+		backup.ImportOptions{CheckpointPath: checkpoint}, new(backup.Progress))
+	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
+	harness.RunOn(t, cluster, "import", writeFile(t, input), "--checkpoint", checkpoint).RequireFailure(t, exitConflict, "did not write 1 records")
+	require.Empty(t, scanAll(t, store))
 }

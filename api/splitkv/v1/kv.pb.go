@@ -1735,10 +1735,12 @@ type LoadReceipt struct {
 	// The highest version that a handled record gave.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// These bound, inclusively, the handled records of the loads with that version.
-	FirstKey      []byte `protobuf:"bytes,2,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
-	LastKey       []byte `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FirstKey []byte `protobuf:"bytes,2,opt,name=first_key,json=firstKey,proto3" json:"first_key,omitempty"`
+	LastKey  []byte `protobuf:"bytes,3,opt,name=last_key,json=lastKey,proto3" json:"last_key,omitempty"`
+	// Up to 64 KiB of the keys that the last of those loads left unchanged because of their versions. They ascend.
+	ConflictingKeys [][]byte `protobuf:"bytes,4,rep,name=conflicting_keys,json=conflictingKeys,proto3" json:"conflicting_keys,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *LoadReceipt) Reset() {
@@ -1788,6 +1790,13 @@ func (x *LoadReceipt) GetFirstKey() []byte {
 func (x *LoadReceipt) GetLastKey() []byte {
 	if x != nil {
 		return x.LastKey
+	}
+	return nil
+}
+
+func (x *LoadReceipt) GetConflictingKeys() [][]byte {
+	if x != nil {
+		return x.ConflictingKeys
 	}
 	return nil
 }
@@ -2882,11 +2891,12 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vshard_start\x18\x01 \x01(\fR\n" +
 	"shardStart\x12\x1b\n" +
 	"\tshard_end\x18\x02 \x01(\fR\bshardEnd\x121\n" +
-	"\areceipt\x18\x03 \x01(\v2\x17.splitkv.v1.LoadReceiptR\areceipt\"_\n" +
+	"\areceipt\x18\x03 \x01(\v2\x17.splitkv.v1.LoadReceiptR\areceipt\"\x8a\x01\n" +
 	"\vLoadReceipt\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tfirst_key\x18\x02 \x01(\fR\bfirstKey\x12\x19\n" +
-	"\blast_key\x18\x03 \x01(\fR\alastKey\"\x9e\x01\n" +
+	"\blast_key\x18\x03 \x01(\fR\alastKey\x12)\n" +
+	"\x10conflicting_keys\x18\x04 \x03(\fR\x0fconflictingKeys\"\x9e\x01\n" +
 	"\x11IdempotencyResult\x12\x1c\n" +
 	"\tpartition\x18\x01 \x01(\fR\tpartition\x12'\n" +
 	"\x0fidempotency_key\x18\x02 \x01(\fR\x0eidempotencyKey\x12\x16\n" +

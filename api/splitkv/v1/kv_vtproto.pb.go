@@ -581,6 +581,15 @@ func (m *LoadReceipt) CloneVT() *LoadReceipt {
 		copy(tmpBytes, rhs)
 		r.LastKey = tmpBytes
 	}
+	if rhs := m.ConflictingKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.ConflictingKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1609,6 +1618,15 @@ func (this *LoadReceipt) EqualVT(that *LoadReceipt) bool {
 	}
 	if string(this.LastKey) != string(that.LastKey) {
 		return false
+	}
+	if len(this.ConflictingKeys) != len(that.ConflictingKeys) {
+		return false
+	}
+	for i, vx := range this.ConflictingKeys {
+		vy := that.ConflictingKeys[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3402,6 +3420,15 @@ func (m *LoadReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.ConflictingKeys) > 0 {
+		for iNdEx := len(m.ConflictingKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.ConflictingKeys[iNdEx])
+			copy(dAtA[i:], m.ConflictingKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ConflictingKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x22
+		}
+	}
 	if len(m.LastKey) > 0 {
 		i -= len(m.LastKey)
 		copy(dAtA[i:], m.LastKey)
@@ -4808,6 +4835,12 @@ func (m *LoadReceipt) SizeVT() (n int) {
 	l = len(m.LastKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.ConflictingKeys) > 0 {
+		for _, b := range m.ConflictingKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8562,6 +8595,38 @@ func (m *LoadReceipt) UnmarshalVT(dAtA []byte) error {
 			if m.LastKey == nil {
 				m.LastKey = []byte{}
 			}
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConflictingKeys = append(m.ConflictingKeys, make([]byte, postIndex-iNdEx))
+			copy(m.ConflictingKeys[len(m.ConflictingKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -14181,6 +14246,37 @@ func (m *LoadReceipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.LastKey = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConflictingKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ConflictingKeys = append(m.ConflictingKeys, dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -15,6 +15,8 @@ const (
 	receiptKeyPrefix = "\x00load-receipt/"
 	// receiptExpiry is later than that of any transaction's result.
 	receiptExpiry ids.Timestamp = pb.MaxExpiryMicros
+	// maxConflictingKeyBytes bounds a receipt, which a probe's result repeats in the retry table.
+	maxConflictingKeyBytes = 64 << 10
 )
 
 func newReceiptRow(session *pb.LoadSession) *idempotencyRow {
@@ -45,6 +47,7 @@ func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) err
 		e.recordMissingResults(write)
 	default:
 		status = &pb.LoadSessionStatus{Receipt: extendReceipt(receipt, load.ConditionalRecords[:response.LoadedCount])}
+		status.Receipt.ConflictingKeys = listConflictingKeys(load.ConditionalRecords, response.ConflictingIndexes)
 		value := newResult(&pb.Response{Session: status}).appendTo(make([]byte, fingerprintBytes))
 		// With receiptExpiry as its LatestExpiry, the shard would sweep, and confirm the time of conditional writes, permanently.
 		latestExpiry := e.entry.LatestExpiry
@@ -52,6 +55,17 @@ func (e *Evaluator) evaluateSessionLoad(write *Write, response *pb.Response) err
 		e.entry.LatestExpiry = latestExpiry
 	}
 	return nil
+}
+
+func listConflictingKeys(records []*pb.Record, indexes []uint32) (conflictingKeys [][]byte) {
+	byteCount := 0
+	for _, index := range indexes {
+		if byteCount += len(records[index].Key); byteCount > maxConflictingKeyBytes {
+			break
+		}
+		conflictingKeys = append(conflictingKeys, records[index].Key)
+	}
+	return conflictingKeys
 }
 
 // decodeReceipt returns nil if stored is absent.

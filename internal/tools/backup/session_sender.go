@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strings"
@@ -46,9 +47,11 @@ func (s sessionSender) fenceRecords(ctx context.Context, records []client.Record
 	isUnwritten := make([]bool, len(records))
 	for index, record := range records {
 		isUnwritten[index] = !slices.ContainsFunc(receipts, func(receipt *pb.LoadReceipt) bool {
-			// A receipt with a higher version may have replaced the record's.
-			return receipt.Version > record.Version ||
-				receipt.Version == record.Version && string(receipt.FirstKey) <= record.Key && record.Key <= string(receipt.LastKey)
+			if receipt.Version != record.Version {
+				return receipt.Version > record.Version // It may have replaced the record's receipt.
+			}
+			_, isConflict := slices.BinarySearchFunc(receipt.ConflictingKeys, []byte(record.Key), bytes.Compare)
+			return string(receipt.FirstKey) <= record.Key && record.Key <= string(receipt.LastKey) && !isConflict
 		})
 	}
 	return isUnwritten, nil
