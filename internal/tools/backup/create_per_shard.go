@@ -95,15 +95,17 @@ func (w pieceWriter) writeLiveShard(ctx context.Context, start []byte) (piece Pi
 
 // writeLivePiece asks for the node's release on both sides of the read, because the node may restart with another.
 func (w pieceWriter) writeLivePiece(ctx context.Context, node ids.NodeID, start []byte) (Piece, error) {
-	sendsBefore, err := w.source.SendsIdempotencyResults(ctx, node)
+	sendsResults, err := w.source.SendsIdempotencyResults(ctx, node)
 	if err != nil {
 		return Piece{}, err
 	}
 	piece, err := w.writePiece(ctx, node, &pb.ReadShardRequest{Start: start})
-	if err == nil {
-		sendsAfter, _ := w.source.SendsIdempotencyResults(ctx, node) // false after an error
-		piece.LacksIdempotencyResults = !sendsBefore || !sendsAfter
+	if err == nil && sendsResults {
+		if sendsResults, err = w.source.SendsIdempotencyResults(ctx, node); err != nil {
+			w.progress.add(-piece.RecordCount, -piece.ByteCount)
+		}
 	}
+	piece.LacksIdempotencyResults = !sendsResults
 	return piece, err
 }
 
