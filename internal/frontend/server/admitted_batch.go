@@ -62,14 +62,25 @@ func (a *admittedBatch) HasRoom(_ uint64, byteCount int) bool {
 }
 
 func (a *admittedBatch) Respond(response *pb.Response) {
+	isDelayed := a.countRefusal(response)
+	if len(response.Routes) == 0 {
+		a.finishRequest(newQueuedResponse(response), isDelayed)
+		return
+	}
+	a.window.mutex.Lock()
+	defer a.window.mutex.Unlock()
 	a.window.removeRepeatedRoutes(response)
-	a.finishRequest(newQueuedResponse(response), a.countRefusal(response))
+	a.finishRequestLocked(newQueuedResponse(response), isDelayed)
 }
 
 func (a *admittedBatch) finishRequest(queued queuedResponse, isDelayed bool) {
+	a.window.mutex.Lock()
+	defer a.window.mutex.Unlock()
+	a.finishRequestLocked(queued, isDelayed)
+}
+
+func (a *admittedBatch) finishRequestLocked(queued queuedResponse, isDelayed bool) {
 	w := a.window
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	wasFull := isDelayed && w.isFullLocked()
 	w.executingCount--
 	if a.pendingCount--; a.pendingCount == 0 {

@@ -10,12 +10,11 @@ func getRouteVersion(route *pb.Route) routeVersion {
 
 // removeRepeatedRoutes sends a route once in each batch, except with a failure or in a page. At a cutover,
 // a client's whole backlog is stale, and the children's routes are many times the size of a write.
+// The caller holds mutex until response is queued, so that none without the routes overtakes the one that has them.
 func (w *window) removeRepeatedRoutes(response *pb.Response) {
 	if len(response.Routes) == 0 || response.Version == 0 && len(response.Records) == 0 {
 		return
 	}
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
 	if w.queuedRoutes[getRouteVersion(response.Routes[0])] {
 		response.Routes = nil
 	} else if w.queuedRoutes == nil {
