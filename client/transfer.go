@@ -10,6 +10,9 @@ import (
 // minTransferBytes is more than the single packets that a link with heavy loss delivers now and then.
 const minTransferBytes = 2 << 10
 
+// rateMargin is the factor by which a measured rate may be too low.
+const rateMargin = 1.3
+
 // transferMeter tells a connection on which a large frame crosses a slow link from a silent one.
 type transferMeter struct {
 	mutex sync.Mutex
@@ -65,8 +68,13 @@ func (m *transferMeter) recordProgress(byteCount, remainingBytes int, since, now
 func (m *transferMeter) canFinish(call *call, maxSilence, now time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	// The kernel may hold only a part of the request.
-	return m.progressTime != 0 && now-m.progressTime < maxSilence &&
-		m.remainingBytes <= m.bytesPerSecond*(call.deadline-now).Seconds() &&
-		float64(call.byteCount) <= m.bytesPerSecond*call.getTimeout().Seconds()
+	if m.progressTime == 0 || now-m.progressTime >= maxSilence || now >= call.deadline {
+		return false
+	}
+	// Slow start and lost segments understate the rate at first, and a repeat over the same link could not finish.
+	// The margin only delays the verdict, because the remaining time shrinks faster than the remaining bytes.
+	maxRate := rateMargin * m.bytesPerSecond
+	return now-m.transferStart < 2*maxSilence ||
+		m.remainingBytes <= maxRate*(call.deadline-now).Seconds() &&
+			float64(call.byteCount) <= maxRate*call.getTimeout().Seconds() // The kernel may hold only a part of the request.
 }

@@ -10,10 +10,21 @@ import (
 func TestTransferThatCannotFinishInTimeIsLeft(t *testing.T) {
 	canFinish := func(bytesPerSecond, remainingBytes, requestBytes int) bool {
 		var meter transferMeter
-		meter.recordProgress(bytesPerSecond, remainingBytes, 0, time.Second)
-		return meter.canFinish(&call{deadline: 10 * time.Second, byteCount: requestBytes}, time.Second, time.Second)
+		meter.recordProgress(2*bytesPerSecond, remainingBytes, 0, 2*time.Second)
+		return meter.canFinish(&call{deadline: 10 * time.Second, byteCount: requestBytes}, time.Second, 2*time.Second)
 	}
 	require.True(t, canFinish(500_000, 1_500_000, 100))
 	require.False(t, canFinish(37_500, 1_500_000, 100), "a response")
 	require.False(t, canFinish(37_500, 50_000, 500_000), "a request of which the kernel holds a part")
+}
+
+func TestTransferIsNotJudgedByItsSlowStart(t *testing.T) {
+	const interval, bytesPerInterval = 250 * time.Millisecond, 32_000
+	var meter transferMeter
+	for now, remainingBytes := interval, 1_000_000; remainingBytes > 0; now += interval {
+		byteCount := min(bytesPerInterval, 2_000<<(now/interval))
+		remainingBytes -= byteCount
+		meter.recordProgress(byteCount, remainingBytes, now-interval, now)
+		require.True(t, meter.canFinish(&call{deadline: 10 * time.Second}, 3*interval, now), "at %v", now)
+	}
 }
