@@ -135,9 +135,27 @@ func newLeafTemplate(identity Identity) *x509.Certificate {
 	}
 }
 
+// loadAuthority returns the CA of files.CertFile that has the key in files.KeyFile. While a CA is replaced, the file lists two.
+func loadAuthority(files Files) (authority tls.Certificate, err error) {
+	certificates, err := readCertificates(files.CertFile)
+	if err != nil {
+		return authority, err
+	}
+	key, err := os.ReadFile(files.KeyFile)
+	if err != nil {
+		return authority, err
+	}
+	for _, certificate := range certificates {
+		if authority, err = tls.X509KeyPair(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate.Raw}), key); err == nil {
+			return authority, nil
+		}
+	}
+	return authority, fmt.Errorf("load certificate %s with key %s: %w", files.CertFile, files.KeyFile, err)
+}
+
 func issueLeaf(template *x509.Certificate, options IssueOptions, files Files) error {
 	caFiles := options.getCAFiles()
-	authority, err := loadKeyPair(caFiles.CertFile, caFiles.KeyFile)
+	authority, err := loadAuthority(caFiles)
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func (r revocations) checkConnection(state tls.ConnectionState) error {
 // returns its path. Each target is a certificate's file, or its serial number in hexadecimal.
 func RevokeCertificates(options IssueOptions, targets []string) (string, error) {
 	caFiles, path := options.getCAFiles(), filepath.Join(options.Directory, RevocationFile)
-	authority, err := loadKeyPair(caFiles.CertFile, caFiles.KeyFile)
+	authority, err := loadAuthority(caFiles)
 	if err != nil {
 		return "", err
 	}
@@ -134,7 +134,7 @@ func findSerialNumber(target string, authority *x509.Certificate) (*big.Int, err
 		return nil, fmt.Errorf("%s is the CA; to withdraw a CA, remove it from %s", target, CACertFile)
 	}
 	if err := chain[0].CheckSignatureFrom(authority); err != nil {
-		return nil, fmt.Errorf("%s was not issued by the first CA of %s: %w", target, CACertFile, err)
+		return nil, fmt.Errorf("%s was not issued by the CA of the given key: %w", target, err)
 	}
 	return chain[0].SerialNumber, nil
 }

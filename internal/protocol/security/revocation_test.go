@@ -3,6 +3,7 @@ package security
 import (
 	"bytes"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -25,4 +26,21 @@ func FuzzReadRevocationLists(f *testing.F) {
 			require.Len(t, lists, max(1, bytes.Count(data, []byte("-----BEGIN "+revocationBlockType+"-----"))))
 		}
 	})
+}
+
+func TestRevocationByAppendedCAKeepsEarlierRevocations(t *testing.T) {
+	oldCA, newCA := createNodeDirectory(t), createNodeDirectory(t)
+	var bundle []byte
+	for _, ca := range []IssueOptions{oldCA, newCA} {
+		certificate, err := os.ReadFile(ca.getCAFiles().CertFile)
+		require.NoError(t, err)
+		bundle = append(bundle, certificate...)
+		require.NoError(t, os.WriteFile(oldCA.getCAFiles().CertFile, bundle, 0o600))
+		options := IssueOptions{Directory: oldCA.Directory, CAKeyPath: ca.getCAFiles().KeyFile}
+		_, err = RevokeCertificates(options, []string{filepath.Join(ca.Directory, NodeCertFile)})
+		require.NoError(t, err)
+	}
+	revoked, err := loadRevocations(oldCA.Directory)
+	require.NoError(t, err)
+	require.Len(t, revoked, 2)
 }
