@@ -8,8 +8,10 @@ package harness
 import (
 	"cmp"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -28,6 +30,8 @@ const (
 	Timeout = 2 * time.Minute
 	// failureLogLines is how much of each node's log a failed test prints.
 	failureLogLines = 40
+
+	mainPackage = "github.com/finchline/splitkv/cmd/splitkv"
 )
 
 var binaryDirectory string
@@ -49,13 +53,21 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 		return *binaryFlag, nil
 	}
 	path := filepath.Join(binaryDirectory, "splitkv")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path,
-		"github.com/finchline/splitkv/cmd/splitkv").CombinedOutput()
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, mainPackage).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build splitkv: %w\n%s", err, output)
 	}
-	return path, nil
+	return path, registerSources()
 })
+
+// registerSources opens the binary's source directories, so that `go test` reuses no result after one has changed.
+func registerSources() error {
+	output, err := exec.Command("go", "list", "-buildvcs=false", "-deps", "-f", "{{if and .Module .Module.Main}}{{.Dir}}{{end}}", mainPackage).Output()
+	for directory := range strings.Lines(string(output)) {
+		err = errors.Join(err, filepath.WalkDir(strings.TrimSpace(directory), func(_ string, _ fs.DirEntry, err error) error { return err }))
+	}
+	return err
+}
 
 // GetBinary returns the path of the splitkv binary, which it builds on first use.
 func GetBinary(t testing.TB) string {
