@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -70,12 +74,43 @@ func getClusterStatus(
 		if reason == "" && float64(cluster.ShardStatusAgeSeconds) > elapsed.Seconds() {
 			reason = "some shards' reports may predate this command"
 		}
+		if reason == "" && ids.DecodeClusterVersion(cluster.ClusterVersion) == 1 {
+			if err := checkOwnReportsOfVoters(command.Context(), admin, cluster); err != nil {
+				reason = describeError(err)
+			}
+		}
 		if reason != "" {
 			progress.print(reason)
 		}
 		return reason == "", nil
 	})
 	return cluster, err
+}
+
+// checkOwnReportsOfVoters asks each live node whether its voters can vote. A leader
+// of cluster version 1 takes a silent follower on a live node for current.
+func checkOwnReportsOfVoters(ctx context.Context, admin *adminclient.Client, cluster *pb.GetClusterResponse) error {
+	const maxConcurrentQueries = 64
+	checkNode := func(_, _ *adminclient.Client, node *pb.GetNodeResponse) error {
+		for _, replica := range node.UnavailableReplicas {
+			shard, err := getShard(ctx, admin, &pb.ListShardsRequest{ShardId: replica.Route.GetShard().GetId()})
+			if err != nil && status.Code(err) != codes.NotFound {
+				return err
+			}
+			if err == nil && shard.Route.Shard.FindReplicaOnNode(ids.NodeID(node.Node.Id)).IsVoter() {
+				return fmt.Errorf("the voter of shard %d on node %d: %s", shard.Route.Shard.Id, node.Node.Id, replica.UnavailableReason)
+			}
+		}
+		return nil
+	}
+	var queries errgroup.Group
+	queries.SetLimit(maxConcurrentQueries)
+	for _, node := range cluster.Nodes {
+		if node.Live && !node.Load.GetUnreachable() {
+			queries.Go(func() error { return connectToNode(ctx, admin, node.Node, checkNode) })
+		}
+	}
+	return queries.Wait()
 }
 
 func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {

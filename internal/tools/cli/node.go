@@ -94,7 +94,6 @@ func isUnavailable(shard *pb.ShardStatus) bool { return shard.UnavailableReason 
 
 // withNode adapts a command for one node to cobra's RunE. The node is the one
 // that the optional NODE_ID argument names, else the first of --endpoints.
-// direct calls that node. reachable does too, or an endpoint if the node's address does not answer.
 func (o *globalOptions) withNode(
 	run func(command *cobra.Command, direct, reachable *adminclient.Client, node *pb.GetNodeResponse) error,
 ) func(*cobra.Command, []string) error {
@@ -105,23 +104,34 @@ func (o *globalOptions) withNode(
 				return err
 			}
 		}
-		direct, err := admin.DialNode(target.Address, ids.NodeID(target.Id))
-		if err != nil {
-			return err
-		}
-		defer direct.Close()
-		node, err := direct.GetNode(command.Context(), &pb.GetNodeRequest{})
-		if adminclient.IsTransient(err) && target.Id != 0 {
-			// An endpoint of an earlier release refuses the request, or describes itself.
-			if relayed, _ := admin.GetNode(command.Context(), &pb.GetNodeRequest{NodeId: target.Id}); relayed.GetNode().GetId() == target.Id {
-				return run(command, direct, admin, relayed)
-			}
-		}
-		if err != nil {
-			return err
-		}
-		return run(command, direct, direct, node)
+		return connectToNode(command.Context(), admin, target, func(direct, reachable *adminclient.Client, node *pb.GetNodeResponse) error {
+			return run(command, direct, reachable, node)
+		})
 	})
+}
+
+// connectToNode calls run with the description of target. direct calls that node.
+// reachable does too, or an endpoint if the node's address does not answer.
+func connectToNode(
+	ctx context.Context, admin *adminclient.Client, target *pb.Node,
+	run func(direct, reachable *adminclient.Client, node *pb.GetNodeResponse) error,
+) error {
+	direct, err := admin.DialNode(target.Address, ids.NodeID(target.Id))
+	if err != nil {
+		return err
+	}
+	defer direct.Close()
+	node, err := direct.GetNode(ctx, &pb.GetNodeRequest{})
+	if adminclient.IsTransient(err) && target.Id != 0 {
+		// An endpoint of an earlier release refuses the request, or describes itself.
+		if relayed, _ := admin.GetNode(ctx, &pb.GetNodeRequest{NodeId: target.Id}); relayed.GetNode().GetId() == target.Id {
+			return run(direct, admin, relayed)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return run(direct, direct, node)
 }
 
 func findNode(ctx context.Context, admin *adminclient.Client, argument string) (*pb.Node, error) {

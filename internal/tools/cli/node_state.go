@@ -104,7 +104,7 @@ func describeDrainWait(cluster *pb.GetClusterResponse, node *pb.NodeStatus, shar
 		return fmt.Sprintf("replicas left: %d; %s%s", len(remaining), describeMove(remaining[0]),
 			describeMoveObstacle(cluster, node, remaining[0].Route.Shard))
 	case node.Load.GetReplicaCount() > 0:
-		return fmt.Sprintf("replicas that it still stores: %d; each is deleted once its shard's leader confirms that it has left",
+		return fmt.Sprintf("replicas that it still stores, by its last report: %d; each is deleted once its shard's leader confirms that it has left",
 			node.Load.ReplicaCount)
 	case !node.Live && unavailableIndex >= 0:
 		// The last known members of a shard without a leader may predate a move to the node.
@@ -119,8 +119,8 @@ func describeMoveObstacle(cluster *pb.GetClusterResponse, source *pb.NodeStatus,
 	hasTarget := shard.IsMoving()
 	for _, other := range cluster.Nodes {
 		if shard.FindReplicaOnNode(ids.NodeID(other.Node.Id)) == nil {
-			hasTarget = hasTarget || other.Live && other.Node.State == pb.Node_STATE_ACTIVE && !other.Load.GetUnreachable()
-		} else if !other.Live && other.Node.Id != source.Node.Id {
+			hasTarget = hasTarget || (other.Live || other.LivenessUnknown) && other.Node.State == pb.Node_STATE_ACTIVE && !other.Load.GetUnreachable()
+		} else if !other.Live && !other.LivenessUnknown && other.Node.Id != source.Node.Id {
 			return fmt.Sprintf("; its member on node %d is not live", other.Node.Id)
 		}
 	}

@@ -1,0 +1,13 @@
+# TOOL-2: under a leader of 7744f2b, `cluster status --wait` took a stopped voter for current
+
+**Found by** the model tester `upgrades`, with `status-wait-ignores-damaged-voter.sh` and `status-wait-returns-during-recovery.sh`.
+
+**Symptom.** The command returned while a voter's store was corrupt, or while the voter waited to confirm a peer's rollback. The next stop of a rolling restart ended the shard's writes.
+
+**Cause.** 7744f2b counts a silent follower on a live node as current, by its last applied index.
+
+**Fix.** At cluster version 1, the command also asks each live node for its replicas that cannot vote, and waits for those that are voters. Doing that in the node was rejected, because the endpoint may itself run 7744f2b.
+
+**Test.** `TestStatusWaitsForDamagedVoterUnderReleasedLeader` fails without the fix. Both scripts pass.
+
+**Cost.** At version 1, one connection to each node for each poll that finds no other obstacle.
