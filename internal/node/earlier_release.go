@@ -17,20 +17,21 @@ import (
 
 const leaderConfirmationInterval = 400 * time.Millisecond
 
-// peerRollback guards against a peer that has announced an epoch, and has since
-// returned to a release of cluster version 1. That release announces none, and may
-// take a copy of the disk from before the upgrade for current. So the peer's Raft
-// messages for a shard are dropped until one of these shows them to be harmless:
+// peerRollback guards against one process of a peer that runs a release of cluster
+// version 1. That release announces no epoch, and may take an outdated copy of the
+// disk for current. So the process's Raft messages for a shard are dropped until
+// one of these shows them to be harmless:
 //
-//   - Its replica sends a recovery query, and so does not trust its disk.
 //   - A leader commits a new entry. Every later majority then has a member that
 //     holds all that the peer may have forgotten.
+//   - The local replica is recovering, and gets its floor from new replies.
 //   - The shard has no majority without this node.
+//   - The local replica is frozen, and so holds the shard's last write.
 //
-// None of this is stored: the stored epoch makes the next process start over.
+// None of this is stored, so this node's next process starts over.
 type peerRollback struct {
-	peer  ids.NodeID
-	nonce uint64
+	peer          ids.NodeID
+	bootID, nonce uint64
 	// nextRequestTime is used only by requestLeaderConfirmations.
 	nextRequestTime time.Duration
 
@@ -38,6 +39,8 @@ type peerRollback struct {
 	// isConfirmed starts with every shard in the catalog. A later child inherits from
 	// its parent, and a replica that a later snapshot creates recovers by itself.
 	isConfirmed map[ids.ShardID]bool
+	// droppedShards is the set of each ids.ShardID for which a message was dropped.
+	droppedShards sync.Map
 }
 
 func (r *peerRollback) confirmShard(shard ids.ShardID) {
@@ -47,6 +50,9 @@ func (r *peerRollback) confirmShard(shard ids.ShardID) {
 }
 
 func (r *peerRollback) isShardConfirmed(records *catalog.Catalog, shard ids.ShardID) bool {
+	if records.Get(shard).IsFrozen() {
+		return true
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for ; shard != 0; shard = ids.ShardID(records.Get(shard).GetParentId()) {
@@ -55,6 +61,15 @@ func (r *peerRollback) isShardConfirmed(records *catalog.Catalog, shard ids.Shar
 		}
 	}
 	return true
+}
+
+// needsConfirmation reports whether the peer is an unconfirmed member of shard. The local descriptor may not list it yet.
+func (r *peerRollback) needsConfirmation(records *catalog.Catalog, shard ids.ShardID) bool {
+	if r.isShardConfirmed(records, shard) {
+		return false
+	}
+	_, hasDropped := r.droppedShards.Load(shard)
+	return hasDropped || records.Get(shard).GetShard().FindReplicaOnNode(r.peer) != nil
 }
 
 // checkMessageWithoutEpoch reports whether message may be handled.
@@ -67,34 +82,37 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 		return false // The transport refuses only new connections.
 	}
 	n.observeLeaderConfirmation(message.Replica)
-	rollback, shard := n.recordRollback(from), ids.ShardID(message.Replica.GetShardId())
-	if rollback == nil {
-		return true
+	if n.options.MaxClusterVersion < ids.ClusterVersion2 {
+		return true // That release has no guard.
 	}
-	if message.Replica.GetRecoveryQuery() != nil {
-		rollback.confirmShard(shard)
+	isRaft, shard := message.Replica.GetRaft() != nil, ids.ShardID(message.Replica.GetShardId())
+	if message.BootId == 0 {
+		return !isRaft
 	}
-	return message.Replica.GetRaft() == nil || rollback.isShardConfirmed(n.shared.Catalog, shard)
+	if rollback := n.recordRollback(from, message.BootId); isRaft && !rollback.isShardConfirmed(n.shared.Catalog, shard) {
+		rollback.droppedShards.Store(shard, nil)
+		return false
+	}
+	return true
 }
 
-// recordRollback returns the guard for a peer that announces no epoch, or nil if it never has.
-func (n *Node) recordRollback(peer ids.NodeID) *peerRollback {
+// recordRollback returns the guard for the process of peer with bootID.
+func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 	p := n.peerEpochs
 	p.mu.RLock()
-	rollback, epoch := p.rollbacks[peer], p.highest[peer]
+	rollback := p.rollbacks[peer]
 	p.mu.RUnlock()
-	if rollback != nil || epoch == 0 {
+	if rollback != nil && rollback.bootID == bootID {
 		return rollback
 	}
-	n.options.Logger.Info("a peer has returned to an earlier release; "+
-		"each of its replicas counts once it recovers or its shard commits an entry", "peer", peer)
-	rollback = &peerRollback{peer: peer, nonce: n.options.Runtime.Uint64(), isConfirmed: make(map[ids.ShardID]bool)}
+	n.options.Logger.Info("a peer runs an earlier release; each of its replicas counts once its shard commits an entry", "peer", peer)
+	rollback = &peerRollback{peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), isConfirmed: make(map[ids.ShardID]bool)}
 	for _, shard := range n.shared.Catalog.Shards() {
 		rollback.isConfirmed[shard] = false
 	}
 	p.mu.Lock() // Not earlier, because the catalog's lock comes first.
 	defer p.mu.Unlock()
-	if p.rollbacks[peer] == nil {
+	if existing := p.rollbacks[peer]; existing == nil || existing.bootID != bootID {
 		p.rollbacks[peer] = rollback
 	}
 	return p.rollbacks[peer]
@@ -116,7 +134,7 @@ func (n *Node) requestLeaderConfirmations() {
 		if now := n.options.Runtime.Elapsed(); now >= rollback.nextRequestTime {
 			rollback.nextRequestTime = now + leaderConfirmationInterval
 			for _, r := range n.replicas.list() {
-				if !rollback.isShardConfirmed(n.shared.Catalog, r.ShardID()) {
+				if rollback.needsConfirmation(n.shared.Catalog, r.ShardID()) {
 					n.requestLeaderConfirmation(rollback, r)
 				}
 			}
@@ -131,6 +149,9 @@ func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Repl
 		confirmShard()
 	case view.IsLeader:
 		r.CommitEmptyEntry(confirmShard)
+	case view.RecoveryReason != "" && view.Leader == 0:
+		// It may need entries that only the peer holds before any leader can commit.
+		r.RenewRecoveryFloor(rollback.nonce, confirmShard)
 	default:
 		n.replicas.sendToMembers(n.shared.Catalog.Get(r.ShardID()),
 			&peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: rollback.nonce}})
@@ -152,8 +173,8 @@ func (n *Node) observeLeaderConfirmation(message *peerpb.ReplicaMessage) {
 // describeRollbackWait returns why shard may be unable to elect a leader, or "".
 func (n *Node) describeRollbackWait(shard ids.ShardID) string {
 	for _, rollback := range n.peerEpochs.listRollbacks() {
-		if !rollback.isShardConfirmed(n.shared.Catalog, shard) {
-			return fmt.Sprintf("node %d has returned to an earlier release, so its disk may be out of date, and the other voters "+
+		if rollback.needsConfirmation(n.shared.Catalog, shard) {
+			return fmt.Sprintf("node %d still runs or has returned to an earlier release, so its disk may be out of date, and the other voters "+
 				"have no leader; if they are permanently lost, run 'splitkv node confirm-disk %d'", rollback.peer, n.shared.NodeID)
 		}
 	}

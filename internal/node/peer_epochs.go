@@ -20,7 +20,7 @@ import (
 type peerEpochs struct {
 	mu                         sync.RWMutex
 	highest, appended, durable map[ids.NodeID]diskEpoch
-	// rollbacks holds the peers in highest whose last message had no epoch.
+	// rollbacks holds the peers whose last message had no epoch.
 	rollbacks map[ids.NodeID]*peerRollback
 }
 
@@ -113,6 +113,7 @@ func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
 // It drops the message until the epoch is durable: after a crash, the next one could be lower.
 func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
 	if message.DiskEpoch = n.diskCheck.announcedEpoch.Load(); message.DiskEpoch != 0 {
+		message.BootId = n.shared.Peers.GetBootID()
 		n.sendWithPing(to, message)
 	}
 }

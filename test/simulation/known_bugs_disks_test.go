@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -52,14 +51,9 @@ func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {
 	s.expectLostWrite("LIMIT-3", s.leader)
 }
 
-func TestKnownBugEarlierReleaseChangesCopiesUnnoticed(t *testing.T) {
+func TestKnownBugMajorityOfEarlierReleaseAcceptsOldCopy(t *testing.T) {
 	s := newScenario(t, 1, []scenarioOption{withFirstClusterVersion})
-	s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
-	returnToOriginal := s.follower.Migrate()
-	s.follower.Start()
-	s.waitForRecovery(s.follower, s.parentID)
-	s.loseWriteOfFollower(s.other, returnToOriginal)
-	s.RunFor(100 * time.Millisecond)
-	s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
+	s.installReleases(ids.MaxClusterVersion, s.leader)
+	s.changeCopiesOfEarlierRelease()
 	s.expectLostWrite("LOSS-9", s.other)
 }

@@ -86,6 +86,35 @@ func TestEarlierReleaseOnPreUpgradeCopyElectsNoLeader(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
+// changeCopiesOfEarlierRelease has a copy of s.follower's disk acknowledge a write that s.other misses, and starts the original.
+func (s *scenario) changeCopiesOfEarlierRelease() {
+	returnToOriginal := s.follower.Migrate()
+	s.follower.Start()
+	s.waitForRecovery(s.follower, s.parentID)
+	s.loseWriteOfFollower(s.other, returnToOriginal)
+	s.RunFor(100 * time.Millisecond)
+	s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
+}
+
+func TestEarlierReleaseThatChangesCopiesElectsNoLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
+		s.changeCopiesOfEarlierRelease()
+		s.requireReadWaitsForLeader(s.other)
+	}, withFirstClusterVersion)
+}
+
+func TestRecoveringMajorityCatchesUpFromEarlierRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.Machines...)
+		s.installReleases(ids.ClusterVersion1, s.leader)
+		// Their recovery queries make the leader append entries that no other replica has.
+		s.follower.InstallRelease(ids.MaxClusterVersion)
+		s.other.InstallRelease(ids.MaxClusterVersion)
+		s.put(leftKey, "1")
+	}, withFirstClusterVersion)
+}
+
 func TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved(t *testing.T) {
 	runScenarios(t, nameVariants("leader restarts", "follower restarts", "both restart"), func(s *scenario, variant string) {
 		s.installReleases(ids.MaxClusterVersion, s.Machines...)

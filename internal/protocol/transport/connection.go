@@ -24,6 +24,8 @@ type connection struct {
 	// isDuplex is false if the peer runs a release of cluster version 1. Only the
 	// dialer then sends messages, and it expects an empty batch each second.
 	isDuplex bool
+	// peerBootID is that of the last ping received, unless isDuplex.
+	peerBootID uint64
 
 	// writeMutex orders the frames. None follows the one that sets isFinished.
 	writeMutex sync.Mutex
@@ -80,6 +82,9 @@ func (c *connection) receive() {
 		switch {
 		case len(batch.Messages) > 0:
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))
+			if !c.isDuplex {
+				c.setBootIDs(batch.Messages)
+			}
 			if !t.inboundBlocked.Load() {
 				copySmallEntries(batch.Messages)
 				t.handler.Receive(c.peer.id, batch.Messages)
@@ -92,6 +97,16 @@ func (c *connection) receive() {
 			c.close(nil)
 			return
 		}
+	}
+}
+
+// setBootIDs names the process that sent messages. A release of cluster version 1 does so only in its pings.
+func (c *connection) setBootIDs(messages []*peerpb.Message) {
+	for _, message := range messages {
+		if message.Ping != nil {
+			c.peerBootID = message.Ping.BootId
+		}
+		message.BootId = c.peerBootID
 	}
 }
 

@@ -421,6 +421,22 @@ func TestDialerOfClusterVersion1GetsOnlyEmptyBatches(t *testing.T) {
 	}
 }
 
+func TestMessagesOfClusterVersion1GetBootIDOfTheirConnection(t *testing.T) {
+	first, second := startPair(t, nil)
+	for _, bootID := range []uint64{7, 8} {
+		conn, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer,
+			&peerpb.Hello{ClusterId: testCluster, FromNodeId: 1, FromAddress: first.address, ToNodeId: 2})
+		require.NoError(t, err)
+		require.NoError(t, conn.Send(&peerpb.MessageBatch{
+			Messages: []*peerpb.Message{newAppend(nil), {Ping: &peerpb.Ping{BootId: bootID}}, newAppend(nil)},
+		}))
+		for _, expectedID := range []uint64{0, bootID, bootID} {
+			require.Equal(t, expectedID, second.receiveMessage(t).BootId)
+		}
+		require.NoError(t, conn.Close())
+	}
+}
+
 func TestBrokenRequestLaneDoesNotReportPeerDown(t *testing.T) {
 	first, second := startPair(t, nil)
 	require.True(t, first.Send(2, &peerpb.Message{Forward: &peerpb.Forward{}}))

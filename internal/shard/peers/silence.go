@@ -37,3 +37,6 @@ func (t *Tracker) ListSilences() (silences []Silence) {
 	}
 	return silences
 }
+
+// GetBootID returns the ID by which peers tell this process from the node's others.
+func (t *Tracker) GetBootID() uint64 { return t.bootID }

@@ -20,6 +20,8 @@ type recoveryDriver struct {
 	replica *Replica
 	guard   recovery.Guard
 	ticks   int
+	// floorCallbacks holds those of RenewRecoveryFloor, by request ID.
+	floorCallbacks map[uint64]func()
 }
 
 func (c *recoveryDriver) isActive() bool { return c.guard.IsActive() }
@@ -60,6 +62,20 @@ func (r *Replica) RestartRecovery(done func()) {
 		r.processBatch()
 	})
 	r.queue.Post(done)
+}
+
+// RenewRecoveryFloor makes a recovering replica discard the replies that it has, and runs onFloor
+// once new ones suffice. It ignores a requestID that is still waiting.
+func (r *Replica) RenewRecoveryFloor(requestID uint64, onFloor func()) {
+	r.post(func() {
+		if c := &r.recovery; c.isActive() && c.floorCallbacks[requestID] == nil {
+			if c.floorCallbacks == nil {
+				c.floorCallbacks = make(map[uint64]func())
+			}
+			c.floorCallbacks[requestID] = onFloor
+			c.start(r.shared.Catalog.Get(r.shardID))
+		}
+	})
 }
 
 func (r *Replica) returnToFollower() {
@@ -146,7 +162,15 @@ func (c *recoveryDriver) getView() recovery.View {
 	return recovery.View{Shard: r.applied.Shard, Term: r.group.term, ListOtherNodes: r.shared.Host.ListOtherNodes}
 }
 
-func (c *recoveryDriver) evaluate() { c.raiseTerm(c.guard.Evaluate(c.getView())) }
+func (c *recoveryDriver) evaluate() {
+	c.raiseTerm(c.guard.Evaluate(c.getView()))
+	if c.guard.HasFloor() {
+		for _, requestID := range slices.Sorted(maps.Keys(c.floorCallbacks)) {
+			c.floorCallbacks[requestID]()
+		}
+		c.floorCallbacks = nil
+	}
+}
 
 func (c *recoveryDriver) raiseTerm(minTerm ids.Term) {
 	if minTerm != 0 {
