@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,7 +24,8 @@ import (
 //   - The machine's rollback detector knows how far the last copy that ran on
 //     this machine got. Unless it confirms the disk, a new epoch begins, in
 //     which every replica first recovers.
-//   - Other nodes know the highest epoch of any copy, wherever it ran (peer_epochs.go).
+//   - Other nodes know the highest epoch of any copy, wherever it ran (peer_epochs.go),
+//     and how far its log got (peer_positions.go).
 //   - A replica that lists no other voter has nobody to recover from, and asks
 //     every node of which there is any sign (other_members.go).
 //
@@ -40,7 +42,12 @@ type diskCheck struct {
 	// announcedEpoch is what messages carry. It follows epoch once that is durable, and no
 	// replica can send anything that it decided in an earlier one. It starts as zero.
 	announcedEpoch atomic.Uint64
-	firstPeerOnce  sync.Once
+	// announcedPosition is what messages carry, and startPosition its first value. The detector has each, unless it is zero.
+	announcedPosition atomic.Uint64
+	startPosition     uint64
+	firstPeerOnce     sync.Once
+	// contactDeadline is the Runtime.Elapsed until which a node that knows no other waits for one.
+	contactDeadline time.Duration
 	// isOldCopy means that the detector or a peer has shown that a newer copy has run.
 	isOldCopy atomic.Bool
 
@@ -62,6 +69,10 @@ func (c *diskCheck) storePosition(position raftlog.Position) {
 	defer c.mu.Unlock()
 	if c.detector != nil {
 		c.detector.Store(uint64(c.epoch), uint64(position))
+		// The records of a new epoch must not make the position in the old one look current.
+		if uint64(c.epoch) == c.announcedEpoch.Load() {
+			c.announcedPosition.Store(uint64(position))
+		}
 	}
 }
 
@@ -115,6 +126,7 @@ func (n *Node) checkDisk() error {
 	isDiskCurrent := isKnown && epoch == records.Identity().DiskEpoch && position <= uint64(n.shared.Log.SyncedPosition()) &&
 		directory.DecodeSavedVersion(records.Identity().DirectoryState) >= ids.ClusterVersion2
 	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs, n.collectShardMembers())
+	n.peerPositions = newPeerPositions(records.Identity().PeerPositions)
 	n.detectorPeer = detector.LoadPeer()
 
 	c := &n.diskCheck
@@ -124,6 +136,8 @@ func (n *Node) checkDisk() error {
 	c.detector, c.epoch = detector, diskEpoch(records.Identity().DiskEpoch)
 	if isDiskCurrent {
 		c.announcedEpoch.Store(uint64(c.epoch))
+		c.startPosition = position
+		c.announcedPosition.Store(position)
 		return nil
 	}
 	if len(records.Shards()) > 0 {

@@ -97,8 +97,9 @@ type Node struct {
 	shared  *replica.Shared
 	routes  *routing.Table
 
-	diskCheck  diskCheck
-	peerEpochs *peerEpochs
+	diskCheck     diskCheck
+	peerEpochs    *peerEpochs
+	peerPositions *peerPositions
 	// detectorPeer is a node that the rollback detector named at the start, or zero.
 	detectorPeer ids.NodeID
 	// isNewDirectory means that this process created the data directory, so no copy of it has run.
@@ -355,6 +356,7 @@ func (n *Node) Close(done func(error)) {
 		return
 	}
 	n.isStopped.Store(true)
+	n.savePeerPositions(1)
 	n.directory.Close()
 	n.gateway.Close()
 	n.captures.archive.Close(func() { n.shared.Snapshots.Close(func() { n.replicas.close(closeStorage) }) })

@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -11,11 +12,20 @@ import (
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
+const (
+	firstNodePingInterval = time.Second
+	// memberContactTimeout covers a ping interval and the longest pause between a peer's attempts to connect.
+	memberContactTimeout = 3 * time.Second
+)
+
 // ListOtherNodes implements replica.Host.
 func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string) {
 	nodes = append(nodes, h.detectorPeer)
 	for _, entry := range h.peerEpochs.encode() {
 		nodes = append(nodes, ids.NodeID(entry.NodeId))
+	}
+	for _, rollback := range h.peerEpochs.listRollbacks() {
+		nodes = append(nodes, rollback.peer)
 	}
 	for _, registered := range h.directory.ListPossibleMembers() {
 		nodes = append(nodes, ids.NodeID(registered.Id))
@@ -32,6 +42,34 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 	return slices.DeleteFunc(slices.Compact(nodes), func(id ids.NodeID) bool { return id == 0 || id == h.shared.NodeID }), silentAddresses
 }
 
+// IsAwaitingContact implements replica.Host.
+func (h replicaHost) IsAwaitingContact() bool {
+	return h.options.Runtime.Elapsed() < h.diskCheck.contactDeadline
+}
+
+// pingFirstNode has the system shard's leader contact the only node that can ever have been
+// alone. A copy of its disk from that time knows no other node, and may share no shard with any.
+func (n *Node) pingFirstNode() {
+	if (directoryHost{n}).GetSystemLeaderTerm() == 0 {
+		return
+	}
+	if registry := n.directory.ListRegisteredNodes(); len(registry) > 0 {
+		if first := ids.NodeID(registry[0].Id); !n.shared.Peers.IsLive(first) && !n.shared.Peers.IsDown(first) {
+			n.shared.Peers.SendPing(first)
+		}
+	}
+}
+
+// checkPeerIsRegistered makes the running sole voters recover if peer may have joined after this disk was copied.
+func (n *Node) checkPeerIsRegistered(peer ids.NodeID) {
+	isPeer := func(registered *pb.Node) bool { return ids.NodeID(registered.Id) == peer }
+	for _, r := range n.replicas.list() {
+		if recovery.IsSoleVoter(r.View().Shard, r.ID()) && !slices.ContainsFunc(n.directory.ListRegisteredNodes(), isPeer) {
+			r.RestartRecovery(func() {})
+		}
+	}
+}
+
 func (n *Node) listUnregisteredJoinAddresses() []string {
 	registry := n.directory.ListPossibleMembers()
 	return slices.DeleteFunc(slices.Clone(n.options.JoinAddresses), func(address string) bool {
@@ -44,6 +82,7 @@ func (n *Node) listUnregisteredJoinAddresses() []string {
 // any sign of another node. No peer's
 // epoch protects such a replica, because it needs no peer for a majority.
 func (n *Node) checkSoleVoters() {
+	n.diskCheck.contactDeadline = n.options.Runtime.Elapsed() + memberContactTimeout
 	if len(n.listUnregisteredJoinAddresses()) == 0 && len(n.directory.ListRegisteredNodes()) <= 1 && n.detectorPeer == 0 {
 		return
 	}

@@ -113,7 +113,7 @@ func (p *peerEpochs) encode() (entries []*statepb.PeerEpoch) {
 // It drops the message until the epoch is durable: after a crash, the next one could be lower.
 func (n *Node) sendWithEpoch(to ids.NodeID, message *peerpb.Message) {
 	if message.DiskEpoch = n.diskCheck.announcedEpoch.Load(); message.DiskEpoch != 0 {
-		message.BootId = n.shared.Peers.GetBootID()
+		n.setPositions(to, message)
 		n.sendWithPing(to, message)
 	}
 }
@@ -126,12 +126,16 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 		return n.checkMessageWithoutEpoch(from, message)
 	}
 	n.diskCheck.storeFirstPeer(from)
+	if !n.checkPositions(from, message) {
+		return false
+	}
 	switch previous := n.peerEpochs.recordEpoch(from, epoch); {
 	case previous > epoch:
 		n.options.Network.Send(from, &peerpb.Message{NewerDiskEpoch: uint64(previous)})
 		return false
 	case previous < epoch:
 		n.diskCheck.storePeer(from)
+		n.checkPeerIsRegistered(from)
 	}
 	n.observeLeaderConfirmation(message.Replica)
 	if message.Replica.GetRecoveryQuery() != nil && !n.peerEpochs.isDurable(from, epoch) {

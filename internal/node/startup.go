@@ -145,6 +145,8 @@ func (n *Node) Start() (err error) {
 	}
 	n.directory.Start()
 	n.startPeriodicTasks()
+	n.schedulePositionSave()
+	n.repeatTask(firstNodePingInterval, n.pingFirstNode)
 	(&healthSampler{node: n}).scheduleReading()
 	return nil
 }

@@ -32,11 +32,7 @@ func (s *scenario) loseWriteOfFollower(lagging *Machine, restore func()) {
 
 func TestKnownBugMachineRestoredWithItsMemoryLosesWrite(t *testing.T) {
 	s := newScenario(t, 1, nil)
-	disk, detector := s.follower.Disk.Clone(), cloneRollbackDetector(s.follower.detector)
-	s.loseWriteOfFollower(s.other, func() {
-		s.follower.RestoreDisk(disk)
-		s.follower.detector = detector
-	})
+	s.loseWriteOfFollower(s.other, snapshotMachine(s.follower))
 	s.expectLostWrite("LIMIT-3", s.other)
 }
 

@@ -52,6 +52,8 @@ type View struct {
 	// ListOtherNodes returns the nodes of which there is any sign, and the
 	// join addresses that have not answered. Only a sole voter needs it.
 	ListOtherNodes func() (nodes []ids.NodeID, silentAddresses []string)
+	// IsAwaitingContact means that a node of which there is no sign may be about to reach this one.
+	IsAwaitingContact bool
 }
 
 // Begin starts a recovery, to which only replies with nonce belong. Evaluate must follow.
@@ -132,7 +134,7 @@ func (g *Guard) findObstacle(view View) string {
 	case len(missing) > 0:
 		return describeSilence(fmt.Sprint("nodes ", missing))
 	case isSoleVoter:
-		return g.findSoleVoterObstacle(view.ListOtherNodes())
+		return g.findSoleVoterObstacle(view)
 	}
 	return ""
 }

@@ -17,7 +17,8 @@ func IsSoleVoter(shard *pb.Shard, id ids.ReplicaID) bool {
 // findSoleVoterObstacle returns why a recovering replica that knows of no other
 // voter must wait, or "". Its disk may be a copy from before the shard had any,
 // so every other node must have said that it knows no newer descriptor.
-func (g *Guard) findSoleVoterObstacle(nodes []ids.NodeID, silentAddresses []string) string {
+func (g *Guard) findSoleVoterObstacle(view View) string {
+	nodes, silentAddresses := view.ListOtherNodes()
 	var silentNodes []ids.NodeID
 	for _, node := range nodes {
 		if newest := g.descriptors[node]; newest == nil {
@@ -31,6 +32,8 @@ func (g *Guard) findSoleVoterObstacle(nodes []ids.NodeID, silentAddresses []stri
 		return describeSilence(fmt.Sprint("nodes ", silentNodes))
 	case len(silentAddresses) > 0:
 		return describeSilence(fmt.Sprint("the --join addresses ", silentAddresses))
+	case len(nodes) == 0 && view.IsAwaitingContact:
+		return "it waits a few seconds for other nodes, in case the cluster has grown"
 	}
 	return ""
 }

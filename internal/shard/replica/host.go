@@ -58,6 +58,8 @@ type Host interface {
 	// ListOtherNodes returns the cluster's other nodes of which the node has any
 	// sign, on its disk or outside it, and the join addresses that have not answered.
 	ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string)
+	// IsAwaitingContact reports whether the node started too recently for every running member to have reached it.
+	IsAwaitingContact() bool
 	GetResourceSignals() signals.Resources
 	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
 	GetClusterVersion() ids.ClusterVersion

@@ -159,7 +159,10 @@ func (r *Replica) ReceiveDescriptor(from ids.NodeID, reply *peerpb.DescriptorExc
 
 func (c *recoveryDriver) getView() recovery.View {
 	r := c.replica
-	return recovery.View{Shard: r.applied.Shard, Term: r.group.term, ListOtherNodes: r.shared.Host.ListOtherNodes}
+	return recovery.View{
+		Shard: r.applied.Shard, Term: r.group.term, ListOtherNodes: r.shared.Host.ListOtherNodes,
+		IsAwaitingContact: r.shared.Host.IsAwaitingContact(),
+	}
 }
 
 func (c *recoveryDriver) evaluate() {

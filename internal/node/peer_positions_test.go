@@ -1,0 +1,34 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
+)
+
+func TestOnlyOverlappingProcessesProveRestore(t *testing.T) {
+	for name, test := range map[string]struct {
+		epoch, bootID, startPosition, logPosition uint64
+		isConsistent                              bool
+		expectedPosition                          uint64
+	}{
+		"progress":                        {5, 1, 10, 25, true, 25},
+		"reordered message":               {5, 1, 10, 15, true, 20},
+		"later process":                   {5, 2, 20, 21, true, 21},
+		"earlier process":                 {5, 2, 3, 10, true, 20},
+		"new epoch":                       {6, 2, 0, 4, true, 4},
+		"release without positions":       {5, 0, 0, 0, true, 20},
+		"restore":                         {5, 2, 19, 19, false, 20},
+		"restore that has since advanced": {5, 2, 10, 99, false, 20},
+	} {
+		positions := newPeerPositions([]*statepb.PeerPosition{{NodeId: 7, DiskEpoch: 5, BootId: 1, StartPosition: 10, LogPosition: 20}})
+		require.Equal(t, test.isConsistent, positions.recordPosition(7, &peerpb.Message{
+			DiskEpoch: test.epoch, BootId: test.bootID, StartPosition: test.startPosition, LogPosition: test.logPosition,
+		}), name)
+		_, position := positions.getLatest(7)
+		require.Equal(t, test.expectedPosition, position, name)
+	}
+}
