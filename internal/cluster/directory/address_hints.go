@@ -8,12 +8,29 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
+// learnedAddressTimeout lets a node's report of a new address reach the registry, and the record reach every node.
+const learnedAddressTimeout = 2 * liveTimeout
+
 // addressHints passes on the addresses of the system shard's members. The registry
 // cannot, while those members need each other's addresses to elect its leader.
 type addressHints struct {
 	service *Service
 	// keepUntil protects the address of a member that has just answered, or whose hint is being tried.
 	keepUntil map[ids.NodeID]time.Duration
+	// expiryTime is that of the learned addresses, as of the address book's learnCount.
+	expiryTime time.Duration
+	learnCount uint64
+}
+
+// expireLearnedAddresses returns to the registry's addresses once it has had time to confirm the learned
+// ones. A node that is back at its registered address causes no record that would correct them.
+func (h *addressHints) expireLearnedAddresses() {
+	s, now := h.service, h.service.getElapsed()
+	if learnCount := s.cache.addresses.learnCount.Load(); h.expiryTime == 0 || learnCount != h.learnCount || s.upstream.path.IsCutOff(now) {
+		h.expiryTime, h.learnCount = now+learnedAddressTimeout, learnCount
+	} else if now >= h.expiryTime && !s.upstream.path.IsWaiting() {
+		s.cache.addresses.revertToRegistry(s.selfID)
+	}
 }
 
 // listHints returns the addresses for a node that searches for the leader.
@@ -29,7 +46,7 @@ func (h *addressHints) listHints() (hints []*pb.Node) {
 	return hints
 }
 
-// applyHints takes each update. A stale hint is harmless, as a connection verifies the node's ID.
+// applyHints takes each update. A stale hint expires, and a connection verifies the node's ID.
 func (h *addressHints) applyHints(from ids.NodeID, hints []*pb.Node) {
 	s, now := h.service, h.service.getElapsed()
 	h.keepUntil[from] = now + liveTimeout

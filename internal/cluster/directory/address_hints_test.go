@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -42,4 +44,23 @@ func TestSystemMembersFindEachOtherAtNewAddresses(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLearnedAddressOverridesRegistryOnlyDuringOutage(t *testing.T) {
+	c := newTestCluster(t, clusterOptions{nodeCount: 6, shardCount: 2})
+	members := c.shards.get(ids.SystemShard).listVoters()
+	others := slices.DeleteFunc(slices.Clone(c.nodes), func(n *testNode) bool { return slices.Contains(members, n) })
+	gateway, silent := others[0], others[1]
+	c.kill(silent)
+	c.kill(members...)
+	gateway.service.LearnAddress(silent.getID(), "temporary")
+	c.scheduler.RunFor(3 * learnedAddressTimeout)
+	require.Equal(t, "temporary", gateway.service.GetAddress(silent.getID()))
+
+	for _, n := range members {
+		c.start(n)
+	}
+	c.waitUntil("the registered address is used", 3*learnedAddressTimeout, func() bool {
+		return gateway.service.GetAddress(silent.getID()) == silent.record.Address
+	})
 }

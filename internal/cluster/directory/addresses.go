@@ -60,6 +60,18 @@ func (b *addressBook) register(entry *directorypb.Entry) {
 	b.registryVersion.Add(1)
 }
 
+// revertToRegistry deletes the learned address of each registered node other than selfID.
+func (b *addressBook) revertToRegistry(selfID ids.NodeID) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for id := range b.learned {
+		if id != selfID && b.nodes[id] != nil {
+			delete(b.learned, id)
+			b.learnCount.Add(1)
+		}
+	}
+}
+
 func (b *addressBook) addJoinID(id ids.NodeID) {
 	b.mu.Lock()
 	defer b.mu.Unlock()

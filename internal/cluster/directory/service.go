@@ -238,6 +238,7 @@ func (s *Service) tick() {
 	if s.leader != nil {
 		s.leader.tick()
 	}
+	s.hints.expireLearnedAddresses()
 	s.upstream.tick()
 	s.isCutOff.Store(s.upstream.path.IsCutOff(s.getElapsed()))
 	s.hasRelay.Store(s.upstream.getRelayID() != 0)
