@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -85,28 +87,68 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 	if n.options.MaxClusterVersion < ids.ClusterVersion2 {
 		return true // That release has no guard.
 	}
-	isRaft, shard := message.Replica.GetRaft() != nil, ids.ShardID(message.Replica.GetShardId())
-	if message.BootId == 0 {
-		return !isRaft
+	if ping := cmp.Or(message.Ping, message.CarriedPing); ping != nil {
+		n.recordRollback(from, ping.BootId)
 	}
-	if rollback := n.recordRollback(from, message.BootId); isRaft && !rollback.isShardConfirmed(n.shared.Catalog, shard) {
+	if message.Replica == nil {
+		return true
+	}
+	isConnectionVerified := n.verifyConnection(from, message.BootId)
+	if message.Replica.Raft == nil {
+		return true
+	}
+	rollback, shard := n.peerEpochs.getRollback(from), ids.ShardID(message.Replica.ShardId)
+	if !isConnectionVerified || rollback == nil {
+		return false
+	}
+	if !rollback.isShardConfirmed(n.shared.Catalog, shard) {
 		rollback.droppedShards.Store(shard, nil)
 		return false
 	}
 	return true
 }
 
-// recordRollback returns the guard for the process of peer with bootID.
-func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
-	p := n.peerEpochs
+// connectionCheck describes the last connection that brought a replica message from a release of cluster version 1.
+type connectionCheck struct {
+	connectionID          uint64
+	firstStamp, lastStamp time.Duration
+	isVerified            bool
+}
+
+// verifyConnection reports whether peer has answered a ping that was sent after its connection
+// opened. If a new process opened it, the boot ID in that answer has replaced the guard.
+func (n *Node) verifyConnection(peer ids.NodeID, connectionID uint64) bool {
+	stored, _ := n.peerEpochs.connectionChecks.Load(peer)
+	check, isKnown := stored.(connectionCheck)
+	switch {
+	case !isKnown || check.connectionID != connectionID:
+		stamp := n.shared.Peers.SendPing(peer)
+		check = connectionCheck{connectionID: connectionID, firstStamp: stamp, lastStamp: stamp}
+	case check.isVerified:
+		return true
+	case n.shared.Peers.HasAnsweredSince(peer, check.firstStamp):
+		check.isVerified = true
+	case n.options.Runtime.Elapsed()-check.lastStamp >= peers.WatchedPingInterval:
+		check.lastStamp = n.shared.Peers.SendPing(peer)
+	}
+	n.peerEpochs.connectionChecks.Store(peer, check)
+	return check.isVerified
+}
+
+func (p *peerEpochs) getRollback(peer ids.NodeID) *peerRollback {
 	p.mu.RLock()
-	rollback := p.rollbacks[peer]
-	p.mu.RUnlock()
-	if rollback != nil && rollback.bootID == bootID {
-		return rollback
+	defer p.mu.RUnlock()
+	return p.rollbacks[peer]
+}
+
+// recordRollback starts a guard for the process of peer with bootID, unless it has one.
+func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) {
+	p := n.peerEpochs
+	if existing := p.getRollback(peer); existing != nil && existing.bootID == bootID {
+		return
 	}
 	n.options.Logger.Info("a peer runs an earlier release; each of its replicas counts once its shard commits an entry", "peer", peer)
-	rollback = &peerRollback{peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), isConfirmed: make(map[ids.ShardID]bool)}
+	rollback := &peerRollback{peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), isConfirmed: make(map[ids.ShardID]bool)}
 	for _, shard := range n.shared.Catalog.Shards() {
 		rollback.isConfirmed[shard] = false
 	}
@@ -115,7 +157,6 @@ func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 	if existing := p.rollbacks[peer]; existing == nil || existing.bootID != bootID {
 		p.rollbacks[peer] = rollback
 	}
-	return p.rollbacks[peer]
 }
 
 // listRollbacks returns the guards in the order of their peers.

@@ -22,6 +22,8 @@ type peerEpochs struct {
 	highest, appended, durable map[ids.NodeID]diskEpoch
 	// rollbacks holds the peers whose last message had no epoch.
 	rollbacks map[ids.NodeID]*peerRollback
+	// connectionChecks maps an ids.NodeID to its connectionCheck.
+	connectionChecks sync.Map
 }
 
 // newPeerEpochs resets an epoch that may be too high, unless its node is in shardMembers, whose

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +25,6 @@ type connection struct {
 	// isDuplex is false if the peer runs a release of cluster version 1. Only the
 	// dialer then sends messages, and it expects an empty batch each second.
 	isDuplex bool
-	// peerBootID is that of the last ping received, unless isDuplex.
-	peerBootID uint64
 
 	// writeMutex orders the frames. None follows the one that sets isFinished.
 	writeMutex sync.Mutex
@@ -69,6 +68,8 @@ func (c *connection) receive() {
 	t.connections.Store(c, nil)
 	defer t.connections.Delete(c)
 	defer context.AfterFunc(t.ctx, func() { c.close(t.ctx.Err()) })()
+	// A release of cluster version 1 names its process only in pings, which may use another connection.
+	connectionID := rand.Uint64()
 	for {
 		var batch peerpb.MessageBatch
 		if err := c.conn.Receive(&batch); err != nil {
@@ -83,7 +84,9 @@ func (c *connection) receive() {
 		case len(batch.Messages) > 0:
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))
 			if !c.isDuplex {
-				c.setBootIDs(batch.Messages)
+				for _, message := range batch.Messages {
+					message.BootId = connectionID
+				}
 			}
 			if !t.inboundBlocked.Load() {
 				copySmallEntries(batch.Messages)
@@ -97,16 +100,6 @@ func (c *connection) receive() {
 			c.close(nil)
 			return
 		}
-	}
-}
-
-// setBootIDs names the process that sent messages. A release of cluster version 1 does so only in its pings.
-func (c *connection) setBootIDs(messages []*peerpb.Message) {
-	for _, message := range messages {
-		if message.Ping != nil {
-			c.peerBootID = message.Ping.BootId
-		}
-		message.BootId = c.peerBootID
 	}
 }
 

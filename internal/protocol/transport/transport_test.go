@@ -421,20 +421,19 @@ func TestDialerOfClusterVersion1GetsOnlyEmptyBatches(t *testing.T) {
 	}
 }
 
-func TestMessagesOfClusterVersion1GetBootIDOfTheirConnection(t *testing.T) {
+func TestMessagesOfClusterVersion1IdentifyTheirConnection(t *testing.T) {
 	first, second := startPair(t, nil)
-	for _, bootID := range []uint64{7, 8} {
+	var connectionIDs [2]uint64
+	for index := range connectionIDs {
 		conn, err := rpc.DialFrames(t.Context(), second.address, nil, rpc.ProtocolPeer,
 			&peerpb.Hello{ClusterId: testCluster, FromNodeId: 1, FromAddress: first.address, ToNodeId: 2})
 		require.NoError(t, err)
-		require.NoError(t, conn.Send(&peerpb.MessageBatch{
-			Messages: []*peerpb.Message{newAppend(nil), {Ping: &peerpb.Ping{BootId: bootID}}, newAppend(nil)},
-		}))
-		for _, expectedID := range []uint64{0, bootID, bootID} {
-			require.Equal(t, expectedID, second.receiveMessage(t).BootId)
-		}
+		require.NoError(t, conn.Send(&peerpb.MessageBatch{Messages: []*peerpb.Message{newAppend(nil), newAppend(nil)}}))
+		connectionIDs[index] = second.receiveMessage(t).BootId
+		require.Equal(t, connectionIDs[index], second.receiveMessage(t).BootId)
 		require.NoError(t, conn.Close())
 	}
+	require.NotEqual(t, connectionIDs[0], connectionIDs[1])
 }
 
 func TestBrokenRequestLaneDoesNotReportPeerDown(t *testing.T) {
