@@ -108,7 +108,7 @@ func (n *Node) savePeerPositions(minAdvance uint64) {
 		return
 	}
 	if entries := n.peerPositions.takeChanges(minAdvance); entries != nil {
-		n.shared.Catalog.Update(func() {}, func(batch *catalog.Batch) {
+		n.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 			batch.EditIdentity(func(identity *statepb.Identity) { identity.PeerPositions = entries })
 		})
 	}
