@@ -48,6 +48,8 @@ type StallDetector struct {
 
 // Tick takes the leader's present state.
 func (d *StallDetector) Tick(progress Progress) {
+	// The wait for a quorum is not the store's fault.
+	hasCommitted := d.cause == QuorumStall && progress.Commit != d.last.Commit
 	switch {
 	case progress.Applied < progress.Commit:
 		d.cause = ApplyStall
@@ -57,7 +59,7 @@ func (d *StallDetector) Tick(progress Progress) {
 		d.cause = progress.WaitCause
 	}
 	isCatchingUp := d.cause == QuorumStall && progress.MatchSum != d.last.MatchSum
-	if d.tickCount++; d.cause == NoStall || progress.Applied != d.last.Applied || isCatchingUp {
+	if d.tickCount++; d.cause == NoStall || progress.Applied != d.last.Applied || isCatchingUp || hasCommitted {
 		d.tickCount = 0
 	}
 	d.last = progress

@@ -34,3 +34,16 @@ func TestCatchUpCountsAsProgress(t *testing.T) {
 	}
 	require.Equal(t, NoStall, detector.GetCause())
 }
+
+func TestWaitForQuorumDoesNotCountAgainstStore(t *testing.T) {
+	var detector StallDetector
+	for range stallTicks + 1 {
+		detector.Tick(Progress{Applied: 1, Commit: 1, Last: 2})
+	}
+	for range stallTicks {
+		detector.Tick(Progress{Applied: 1, Commit: 2, Last: 2})
+		require.False(t, detector.IsStoreStalled())
+	}
+	detector.Tick(Progress{Applied: 1, Commit: 3, Last: 3})
+	require.True(t, detector.IsStoreStalled())
+}
