@@ -15,7 +15,8 @@ also drops the epochs of the nodes with which it shares no shard; pings have cor
 **Safety.** A higher floor only makes peers refuse more copies. An epoch protects against a copy that trusts its
 detector, and [none does](bug-loss-10-marked-disk-trusted-too-early.md) before every disk is marked.
 
-**A cluster that 729ebc2 raised to version 2** kept such epochs, and a wrong one cannot be told from a right one. It need
+**A cluster that 729ebc2 raised to version 2** kept such epochs. On real processes, its shards stopped when a voter failed
+while the node with the wrong epoch was being upgraded. A wrong one cannot be told from a right one. It need
 not be: a shard's members now [relay their epochs](bug-limit-3-undetected-old-disks.md) to a node that joins it. So a node
 resets, at its start, each epoch that 729ebc2 stored for a node with which it shares no shard. Entries of this release have `is_monotonic`, and stay.
 

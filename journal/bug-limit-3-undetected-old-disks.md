@@ -1,25 +1,69 @@
-# LIMIT-3: three old disks go undetected (open)
+# LIMIT-3: three old disks went undetected (partly fixed)
 
-**Found by** the model that listed the promises: docs/guarantees.md assumes that they do not happen.
+**Found by** the model that listed the promises: docs/guarantees.md assumed that they do not happen. A second model then
+held a seat twice in each way, on real processes.
 
-**How it shows.** In each simulation below, a read misses an acknowledged write.
+## A machine restored with its memory: fixed where a peer has evidence
 
-## A virtual machine restored with its memory: no fix is possible
+**How it showed.** Node 2's directory and its file in `/dev/shm` returned to a snapshot. Node 3 had missed only the last
+hold, and had heard from node 2 long after the snapshot. The two elected a leader.
 
-`TestKnownBugMachineRestoredWithItsMemoryLosesWrite` restores the disk and the detector; the process starts anew.
+**Cause.** The restored detector confirms the restored disk, so the epoch stays, and peers compared only epochs.
 
-Voter C is cut off. In one run, leader A and voter B commit a write, A fails, and B returns to a snapshot from before
-the write. In another, there is no write, B is only suspended for the same time, and A fails. When C reconnects, B and
-C have the same memory, disks, clocks and messages in both runs. In the second they must serve, as a majority of intact
-voters. So they serve in the first too. Only evidence from outside the machines could separate the runs, such as a
-hypervisor's generation ID, or else acknowledging on all three voters, which tolerates no failure.
+**Fix.** Within an epoch, a log's synced position never falls. Each message with an epoch now carries it, and peers keep the highest.
 
-## A one-node copy without `--join`: no fix is possible
+| The restored machine | Evidence | Result |
+|---|---|---|
+| starts a new process | its start position is below one that another process announced | the peer raises its record of the epoch by one, so it refuses the node and relays that |
+| resumes its process | a peer's message echoes a position that the log has not reached | the node drops the message and recovers |
 
-`TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone`.
+A node announces only positions that its detector holds, and starts a new epoch if its log is behind the detector. So
+neither check can accuse an intact disk, however messages are delayed.
 
-The copy's disk, flags and machine name no other node, and no message reaches it. That is exactly the state of a
-one-node cluster that restarts, which must serve. Only giving up unattended restarts of such clusters would exclude it.
+**Tests.** `TestPeerRefusesMachineRestoredFromBeforeItsLastMessage`, `TestOnlyOverlappingProcessesProveRestore`, and
+`TestResumedProcessLearnsOfItsRestoreFromPeer`, which imitates the resumed process. No real virtual machine was restored.
+
+**Cost.** About 30 bytes on each replica message and ping. A node saves the positions in its identity when it stops, and
+after a peer has logged 16 records: at most once a second and 32 KiB/s, and not on a full disk.
+
+### What remains
+
+`TestKnownBugMachineRestoredWithItsMemoryLosesWrite`: the rest of the majority has not heard from the node since the snapshot.
+**No fix is possible.** Voter C is cut off from before the snapshot. In one run, leader A and voter B commit a write, A
+fails, and B returns to the snapshot. In another, there is no write, B is only suspended for the same time, and A fails.
+When C reconnects, B and C have the same memory, disks, clocks and messages in both runs. In the second they must serve,
+as a majority of intact voters. So they serve in the first too. That A may soon return changes nothing, because no wait
+for it has a bound. Only evidence from outside the machines could separate the runs, such as a hypervisor's generation
+ID, or else acknowledging on all three voters, which tolerates no failure.
+
+Two narrower cases lose evidence that did exist, and this proof does not cover them:
+
+- C crashes before it saves the position. Closing that takes a sync on C for every message that it receives.
+- A resumed process logs as many records as it forgot before any peer's message reaches it. A follower gets records only
+  from such messages, so this needs a leader with clients.
+
+## A one-node copy without `--join`: fixed where a member can reach it
+
+**How it showed.** A cluster grew from one node to three. Node 1 rebooted, started on a copy from when it was alone, and
+acknowledged a second hold before its running peers had redialed. In the simulation, a copy whose replicas had
+moved to other nodes was never contacted, and kept serving.
+
+**Fix.**
+
+- A recovering sole voter that knows no other node waits until 3 s after the start for one to reach it.
+- The system shard's leader pings the registered node with the lowest ID each second. IDs only grow, so no other can have been alone.
+- A running sole voter recovers when it hears from a node that its registry lacks.
+
+**Test.** `TestMembersReachOneNodeCopyWithoutJoinAddress`.
+
+**Cost.** A cluster of one node serves 3 s later after a reboot. One more ping a second in the whole cluster.
+
+### What remains
+
+`TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone`: no member reaches the copy before it serves. **No fix is
+possible.** Its disk, flags and machine name no other node, and it has no message. That is exactly the state of a one-node
+cluster that restarts, which must serve: at once after a process restart, and after some bounded wait otherwise. A
+partition can outlast any such wait. Only giving up unattended restarts of such clusters would exclude it.
 
 ## An old copy beside replicas that never heard from the newer one: fixed
 

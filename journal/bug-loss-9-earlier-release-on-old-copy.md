@@ -3,7 +3,8 @@
 **Found by** the model tester of `upgrade/`, with `upgrade/old-release-votes-after-version-rise.sh`.
 
 **How it showed.** A node was upgraded on a copy of its directory, and acknowledged a write. 7744f2b then started on
-the original, and elected a voter that lacked the write. A seat was held twice, at cluster version 1 and at 2.
+the original, and elected a voter that lacked the write. A seat was held twice, at cluster version 1 and at 2. A later
+script did the same with a node that stayed on 7744f2b and changed copies, beside two upgraded nodes.
 
 **Cause.** 7744f2b names its rollback detector after the directory's path, so the original's file still confirmed it.
 It announces no disk epoch, and peers accepted a message without one from any node.
@@ -15,22 +16,30 @@ It announces no disk epoch, and peers accepted a message without one from any no
 | Where | Rule | Needed when |
 |---|---|---|
 | A peer with a marked disk | refuses its handshakes in both directions, and its replica messages and pings | the rollback has ended |
-| A peer with an unmarked disk that has stored an epoch of the node | drops its Raft messages for each shard until there is evidence (`node/earlier_release.go`) | the original is on another machine |
+| A peer with an unmarked disk | drops the Raft messages of each of its processes, for each shard, until there is evidence (`node/earlier_release.go`) | the original's detector confirms it |
 | The machine | each start clears the stamp of every detector file of format 1 | the peers run an earlier release too |
 
-**Safety.** A copy that runs a newer release acknowledges nothing until a majority of the other voters has stored its
-epoch. So every majority with the rolled-back node has a voter that notices the missing epoch. That voter counts the
-node for a shard after one of three events:
+**Safety.** A node can change copies only between two processes. An upgraded voter notices each process by the boot ID in
+its pings, and takes Raft messages from a new connection only once a later ping has been answered. It then counts the
+process for a shard after one of four events:
 
-- The node's replica sends a recovery query. It then trusts its disk no more than after a reboot.
 - A leader commits an entry that it proposed after the notice, which a nonce proves. The quorum that holds this entry
   holds every earlier write, and has forgotten nothing since. It refuses any candidate with a forgotten vote.
+- The voter's own replica is recovering, and gets its floor from replies that follow the notice. Whatever the node forgot,
+  another voter recorded, so the floor covers it.
 - No majority exists without the voter, which therefore holds every write.
+- The voter's replica is frozen, and so holds the shard's last write. Its children do not inherit this.
 
-Children inherit their parent's state, and the voter's next process starts over.
+Otherwise children inherit their parent's state. The voter's next process starts over.
 
-**Not covered.** On a machine that has not run this release, an outdated copy under 7744f2b still forms a majority with
-nodes of earlier releases. A change of copies between two runs of 7744f2b is invisible to peers too.
+## What remains: no fix is possible
+
+`TestKnownBugMajorityOfEarlierReleaseAcceptsOldCopy`: every node of the majority runs an earlier release, and this
+release has not started on the copy's machine. Those nodes elect a leader and answer clients while every upgraded node is
+down, so no code of this release runs. It could act only earlier, by stopping them from forming any majority alone. But
+they must form one while the first node of an upgrade restarts, and after a rollback.
+
+Two processes of 7744f2b that run at the same time as one node are not told apart either: one can answer the ping for the other's connection.
 
 ## Options rejected, by reasoning
 
@@ -40,9 +49,15 @@ nodes of earlier releases. A change of copies between two runs of 7744f2b is inv
 | Count a replica only after its recovery query | A voter that misses the query, or restarts later, would never count it |
 | Make the voter's own replicas recover when it notices a rollback | Every leader steps down, and a rolled-back node that fails at once leaves two intact voters waiting for it |
 
-**Tests.** `TestEarlierReleaseOnPreUpgradeCopyElectsNoLeader`, `TestHandshakeRefusesReleaseBelowDiskVersion` and
-`TestEachReleaseInvalidatesTheDetectorOfTheOther`. `TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved` checks liveness.
+Two attempts failed when they ran. Without the rule for a recovering replica, two upgraded replicas waited forever for
+entries that only 7744f2b held. And taking the boot ID from the pings on the same connection dropped every message of a
+leader, because 7744f2b moves its pings to another connection while it sends entries.
 
-**Cost.** After a rollback, and after each restart beside a rolled-back peer, a node has an empty entry committed in
-its shards. If the third voter fails before that, the shard waits for it or for `node confirm-disk`. A stopped or
+**Tests.** `TestEarlierReleaseThatChangesCopiesElectsNoLeader`,
+`TestEarlierReleaseOnPreUpgradeCopyElectsNoLeader`, `TestHandshakeRefusesReleaseBelowDiskVersion` and
+`TestEachReleaseInvalidatesTheDetectorOfTheOther`. `TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved` and
+`TestRecoveringMajorityCatchesUpFromEarlierRelease` check liveness.
+
+**Cost.** After each start of a peer on 7744f2b, and each of its own beside one, a node has an empty entry committed in
+the shards that they share. If the third voter fails before that, the shard waits for it or for `node confirm-disk`. A stopped or
 idle node of 7744f2b recovers at its next start if this release has started on its machine, for any node.
