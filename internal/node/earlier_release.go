@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -34,6 +35,8 @@ const leaderConfirmationInterval = 400 * time.Millisecond
 type peerRollback struct {
 	peer          ids.NodeID
 	bootID, nonce uint64
+	// answeredStamp is that of the last ping that the process has answered.
+	answeredStamp atomic.Int64
 	// nextRequestTime is used only by requestLeaderConfirmations.
 	nextRequestTime time.Duration
 
@@ -88,16 +91,18 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 		return true // That release has no guard.
 	}
 	if ping := cmp.Or(message.Ping, message.CarriedPing); ping != nil {
-		n.recordRollback(from, ping.BootId)
+		if rollback := n.recordRollback(from, ping.BootId); ping.IsReply && ping.RequesterBootId == n.shared.Peers.GetBootID() {
+			rollback.answeredStamp.Store(ping.SentNanos)
+		}
 	}
 	if message.Replica == nil {
 		return true
 	}
-	isConnectionVerified := n.verifyConnection(from, message.BootId)
+	rollback, shard := n.peerEpochs.getRollback(from), ids.ShardID(message.Replica.ShardId)
+	isConnectionVerified := n.verifyConnection(from, message.BootId, rollback)
 	if message.Replica.Raft == nil {
 		return true
 	}
-	rollback, shard := n.peerEpochs.getRollback(from), ids.ShardID(message.Replica.ShardId)
 	if !isConnectionVerified || rollback == nil {
 		return false
 	}
@@ -117,7 +122,7 @@ type connectionCheck struct {
 
 // verifyConnection reports whether peer has answered a ping that was sent after its connection
 // opened. If a new process opened it, the boot ID in that answer has replaced the guard.
-func (n *Node) verifyConnection(peer ids.NodeID, connectionID uint64) bool {
+func (n *Node) verifyConnection(peer ids.NodeID, connectionID uint64, rollback *peerRollback) bool {
 	stored, _ := n.peerEpochs.connectionChecks.Load(peer)
 	check, isKnown := stored.(connectionCheck)
 	switch {
@@ -126,7 +131,7 @@ func (n *Node) verifyConnection(peer ids.NodeID, connectionID uint64) bool {
 		check = connectionCheck{connectionID: connectionID, firstStamp: stamp, lastStamp: stamp}
 	case check.isVerified:
 		return true
-	case n.shared.Peers.HasAnsweredSince(peer, check.firstStamp):
+	case rollback != nil && time.Duration(rollback.answeredStamp.Load()) >= check.firstStamp:
 		check.isVerified = true
 	case n.options.Runtime.Elapsed()-check.lastStamp >= peers.WatchedPingInterval:
 		check.lastStamp = n.shared.Peers.SendPing(peer)
@@ -141,11 +146,11 @@ func (p *peerEpochs) getRollback(peer ids.NodeID) *peerRollback {
 	return p.rollbacks[peer]
 }
 
-// recordRollback starts a guard for the process of peer with bootID, unless it has one.
-func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) {
+// recordRollback returns the guard for the process of peer with bootID.
+func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 	p := n.peerEpochs
 	if existing := p.getRollback(peer); existing != nil && existing.bootID == bootID {
-		return
+		return existing
 	}
 	n.options.Logger.Info("a peer runs an earlier release; each of its replicas counts once its shard commits an entry", "peer", peer)
 	rollback := &peerRollback{peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), isConfirmed: make(map[ids.ShardID]bool)}
@@ -157,6 +162,7 @@ func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) {
 	if existing := p.rollbacks[peer]; existing == nil || existing.bootID != bootID {
 		p.rollbacks[peer] = rollback
 	}
+	return p.rollbacks[peer]
 }
 
 // listRollbacks returns the guards in the order of their peers.
