@@ -146,7 +146,7 @@ type Message struct {
 	DiskEpoch uint64 `protobuf:"fixed64,12,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// The highest epochs that the sender knows for the members of the message's shard.
 	MemberEpochs []*MemberEpoch `protobuf:"bytes,7,rep,name=member_epochs,json=memberEpochs,proto3" json:"member_epochs,omitempty"`
-	// As in Ping. For a release of cluster version 1, the receiver sets it from the last ping on the connection.
+	// As in Ping. For a release of cluster version 1, the receiver sets it to an ID of the connection.
 	BootId uint64 `protobuf:"fixed64,8,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The synced position of the sender's log when its process started, and now.
 	StartPosition uint64 `protobuf:"varint,9,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
