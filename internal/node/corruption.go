@@ -87,6 +87,14 @@ func (s *replicaSet) requestLogRelease(record *statepb.Catalog) {
 // without the damaged replica shows that a quorum of others holds all earlier ones.
 // The caller holds s.mu.
 func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.RecoveryReply) {
+	record := s.shared.Catalog.Get(shard)
+	if record.GetState() != statepb.Catalog_STATE_DAMAGED || s.changing[shard] || !reply.ConfirmedLeader {
+		return
+	}
+	committed, err := s.findCommittedVoters(record)
+	if err != nil {
+		return
+	}
 	var discardedDirectory string
 	var removeStore func()
 	if s.isDiscardDueLocked(shard) {
@@ -98,10 +106,8 @@ func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.R
 		}
 	}
 	s.shared.Catalog.Update(removeStore, func(batch *catalog.Batch) {
-		if batch.Get(shard).GetState() != statepb.Catalog_STATE_DAMAGED || s.changing[shard] || !reply.ConfirmedLeader {
-			return
-		}
 		if lastIndex := s.shared.Log.Group(shard).LastEntry().Index; reply.Nonce == uint64(lastIndex) {
+			batch.Edit(shard, func(record *statepb.Catalog) { record.Shard = committed })
 			batch.Write(raftlog.Write{Shard: shard, TruncateThrough: lastIndex})
 			if removeStore != nil {
 				discardedDirectory = s.shared.Layout.Store(batch.Get(shard).Directory)

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node/replicagc"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -140,11 +141,15 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_RETIRED}
 	case message.RecoveryQuery != nil && record.GetReplicaId() < message.ToReplicaId: // the node has never held the replica
 		reply.RecoveryReply = &peerpb.RecoveryReply{Nonce: message.RecoveryQuery.Nonce}
-	case message.RecoveryQuery != nil && record.State == statepb.Catalog_STATE_DAMAGED:
+	case message.RecoveryQuery != nil && (record.State == statepb.Catalog_STATE_DAMAGED || record.IsPending() && !s.changing[shard]):
 		// Its log is intact. Without this answer, no majority could form after a power loss.
 		log := s.shared.Log.Group(shard)
+		committed, err := s.findCommittedVoters(record)
+		if err != nil {
+			return nil
+		}
 		reply.RecoveryReply = &peerpb.RecoveryReply{
-			Nonce: message.RecoveryQuery.Nonce, Shard: record.Shard, Damaged: true,
+			Nonce: message.RecoveryQuery.Nonce, Shard: committed, Damaged: !record.IsPending(), Impaired: true,
 			Term: uint64(log.HardState().Term), LastTerm: uint64(log.LastEntry().Term), LastIndex: uint64(log.LastEntry().Index),
 		}
 	case message.RecoveryReply != nil:
@@ -165,6 +170,12 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 	}
 	s.shared.Host.Send(from, reply)
 	return nil
+}
+
+// findCommittedVoters is replica.FindCommittedVoters for a replica that does not run.
+func (s *replicaSet) findCommittedVoters(record *statepb.Catalog) (*pb.Shard, error) {
+	log := s.shared.Log.Group(record.Shard.ShardID())
+	return replica.FindCommittedVoters(log, record.Shard, 0, log.HardState().Commit)
 }
 
 func (s *replicaSet) expireParked() {

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -115,17 +116,19 @@ func (c *recoveryDriver) query() {
 // answerQuery replies to another replica's query.
 func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.RecoveryQuery) {
 	r := c.replica
-	reply := func(confirmed bool) {
+	reply := func(shard *pb.Shard, confirmed bool) {
 		last := r.group.log.LastEntry()
 		r.group.send(sender, &peerpb.ReplicaMessage{RecoveryReply: &peerpb.RecoveryReply{
 			Nonce: query.Nonce, Term: uint64(r.group.term), LastTerm: uint64(last.Term), LastIndex: uint64(last.Index),
-			Shard: r.applied.Shard, ConfirmedLeader: confirmed, Impaired: c.isActive() || r.GetStoreFailure() != nil,
+			Shard: shard, ConfirmedLeader: confirmed, Impaired: c.isActive() || r.GetStoreFailure() != nil,
 		}})
 	}
 	r.wake()
 	r.group.processReady()
-	// The descriptor must include every membership change known to be committed.
-	r.runAfterApplied(r.group.commit, func() { reply(false) })
+	// The reply must name the voters that are known to be committed, and the store may never apply their change.
+	if shard, err := FindCommittedVoters(r.group.log, r.applied.Shard, r.applied.Entry.Index, r.group.commit); err == nil {
+		reply(shard, false)
+	}
 	if l := r.leader; l != nil {
 		// Raft sends nothing to a follower that it believes to be current. Any other
 		// rejects its next append, and a probe would only repeat those in flight.
@@ -135,7 +138,7 @@ func (c *recoveryDriver) answerQuery(sender ids.ReplicaID, query *peerpb.Recover
 		if !query.HasFloor && !r.applied.isFrozen() {
 			l.submitControl(&statepb.Control{}, nil, func(applied bool) {
 				if applied {
-					reply(true)
+					reply(r.applied.Shard, true)
 				}
 			})
 		}

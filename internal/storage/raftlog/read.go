@@ -46,6 +46,18 @@ func (g *Group) IsEvicted(index ids.Index) bool {
 	return index > g.truncated.Index && index <= g.lastIndex() && g.slots[index-g.truncated.Index-1].cached == nil
 }
 
+// ListChanges returns the indexes of the live configuration changes in (after, through]. It does no I/O.
+func (g *Group) ListChanges(after, through ids.Index) (indexes []ids.Index) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	for index := max(after, g.truncated.Index) + 1; index <= min(through, g.lastIndex()); index++ {
+		if g.getSlot(index).entryType == raftpb.EntryConfChangeV2 {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
 // Entries implements raft.Storage. The caller owns the returned slice. Entries
 // that left the cache are read from disk; if that fails, the log fails and
 // Entries returns the cause.
