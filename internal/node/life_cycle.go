@@ -52,19 +52,20 @@ func (s *replicaSet) CreateChildren(parent ids.ShardID, children []*pb.Shard, cu
 	needed := make([]bool, len(children))
 	s.mu.Lock()
 	s.shared.Catalog.Update(func() { s.shared.Runtime.Go(durable) }, func(batch *catalog.Batch) {
-		if batch.Get(parent).IsPending() {
+		parentRecord := batch.Get(parent)
+		if parentRecord.IsPending() {
 			setState(batch, parent, statepb.Catalog_STATE_PENDING_FROZEN)
 		} else {
 			setState(batch, parent, statepb.Catalog_STATE_FROZEN)
 		}
-		parentRecord := batch.Get(parent)
 		for index, child := range children {
 			if batch.Get(child.ShardID()) == nil {
 				batch.Create(&statepb.Catalog{
 					State: statepb.Catalog_STATE_PENDING, Shard: child, ParentId: uint64(parent),
 					ReplicaId: parentRecord.ReplicaId, Directory: catalog.NameStore(child.ShardID(), 0),
 					// An old disk may have created this child before, and voted in it.
-					Recovering: parentRecord.Recovering || uint64(cutover.Index) <= parentRecord.RecoveredThroughIndex,
+					Recovering:         parentRecord.Recovering || uint64(cutover.Index) <= parentRecord.RecoveredThroughIndex,
+					MissedCutoverEpoch: batch.GetIdentity().DiskEpoch,
 				}, cutover)
 			}
 			if s.canRebuildLocked(batch.Get(child.ShardID()), cutover.Index) {
@@ -103,17 +104,24 @@ func (s *replicaSet) StartChild(options replica.Options) {
 // Retire implements replica.LifeCycle. A frozen child stays pending until its own
 // children let it retire, so an ancestor outlasts its pending descendants at any depth.
 func (s *replicaSet) Retire(parent *replica.Replica) {
-	records := s.shared.Catalog
 	if s.isNeededByChild(parent.ShardID()) {
 		return
 	}
-	records.Update(nil, func(batch *catalog.Batch) {
-		if !batch.Get(parent.ShardID()).IsFrozen() && hasMissedCutover(batch, parent.ShardID(), parent) {
-			epoch := batch.GetIdentity().DiskEpoch
-			batch.Edit(parent.ShardID(), func(record *statepb.Catalog) { record.MissedCutoverEpoch = epoch })
+	s.recordMissedCutoverEpoch(parent)
+	s.destroy(parent, statepb.Catalog_STATE_RETIRED)
+}
+
+// recordMissedCutoverEpoch stores a positive result of hasMissedCutover, for when r no longer runs.
+func (s *replicaSet) recordMissedCutoverEpoch(r *replica.Replica) {
+	shard := r.ShardID()
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	s.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+		record, epoch := batch.Get(shard), batch.GetIdentity().DiskEpoch
+		if s.running[shard] == r && record.MissedCutoverEpoch != epoch && !record.IsFrozen() && hasMissedCutover(batch, shard, r) {
+			batch.Edit(shard, func(record *statepb.Catalog) { record.MissedCutoverEpoch = epoch })
 		}
 	})
-	s.destroy(parent, statepb.Catalog_STATE_RETIRED)
 }
 
 // IsAbsentFromSuccessors implements replica.LifeCycle. Children keep their parent's replica IDs.

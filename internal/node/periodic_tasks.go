@@ -28,6 +28,9 @@ func (n *Node) startPeriodicTasks() {
 	})
 	n.repeatTask(signals.SampleInterval, n.sampleResources)
 	n.repeatTask(staleCheckInterval, func() {
+		for _, r := range n.replicas.list() {
+			n.replicas.recordMissedCutoverEpoch(r)
+		}
 		n.replicas.stopFailingReplicas()
 		n.replicas.removeStaleReplicas(collector)
 	})

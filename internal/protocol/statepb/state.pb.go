@@ -543,8 +543,8 @@ type Catalog struct {
 	RecoveredThroughIndex uint64 `protobuf:"varint,8,opt,name=recovered_through_index,json=recoveredThroughIndex,proto3" json:"recovered_through_index,omitempty"`
 	// The latest descriptor applied, for when the store is corrupt.
 	Shard *v1.Shard `protobuf:"bytes,9,opt,name=shard,proto3" json:"shard,omitempty"`
-	// For a replica that retired without reaching its cutover: the disk epoch in which
-	// it did, if it had recovered. In that epoch, the disk has forgotten no descendant.
+	// For a replica that has not reached its cutover, and is not removed: the disk epoch in which
+	// it had recovered. In that epoch, the disk has forgotten no descendant.
 	MissedCutoverEpoch uint64 `protobuf:"fixed64,10,opt,name=missed_cutover_epoch,json=missedCutoverEpoch,proto3" json:"missed_cutover_epoch,omitempty"`
 	// Earlier releases ignore it.
 	Damage        Catalog_Damage `protobuf:"varint,11,opt,name=damage,proto3,enum=splitkv.state.v1.Catalog_Damage" json:"damage,omitempty"`

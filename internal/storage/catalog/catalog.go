@@ -109,6 +109,10 @@ func (b *Batch) Edit(shard ids.ShardID, edit func(*statepb.Catalog)) {
 		record = &statepb.Catalog{}
 	}
 	edit(record)
+	// The epoch vouches only for a member that has forgotten nothing and has not reached its cutover.
+	if record.Recovering || record.IsFrozen() || record.State == statepb.Catalog_STATE_REMOVED {
+		record.MissedCutoverEpoch = 0
+	}
 	record.FormatVersion = formatVersion
 	b.catalog.records[shard] = record
 	metadata, _ := record.MarshalVT() // cannot fail
