@@ -33,6 +33,15 @@ func (s *scenario) requireVerified(m *Machine, split *pb.Split) {
 	s.NotZero(result.RowCount)
 }
 
+// requirePartlyVerified requires that m found the one child that it built equal to its parent, and reports no success.
+func (s *scenario) requirePartlyVerified(m *Machine, split *pb.Split) {
+	s.WaitUntil(m.Name+" verifies a child", func() bool { return m.Node().GetVerification(split.Id).GetFinished() })
+	result := m.Node().GetVerification(split.Id)
+	s.Contains(result.Error, "1 of 2 children were not compared")
+	s.Zero(result.Index, "an error with an index is a mismatch")
+	s.NotZero(result.RowCount)
+}
+
 // waitForTruncation runs the workload until no replica of the parent but
 // the one on lagging has the entries that lagging lacks.
 func (s *scenario) waitForTruncation(lagging *Machine) {
@@ -212,7 +221,7 @@ func TestCutoverDoesNotRecreateChildThatCameBySnapshot(t *testing.T) {
 		stores := s.listStores(s.other, split.LeftId)
 
 		parentMessages.Release()
-		s.requireVerified(s.other, split)
+		s.requirePartlyVerified(s.other, split)
 		rightMessages.Release()
 		s.waitForParentDeletion(s.other)
 		s.Equal(stores, s.listStores(s.other, split.LeftId))

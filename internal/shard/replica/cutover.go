@@ -93,10 +93,17 @@ func (a *applier) newStaging(children []*pb.Shard, deferred bool) *split.Staging
 		Deferred:           deferred,
 	}
 	for _, child := range children {
+		name := catalog.NameStore(child.ShardID(), 0)
 		options.Children = append(options.Children, split.Child{
-			Directory:   a.shared.Layout.Store(catalog.NameStore(child.ShardID(), 0)),
+			Directory:   a.shared.Layout.Store(name),
 			Range:       child.Range(),
 			IsAbandoned: func() bool { return !a.shared.Catalog.Get(child.ShardID()).IsPending() },
+			IsClaimed: func() bool {
+				record := a.shared.Catalog.Get(child.ShardID())
+				return record.GetDirectory() == name && slices.Contains([]statepb.Catalog_State{
+					statepb.Catalog_STATE_DAMAGED, statepb.Catalog_STATE_ACTIVE, statepb.Catalog_STATE_FROZEN,
+				}, record.State)
+			},
 		})
 	}
 	return split.StartStaging(options)
@@ -140,7 +147,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 	}
 
 	parent, record := a.store, a.Split
-	verification := &splitVerification{host: a.shared.Host, childCount: len(deferred)}
+	verification := &splitVerification{host: a.shared.Host, childCount: len(deferred), skippedCount: len(children) - len(deferred)}
 	a.staging.Activate(encoders, func(stores []*storage.Store, isLast bool, err error) {
 		if err != nil {
 			r.handleStoreError(err)

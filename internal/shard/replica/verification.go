@@ -62,6 +62,8 @@ func countRow(result *pb.Verification, snapshot *storage.Snapshot, key, row []by
 type splitVerification struct {
 	host       Host
 	childCount int
+	// skippedCount counts the other children, which existed before this cutover and so cannot be compared.
+	skippedCount int
 
 	mu                          sync.Mutex
 	startedCount, comparedCount int
@@ -82,6 +84,11 @@ func (v *splitVerification) addResult(id uint64, part *pb.Verification, childCou
 	v.total.RecordCount += part.RecordCount
 	if v.total.Error == "" {
 		v.total.Error = part.Error
+	}
+	if v.total.Error == "" && v.comparedCount == v.childCount && v.skippedCount > 0 {
+		v.total.Index = 0 // not a mismatch
+		v.total.Error = fmt.Sprintf("%d of %d children were not compared: the node restarted or received a snapshot",
+			v.skippedCount, v.skippedCount+v.childCount)
 	}
 	v.total.Finished = v.total.Error != "" || v.comparedCount == v.childCount
 	if v.total.Finished || v.startedCount == v.childCount {

@@ -23,6 +23,8 @@ type Child struct {
 	Range     keys.Range
 	// IsAbandoned, if set, reports that Activate need not retry the child's cut.
 	IsAbandoned func() bool
+	// IsClaimed, if set, reports that Directory belongs to a replica that may return to service from its files.
+	IsClaimed func() bool
 }
 
 // StagingOptions configures StartStaging.

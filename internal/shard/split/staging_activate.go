@@ -115,10 +115,7 @@ func (s *Staging) relinkChildren(states []StateEncoder) error {
 	}
 	scratchErr := s.removeDurably(s.options.Directory)
 	return cmp.Or(s.runForEachChild(func(index int, child Child) (err error) {
-		if !s.released[index] {
-			err = s.removeDurably(child.Directory)
-		}
-		if err == nil && states[index] != nil {
+		if err = s.removeChild(index, child); err == nil && states[index] != nil {
 			s.children[index], err = s.options.Parent.CutByLink(child.Directory, child.Range.Spans())
 		}
 		return err

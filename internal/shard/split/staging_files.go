@@ -100,7 +100,7 @@ func (s *Staging) removeDurably(path string) error {
 }
 
 // removeFiles deletes the scratch directory and the children that are not
-// released. The manifest goes first, so that a partial deletion is never resumed.
+// released or claimed. The manifest goes first, so that a partial deletion is never resumed.
 func (s *Staging) removeFiles() error {
 	if err := s.removeDurably(s.makePath(manifestName)); err != nil {
 		return err
@@ -108,13 +108,13 @@ func (s *Staging) removeFiles() error {
 	return errors.Join(s.removeChildren(), s.removeDurably(s.options.Directory))
 }
 
-func (s *Staging) removeChildren() error {
-	return s.runForEachChild(func(index int, child Child) error {
-		if s.released[index] {
-			return nil
-		}
-		return s.removeDurably(child.Directory)
-	})
+func (s *Staging) removeChildren() error { return s.runForEachChild(s.removeChild) }
+
+func (s *Staging) removeChild(index int, child Child) error {
+	if s.released[index] || child.IsClaimed != nil && child.IsClaimed() {
+		return nil
+	}
+	return s.removeDurably(child.Directory)
 }
 
 // measureRetainedBytes estimates the size of the cut's table files that the
