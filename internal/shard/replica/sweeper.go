@@ -110,6 +110,10 @@ func (s *sweeper) step() {
 		var rest *keys.Span
 		f.Expired, rest, err = kv.FindExpired(source, span, logTime, sweepStepBytes)
 		l.replica.post(func() {
+			if err != nil { // sweptTime already counts the span as purged
+				s.scheduleStepAfter(MaintenanceInterval)
+				return
+			}
 			if rest != nil {
 				s.spans[0] = *rest
 			} else if s.spans = s.spans[1:]; len(s.spans) == 0 {
