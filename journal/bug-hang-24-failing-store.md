@@ -18,4 +18,4 @@
 
 **A regression**, found by the model tester `rebuilds` (`rebuilds/snapshot-delays-reinstatement.sh`): after that second failure, the remaining voter started a snapshot, whose files kept postponing the inspection of a store that was writable again. An offer from a shard without a leader now ends the wait. That changes only the time of the inspection, not its checks. Opening a store in an unwritable directory ended the process in the simulation, so a write probe precedes it. See `TestLeaderlessSnapshotDoesNotDelayReinstatement` and `TestLeaderlessSnapshotReplacesStoreThatStaysUnwritable`.
 
-**Open (HANG-28).** A child that stopped before its first flush still waits for that snapshot. Its reinstatement repeats the cut, and a cut that failed again would refuse every snapshot until the voter returned. `TestKnownBugUncutChildWaitsForLeaderlessSnapshot` shows it.
+A child that stopped before its first flush had [the same wait](bug-hang-28-uncut-child-waits.md).

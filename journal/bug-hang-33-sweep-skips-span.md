@@ -2,7 +2,7 @@
 
 **Found by** the model tester `elections`, by reading. The simulation reproduced it.
 
-**Symptom.** Expired rows kept their space until the next sweep, and that leader begins none unless a row expires later.
+**Symptom.** Expired rows kept their space until the next sweep, and that leader begins none unless a row expires later. It showed only if no other replica could take over the leadership.
 
 **Cause.** `sweeper.step` took a failed scan for the end of the span.
 

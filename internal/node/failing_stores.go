@@ -71,10 +71,12 @@ func (s *replicaSet) stopFailingReplicas() {
 		switch {
 		case survey == nil:
 			s.startSurvey(record, &failureSurvey{failureStartTime: s.shared.Runtime.Elapsed()})
-		case s.shared.Runtime.Elapsed()-survey.failureStartTime >= storeFailureTimeout &&
-			raftgroup.HasQuorum(record.Shard, func(member *pb.Replica) bool { return survey.healthyMembers[member.ReplicaID()] }):
+		case s.shared.Runtime.Elapsed()-survey.failureStartTime < storeFailureTimeout:
+			s.startSurvey(record, survey)
+		case raftgroup.HasQuorum(record.Shard, func(member *pb.Replica) bool { return survey.healthyMembers[member.ReplicaID()] }):
 			s.stopFailingReplica(shard, err)
 		default:
+			s.requestSnapshotIfUnstarted(record, err)
 			s.startSurvey(record, survey)
 		}
 	}
@@ -116,21 +118,37 @@ func (s *replicaSet) stopFailingReplica(shard ids.ShardID, cause error) {
 	}
 }
 
+// requestSnapshotIfUnstarted lets a snapshot race the failing cut of a child that its shard needs for a majority.
+func (s *replicaSet) requestSnapshotIfUnstarted(record *statepb.Catalog, cause error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if shard := record.Shard.ShardID(); s.isUnstartedChildLocked(shard) {
+		s.getDamageReportLocked(shard).cause = cause
+		s.announceCorruption(record)
+	}
+}
+
+// isUnwritable reports whether openErr is an error of the file system that affects only writes to the store of record.
+func (s *replicaSet) isUnwritable(record *statepb.Catalog, openErr error) bool {
+	if _, isErrno := errors.AsType[syscall.Errno](openErr); !isErrno || s.isResourceShortage(openErr) {
+		return false
+	}
+	_, err := s.shared.Engine.ReadMark(s.shared.Layout.Store(record.Directory))
+	return err == nil
+}
+
 func (s *replicaSet) isUnstartedChildLocked(shard ids.ShardID) bool {
 	return !s.closed && !s.changing[shard] && s.running[shard] == nil && s.shared.Catalog.Get(shard).State == statepb.Catalog_STATE_PENDING
 }
 
 // postponeReinstatementLocked keeps a failing store from preempting the snapshot that is arriving.
 // A voter's offer without a term means that the shard has no leader, and ends the wait instead.
-// A child that needs its parent still waits: a cut that failed again would keep out every snapshot.
 func (s *replicaSet) postponeReinstatementLocked(offer *peerpb.SnapshotOffer) {
-	shard := offer.Shard.ShardID()
-	report := s.damageReports[shard]
+	report := s.damageReports[offer.Shard.ShardID()]
 	if report == nil || !report.isFailing {
 		return
 	}
-	isLeaderless := offer.LeaderTerm == 0 && offer.Shard.FindReplica(ids.ReplicaID(offer.ToReplicaId)).IsVoter()
-	if record := s.shared.Catalog.Get(shard); isLeaderless && record != nil && !mayNeedParent(record) {
+	if offer.LeaderTerm == 0 && offer.Shard.FindReplica(ids.ReplicaID(offer.ToReplicaId)).IsVoter() {
 		report.snapshotDeadline = 0
 	} else if len(offer.Files) > 0 {
 		report.snapshotDeadline = s.shared.Runtime.Elapsed() + snapshotWaitTimeout

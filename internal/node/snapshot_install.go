@@ -24,6 +24,8 @@ func (s *replicaSet) canCreateLocked(shard ids.ShardID, id ids.ReplicaID) bool {
 		return true
 	case statepb.Catalog_STATE_DAMAGED:
 		return uint64(id) >= record.ReplicaId
+	case statepb.Catalog_STATE_PENDING: // A child that has failed may do so again. The first of the cut and the snapshot to finish starts it.
+		return uint64(id) >= record.ReplicaId && s.damageReports[shard] != nil
 	case statepb.Catalog_STATE_REMOVED:
 		return uint64(id) > record.ReplicaId
 	default:
@@ -119,11 +121,11 @@ func (s *replicaSet) install(from ids.NodeID, offer *peerpb.SnapshotOffer, name 
 	}
 }
 
-// keepsRaftState reports whether record is that of the damaged replica id, and a snapshot at index
+// keepsRaftState reports whether record is that of the damaged or pending replica id, and a snapshot at index
 // leaves it its term, its vote and every entry that can commit. A release that
 // records no Damage may have marked the store because the log had lost entries.
 func (s *replicaSet) keepsRaftState(record *statepb.Catalog, id ids.ReplicaID, index ids.Index) bool {
-	return record.GetReplicaId() == uint64(id) && record.Damage != statepb.Catalog_DAMAGE_UNSPECIFIED &&
+	return record.GetReplicaId() == uint64(id) && (record.IsPending() || record.Damage != statepb.Catalog_DAMAGE_UNSPECIFIED) &&
 		!s.precedesLog(record.Shard.ShardID(), index)
 }
 

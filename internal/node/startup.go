@@ -152,27 +152,30 @@ func (n *Node) Start() (err error) {
 }
 
 // openStores opens every store that the catalog lists as usable. One that is
-// corrupt or unreadable, or does not fit its log, is marked as damaged.
+// corrupt, unreadable or unwritable, or does not fit its log, is marked as damaged.
 func (n *Node) openStores() (opened []replica.Options, _ error) {
 	records := n.shared.Catalog
 	for _, record := range n.listUsableRecords() {
 		shard := record.Shard.ShardID()
 		options, err := n.openStore(record, n.preparedStores[shard])
 		delete(n.preparedStores, shard)
-		switch {
+		switch hasPeers := len(record.Shard.Replicas) > 1; {
 		case err == nil:
 			opened = append(opened, options)
-		case !n.isDamaged(record, err) || len(record.Shard.Replicas) == 1:
-			return opened, fmt.Errorf("open store of shard %d: %w", shard, err)
-		default:
+			continue
+		case hasPeers && isDamaged(err):
 			n.replicas.reportDamage(shard, err)
-			records.Update(nil, func(batch *catalog.Batch) {
-				setState(batch, shard, statepb.Catalog_STATE_DAMAGED)
-				if errors.Is(err, errStoreMismatch) { // The log may be the older of the two.
-					batch.Edit(shard, func(record *statepb.Catalog) { record.Recovering = true })
-				}
-			})
+		case hasPeers && n.replicas.isUnwritable(record, err):
+			n.replicas.stopFailingReplica(shard, err)
+		default:
+			return opened, fmt.Errorf("open store of shard %d: %w", shard, err)
 		}
+		records.Update(nil, func(batch *catalog.Batch) {
+			setState(batch, shard, statepb.Catalog_STATE_DAMAGED)
+			if errors.Is(err, errStoreMismatch) { // The log may be the older of the two.
+				batch.Edit(shard, func(record *statepb.Catalog) { record.Recovering = true })
+			}
+		})
 	}
 	n.replicas.abandonOrphanedChildren()
 	return opened, nil
@@ -180,12 +183,8 @@ func (n *Node) openStores() (opened []replica.Options, _ error) {
 
 var errStoreMismatch = errors.New("the store does not fit the log")
 
-// isDamaged reports whether openErr comes from the store's own files. An open also
-// writes, so after an I/O error a read alone decides.
-func (n *Node) isDamaged(record *statepb.Catalog, openErr error) bool {
-	if health.IsMediaError(openErr) {
-		_, openErr = n.shared.Engine.ReadMark(n.shared.Layout.Store(record.Directory))
-	}
+// isDamaged reports whether openErr may come from the store's own files. If it was transient, the replica is reinstated.
+func isDamaged(openErr error) bool {
 	return storage.IsCorruption(openErr) || health.IsMediaError(openErr) || errors.Is(openErr, errStoreMismatch)
 }
 

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"syscall"
@@ -9,7 +10,8 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/test/knownbugs"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 )
 
 func TestReplicaRebuiltFromSnapshotKeepsItsVote(t *testing.T) {
@@ -113,6 +115,7 @@ func TestCutThatKeepsFailingEndsInRebuild(t *testing.T) {
 func TestFailingCutDoesNotHoldUpSibling(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		split := s.splitWithFailingCut()
+		s.Network.Drop(isSnapshot) // One would replace the uncut child.
 		s.other.Kill()
 		s.put(leftKey, "1")
 		s.RunFor(20 * time.Second)
@@ -188,9 +191,203 @@ func TestLeaderlessSnapshotReplacesStoreThatStaysUnwritable(t *testing.T) {
 	}, withMinimalSnapshotRate)
 }
 
-func TestKnownBugUncutChildWaitsForLeaderlessSnapshot(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withMinimalSnapshotRate})
-	s.putRows(60)
-	isApplied := s.killDuringRebuild(s.splitWithFailingCut().RightId, rightKey, s.other)
-	knownbugs.ExpectFailure(t, "HANG-28", !isApplied, "a child took no write for 9 s, although its cut could succeed again")
+func TestLeaderlessSnapshotDoesNotDelayCutOfChild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putRows(60)
+		s.True(s.killDuringRebuild(s.splitWithFailingCut().RightId, rightKey, s.other))
+	}, withMinimalSnapshotRate)
+}
+
+func TestLeaderlessSnapshotReplacesChildWhoseCutKeepsFailing(t *testing.T) {
+	runScenarios(t, map[string]bool{"pending": false, "stopped": true}, func(s *scenario, isStopped bool) {
+		s.putRows(12)
+		if split := s.splitWithFailingCut(); isStopped {
+			s.waitForFailingReplicaStop(split.RightId)
+		}
+		s.other.Kill()
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+		s.put(rightKey, "1")
+	}, withMinimalSnapshotRate)
+}
+
+func TestUnwritableStoreDoesNotStopStartOfItsNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower.Kill()
+		s.injectErrors(fmt.Sprintf("^create .*/%d-0/", s.parentID), syscall.EDQUOT, s.follower)
+		s.follower.Start()
+		s.other.Kill()
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+		s.put(leftKey, "1")
+	})
+}
+
+func TestUncutChildAnswersRecoveryQueries(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.splitWithFailingCut()
+		s.put(rightKey, "1")
+		reboot(s.leader)
+		reboot(s.other)
+		s.startAll()
+		s.requireValue(rightKey, "1")
+		s.put(rightKey, "2")
+		s.Zero(s.countSnapshots(s.follower))
+	})
+}
+
+func TestReplicaThatCannotApplyAnswersRecoveryQueries(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		release := s.follower.Stall("apply.before")
+		s.put(leftKey, "1")
+		s.RunFor(time.Second)
+		reboot(s.leader)
+		reboot(s.other)
+		s.startAll()
+		s.requireValue(leftKey, "1")
+		s.put(leftKey, "2")
+		release()
+	})
+}
+
+func TestRecoveryReplyNamesVotersThatAreNotApplied(t *testing.T) {
+	runScenarios(t, map[string]bool{"running": false, "damaged": true}, func(s *scenario, isDamaged bool) {
+		release := s.follower.Stall("apply.before")
+		s.executeCommandThrough(s.leader, s.newMove(s.parentID, s.other, s.spare))
+		s.WaitUntil("the move ends", func() bool { return s.FindRoute(leftKey).Shard.FindReplicaOnNode(s.other.ID) == nil })
+		s.put(leftKey, "1")
+		s.RunFor(time.Second)
+		if isDamaged {
+			s.follower.Kill()
+			s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
+		}
+		reboot(s.leader)
+		var reply *peerpb.RecoveryReply
+		s.Network.Drop(func(p *Packet) bool {
+			if message := p.Message.Replica; reply == nil && p.From == s.follower && p.To == s.leader && message.GetShardId() == s.parentID {
+				reply = message.RecoveryReply
+			}
+			return false
+		})
+		s.startAll()
+		s.WaitUntil("the follower replies", func() bool { return reply != nil })
+		s.Equal(isDamaged, reply.Damaged)
+		s.True(reply.Shard.FindReplicaOnNode(s.spare.ID).IsVoter())
+		s.Nil(reply.Shard.FindReplicaOnNode(s.other.ID))
+		release()
+	}, withNodeCount(4))
+}
+
+func TestChildrenOfDamagedParentVoteUnlessDiskMayBeOld(t *testing.T) {
+	type variant struct {
+		stopParent func(*scenario)
+		canVote    bool
+	}
+	restartUnreadable := func(s *scenario) {
+		s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
+		s.follower.Start()
+	}
+	runScenarios(t, map[string]variant{
+		"running": {func(s *scenario) { s.makeUnreadable(s.parentID, s.follower) }, true},
+		"restart": {func(s *scenario) { s.follower.Kill(); restartUnreadable(s) }, true},
+		"reboot":  {func(s *scenario) { reboot(s.follower); restartUnreadable(s) }, false},
+	}, func(s *scenario, v variant) {
+		s.RunFor(2 * time.Second)
+		s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && s.other.IsRunning() })
+		v.stopParent(s)
+		split := s.completeSplit()
+		s.put(rightKey, "1")
+		s.waitForParentDeletion(s.Machines...)
+		s.other.Kill()
+		s.WaitUntil("both children are installed", func() bool { return s.failpointCounts[s.follower]["snapshot.install.after"] >= 2 })
+		if s.RunFor(5 * time.Second); v.canVote {
+			s.requireValue(rightKey, "1")
+			s.put(rightKey, "2")
+		} else {
+			s.Contains(s.findUnavailableReason(s.follower, split.RightId), "may be out of date")
+		}
+	})
+}
+
+func TestReplayThatBuildsOneChildDoesNotVerifySplit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitWithFailingCut()
+		s.RunFor(5 * time.Second)
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, split.LeftId))
+		s.follower.Kill()
+		s.follower.Start()
+		s.waitForParentDeletion(s.follower)
+		s.Zero(s.countSnapshots(s.follower))
+		s.requirePartlyVerified(s.follower, split)
+	})
+}
+
+func TestRetiringParentKeepsFilesOfReinstatedChild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower.Stall("child.mark_active.before")
+		split := s.completeSplit()
+		s.WaitUntil("both children have flushed", func() bool { return s.failpointCounts[s.follower]["child.mark_active.before"] == 2 })
+		s.follower.Kill()
+		s.follower.stalls = nil
+		s.Network.Drop(isSnapshot)
+		clearErrors := s.injectErrors(fmt.Sprintf("^(create|remove) .*/%d-0", split.RightId), syscall.EROFS, s.follower)
+		s.follower.Start()
+		s.waitForFailingReplicaStop(split.RightId)
+		s.RunFor(time.Second)
+		clearErrors()
+		s.waitForParentDeletion(s.follower)
+		s.Empty(s.findUnavailableReason(s.follower, split.RightId))
+		s.NotEmpty(s.listStores(s.follower, split.RightId))
+	})
+}
+
+func TestTransientReadErrorDoesNotStopStartOfNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for errorCount := 1; errorCount <= 3; errorCount++ {
+			s.follower.Kill()
+			remainingCount, directory := errorCount, s.listStores(s.follower, s.parentID)[0]
+			s.follower.Disk.OnAccess = func(operation, name string) error {
+				if operation != "read" || !strings.HasPrefix(name, directory+"/MANIFEST") || remainingCount == 0 {
+					return nil
+				}
+				remainingCount--
+				return syscall.EIO
+			}
+			s.follower.Start()
+			s.RunFor(100 * time.Millisecond)
+			s.True(s.follower.IsRunning())
+			s.Less(remainingCount, errorCount)
+			s.RunFor(3 * time.Second)
+			s.waitUntilHealthy()
+		}
+	})
+}
+
+// With more nodes, another replica would take over at the error, and sweep anew.
+func TestSweepRetriesSpanAfterReadError(t *testing.T) {
+	const holdCount, sweepInterval = 40, time.Minute
+	t.Parallel()
+	s := newScenario(t, 1, []scenarioOption{
+		withNodeCount(1), withNodeOptions(func(options *node.Options) { options.Config.SweepInterval = sweepInterval }),
+	})
+	s.follower = s.leader
+	for index := range holdCount {
+		s.executeOnce(s.leader, newPutIfAbsent(formatPartition(index)+"expired", "held", time.Second))
+	}
+	s.putRows(32)
+	s.RunFor(2 * time.Second)
+	rowCount := s.countRows()
+	s.leader.Kill() // empties the caches
+	s.leader.Start()
+	s.RunFor(5 * time.Second)
+	directory, errorTime := s.listStores(s.leader, s.parentID)[0], time.Duration(0)
+	s.leader.Disk.OnAccess = func(operation, name string) error {
+		if operation == "read" && strings.HasPrefix(name, directory) {
+			if errorTime = cmp.Or(errorTime, s.Elapsed()); s.Elapsed() < errorTime+10*time.Millisecond {
+				return syscall.ENOMEM
+			}
+		}
+		return nil
+	}
+	s.RunFor(3 * sweepInterval / 2) // one sweep
+	s.Greater(errorTime, sweepInterval, "the first read must be the sweep's")
+	s.Equal(rowCount-holdCount, s.countRows())
 }

@@ -25,7 +25,8 @@ type Disk struct {
 	OnSync func(path string) error
 	// OnFull, if set, runs before a create or write that may not fit, with no lock held.
 	OnFull func(path string)
-	// OnAccess, if set, runs before each "create", "mkdir" and "read", with no lock held. An error fails the operation.
+	// OnAccess, if set, runs before each "create", "mkdir", "read" and "remove" (RemoveAll only), with no lock held.
+	// An error fails the operation.
 	OnAccess func(operation, path string) error
 
 	mu        sync.Mutex // Pebble closes files from its own goroutines
@@ -195,6 +196,9 @@ func (d *Disk) RemoveAll(name string) error {
 	info, err := d.Stat(name)
 	if err != nil {
 		return nil // as in os.RemoveAll, a missing path is no error
+	}
+	if err := d.checkAccess("remove", name); err != nil {
+		return err
 	}
 	if info.IsDir() {
 		children, err := d.List(name)
