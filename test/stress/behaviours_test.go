@@ -57,6 +57,27 @@ var behaviours = map[string]func(*extremeClient){
 			return request
 		})
 	},
+	"conflicts of first attempts on large values of many shards": func(c *extremeClient) {
+		c.runCopies(4, func(c *extremeClient) {
+			c.sendBatches(2, 4*otherShardCount, func(c *extremeClient) *pb.Request {
+				request := newPut(formatShardKey(c.random.Int()), largestValue[:10_000])
+				request.Txn.Conditions = []*pb.Condition{{Kind: pb.Condition_KIND_ABSENT, Key: request.FirstKey()}}
+				request.Txn.WriteId, request.RemainingMs = c.newWriteID(), 1000
+				request.Txn.WriteId.InDoubt = false
+				return request
+			})
+		})
+	},
+	"a watermark that rises only once": func(c *extremeClient) {
+		id := c.newWriteID()
+		id.ClientHigh, id.Watermark = id.ClientLow, 2
+		c.sendBatches(200, 500, func(*extremeClient) *pb.Request {
+			request := newPut([]byte("visit"), nil)
+			id.Sequence++
+			request.Txn.WriteId = id.CloneVT()
+			return request
+		})
+	},
 	"a new client ID for each write": func(c *extremeClient) {
 		c.sendBatches(1000, 500, func(c *extremeClient) *pb.Request {
 			request := newPut([]byte("visit"), nil)

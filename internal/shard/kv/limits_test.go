@@ -13,6 +13,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -129,6 +130,32 @@ func TestFullRetryTableRefusesTheWritesThatFillIt(t *testing.T) {
 			require.Less(t, s.evaluator.retries.byteCount, 1<<10)
 		})
 	}
+}
+
+func TestFullRetryTableAdmitsConcurrentWritesOfAcknowledgingClient(t *testing.T) {
+	const poolBytes, concurrency = 4 << 20, 2000
+	s := newTestShard(t)
+	s.base.RetryPool = budget.NewPool(poolBytes)
+	s.changeLeader()
+	id := &pb.WriteID{ClientHigh: 1, DeadlineMicros: int64(s.now.Add(time.Minute))}
+	// executeWrites acknowledges all earlier writes, and returns how many of writeCount apply.
+	executeWrites := func(writeCount int) (appliedCount int) {
+		txn := newIncrement("n", 1)
+		txn.WriteId, id.Watermark = id, id.Sequence+1
+		for range writeCount {
+			if id.Sequence++; s.execute(txn).Failure == nil {
+				appliedCount++
+			}
+		}
+		return appliedCount
+	}
+	executeWrites(1)
+	s.evaluator.SetRetryLimit(1)
+	require.Equal(t, concurrency, executeWrites(concurrency))
+	require.Equal(t, maxOutstandingResultCount, executeWrites(maxOutstandingResultCount+1))
+
+	s.base.RetryPool.NewAccount().Set(poolBytes * 4 / 3)
+	require.Less(t, executeWrites(concurrency), smallSessionBytes/storedResultBytes, "the rest of the reserve is for small sessions")
 }
 
 func TestCloneOfRetryTableCopiesOnlyChangedSessions(t *testing.T) {

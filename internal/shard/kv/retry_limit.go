@@ -13,6 +13,8 @@ const (
 	maxSessionCount = 256 << 10
 	// A session below smallSessionBytes is refused only once the node's reserve is exhausted.
 	smallSessionBytes = 4 << 10
+	// A client that raises its watermark may have maxOutstandingResultCount results above it.
+	maxOutstandingResultCount = 64 << 10
 	// maxConflictShare of the table leaves room for other writes with deadlines of up to a minute.
 	maxConflictShare = 0.75
 )
@@ -59,11 +61,19 @@ func (e *Evaluator) getUsedRetryShare(write *Write) (usedShare float64) {
 		if !e.isRetryReserveExhausted() || !holder.isShared() && freedBytes >= write.getMaxResultBytes() {
 			return 0
 		}
+	} else if e.hasOutstandingRoom(id, s) {
+		return 0
 	}
 	if isLarge {
 		usedShare = max(usedShare, float64(t.ownBytes)/float64(e.maxRetryBytes))
 	}
 	return usedShare
+}
+
+// hasOutstandingRoom admits a client's concurrent writes, of which only the first raises the watermark.
+// They get half of the node's reserve, so that they never cause the refusal of a small session.
+func (e *Evaluator) hasOutstandingRoom(id *writeID, s *session) bool {
+	return len(s.results) < maxOutstandingResultCount && e.retries.hasAcknowledgingClient(id.client.high) && e.getRetryPoolShare() < 1.25
 }
 
 // hasAcknowledgingClient recognizes a client that has an ID for each shard, all
