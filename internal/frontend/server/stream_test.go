@@ -129,10 +129,11 @@ func TestWindowBoundsQueuedResponses(t *testing.T) {
 	}
 	admitted := w.admit(requests, 0)
 	record := &pb.Record{Value: make([]byte, 1<<20)}
-	for range len(requests) - 2 {
+	for range len(requests) - 3 {
 		admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{record}})
 	}
 	admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_CONFLICT, Current: record})
+	admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 1, ConflictingIndexes: make([]uint32, 1<<16)})
 	admitted.Respond(&pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Version: 1})
 	require.Less(t, w.queuedBytes, 2*maxWindowBytes+2<<20)
 
@@ -141,8 +142,9 @@ func TestWindowBoundsQueuedResponses(t *testing.T) {
 		responses, _, _ = w.appendResponses(responses)
 	}
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, responses[0].Outcome)
-	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, responses[197].Outcome, "a read")
-	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, responses[198].Outcome, "a write is never called rejected")
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, responses[196].Outcome, "a read")
+	require.Equal(t, pb.Outcome_OUTCOME_REJECTED, responses[197].Outcome, "a conflict")
+	require.Equal(t, pb.Outcome_OUTCOME_UNKNOWN, responses[198].Outcome, "an applied write is never called rejected")
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, responses[199].Outcome, "a small response")
 	require.Zero(t, w.queuedBytes+w.executingCount+w.executingBytes)
 }

@@ -135,8 +135,8 @@ func (w *window) updateCharge() {
 // newOverflowResponse replaces a response for which there is no room.
 func newOverflowResponse(response *pb.Response) queuedResponse {
 	replacement := &pb.Response{Id: response.Id, Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.UnreadFailure}
-	if len(response.Records) == 0 {
-		// Only a read is certain to have had no effect.
+	if len(response.Records) == 0 && response.Outcome != pb.Outcome_OUTCOME_CONFLICT {
+		// Only a read or a conflict is certain to have changed no record.
 		replacement.Outcome = pb.Outcome_OUTCOME_UNKNOWN
 	}
 	return newQueuedResponse(replacement)
