@@ -1255,8 +1255,10 @@ type Ping struct {
 	LatestClusterMicros   int64 `protobuf:"varint,15,opt,name=latest_cluster_micros,json=latestClusterMicros,proto3" json:"latest_cluster_micros,omitempty"`
 	// The sender also refuses, as a follower, entries that add rows.
 	IsDiskExhausted bool `protobuf:"varint,16,opt,name=is_disk_exhausted,json=isDiskExhausted,proto3" json:"is_disk_exhausted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// In a reply: the sender can replay a conflict that is stored without its value.
+	RestoresConflictValues bool `protobuf:"varint,20,opt,name=restores_conflict_values,json=restoresConflictValues,proto3" json:"restores_conflict_values,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Ping) Reset() {
@@ -1397,6 +1399,13 @@ func (x *Ping) GetLatestClusterMicros() int64 {
 func (x *Ping) GetIsDiskExhausted() bool {
 	if x != nil {
 		return x.IsDiskExhausted
+	}
+	return false
+}
+
+func (x *Ping) GetRestoresConflictValues() bool {
+	if x != nil {
+		return x.RestoresConflictValues
 	}
 	return false
 }
@@ -2902,7 +2911,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eREASON_MISSING\x10\x01\x12\x12\n" +
 	"\x0eREASON_RETIRED\x10\x02\x12\x16\n" +
-	"\x12REASON_NO_ANCESTOR\x10\x03\"\xe8\x04\n" +
+	"\x12REASON_NO_ANCESTOR\x10\x03\"\xa2\x05\n" +
 	"\x04Ping\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x04R\x06bootId\x12\x1d\n" +
 	"\n" +
@@ -2926,7 +2935,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\bclock_id\x18\r \x01(\aR\aclockId\x126\n" +
 	"\x17earliest_cluster_micros\x18\x0e \x01(\x03R\x15earliestClusterMicros\x122\n" +
 	"\x15latest_cluster_micros\x18\x0f \x01(\x03R\x13latestClusterMicros\x12*\n" +
-	"\x11is_disk_exhausted\x18\x10 \x01(\bR\x0fisDiskExhausted\"\xf8\x01\n" +
+	"\x11is_disk_exhausted\x18\x10 \x01(\bR\x0fisDiskExhausted\x128\n" +
+	"\x18restores_conflict_values\x18\x14 \x01(\bR\x16restoresConflictValues\"\xf8\x01\n" +
 	"\fHealthSample\x12&\n" +
 	"\x0flog_sync_micros\x18\x01 \x01(\rR\rlogSyncMicros\x126\n" +
 	"\x17scheduling_delay_micros\x18\x02 \x01(\rR\x15schedulingDelayMicros\x12\x1d\n" +

@@ -379,6 +379,7 @@ func (m *Ping) CloneVT() *Ping {
 	r.EarliestClusterMicros = m.EarliestClusterMicros
 	r.LatestClusterMicros = m.LatestClusterMicros
 	r.IsDiskExhausted = m.IsDiskExhausted
+	r.RestoresConflictValues = m.RestoresConflictValues
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1430,6 +1431,9 @@ func (this *Ping) EqualVT(that *Ping) bool {
 		return false
 	}
 	if this.IsDiskExhausted != that.IsDiskExhausted {
+		return false
+	}
+	if this.RestoresConflictValues != that.RestoresConflictValues {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3302,6 +3306,18 @@ func (m *Ping) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoresConflictValues {
+		i--
+		if m.RestoresConflictValues {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IsDiskExhausted {
 		i--
@@ -5255,6 +5271,9 @@ func (m *Ping) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LatestClusterMicros))
 	}
 	if m.IsDiskExhausted {
+		n += 3
+	}
+	if m.RestoresConflictValues {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -8661,6 +8680,26 @@ func (m *Ping) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsDiskExhausted = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresConflictValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoresConflictValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14581,6 +14620,26 @@ func (m *Ping) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsDiskExhausted = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoresConflictValues", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RestoresConflictValues = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
