@@ -8,7 +8,7 @@
 
 **Fix.** The client samples a silent connection. While an incomplete frame grows, or bytes that have waited for 250 ms are being acknowledged, by 2 KiB at a time, it neither pings, probes nor times an attempt out. The call's deadline still applies. Acknowledgements alone would not do, because a paused node's kernel sends them too.
 
-**What failed.** At first any progress was enough. The model tester `loads` showed a client that stayed on a link of 300 kbit/s until every deadline, although other nodes were fast. Progress now counts only at a rate that can finish before the call's deadline (`TestTransferThatCannotFinishInTimeIsLeft`). That rate was judged from the first 250 ms, when slow start halves it, so gets of 1 MB failed again at 1.1 Mbit/s (the model tester `record`, `slow-link-get-fails.sh`). It is now judged after 1.5 s, with a margin of 30%. The script passes, and `TestTransferIsNotJudgedByItsSlowStart` fails without that.
+**What failed.** At first any progress was enough. The model tester `loads` showed a client that stayed on a link of 300 kbit/s until every deadline, although other nodes were fast. Progress now counts only at a rate that can finish before the call's deadline (`TestTransferThatCannotFinishInTimeIsLeft`). That rate was judged from the first 250 ms, when slow start halves it, so gets of 1 MB failed again at 1.1 Mbit/s (the model tester `record`, `slow-link-get-fails.sh`). It is now judged after 1.5 s, with a margin of 30%. The script passes, and `TestTransferIsNotJudgedByItsSlowStart` fails without that. A probe also read the stalled key, and so downloaded its value over the same link; that of a scan from the empty key was invalid. It now reads the key's successor (`TestProbeIsValidAndOmitsTheStalledKey`).
 
 **Test.** `TestLargeFrameOnSlowLinkOutlastsAttemptTimeout` does not finish without the fix, in either direction. The script passes.
 

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/protocol/retry"
 )
 
@@ -182,7 +183,12 @@ func (s *Selector) GetCheckInterval() time.Duration { return s.options.AttemptTi
 
 // NewProbe returns the probe for a stalled call, and its timeout.
 func (s *Selector) NewProbe(stalled *Call) (Call, time.Duration) {
-	request := &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{bytes.Clone(stalled.Request.FirstKey())}}}
+	// The stalled key's value may be large, and would compete with the stalled call for a slow link.
+	key := bytes.Clone(stalled.Request.FirstKey())
+	if next := keys.Successor(key); len(next) <= pb.MaxKeyBytes && (stalled.route == nil || stalled.route.Shard.Range().Contains(next)) {
+		key = next
+	}
+	request := &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{key}}}
 	probe := Call{Request: request, Suspect: stalled.Node, stalledLeader: s.getLeader(stalled.route), relayStallStart: stalled.relayStallStart}
 	return probe, s.options.AttemptTimeout - s.GetCheckInterval()
 }
