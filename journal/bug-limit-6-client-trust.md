@@ -19,7 +19,11 @@
 
 `TestKnownBugNewClientTrustsLoneEndpointOfOtherCluster` holds a seat twice, once in each cluster.
 
-A new client without a cluster ID knows only addresses. If one answers, it sees the same messages whether that node is
-of the intended cluster or of another. So it can only refuse both, which would break every client with one endpoint,
-and one with two as soon as a node fails. Requiring a majority of three or more endpoints would cover the test's case,
-but not those, and was not tried. `--cluster-id`, or a CA for each cluster, supplies the missing fact.
+**No fix is possible.** A new client without a cluster ID has only its endpoints and its CA. Take any run in which
+cluster A answers at some endpoints, and the others are silent. Replace A by a cluster B with the same history, nodes
+and CA. The runs differ only in a random ID that the client has never seen, so it serves in both or in neither.
+"Neither" would break every program of 729ebc2 that sets no ID, once an endpoint is down or retired.
+
+A majority of the endpoints does not escape that. It would pass the test, whose other two endpoints are dead, but it
+refuses a healthy cluster of 100 nodes in the same state, and still accepts B behind a single load balancer.
+`--cluster-id`, or a CA for each cluster, supplies the missing fact.

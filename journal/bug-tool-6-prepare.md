@@ -6,7 +6,7 @@
 
 **Cause.** A scatter skipped shards with an unavailable voter and did not count them. `--parts` ignored existing boundaries. The last refusal became the exit code.
 
-**Fix.** The directory refuses such a scatter as unavailable, before it pins anything; the command retries for a minute. Counting those shards as pending was rejected, because a scatter that never ends renews its pins indefinitely. An existing boundary replaces a chosen key that is within half a part's rows of it. After a split, codes 3 and 5 become 4. Still open: on an empty prefix, `--parts` guesses keys, as its help says; nothing is known there from which to choose better ones.
+**Fix.** The directory refuses such a scatter as unavailable, before it pins anything; the command retries for a minute. Counting those shards as pending was rejected, because a scatter that never ends renews its pins indefinitely. An existing boundary replaces a chosen key that is within half a part's rows of it. After a split, codes 3 and 5 become 4. Still open: on an empty prefix, `--parts` guesses keys, as its help says; nothing is known there from which to choose better ones. For any keys that it picks, some later rows fall between two of them. A refusal would break a documented use of 729ebc2, for random IDs, which `split/prepare-repeat.sh` relies on too.
 
 **Regression.** The first fix counted every existing shard toward `--parts`, even an empty one, so the command exited 0 with 1,940 of 2,000 rows in one shard. The model tester of commands found that with `commands/prepare-counts-empty-shards.sh`. The test had required that result; it now counts the shards that hold the rows too.
 
