@@ -1,9 +1,32 @@
-# LIMIT-4: a suspended leader and a slow writer end a TTL early (open)
+# LIMIT-4: a suspended leader and a slow writer end a TTL early (open during a split on slow links)
 
-**Found by** the model that listed the known bugs, in docs/guarantees.md and [log-time.md](log-time.md#a-writer-that-was-frozen-with-the-leader).
+**Found by** the model that listed the known bugs, in docs/guarantees.md and [log-time.md](log-time.md#a-writer-that-was-frozen-with-the-leader). On real processes, `clocks/suspended-leader-slow-writer.sh` suspends the leader for 0.45 s with its clocks, beside a Go client that is 0.5 s slow. A second cart had the seat 2.80 to 2.86 s into a hold of 3 s, in 3 of 3 runs. With a correct client, it did not.
 
-**Cause.** A leader that was suspended with its clocks accepts a writer's clock, from another machine, as proof that its own time is current. A writer that is behind by about the same amount confirms the stale time.
+**Cause.** The leader accepted a writer's clock as proof that its own time was current. A writer that is behind by about the same amount confirms the stale time.
 
-**Test.** `TestKnownBugSlowWriterAndFrozenLeaderShortenTTL` (simulation): after a suspension of 0.5 s, a hold is gone 100 ms before its TTL ends.
+**Fix.** A write that depends on the time waits for a round of pings that began after it arrived. The shortcut for voters on one kernel is gone too. Rounds are shared by all shards with the same voters. One starts 1 ms after the last at the soonest, and overlaps a running one only after 50 ms plus half the queueing delay.
 
-**Not attempted.** A fix is possible: remove `isRemoteClock` from the clock gate, so that every write that depends on the time waits for a round of pings, as plain gRPC writes do. It costs each hold a round trip. Rounds would first have to be shared and paced for each set of voters, because each child of a split runs its own, and a busy leader is short of packets.
+Unchanged fault tests then needed more:
+
+| Failure | Cause | Change |
+|---|---|---|
+| With a fast clock and a voter 1.5 s away, holds expired 4 s late | The two prompt clocks look like a suspension | A write whose `sent_micros` is far behind the result waits for the slow voter. Its TTL is safe either way |
+| A leader suspected itself sooner, and capped its entries | The health monitor takes medians of five round trips, and rounds displaced the carried pings | Confirmations are not sampled, and postpone no other ping |
+| `TestBusyShardCutsOverDespiteSlowReplication` took up to 3.8 s, against a limit of 2 s | Shared rounds released bursts; writes waited for the round and then for that cap; retries waited for a second round | A round for each 256 KiB; the cap spares earlier writes; a retry with a stored result skips the gate |
+
+**What stays open.** With those changes, that test's variant with 300 ms between all nodes still took 1.8 to 2.3 s over 8 seeds: a forwarded write now needs 1.2 s, and its first attempt times out at 1 s. So the writer's clock still counts if a split is running or ended under 2 s ago, and round trips to a majority exceed 0.2 s. `TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks` ends a hold 240 ms early there.
+
+| Attempt to close it | Result |
+|---|---|
+| A confirmation follows its write to the child, also on another node | 1.8 to 2.1 s, over the limit on 3 of 8 seeds |
+| Rounds overlap after a fixed 50 ms | 1.8 to 2.7 s, and `TestPacketLimitCausesNoCollapse` fell below its limit on 3 of 6 seeds |
+| The exception for children only | Over the limit on at least 2 of 16 seeds, at up to 2.45 s |
+| The round runs beside replication | Not built. The entry commits before the verdict, so a leader that is deposed before its repair leaves the short TTL |
+
+**Tests.** `TestSlowWriterAndFrozenLeaderDoNotShortenTTL`, which was the known bug's, and `TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit`. Two tests asserted the shortcut. `TestTTLWriteWaitsForNoPingIfWritersClockAgrees` is inverted. `TestLoneWriteNeedsLittleMoreThanItsAppends` keeps its limit of 4.5 messages for a write without a TTL, and allows 8.5 with one.
+
+**Cost.**
+
+- A write that depends on the time takes one more round trip. An isolated one needs 8.2 messages.
+- With one wrong clock, such writes wait for the slower follower. If the clock is fast and that follower is down, holds end late by the clock's error. The manual allowed that, but the Go client's clock used to prevent it. The leader cannot tell this state from the bug's.
+- On 300 ms links at 25 MiB/s, the cutover test passes at its own seed, but exceeded 2 s in 4 of 32 runs with 16 seeds, by up to 0.14 s, and cut over late in one more. Before, it took at most 1.92 s.

@@ -165,7 +165,7 @@ client on the leader's virtual machine it is one, and its clock agrees exactly w
 | Each write names its clock, by a hash of the kernel's boot ID | Built, at 5 bytes a write. The leader's own ID, or none, costs the round trip |
 
 If a majority of the voters has the leader's ID, as in a local cluster, pings could show no freeze, so they are skipped.
-What remains takes two machines with wrong clocks, and is now among the assumptions.
+What remains takes two machines with wrong clocks, and was among the assumptions until [LIMIT-4](bug-limit-4-suspended-leader-and-slow-writer.md) removed both shortcuts.
 
 ## Expiry does no work
 

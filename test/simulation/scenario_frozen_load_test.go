@@ -29,7 +29,7 @@ func TestFrozenLeadersConditionalLoadMatchesNoExpiredRecord(t *testing.T) {
 	})
 }
 
-func TestKnownBugSlowWriterAndFrozenLeaderShortenTTL(t *testing.T) {
+func TestSlowWriterAndFrozenLeaderDoNotShortenTTL(t *testing.T) {
 	s := newScenario(t, 1, nil)
 	const ttl, freezeDuration = 5 * time.Second, 500 * time.Millisecond
 	s.executeThrough(s.leader, newPutIfAbsent(leftKey+"hold", "held", ttl))
@@ -42,6 +42,62 @@ func TestKnownBugSlowWriterAndFrozenLeaderShortenTTL(t *testing.T) {
 	s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
 	s.leader.SetClockOffset(0)
 	s.RunFor(start + ttl - 100*time.Millisecond - s.Elapsed())
-	hasExpiredEarly := s.get(seatKey).Version == 0
-	knownbugs.ExpectFailure(t, "LIMIT-4", hasExpiredEarly, "a hold was read 100 ms before the end of its TTL")
+	s.NotZero(s.get(seatKey).Version, "a hold was read 100 ms before the end of its TTL")
+}
+
+// delayLeaderLinks makes the leader's round trips take 250 ms, and returns once it has measured that.
+func (s *scenario) delayLeaderLinks() {
+	// The followers are as far from each other, so the leader does not hand over.
+	for _, link := range [][2]*Machine{{s.leader, s.follower}, {s.leader, s.other}, {s.follower, s.other}} {
+		s.Network.Congest(link[0], link[1], Congestion{Delay: 250 * time.Millisecond})
+	}
+	s.RunFor(5 * time.Second)
+}
+
+// measureSlowWritersTTL freezes the leader, and returns how long a hold with ttl lasts whose writer's clock is as far behind.
+func (s *scenario) measureSlowWritersTTL(ttl time.Duration) time.Duration {
+	const freezeDuration = 700 * time.Millisecond
+	defer s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote)).Release()
+	s.executeThrough(s.leader, newPutIfAbsent(leftKey+"hold", "held", ttl))
+	// The write overtakes the messages that were in flight at the freeze.
+	messages := s.Network.Hold(func(p *Packet) bool { return p.To == s.leader })
+	resume := s.leader.Freeze()
+	s.RunFor(freezeDuration)
+	resume()
+	s.After(20*time.Millisecond, messages.Release)
+	start, hold := s.Now(), s.begin(newPutIfAbsent(seatKey, "held", ttl))
+	hold.Request.Txn.WriteId.SentMicros = int64(start.Add(-freezeDuration))
+	s.leader.Send(hold.Request, hold.Finish)
+	s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
+	s.leader.SetClockOffset(0)
+	return time.Duration(s.get(seatKey).ExpiresAtMicros-int64(start)) * time.Microsecond
+}
+
+func TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit(t *testing.T) {
+	runScenarios(t, map[string]bool{"split": true, "slow links": false}, func(s *scenario, isSplitting bool) {
+		if isSplitting {
+			_, release := s.prepareSplit()
+			defer release()
+		} else {
+			s.delayLeaderLinks()
+		}
+		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute), time.Minute)
+	})
+}
+
+func TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks(t *testing.T) {
+	s := newScenario(t, 1, nil)
+	s.delayLeaderLinks()
+	s.prepareSplit()
+	duration := s.measureSlowWritersTTL(time.Minute)
+	knownbugs.ExpectFailure(t, "LIMIT-4", duration < time.Minute, "a hold of a minute lasted "+duration.String())
+}
+
+func TestRetryOfAppliedHoldWaitsForNoPing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		hold := s.sendOnce(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
+		version := s.waitForResponse(hold).Version
+		defer s.Network.Drop(func(p *Packet) bool { return p.Message.Ping != nil }).Release()
+		s.Equal(version, s.retryThrough(func() *Machine { return s.leader }, hold).Version)
+	})
 }

@@ -10,14 +10,14 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
-// startHolds sends holds at the given mean interval, through gateway, until *isStopped.
-func (s *scenario) startHolds(gateway *Machine, meanInterval time.Duration, isStopped *bool) {
+// startHolds sends holds with ttl, which may be zero, at the given mean interval, through gateway, until *isStopped.
+func (s *scenario) startHolds(gateway *Machine, ttl, meanInterval time.Duration, isStopped *bool) {
 	client := s.NewClient()
 	client.Gateway = gateway
 	var send func()
 	send = func() {
 		if !*isStopped {
-			client.Submit(newPutIfAbsent(fmt.Sprint("seat", s.Elapsed(), "#"), "held", time.Minute))
+			client.Submit(newPutIfAbsent(fmt.Sprint("seat", s.Elapsed(), "#"), "held", ttl))
 			s.After(time.Duration(s.Rand().ExpFloat64()*float64(meanInterval)), send)
 		}
 	}
@@ -25,7 +25,12 @@ func (s *scenario) startHolds(gateway *Machine, meanInterval time.Duration, isSt
 }
 
 func TestLoneWriteNeedsLittleMoreThanItsAppends(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	type variant struct {
+		ttl             time.Duration
+		maxMessageCount float64
+	}
+	// A TTL adds a ping to each follower, and its reply.
+	runScenarios(t, map[string]variant{"no TTL": {0, 4.5}, "TTL": {time.Minute, 8.5}}, func(s *scenario, v variant) {
 		messageCount, writeCount, isStopped := 0, len(s.History.operations), false
 		s.Network.Drop(func(p *Packet) bool {
 			if p.Message.Directory == nil {
@@ -33,10 +38,10 @@ func TestLoneWriteNeedsLittleMoreThanItsAppends(t *testing.T) {
 			}
 			return false
 		})
-		s.startHolds(s.leader, 50*time.Millisecond, &isStopped)
+		s.startHolds(s.leader, v.ttl, 50*time.Millisecond, &isStopped)
 		s.RunFor(20 * time.Second)
 		isStopped, writeCount = true, len(s.History.operations)-writeCount
-		s.Less(float64(messageCount)/float64(writeCount), 4.5)
+		s.Less(float64(messageCount)/float64(writeCount), v.maxMessageCount)
 
 		s.RunFor(2 * time.Second)
 		messageCount = 0

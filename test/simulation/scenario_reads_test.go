@@ -253,16 +253,17 @@ func TestLeaderFrozenWithItsClocksDoesNotShortenTTL(t *testing.T) {
 	})
 }
 
-func TestTTLWriteWaitsForNoPingIfWritersClockAgrees(t *testing.T) {
+func TestTTLWriteWaitsForPingsEvenIfWritersClockAgrees(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		pings := s.Network.Drop(func(p *Packet) bool { return p.Message.Ping != nil })
-		start := s.Elapsed()
-		s.executeThrough(s.leader, newPutIfAbsent(seatKey, "held", time.Minute))
-		s.Less(s.Elapsed()-start, 200*time.Millisecond)
-
+		withClock := s.begin(newPutIfAbsent(seatKey, "held", time.Minute))
+		withClock.Request.Txn.WriteId.SentMicros = int64(s.Now())
+		s.leader.Send(withClock.Request, withClock.Finish)
 		withoutClock := s.sendOnce(s.leader, newPutIfAbsent(leftKey+"hold", "held", time.Minute))
 		s.requireUndecided(withoutClock, 500*time.Millisecond)
+		s.Nil(withClock.Response)
 		pings.Release()
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(withClock).Outcome)
 		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(withoutClock).Outcome)
 	})
 }

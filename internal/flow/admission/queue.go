@@ -136,6 +136,16 @@ func (q *Queue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, siz
 	return items, size, expired
 }
 
+// RemoveWhile removes the oldest requests, expired or not, up to the first that fails predicate.
+func (q *Queue[T]) RemoveWhile(predicate func(T) bool) []T {
+	count := 0
+	for count < len(q.entries) && predicate(q.entries[count].item) {
+		count++
+	}
+	items, _, _ := q.Pop(count, math.MaxInt, math.MinInt64)
+	return items
+}
+
 // RemoveExpired removes the requests that have expired, wherever they are.
 func (q *Queue[T]) RemoveExpired(now time.Duration) (expired []T) {
 	if now <= q.nextExpiry {

@@ -27,6 +27,12 @@ func (b timeBounds) getAt(elapsed time.Duration) (earliest, latest ids.Timestamp
 	return b.low.Add(elapsed - elapsed/driftDivisor), b.high.Add(elapsed + elapsed/driftDivisor)
 }
 
+// isWide reports whether the bounds are further apart than correct clocks can be.
+func (b timeBounds) isWide(elapsed time.Duration) bool {
+	earliest, latest := b.getAt(elapsed)
+	return latest.Sub(earliest) > maxClockOffset
+}
+
 // combineReadings returns the greatest low and the least high that a minority of
 // the voters cannot have supplied alone. So a correct clock has reached the one,
 // and a correct clock has not passed the other. ok is false without a majority of readings.

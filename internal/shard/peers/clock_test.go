@@ -18,11 +18,18 @@ const trueEpoch ids.Timestamp = 1e15
 type manualClock struct {
 	env.Runtime
 	elapsed, skew time.Duration
+	timers        []func()
 }
 
 func (c *manualClock) Elapsed() time.Duration { return c.elapsed }
 func (c *manualClock) Now() ids.Timestamp     { return trueEpoch.Add(c.elapsed + c.skew) }
 func (c *manualClock) Uint64() uint64         { return 1 }
+
+// After runs task at the next step of a delayedNetwork.
+func (c *manualClock) After(_ time.Duration, task func()) func() {
+	c.timers = append(c.timers, task)
+	return nil
+}
 
 func newTestTracker(clock *manualClock, onChange func(ids.NodeID)) (*Tracker, *pb.Shard) {
 	shard := &pb.Shard{}

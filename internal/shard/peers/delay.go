@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
@@ -56,6 +57,19 @@ func (t *Tracker) GetQueueingDelay() time.Duration {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	return t.queueingDelay
+}
+
+// IsMajorityWithin reports whether recent pings have reached a majority of shard's voters within roundTrip.
+func (t *Tracker) IsMajorityWithin(shard *pb.Shard, roundTrip time.Duration) bool {
+	t.mu.RLock()
+	defer t.mu.RUnlock()
+	voters, nearCount := AppendVoterNodes(make([]ids.NodeID, 0, 8), shard), 0
+	for _, node := range voters {
+		if p := t.peers[node]; node == t.Self || p != nil && p.roundTrips.base+p.roundTrips.queueingDelay <= roundTrip {
+			nearCount++
+		}
+	}
+	return nearCount > len(voters)/2
 }
 
 // GetTimeoutExtension returns how much longer than usual node may be silent

@@ -45,12 +45,16 @@ func (e *exchange) takeRequest(now time.Duration) *pingRequest {
 	return request
 }
 
-// newPing returns the reply to request unless that is nil, and a request unless stamp is zero.
-func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *peerpb.Ping {
-	ping := &peerpb.Ping{
+func (t *Tracker) newRequest(stamp time.Duration) *peerpb.Ping {
+	return &peerpb.Ping{
 		BootId: t.bootID, SentNanos: int64(stamp), MaxClusterVersion: uint32(t.MaxClusterVersion),
 		IsDraining: t.isDraining.Load(), IsDiskFull: t.isDiskFull.Load(), IsDiskExhausted: t.isDiskExhausted.Load(),
 	}
+}
+
+// newPing returns the reply to request unless that is nil, and a request unless stamp is zero.
+func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *peerpb.Ping {
+	ping := t.newRequest(stamp)
 	if p.lastStamp = max(p.lastStamp, stamp); request == nil {
 		return ping
 	}
@@ -67,6 +71,12 @@ func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *p
 func (t *Tracker) sendPingLocked(to ids.NodeID, p *peer, stamp time.Duration) {
 	ping := t.newPing(p, p.takeRequest(stamp), stamp)
 	ping.NeedsReply, p.sincePing, p.isPingDue = true, 0, false
+	t.runAfterUnlock(func() { t.Send(to, ping) })
+}
+
+// sendConfirmationPingLocked is sendPingLocked, but postpones no other ping: only carried ones measure the queue of entries.
+func (t *Tracker) sendConfirmationPingLocked(to ids.NodeID, stamp time.Duration) {
+	ping := t.newRequest(stamp)
 	t.runAfterUnlock(func() { t.Send(to, ping) })
 }
 
@@ -87,9 +97,14 @@ func (t *Tracker) HasAnsweredSince(node ids.NodeID, stamp time.Duration) bool {
 	return p != nil && p.answeredStamp >= stamp
 }
 
-// sendReplyLocked adds a request, so that the peer's next ping completes a round trip for this node too.
+// sendReplyLocked adds a request, so that the peer's next ping completes a round trip for this node too,
+// unless the peer is live and has just had one.
 func (t *Tracker) sendReplyLocked(to ids.NodeID, p *peer) {
-	ping := t.newPing(p, p.urgentRequest, t.stampPingLocked())
+	var stamp time.Duration
+	if p.isSuspected || p.bootID != p.urgentRequest.bootID || t.Runtime.Elapsed()-p.lastStamp >= carriedPingInterval {
+		stamp = t.stampPingLocked()
+	}
+	ping := t.newPing(p, p.urgentRequest, stamp)
 	t.addClusterTime(ping)
 	p.urgentRequest = nil
 	t.runAfterUnlock(func() { t.Send(to, ping) })
@@ -150,17 +165,21 @@ func (t *Tracker) receive(from ids.NodeID, ping *peerpb.Ping, isCarried bool) {
 func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping, isCarried bool) {
 	wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
 	roundTrip := max(received-sent-time.Duration(ping.HeldNanos), 0)
-	if p.roundTrips.addSample(received-roundTrip, received); !isCarried {
+	if !isCarried {
 		p.roundTrips.observeUncarried(roundTrip, received)
 	}
-	if t.OnRoundTrip != nil {
-		t.runAfterUnlock(func() { t.OnRoundTrip(from, roundTrip, ping.Health) })
+	// The averages and medians of round trips count samples. At the rate of confirmations, they would follow every burst.
+	if index, found := t.findRoundLocked(sent); !found || !t.rounds[index].isConfirmation {
+		p.roundTrips.addSample(received-roundTrip, received)
+		if t.OnRoundTrip != nil {
+			t.runAfterUnlock(func() { t.OnRoundTrip(from, roundTrip, ping.Health) })
+		}
 	}
 	if p.referenceCount > 0 && (p.isSuspected || p.bootID != ping.BootId) {
 		t.runAfterUnlock(func() { t.OnChange(from) })
 	}
 	p.isSuspected, p.silence, p.watchedSilence, p.bootID = false, 0, 0, ping.BootId
-	p.clock, p.clockID = newReading(wall, received-roundTrip, received), ids.ClockID(ping.ClockId)
+	p.clock = newReading(wall, received-roundTrip, received)
 	t.adoptClusterTimeLocked(ping, received-roundTrip, received)
 	p.answeredStamp = max(p.answeredStamp, sent)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))

@@ -18,6 +18,10 @@ const (
 	promptReplyTimeout = 600 * time.Millisecond
 	// roundRetryDelay is the least time before a round is repeated because its pings may be lost.
 	roundRetryDelay = 200 * time.Millisecond
+	// A round for waiters starts no sooner than minRoundInterval after the last. While that
+	// one runs, it waits for roundOverlapDelay, and longer if pings wait in queues.
+	minRoundInterval  = time.Millisecond
+	roundOverlapDelay = 50 * time.Millisecond
 	// roundTimeout bounds a round, and the wait for one.
 	roundTimeout = 3 * time.Second
 )
@@ -29,10 +33,13 @@ type round struct {
 	set      *voterSet
 	start    time.Duration
 	readings map[ids.NodeID]timeBounds
+	// isConfirmation means that the round was started for waiters.
+	isConfirmation bool
 	// isFinished means that nobody waits for the round. Later readings still narrow its result.
 	isFinished bool
 	// isLate means that no majority had answered within promptReplyTimeout.
-	isLate bool
+	isLate         bool
+	disputeWaiters []disputeWaiter
 }
 
 // waiter waits for a round that starts at or after since.
@@ -41,26 +48,66 @@ type waiter struct {
 	done  func(confirmedTime ids.Timestamp)
 }
 
-// ConfirmTime runs a round, and then done, from any task. done gets a time that a
+// ConfirmTime waits for a new round, and then runs done, from any task. done gets a time that a
 // correct clock had not passed at the call, even if this node has been frozen, or
-// zero if no majority of shard's voters answered within roundTimeout.
-func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(confirmedTime ids.Timestamp)) {
+// zero if no majority of shard's voters answered within roundTimeout. Calls that
+// are close in time share a round, across all shards with the same voters. stamp is for AwaitSlowVoters.
+func (t *Tracker) ConfirmTime(shard *pb.Shard, done func(confirmedTime ids.Timestamp)) (stamp time.Duration) {
 	t.mu.Lock()
 	defer t.unlock()
-	set := t.findVoterSetLocked(shard)
-	set.waiters = append(set.waiters, waiter{t.stampPingLocked(), done})
-	t.startRoundLocked(set, false)
+	set, stamp := t.findVoterSetLocked(shard), t.stampPingLocked()
+	set.waiters = append(set.waiters, waiter{stamp, done})
+	t.scheduleConfirmationLocked(set)
+	return stamp
+}
+
+// ExpediteConfirmation starts the round of shard's waiters without waiting for a running one.
+func (t *Tracker) ExpediteConfirmation(shard *pb.Shard) {
+	t.mu.Lock()
+	defer t.unlock()
+	if set := t.findVoterSetLocked(shard); set.needsRound() && t.Runtime.Elapsed()-set.lastStart >= minRoundInterval {
+		t.startRoundLocked(set, false)
+	}
+}
+
+// needsRound reports whether a waiter has arrived since the start of the last round.
+func (s *voterSet) needsRound() bool {
+	return len(s.waiters) > 0 && s.waiters[len(s.waiters)-1].since > s.lastStart
+}
+
+// scheduleConfirmationLocked starts a round, once that is due, if one of set's waiters has none.
+func (t *Tracker) scheduleConfirmationLocked(set *voterSet) {
+	if !set.needsRound() || set.isTimerSet {
+		return
+	}
+	age := t.Runtime.Elapsed() - set.lastStart
+	if isRunning := set.waiters[0].since <= set.lastStart; isRunning && age < roundOverlapDelay+t.queueingDelay/2 {
+		return // The running round's end or a Tick calls again.
+	}
+	if age >= minRoundInterval {
+		t.startRoundLocked(set, false)
+		return
+	}
+	set.isTimerSet = true
+	t.Runtime.After(minRoundInterval-age, func() {
+		t.mu.Lock()
+		defer t.unlock()
+		set.isTimerSet = false
+		t.scheduleConfirmationLocked(set)
+	})
 }
 
 // startRoundLocked lets the pings wait, if mayBeCarried, until the next Tick for other messages to carry them.
 func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
-	r := &round{set: set, start: t.stampPingLocked(), readings: make(map[ids.NodeID]timeBounds)}
+	r := &round{set: set, start: t.stampPingLocked(), readings: make(map[ids.NodeID]timeBounds), isConfirmation: len(set.waiters) > 0}
 	t.rounds, set.lastStart, set.isDisputed = append(t.rounds, r), r.start, false
 	for _, node := range set.nodes {
 		switch p := t.peers[node]; {
 		case node == t.Self:
 			r.readings[node] = newReading(t.Runtime.Now(), r.start, t.Runtime.Elapsed())
 		case p == nil: // The last shard of set has gone.
+		case r.isConfirmation:
+			t.sendConfirmationPingLocked(node, r.start)
 		case mayBeCarried && p.roundStart == 0 && p.maxVersion >= ids.ClusterVersion2:
 			p.roundStart = r.start
 		default:
@@ -70,14 +117,20 @@ func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 	t.advanceRoundLocked(r, true)
 }
 
+// findRoundLocked returns the index of the first round that started at or after start.
+func (t *Tracker) findRoundLocked(start time.Duration) (index int, isExact bool) {
+	return slices.BinarySearchFunc(t.rounds, start, func(r *round, start time.Duration) int { return cmp.Compare(r.start, start) })
+}
+
 // addReadingLocked takes node's reply to the ping that was sent at start.
 func (t *Tracker) addReadingLocked(node ids.NodeID, start time.Duration, reading timeBounds) {
-	index, found := slices.BinarySearchFunc(t.rounds, start, func(r *round, start time.Duration) int { return cmp.Compare(r.start, start) })
+	index, found := t.findRoundLocked(start)
 	if found && t.Runtime.Elapsed()-start < roundTimeout {
 		r := t.rounds[index]
 		r.isLate = r.isLate || len(r.readings) <= len(r.set.nodes)/2 && t.Runtime.Elapsed()-start > promptReplyTimeout
 		r.readings[node] = reading
 		t.advanceRoundLocked(r, true)
+		t.advanceDisputeLocked(r, t.Runtime.Elapsed())
 	}
 }
 
@@ -87,8 +140,8 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	if !ok {
 		return
 	}
-	earliest, latest := result.getAt(elapsed)
-	isWide := latest.Sub(earliest) > maxClockOffset
+	_, latest := result.getAt(elapsed)
+	isWide := result.isWide(elapsed)
 	set.isDisputed = set.isDisputed || isWide
 	r.isFinished = r.isFinished || !isWide || !t.expectsReadingLocked(r, elapsed)
 	isUsable := !isWide || !r.isLate || set.isKnown(elapsed) || set.acceptLateResult(r, elapsed)
@@ -108,30 +161,41 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 		t.runAfterUnlock(func() { w.done(latest) })
 		return true
 	})
+	t.scheduleConfirmationLocked(set)
 }
 
 // expectsReadingLocked reports whether a voter that has not answered r is likely to do so soon.
 func (t *Tracker) expectsReadingLocked(r *round, elapsed time.Duration) bool {
 	return elapsed-r.start < silenceTimeout && slices.ContainsFunc(r.set.nodes, func(node ids.NodeID) bool {
-		_, hasAnswered := r.readings[node]
-		p := t.peers[node]
-		return !hasAnswered && p != nil && p.isLive() && !p.roundTrips.isSlow(elapsed) &&
+		p := t.findPendingVoterLocked(r, node)
+		return p != nil && !p.roundTrips.isSlow(elapsed) &&
 			elapsed-max(r.start, time.Duration(p.lastMessageTime.Load())) < promptReplyTimeout
 	})
 }
 
-// tickRoundsLocked acts on the timeouts. A set with waiters always has a round that has not timed out.
+// findPendingVoterLocked returns nil unless node is live, and has not answered r.
+func (t *Tracker) findPendingVoterLocked(r *round, node ids.NodeID) *peer {
+	_, hasAnswered := r.readings[node]
+	if p := t.peers[node]; !hasAnswered && p != nil && p.isLive() {
+		return p
+	}
+	return nil
+}
+
+// tickRoundsLocked acts on the timeouts. A set with waiters always has a round that has not timed out, or a timer for one.
 func (t *Tracker) tickRoundsLocked(elapsed time.Duration) {
 	for _, r := range t.rounds {
 		if !r.isFinished {
 			t.advanceRoundLocked(r, false)
 		}
+		t.advanceDisputeLocked(r, elapsed)
 		set := r.set
 		for len(set.waiters) > 0 && elapsed-set.waiters[0].since >= roundTimeout {
 			done := set.waiters[0].done
 			set.waiters = set.waiters[1:]
 			t.runAfterUnlock(func() { done(0) })
 		}
+		t.scheduleConfirmationLocked(set)
 		if len(set.waiters) > 0 && elapsed-set.lastStart >= max(t.getRoundRetryDelayLocked(), (elapsed-set.waiters[0].since)/3) {
 			t.startRoundLocked(set, false)
 		}

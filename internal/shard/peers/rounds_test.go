@@ -60,6 +60,11 @@ func (n *delayedNetwork) runFor(duration time.Duration) {
 	for range duration / networkStep {
 		n.clock.elapsed += networkStep
 		n.deliverNext()
+		timers := n.clock.timers
+		n.clock.timers = nil
+		for _, task := range timers {
+			task()
+		}
 		n.Tick(networkStep)
 		n.BoundTime(n.shard)
 	}
@@ -334,4 +339,36 @@ func TestRepliesThatWaitedForAPausedNodeDoNotDelayExpiry(t *testing.T) {
 	runIdle(boundsLifetime + time.Second)
 	n.replyDelays[2], n.replyDelays[3] = time.Second, time.Second
 	require.Greater(t, n.runAndCheckBounds(t, 5*time.Second), 2500*time.Millisecond, "links that stay slow must still tell the time")
+}
+
+func TestConcurrentConfirmationsShareRoundsAndSampleNoRoundTrip(t *testing.T) {
+	n, pingCount, confirmedCount := newDelayedNetwork(), 0, 0
+	n.runFor(refreshInterval / 2)
+	send := n.Send
+	n.Send = func(to ids.NodeID, ping *peerpb.Ping) {
+		if !ping.NeedsReply { // The others test liveness.
+			pingCount++
+			send(to, ping)
+		}
+	}
+	n.OnRoundTrip = func(ids.NodeID, time.Duration, *peerpb.HealthSample) { t.Error("a confirmation was sampled") }
+	for range 100 {
+		n.startConfirmation(t, n.shard, func(confirmedTime ids.Timestamp) {
+			require.NotZero(t, confirmedTime)
+			confirmedCount++
+		})
+	}
+	n.runFor(4 * networkStep)
+	require.Equal(t, 100, confirmedCount)
+	require.Equal(t, 4, pingCount, "expected one round for the first call, and one for all others")
+}
+
+func TestConfirmationDoesNotShareRoundFromBeforeFreeze(t *testing.T) {
+	n := newDelayedNetwork()
+	n.replyDelays[2], n.replyDelays[3] = time.Second, time.Second
+	n.startConfirmation(t, n.shard, func(ids.Timestamp) {})
+	n.freeze(time.Second)
+	n.replyDelays[2], n.replyDelays[3] = 0, 0
+	_, confirmedTime := n.confirmTime(t)
+	require.NotZero(t, confirmedTime)
 }

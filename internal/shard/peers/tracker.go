@@ -70,7 +70,6 @@ type peer struct {
 	exchange
 	// clock brackets the wall clock of the last reply.
 	clock           timeBounds
-	clockID         ids.ClockID
 	roundTrips      roundTrips
 	isDraining      bool
 	isDiskFull      bool

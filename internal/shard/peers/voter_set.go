@@ -34,6 +34,8 @@ type voterSet struct {
 	// isDisputed means that a result since the start of the last round was wide.
 	isDisputed bool
 	waiters    []waiter
+	// isTimerSet means that a round for waiters is delayed by minRoundInterval.
+	isTimerSet bool
 }
 
 // appendVoterKey appends the key of shard's voterSet.
@@ -157,17 +159,4 @@ func (t *Tracker) IsReadTimeBehind(shard *pb.Shard, node ids.NodeID, wall ids.Ti
 	earliest, _ := set.bounds.getAt(elapsed)
 	_, checked := set.checkedClocks[node].getAt(elapsed)
 	return wall.Sub(max(earliest, checked)) > ClockTolerance
-}
-
-// SharesClockWithMajority reports whether a majority of shard's voters is known to run on this node's kernel.
-func (t *Tracker) SharesClockWithMajority(shard *pb.Shard) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	voters, sharingCount := AppendVoterNodes(make([]ids.NodeID, 0, 8), shard), 0
-	for _, node := range voters {
-		if p := t.peers[node]; node == t.Self || p != nil && p.clockID != 0 && p.clockID == t.ClockID {
-			sharingCount++
-		}
-	}
-	return sharingCount > len(voters)/2
 }

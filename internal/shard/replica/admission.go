@@ -46,7 +46,8 @@ func EstimateSize(request *pb.Request) int {
 
 func (l *leader) createQueues() {
 	pool := l.shared.Budget.Queues
-	l.clockGate.waiting, l.writes.queue = admission.NewQueue[Call](pool), admission.NewWriteQueue[Call](pool)
+	l.clockGate.waiting, l.clockGate.disputed = admission.NewQueue[Call](pool), admission.NewQueue[Call](pool)
+	l.writes.queue = admission.NewWriteQueue[Call](pool)
 	l.reads.unconfirmed, l.writes.account = admission.NewQueue[Call](pool), l.shared.Budget.UnappliedEntries.NewAccount()
 	for class := range l.reads.classes {
 		l.reads.classes[class].queue = admission.NewQueue[Call](pool)
@@ -61,8 +62,10 @@ func (l *leader) updateAdmission() {
 	if l.reads.unconfirmed.Len() <= maxRoundCalls {
 		l.reads.unconfirmed.Pause(l.now)
 	}
-	l.clockGate.waiting.Pause(l.now)
-	l.clockGate.waiting.Update(l.now)
+	for _, queue := range []*admission.Queue[Call]{l.clockGate.waiting, l.clockGate.disputed} {
+		queue.Pause(l.now)
+		queue.Update(l.now)
+	}
 	l.reads.unconfirmed.Update(l.now)
 }
 

@@ -2,7 +2,6 @@ package replica
 
 import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -10,8 +9,6 @@ import (
 // callSummary is what admission needs of a request. The submitter computes it while the
 // request is in its core's cache, where the Raft queue would miss four times.
 type callSummary struct {
-	sentTime ids.Timestamp
-	clockID  ids.ClockID
 	// cost is zero for a scan, whose cost only the leader can estimate.
 	cost                          int32
 	isWrite, setsTTL, readsRecord bool
@@ -22,12 +19,12 @@ func summarizeCalls(calls []Call) []callSummary {
 	summaries := make([]callSummary, len(calls))
 	for index, call := range calls {
 		request, s := call.Request(), &summaries[index]
-		s.isWrite, s.sentTime = request.IsWrite(), ids.Timestamp(request.WriteID().GetSentMicros())
-		s.clockID = ids.ClockID(request.WriteID().GetClockId())
+		s.isWrite = request.IsWrite()
 		if request.Scan == nil {
 			s.cost = int32(signals.GetRequestCost(request, 0))
 		}
-		s.setsTTL = len(request.Txn.GetIdempotencyKey())+len(request.Load.GetIdempotencyResults()) > 0
+		s.setsTTL = len(request.Txn.GetIdempotencyKey())+len(request.Load.GetIdempotencyResults()) > 0 ||
+			request.Load.GetSession().GetMissingResultsMs() > 0
 		s.readsRecord = len(request.Txn.GetConditions())+len(request.Load.GetConditionalRecords()) > 0
 		s.onlyDeletes = len(request.Txn.GetMutations()) > 0
 		for _, mutation := range request.Txn.GetMutations() {

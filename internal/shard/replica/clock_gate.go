@@ -6,43 +6,56 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/peers"
+	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
-// maxWriterClockLag is how far behind the leader's time a writer's clock, as
-// of its request, may be and still confirm that time.
-const maxWriterClockLag = time.Second
+const (
+	// A writer's clock that is over minDisputedLag behind a confirmed time suggests that a fast clock supplied that time.
+	minDisputedLag = 500 * time.Millisecond
+	// Each expediteBytes of writes get a round at once. Its packets are few beside theirs, and
+	// on a slow link a shared round would release a burst that overflows the replication window.
+	expediteBytes = 256 << 10
+	// A write stops waiting for a slow voter disputeMargin before it would expire.
+	disputeMargin = 750 * time.Millisecond
 
-// boundsLifetime is how long the gate reuses the bounds of the time.
-const boundsLifetime = time.Millisecond
+	// acceptsWriterClock applies during a split and for cutoverPeriod after it, to round trips above
+	// maxCutoverRoundTrip, and to a clock that was at most maxWriterClockLag behind the leader's present time.
+	cutoverPeriod       = 2 * time.Second
+	maxCutoverRoundTrip = 200 * time.Millisecond
+	maxWriterClockLag   = time.Second
+)
 
 // clockGate protects TTLs from a leader that was frozen together with its
 // clocks: it would start them in the past, and serve records that have expired.
-// Only another machine's clock, read after a request was made, can rule that out.
+// Only the other voters' clocks, read after a request was made, can rule that out.
+// The writer's clock cannot: it may be behind by as much as the leader's.
 //
-// For a write, the writer's own clock is free; without its agreement, the write
-// waits for pings of the other voters. For a read, the heartbeat responses that
+// A write waits for a round of pings, unless acceptsWriterClock. For a read, the heartbeat responses that
 // confirm it carry clocks; if one disagrees, reads wait for such pings too.
 type clockGate struct {
 	leader *leader
-	// checking arrived before the running confirmation started, and waiting after.
-	checking []Call
-	waiting  *admission.Queue[Call]
-	// A follower's clock has disagreed before the running confirmation started, or after.
+	// Both queues hold *confirmedCall, in the order of checkNumber. waiting have no time yet.
+	// disputed have one, but wait for a slow voter to outvote a fast clock.
+	waiting, disputed *admission.Queue[Call]
+	// checkCount counts the confirmations that were started for writes.
+	checkCount   int
+	hasNewWrites bool
+	// unexpeditedBytes is the size of the writes since the last expedited confirmation.
+	unexpeditedBytes int
+	// uncappedTime is when deferCap last saw no cap.
+	uncappedTime time.Duration
+	// cutoverPeriodEnd is zero unless the leader is a child's first.
+	cutoverPeriodEnd time.Duration
+	// A follower's clock has disagreed before the running confirmation for reads started, or after.
 	isCheckingDisagreement, hasNewDisagreement bool
-	isConfirming                               bool
 	// hasSeenTTL covers the records with a TTL that have not been applied yet.
 	hasSeenTTL bool
-
-	// earliest and latest bound the time at boundsTime. Both are zero if it is unknown.
-	earliest, latest ids.Timestamp
-	boundsTime       time.Duration
-	// isMajorityLocal means that a freeze would stop a majority of the clocks, so no ping could show it.
-	isMajorityLocal bool
 }
 
-// confirmedCall is a write with the result of the confirmation that it waited for.
+// confirmedCall is a write with the number of the first confirmation that started after its arrival, and then with its result.
 type confirmedCall struct {
 	Call
+	checkNumber   int
 	confirmedTime ids.Timestamp
 }
 
@@ -51,18 +64,37 @@ func getRequestTime(call Call) ids.Timestamp {
 	if confirmed, ok := call.(*confirmedCall); ok {
 		return confirmed.confirmedTime
 	}
-	return call.GetWrite().GetSentTime()
+	return 0
 }
 
 // holdWrite reports whether the gate has taken call, which is a write.
 func (g *clockGate) holdWrite(call Call, write callSummary) bool {
-	if !g.dependsOnTime(write) || g.agreesWith(write.sentTime) && (g.isMajorityLocal || g.isRemoteClock(write.clockID)) {
+	if !g.dependsOnTime(write) || g.leader.writes.HasResult(call.GetWrite()) {
 		return false
 	}
-	if failure := g.waiting.Push(call); failure != nil {
+	if g.acceptsWriterClock(call) {
+		g.leader.writes.admit(&confirmedCall{Call: call, confirmedTime: call.GetWrite().GetSentTime()})
+	} else if failure := g.waiting.Push(&confirmedCall{Call: call, checkNumber: g.checkCount + 1}); failure != nil {
 		g.leader.rejectExcess(failure, call)
+	} else {
+		g.hasNewWrites, g.unexpeditedBytes = true, g.unexpeditedBytes+call.GetSize()
 	}
 	return true
+}
+
+// acceptsWriterClock reports whether call's own clock stands in for a round, which is unsafe if the leader was frozen and that
+// clock is as far behind. It does so only around a cutover, on links so slow that a round would prolong the pause beyond 2 s.
+func (g *clockGate) acceptsWriterClock(call Call) bool {
+	l := g.leader
+	isSplitting := reshard.IsRunning(l.replica.applied.Split) || l.now < g.cutoverPeriodEnd
+	if !isSplitting || l.shared.Peers.IsMajorityWithin(l.replica.applied.Shard, maxCutoverRoundTrip) {
+		return false
+	}
+	writerID, localID := ids.ClockID(call.Request().WriteID().GetClockId()), l.shared.Peers.ClockID
+	earliest, latest, isKnown := l.shared.Peers.BoundTime(l.replica.applied.Shard)
+	sentTime := call.GetWrite().GetSentTime()
+	return writerID != 0 && localID != 0 && writerID != localID &&
+		isKnown && sentTime >= earliest.Add(-maxWriterClockLag) && sentTime <= latest.Add(peers.ClockTolerance)
 }
 
 // dependsOnTime reports whether write sets a TTL, or may read a record that has one.
@@ -83,55 +115,109 @@ func (g *clockGate) observeClock(sender ids.ReplicaID, wall ids.Timestamp) {
 // hasDisagreement reports whether reads must wait for a confirmation.
 func (g *clockGate) hasDisagreement() bool { return g.isCheckingDisagreement || g.hasNewDisagreement }
 
-func (g *clockGate) isEmpty() bool { return len(g.checking)+g.waiting.Len() == 0 }
+func (g *clockGate) isEmpty() bool { return g.waiting.Len()+g.disputed.Len() == 0 }
 
-func (g *clockGate) isRemoteClock(id ids.ClockID) bool {
-	local := g.leader.shared.Peers.ClockID
-	return id != 0 && local != 0 && id != local
+// deferCap returns maxBytes, the cap on uncommitted entries, or zero while a write from before the cap is
+// waiting. Slow round trips cause the cap, so such a write would wait for one of them, and then for the cap too.
+func (g *clockGate) deferCap(maxBytes int) int {
+	if now := g.leader.now; maxBytes == 0 {
+		g.uncappedTime = now
+	} else if now-g.waiting.GetDelay(now) < g.uncappedTime {
+		return 0
+	}
+	return maxBytes
 }
 
-func (g *clockGate) agreesWith(writerTime ids.Timestamp) bool {
-	if l := g.leader; l.now-g.boundsTime > boundsLifetime || g.latest == 0 {
-		g.earliest, g.latest, _ = l.shared.Peers.BoundTime(l.replica.applied.Shard)
-		g.boundsTime, g.isMajorityLocal = l.now, l.shared.Peers.SharesClockWithMajority(l.replica.applied.Shard)
-	}
-	return g.latest != 0 && writerTime >= g.earliest.Add(-maxWriterClockLag) && writerTime <= g.latest.Add(peers.ClockTolerance)
+// expireWrites refuses the writes that can no longer meet their deadlines.
+func (g *clockGate) expireWrites() {
+	l := g.leader
+	l.rejectExcess(admission.ExpiredFailure, g.waiting.RemoveExpired(l.now)...)
 }
 
 func (g *clockGate) startTimeCheck() {
-	if g.isConfirming || g.waiting.Len() == 0 && !g.hasNewDisagreement {
-		return
+	if g.hasNewWrites {
+		g.confirmWrites()
 	}
+	if g.hasNewDisagreement && !g.isCheckingDisagreement {
+		g.confirmReads()
+	}
+}
+
+func (g *clockGate) confirmReads() {
 	l := g.leader
-	g.checking, g.isConfirming = g.waiting.RemoveAll(), true
-	g.isCheckingDisagreement, g.hasNewDisagreement = g.hasNewDisagreement, false
+	g.isCheckingDisagreement, g.hasNewDisagreement = true, false
 	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(confirmedTime ids.Timestamp) {
-		isConfirmed := confirmedTime != 0
 		l.replica.post(func() {
-			calls := g.checking
-			g.checking, l.now = nil, l.shared.Runtime.Elapsed()
-			if !isConfirmed && g.isCheckingDisagreement {
+			g.isCheckingDisagreement, l.now = false, l.shared.Runtime.Elapsed()
+			if confirmedTime == 0 {
 				// Only a confirmation ends the disagreement, so the waiting reads cannot be served.
 				g.hasNewDisagreement = true
 				l.reject(stalled, l.reads.removeConfirmed()...)
-			}
-			g.isConfirming, g.isCheckingDisagreement = false, false
-			if !isConfirmed {
-				l.reject(stalled, calls...)
-				return
-			}
-			for _, call := range calls {
-				l.writes.admit(&confirmedCall{call, confirmedTime})
 			}
 		})
 	})
 }
 
+func (g *clockGate) confirmWrites() {
+	g.checkCount, g.hasNewWrites = g.checkCount+1, false
+	l, checkNumber := g.leader, g.checkCount
+	var stamp time.Duration
+	stamp = l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(confirmedTime ids.Timestamp) {
+		l.replica.post(func() {
+			calls := removeCheckedCalls(g.waiting, checkNumber)
+			if l.now = l.shared.Runtime.Elapsed(); confirmedTime == 0 {
+				l.reject(stalled, calls...)
+			} else if expiry, hasDispute := g.admitConfirmed(calls, confirmedTime); hasDispute {
+				resolve := func(resolvedTime ids.Timestamp) {
+					l.replica.post(func() { g.admitDisputed(checkNumber, resolvedTime) })
+				}
+				if !l.shared.Peers.AwaitSlowVoters(l.replica.applied.Shard, stamp, expiry, resolve) {
+					g.admitDisputed(checkNumber, confirmedTime)
+				}
+			}
+		})
+	})
+	if g.unexpeditedBytes >= expediteBytes {
+		g.unexpeditedBytes = 0
+		l.shared.Peers.ExpediteConfirmation(l.replica.applied.Shard)
+	}
+}
+
+// removeCheckedCalls removes the writes that arrived before the confirmation with checkNumber started.
+func removeCheckedCalls(queue *admission.Queue[Call], checkNumber int) []Call {
+	return queue.RemoveWhile(func(call Call) bool { return call.(*confirmedCall).checkNumber <= checkNumber })
+}
+
+// admitConfirmed passes on calls, except those that it adds to disputed, which may wait there until expiry.
+// confirmedTime is never too early. So a writer's clock may decide to wait for a better time.
+func (g *clockGate) admitConfirmed(calls []Call, confirmedTime ids.Timestamp) (expiry time.Duration, hasDispute bool) {
+	l := g.leader
+	l.updateAdmission()
+	expiry = l.now + admission.MaxWait
+	for _, call := range calls {
+		call.(*confirmedCall).confirmedTime = confirmedTime
+		sentTime, callExpiry := call.GetWrite().GetSentTime(), call.GetDeadline().GetExpiry()-disputeMargin
+		if sentTime != 0 && sentTime < confirmedTime.Add(-minDisputedLag) && callExpiry > l.now && g.disputed.Push(call) == nil {
+			expiry, hasDispute = min(expiry, callExpiry), true
+		} else {
+			l.writes.admit(call)
+		}
+	}
+	return expiry, hasDispute
+}
+
+func (g *clockGate) admitDisputed(checkNumber int, resolvedTime ids.Timestamp) {
+	for _, call := range removeCheckedCalls(g.disputed, checkNumber) {
+		confirmed := call.(*confirmedCall)
+		confirmed.confirmedTime = min(confirmed.confirmedTime, resolvedTime)
+		g.leader.writes.admit(call)
+	}
+}
+
 // rerouteAll ends the gate's use: the leader has closed, or its shard has frozen.
 func (g *clockGate) rerouteAll() {
-	reroute(g.checking)
+	reroute(g.disputed.RemoveAll())
 	reroute(g.waiting.RemoveAll())
-	g.checking = nil
 }
 
 // prepareTime starts to read the voters' clocks, so that the first write of a new leader need not wait for them.

@@ -76,6 +76,9 @@ func newLeader(r *Replica) *leader {
 
 	a := r.applier
 	endsCutover := r.cutoverEntry.Index != 0 && r.applied.Entry == r.cutoverEntry
+	if endsCutover {
+		l.clockGate.cutoverPeriodEnd = l.start + cutoverPeriod
+	}
 	baseIndex := r.group.lastIndex
 	if endsCutover && baseIndex == r.cutoverEntry.Index+1 && l.term == r.cutoverEntry.Term {
 		baseIndex-- // only the appointed leader's own empty entry follows the cutover
@@ -218,6 +221,7 @@ func (l *leader) tick() {
 	l.group.raft.TickTransfer()
 	l.followers.tick()
 	l.catchUp.tick()
+	l.clockGate.expireWrites()
 	l.writes.expire()
 	l.reads.expire()
 	l.checkProgress()

@@ -84,7 +84,7 @@ func (t *leaderTransfer) advanceHandover() {
 		l.group.raft.TransferLeader(target)
 	}
 	l.holds.set(holdTransfer, t.IsHoldingWrites())
-	l.writes.SetMaxUncommittedBytes(l.shared.Health.GetMaxUncommittedBytes())
+	l.writes.SetMaxUncommittedBytes(l.clockGate.deferCap(l.shared.Health.GetMaxUncommittedBytes()))
 }
 
 func (t *leaderTransfer) tick() {
