@@ -45,7 +45,8 @@ type diskCheck struct {
 	// announcedPosition is what messages carry, and startPosition its first value. The detector has each, unless it is zero.
 	announcedPosition atomic.Uint64
 	startPosition     uint64
-	firstPeerOnce     sync.Once
+	// highestPeerID is the highest node ID that storePeer has stored or found stored.
+	highestPeerID atomic.Uint64
 	// contactDeadline is the Runtime.Elapsed until which a node that knows no other waits for one.
 	contactDeadline time.Duration
 	// isOldCopy means that the detector or a peer has shown that a newer copy has run.
@@ -76,16 +77,20 @@ func (c *diskCheck) storePosition(position raftlog.Position) {
 	}
 }
 
+// storePeer makes the detector name the peer with the highest ID. IDs rise, so
+// if a copy's registry lacks any node that this machine has heard from, it lacks that one.
 func (c *diskCheck) storePeer(peer ids.NodeID) {
+	if uint64(peer) <= c.highestPeerID.Load() {
+		return
+	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.detector != nil {
+		peer = max(peer, c.detector.LoadPeer())
 		c.detector.StorePeer(peer)
+		c.highestPeerID.Store(uint64(peer))
 	}
 }
-
-// storeFirstPeer makes the detector name a peer although no epoch changes, as after this machine's reboot.
-func (c *diskCheck) storeFirstPeer(peer ids.NodeID) { c.firstPeerOnce.Do(func() { c.storePeer(peer) }) }
 
 func (c *diskCheck) close() error {
 	c.mu.Lock()

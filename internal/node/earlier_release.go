@@ -82,7 +82,7 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 	if message.Replica == nil && message.Ping == nil {
 		return true // No release puts an epoch on it.
 	}
-	n.diskCheck.storeFirstPeer(from)
+	n.diskCheck.storePeer(from)
 	if n.GetDiskVersion() >= ids.ClusterVersion2 {
 		return false // The transport refuses only new connections.
 	}

@@ -39,7 +39,9 @@ func (h replicaHost) ListOtherNodes() (nodes []ids.NodeID, silentAddresses []str
 		}
 	}
 	slices.Sort(nodes)
-	return slices.DeleteFunc(slices.Compact(nodes), func(id ids.NodeID) bool { return id == 0 || id == h.shared.NodeID }), silentAddresses
+	return slices.DeleteFunc(slices.Compact(nodes), func(id ids.NodeID) bool {
+		return id == 0 || id == h.shared.NodeID || h.directory.IsNodeRemoved(id)
+	}), silentAddresses
 }
 
 // IsAwaitingContact implements replica.Host.

@@ -127,7 +127,7 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	if epoch == 0 {
 		return n.checkMessageWithoutEpoch(from, message)
 	}
-	n.diskCheck.storeFirstPeer(from)
+	n.diskCheck.storePeer(from)
 	if !n.checkPositions(from, message) {
 		return false
 	}
@@ -136,7 +136,6 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 		n.options.Network.Send(from, &peerpb.Message{NewerDiskEpoch: uint64(previous)})
 		return false
 	case previous < epoch:
-		n.diskCheck.storePeer(from)
 		n.checkPeerIsRegistered(from)
 	}
 	n.observeLeaderConfirmation(message.Replica)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -111,6 +112,36 @@ func TestOneNodeCopyOfGrownClusterDoesNotLeadAlone(t *testing.T) {
 		}
 		s.Network.Heal()
 		s.requireValue(leftKey, "1")
+	}, withNodeCount(1))
+}
+
+func TestSoleVoterAwaitsNoRemovedNode(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		joiner := s.AddMachine()
+		joiner.Start()
+		s.RunFor(3 * time.Second)
+		s.leader.Kill() // Its recovery then hears from joiner.
+		s.leader.Start()
+		s.requireValue(leftKey, "")
+		s.RunFor(3 * time.Second)
+		s.leader.Call(func(n *node.Node) {
+			request := &pb.SetNodeStateRequest{NodeId: uint64(joiner.ID), State: pb.Node_STATE_REMOVED}
+			n.Directory().SetNodeState(request, func(_ *pb.SetNodeStateResponse, err error) { s.NoError(err) })
+		})
+		s.RunFor(15 * time.Second)
+		joiner.Kill()
+		for _, interrupt := range []func(*Machine){(*Machine).Kill, reboot} {
+			interrupt(s.leader)
+			s.leader.Start()
+			s.requireValue(leftKey, "")
+		}
+
+		backup := s.leader.Disk.Clone()
+		s.growFromOneNode()
+		s.leader.RestoreDisk(backup)
+		s.Network.Isolate(s.leader)
+		s.leader.Start()
+		s.False(s.RunUntil(func() bool { return s.getLeaderStatus(s.leader, s.parentID) != nil }, 5*time.Second))
 	}, withNodeCount(1))
 }
 

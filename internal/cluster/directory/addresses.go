@@ -108,6 +108,12 @@ func (b *addressBook) listLearned() []ids.NodeID {
 	return slices.Sorted(maps.Keys(b.learned))
 }
 
+func (b *addressBook) isRemoved(id ids.NodeID) bool {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	return b.nodes[id].GetNode().GetState() == pb.Node_STATE_REMOVED
+}
+
 // listNodes returns the registry in ID order, without removed nodes.
 func (b *addressBook) listNodes() []*pb.Node {
 	return b.selectNodes(func(*directorypb.Entry) bool { return true })

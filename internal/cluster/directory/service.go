@@ -197,6 +197,9 @@ func (s *Service) GetAddress(id ids.NodeID) string { return s.cache.addresses.ge
 // ListRegisteredNodes returns the registry as this node knows it, without removed nodes.
 func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.listNodes() }
 
+// IsNodeRemoved reports whether the registry, as this node knows it, marks id as removed.
+func (s *Service) IsNodeRemoved(id ids.NodeID) bool { return s.cache.addresses.isRemoved(id) }
+
 // ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join that has reached this process, no disk has stored.
 func (s *Service) ListPossibleMembers() []*pb.Node {
 	return s.cache.addresses.selectNodes(func(entry *directorypb.Entry) bool {
