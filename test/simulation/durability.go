@@ -17,11 +17,18 @@ import (
 // with the log that its sender would find after a power loss. So no crash has to hit the window.
 type durabilityChecker struct {
 	// offers holds the last offer of each transfer that has not been acknowledged.
-	offers map[uint64]*peerpb.SnapshotOffer
+	offers map[incomingTransfer]*peerpb.SnapshotOffer
+}
+
+// incomingTransfer includes the receiver, because the sender echoes its acknowledgement.
+type incomingTransfer struct {
+	receiver   *Machine
+	transferID uint64
 }
 
 func (d *durabilityChecker) checkPacket(p *Packet) {
 	c, message, snapshot := p.From.cluster, p.Message.Replica, p.Message.Snapshot
+	acknowledged := incomingTransfer{p.From, snapshot.GetTransferId()}
 	switch messageType := raftpb.MessageType(message.GetRaft().GetType()); {
 	case messageType == raftpb.MsgVote || messageType == raftpb.MsgVoteResp && !message.Raft.Reject:
 		term, candidate := ids.Term(message.Raft.Term), ids.ReplicaID(message.ToReplicaId)
@@ -34,12 +41,12 @@ func (d *durabilityChecker) checkPacket(p *Packet) {
 		}
 	case snapshot.GetOffer() != nil:
 		if d.offers == nil {
-			d.offers = map[uint64]*peerpb.SnapshotOffer{}
+			d.offers = map[incomingTransfer]*peerpb.SnapshotOffer{}
 		}
-		d.offers[snapshot.TransferId] = snapshot.Offer
-	case snapshot.GetEnd() != nil && snapshot.End.Error == "" && d.offers[snapshot.TransferId] != nil:
-		offer := d.offers[snapshot.TransferId]
-		delete(d.offers, snapshot.TransferId)
+		d.offers[incomingTransfer{p.To, snapshot.TransferId}] = snapshot.Offer
+	case snapshot.GetEnd() != nil && snapshot.End.Error == "" && d.offers[acknowledged] != nil:
+		offer := d.offers[acknowledged]
+		delete(d.offers, acknowledged)
 		if stored, isKnown := p.From.readHardState(offer.Shard.Id, offer.ToReplicaId); isKnown && uint64(stored.Commit) < offer.Index {
 			c.Failf("%s acknowledged a snapshot at index %d of shard %d, and its log holds %+v", p.From.Name, offer.Index, offer.Shard.Id, stored)
 		}
