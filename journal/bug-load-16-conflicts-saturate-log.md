@@ -8,6 +8,6 @@
 
 **Tests.** `TestConflictsLogValuesAtBoundedRate`, `TestConflictWithLostValueRestartsWithNewSequence`. In the script the slowest put takes 64 ms.
 
-**Cost.** Plain gRPC callers and earlier Go clients hear that *unknown* more often. During a rolling upgrade, a leader of an earlier release replays a conflict without its value as *unknown*. A write in doubt or with an idempotency key logs the value outside the bucket, as on 729ebc2.
+**Cost.** Plain gRPC callers and earlier Go clients hear that *unknown* more often. During a rolling upgrade, a leader of an earlier release replays a conflict without its value as *unknown*. A write in doubt or with an idempotency key logs the value outside the bucket, as on 729ebc2. These costs led to [LOAD-19](bug-load-19-old-leader-replays-omitted-conflict.md), [LOAD-20](bug-load-20-conflict-value-lost-at-failover.md) and [LOAD-22](bug-load-22-idempotent-conflicts-saturate-log.md).
 
 **Rejected, not built.** Omitting every first attempt's value: a retry would lose its first result even on an idle shard.

@@ -57,9 +57,9 @@ type Evaluator struct {
 	maxRetryBytes int
 	retryPool     *budget.Pool
 	// The limiters count the bytes of conflicts that are logged with their values, and run on log time.
-	conflictValueLimiter, upgradeValueLimiter *rate.Limiter
-	hasEarlierRelease                         bool
-	conflictValues                            conflictValueCache
+	conflictValueLimiter, upgradeValueLimiter, inlineValueLimiter *rate.Limiter
+	hasEarlierRelease                                             bool
+	conflictValues                                                conflictValueCache
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
 	// fenceVersion is at least the version of the shard's last probe. A new leader assumes that the last write was one.
@@ -93,6 +93,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		},
 		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
 		upgradeValueLimiter:  rate.NewLimiter(upgradeValueBytesPerSecond, upgradeValueBurstBytes),
+		inlineValueLimiter:   rate.NewLimiter(conflictValueBytesPerSecond, inlineValueBurstBytes),
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
 		fenceVersion:         base.LastVersion,
 		missingResultsExpiry: base.Retries.getMissingResultsExpiry(),
@@ -228,8 +229,7 @@ func setRefusalOutcome(mayHaveApplied bool, response *pb.Response) {
 func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) error {
 	row := write.idempotency
 	if stored := e.idempotency.get(row.hashedKey, &row.stored).asOf(e.entry.LogTime); stored.isPresent() {
-		encodedResult, matches := bytes.CutPrefix(stored.value, row.fingerprint)
-		if !matches {
+		if !bytes.HasPrefix(stored.value, row.fingerprint) {
 			response.Outcome = pb.Outcome_OUTCOME_REJECTED
 			response.Failure = &pb.Failure{
 				Reason:  pb.Failure_REASON_INVALID,
@@ -237,13 +237,8 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 			}
 			return nil
 		}
-		d := decoder{data: encodedResult}
-		first := d.readResult()
-		if d.err != nil {
-			return d.err
-		}
 		response.Replayed = true
-		return first.fillResponse(response)
+		return e.replayIdempotencyRow(write, stored.value, response)
 	}
 	if failure := e.checkNewIdempotencyKey(); failure != nil {
 		response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, failure
@@ -252,10 +247,11 @@ func (e *Evaluator) evaluateIdempotentTxn(write *Write, response *pb.Response) e
 	if e.evaluateTxn(write, response); response.Outcome == pb.Outcome_OUTCOME_REJECTED {
 		return nil
 	}
+	expiry := e.getTTLBase(write).Add(pb.IdempotencyWindow)
 	e.putIdempotencyRow(row.hashedKey, record{
 		version: e.assignVersion(),
-		expiry:  e.getTTLBase(write).Add(pb.IdempotencyWindow),
-		value:   newResult(response).appendTo(row.fingerprint),
+		expiry:  expiry,
+		value:   e.newIdempotencyResult(write, response, expiry).appendTo(row.fingerprint),
 	})
 	return nil
 }

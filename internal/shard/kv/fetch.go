@@ -41,6 +41,8 @@ type idempotencyRow struct {
 	hashedKey
 	fingerprint []byte
 	stored      record
+	// valueRow is nil unless the stored result or the expected conflict needs one.
+	valueRow *idempotencyRow
 }
 
 // Fetch reads the rows of writes from source. It is the part of evaluation
@@ -152,7 +154,10 @@ func (f *fetcher) readRows(write *Write, targets []fetchTarget, logTime ids.Time
 	if write.idempotency != nil {
 		write.idempotency.stored, err = f.readRecord(write.idempotency.key)
 	}
-	return err
+	if err != nil || write.request.GetTxn() == nil {
+		return err
+	}
+	return f.readValueRow(write, logTime)
 }
 
 func (f *fetcher) readRecord(storeKey []byte) (record, error) {

@@ -77,11 +77,16 @@ func isIdempotencyRowValid(value []byte) bool {
 }
 
 func decodeIdempotencyRow(value []byte) (*pb.Response, error) {
+	response := &pb.Response{}
+	return response, fillFromIdempotencyRow(value, response)
+}
+
+func fillFromIdempotencyRow(value []byte, response *pb.Response) error {
 	d := decoder{data: value}
 	d.readBytes(fingerprintBytes)
-	stored, response := d.readResult(), &pb.Response{}
+	stored := d.readResult()
 	if d.err != nil {
-		return response, d.err
+		return d.err
 	}
-	return response, stored.fillResponse(response)
+	return stored.fillResponse(response)
 }

@@ -42,16 +42,21 @@ func (r result) omitConflictValue() result {
 	if response.UnmarshalVTUnsafe(r.detail) != nil || len(response.Current.GetValue()) == 0 {
 		return r
 	}
-	return newResultWithoutValue(&response, 0)
+	return newResultWithoutValue(&response, conflictValueOmitted, 0)
 }
 
-// newResultWithoutValue stores cacheSequence in Id, which every release overwrites before it responds.
-func newResultWithoutValue(conflict *pb.Response, cacheSequence uint64) result {
+// newResultWithoutValue stores reference, a cached value's sequence or a value row's
+// checksum, in Id. Every release overwrites that field before it responds.
+func newResultWithoutValue(conflict *pb.Response, failure *pb.Failure, reference uint64) result {
 	current := conflict.Current
 	return newResult(&pb.Response{
-		Id: cacheSequence, Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: conflictValueOmitted, Replayed: conflict.Replayed,
+		Id: reference, Outcome: pb.Outcome_OUTCOME_UNKNOWN, Failure: failure, Replayed: conflict.Replayed,
 		Current: &pb.Record{Key: current.Key, Version: current.Version, ExpiresAtMicros: current.ExpiresAtMicros},
 	})
+}
+
+func isValueOmitted(stored *pb.Response) bool {
+	return stored.Outcome == pb.Outcome_OUTCOME_UNKNOWN && stored.Current != nil
 }
 
 // SetEarlierRelease says whether a member of the shard runs a release that cannot restore an omitted value.
@@ -62,9 +67,9 @@ func (e *Evaluator) newBoundedResult(write *Write, response *pb.Response) result
 	case len(response.Current.GetValue()) <= smallValueBytes || e.admitConflictValue(response.SizeVT(), write.id.isInDoubt):
 		return newResult(response)
 	case write.idempotency != nil: // Its row has the value.
-		return newResultWithoutValue(response, 0)
+		return newResultWithoutValue(response, conflictValueOmitted, 0)
 	}
-	return newResultWithoutValue(response, e.cacheConflictValue(response.Current, write.id.deadline))
+	return newResultWithoutValue(response, conflictValueOmitted, e.cacheConflictValue(response.Current, write.id.deadline))
 }
 
 // admitConflictValue lets values take a quarter of the table's limit, so that they alone cause no refusal.
@@ -89,7 +94,7 @@ func (t *RetryTable) canKeepValue(detailBytes int) bool {
 
 // replayResult leaves the outcome unknown if the value of a conflict is not stored, fetched or cached.
 func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Response) error {
-	if err := stored.fillResponse(response); err != nil || response.Outcome != pb.Outcome_OUTCOME_UNKNOWN || response.Current == nil {
+	if err := stored.fillResponse(response); err != nil || !isValueOmitted(response) {
 		return err
 	}
 	current := response.Current
@@ -108,13 +113,17 @@ func (e *Evaluator) replayResult(write *Write, stored *result, response *pb.Resp
 func (e *Evaluator) findConflictValue(write *Write, conflict *pb.Record) []byte {
 	// The row holds the whole conflict, which a restore may have brought from another cluster.
 	if row := write.idempotency; row != nil {
-		encodedResult, matches := bytes.CutPrefix(e.idempotency.get(row.hashedKey, &row.stored).value, row.fingerprint)
+		value := e.idempotency.get(row.hashedKey, &row.stored).value
 		var first pb.Response
-		if d := (decoder{data: encodedResult}); !matches || d.readResult().fillResponse(&first) != nil || first.Current.GetVersion() != conflict.Version {
+		if !bytes.HasPrefix(value, row.fingerprint) || e.replayIdempotencyRow(write, value, &first) != nil || first.Current.GetVersion() != conflict.Version {
 			return nil
 		}
 		return first.Current.GetValue()
 	}
+	return e.findOperandValue(write, conflict)
+}
+
+func (e *Evaluator) findOperandValue(write *Write, conflict *pb.Record) []byte {
 	for index, key := range write.listOperandKeys() {
 		if index >= len(write.operands) || !bytes.Equal(key.key, conflict.Key) {
 			continue

@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func newLargePut(key string, fill byte) *pb.TxnRequest {
@@ -195,6 +196,13 @@ func TestEvictionOfCachedValueLeavesConflictFinal(t *testing.T) {
 	s.now = s.now.Add(valueRetryDuration + valueReuseDuration + time.Second)
 	s.execute(newDelete("seat"))
 	require.Zero(t, s.evaluator.retries.GetSize())
+}
+
+func TestKnownBugRetryOfConflictEndsUnknownAfterEviction(t *testing.T) {
+	s := newTestShard(t)
+	holds, _ := s.executeConflicts(10, 1, 256<<10)
+	outcome := s.execute(holds[0]).Outcome
+	knownbugs.ExpectFailure(t, "LOAD-20", outcome != pb.Outcome_OUTCOME_CONFLICT, fmt.Sprint("the retry ended as ", outcome))
 }
 
 func TestConflictsOnManyRecordsLogValuesAtBoundedRate(t *testing.T) {

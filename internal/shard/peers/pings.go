@@ -60,7 +60,7 @@ func (t *Tracker) newPing(p *peer, request *pingRequest, stamp time.Duration) *p
 	}
 	ping.IsReply, ping.RequesterBootId, ping.SentNanos, ping.RequestNanos = true, request.bootID, request.stamp, int64(stamp)
 	ping.WallMicros, ping.HeldNanos = int64(t.Runtime.Now()), int64(t.Runtime.Elapsed()-request.arrival)
-	ping.ClockId = uint32(t.ClockID)
+	ping.ClockId, ping.RestoresConflictValues = uint32(t.ClockID), true
 	if t.GetHealth != nil {
 		ping.Health = t.GetHealth()
 	}
@@ -180,6 +180,7 @@ func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping
 	}
 	p.isSuspected, p.silence, p.watchedSilence, p.bootID = false, 0, 0, ping.BootId
 	p.clock = newReading(wall, received-roundTrip, received)
+	p.restoresConflictValues = ping.RestoresConflictValues
 	t.adoptClusterTimeLocked(ping, received-roundTrip, received)
 	p.answeredStamp = max(p.answeredStamp, sent)
 	t.addReadingLocked(from, sent, newReading(wall, sent, received))

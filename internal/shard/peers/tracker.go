@@ -74,6 +74,8 @@ type peer struct {
 	isDraining      bool
 	isDiskFull      bool
 	isDiskExhausted bool
+	// restoresConflictValues is false before the first reply.
+	restoresConflictValues bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.

@@ -1,0 +1,13 @@
+# LOAD-22: conflicts with an idempotency key saturate the log
+
+**Found by** the model tester `record`: `record/idempotent-conflicts-saturate-log.sh`. With 1,000 such conflicts a second on a record of 32 KiB, and disks of 10 MiB/s, 7,835 of 10,001 small puts failed. 729ebc2 has this too.
+
+**Cause.** Each idempotency row held the whole conflicting value.
+
+**Fix.** Values above 512 bytes stay in their own rows up to 32 KiB/s, in bursts of 1 MiB. Further rows refer to one value row for each version. That is an ordinary idempotency row of the same partition, which expires no earlier than any of them, so splits and backups keep both. Its key includes a checksum of the value, because a restore can bring another value with the same key and version. While a member runs an earlier release, or the cluster version is 1, every row holds its value.
+
+**Tests.** `TestIdempotentConflictsDoNotFloodLog`, `TestIdempotentConflictsLogOneVersionOnceAndReplayIt`, `TestValueRowOutlivesEveryRowThatRefersToIt`, `TestRestoredConflictKeepsItsValueBesideTheSameVersion`, `TestRetryThatPrecedesApplyOfSharedConflictNeverApplies`, `TestIdempotencyRowsKeepValuesForEarlierRelease`. In the script no put fails, and the slowest takes 118 ms.
+
+**Cost.** Such a conflict reads one more row. A value row lasts up to 20 minutes. After a rollback from a finished upgrade, a leader of 729ebc2 answers *unknown* to the keys of the last 10 minutes whose rows omit the value. They do not apply. Conflicts that each report another version still log each value.
+
+**Tried, and removed.** Moving a write to the queue of large writes once its fetch shows that it copies a large value. The script still failed in four of five runs. The same change was meant for `SetTTL`, which logs the value that it keeps: in a simulation with 1,000 or about 670 such writes a second, small puts still waited over 2 s with some seeds.
