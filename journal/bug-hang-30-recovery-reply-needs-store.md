@@ -17,4 +17,6 @@
 
 **Tests.** `TestReplicaThatCannotApplyAnswersRecoveryQueries`, `TestUncutChildAnswersRecoveryQueries` and `TestRecoveryReplyNamesVotersThatAreNotApplied` fail without the fix.
 
+**Random faults.** 320 other seeds ran with this fix and those of HANG-28 and HANG-31, the last 100 also with that of HANG-32. One failed, because the checker took a snapshot sender's echo for an acknowledgement. It passes with the corrected checker.
+
 **Cost.** A member whose applier is stalled without an error now counts as healthy when [a failing replica](bug-hang-24-failing-store.md) decides to stop.
