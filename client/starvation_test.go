@@ -63,14 +63,7 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 		t.Run(fmt.Sprint("ShareEventLoops=", isShared), func(t *testing.T) {
 			cluster, receive := startManualMock(t)
 			c := cluster.connect(Config{ShareEventLoops: isShared, AttemptTimeout: maxWriteTimeout / 20})
-			// This callback stops the receiver, as a lack of CPU would.
-			stopped, resumed := make(chan struct{}), make(chan struct{})
-			c.Submit(newPut("a"), testTimeout, func(*pb.Response) {
-				close(stopped)
-				<-resumed
-			})
-			receive().respond(newApplied())
-			waitForValue(t, stopped)
+			resume := stopReceiver(t, c, receive)
 			result := make(chan *pb.Response, 1)
 			c.Submit(newPut("b"), time.Hour, func(response *pb.Response) { result <- response })
 			receive().respond(newApplied())
@@ -79,7 +72,7 @@ func TestUnreadResponseKeepsConnectionAndAttempt(t *testing.T) {
 			for range 10 * c.config.AttemptTimeout / c.selector.GetCheckInterval() {
 				stallCalls(c)
 			}
-			close(resumed)
+			resume()
 			stats := c.Stats()
 			require.Equal(t, Stats{RequestCount: 2, AttemptCount: 2, WriteCount: 2, WriteAttemptCount: 2, DialCount: 1}, stats)
 			require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
@@ -120,4 +113,38 @@ func TestSilentConnectionIsDroppedAlthoughEveryCallIsCanceled(t *testing.T) {
 		_, err := c.Get(ctx, "a")
 		return err != nil && c.Stats().DialCount > 1
 	}, testTimeout, time.Millisecond)
+}
+
+func TestTimerReceivesResponseIfEventLoopIsLate(t *testing.T) {
+	if !eventloop.IsSupported {
+		t.Skip("event loops need Linux")
+	}
+	group, original := eventloop.NewGroup(1, func(int) {}), getSharedLoops
+	getSharedLoops = func() *eventloop.Group { return group }
+	t.Cleanup(func() { getSharedLoops = original })
+	cluster, receive := startManualMock(t)
+	config := Config{ShareEventLoops: true, AttemptTimeout: maxWriteTimeout / 5}
+	c, other := cluster.connect(config), cluster.connect(config)
+	defer stopReceiver(t, other, receive)()
+
+	result := submitPut(c, "b")
+	receive().respond(newApplied())
+	waitUntilLocked(t, c, c.connections[0].sender.socket.Socket.HasUnreadBytes)
+	for range testTimeout / c.selector.GetCheckInterval() {
+		stallCalls(c)
+	}
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
+	require.EqualValues(t, 1, c.Stats().WriteAttemptCount)
+}
+
+// stopReceiver blocks c's receiver in a callback, as a lack of CPU would stop it.
+func stopReceiver(t *testing.T, c *Client, receive func() exchange) (resume func()) {
+	stopped, resumed := make(chan struct{}), make(chan struct{})
+	c.Submit(newPut("a"), testTimeout, func(*pb.Response) {
+		close(stopped)
+		<-resumed
+	})
+	receive().respond(newApplied())
+	waitForValue(t, stopped)
+	return func() { close(resumed) }
 }

@@ -45,12 +45,24 @@ func (c *Client) updateWakeTime() bool {
 func (c *Client) handleTimer() {
 	dueTime := readClock()
 	for connection, silenceStart := range c.findSilentConnections(dueTime) {
-		connection.hasUnreadBytes.Store(connection.sender.socket.Socket.HasUnreadBytes())
+		connection.receiveUnreadBytes()
 		connection.transfer.sampleSocket(connection.sender.socket, silenceStart, c.selector.GetCheckInterval(), dueTime)
 	}
 	for isDone := false; !isDone; {
 		isDone = c.runDueSteps(dueTime)
 	}
+}
+
+// receiveUnreadBytes does the work of a shared event loop that is late. The timers and senders of a
+// backlog are many goroutines, and would leave the loop too little CPU to ever end that backlog.
+func (c *connection) receiveUnreadBytes() {
+	socket := c.sender.socket.Socket
+	hasUnreadBytes := socket.HasUnreadBytes()
+	if hasUnreadBytes {
+		socket.TryTurn()
+		hasUnreadBytes = socket.HasUnreadBytes()
+	}
+	c.hasUnreadBytes.Store(hasUnreadBytes)
 }
 
 // findSilentConnections returns those of the calls that are due at dueTime, each with the start of its silence.

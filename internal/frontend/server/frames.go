@@ -31,6 +31,7 @@ func newFrameLoops(getNode func() Node) frameLoops {
 	execute := func(requests []*pb.Request, responder Responder) { getNode().Execute(requests, responder) }
 	mergers := slices.Repeat([]requestMerger{{execute: execute}}, max(1, runtime.GOMAXPROCS(0)*3/4))
 	group := eventloop.NewGroup(len(mergers), func(loopIndex int) { mergers[loopIndex].flush() })
+	group.HasLowPriority = true
 	var pacer roundPacer
 	group.GetRoundInterval = func(now time.Time) time.Duration { return pacer.getInterval(getNode().CountBatchedRequests(), now) }
 	return frameLoops{group, mergers}

@@ -19,11 +19,15 @@ type Socket struct {
 }
 
 // Group has no loops on this system.
-type Group struct{ GetRoundInterval func(time.Time) time.Duration }
+type Group struct {
+	GetRoundInterval func(time.Time) time.Duration
+	HasLowPriority   bool
+}
 
 func NewSocket(connection *net.TCPConn) *Socket      { return &Socket{TCPConn: connection} }
 func (*Socket) Wake()                                {}
 func (*Socket) Yield()                               {}
+func (*Socket) TryTurn()                             {}
 func (*Socket) HasBacklog() bool                     { return false }
 func (*Socket) HasUnreadBytes() bool                 { return false }
 func (*Socket) GetSendCounts() (uint64, uint64)      { return 0, 0 }

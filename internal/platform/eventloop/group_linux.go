@@ -20,6 +20,9 @@ type Group struct {
 	// GetRoundInterval, if set before the first Adopt, returns the least time between the starts
 	// of two rounds of one loop. Events and Wakes gather meanwhile, and wake no thread.
 	GetRoundInterval func(now time.Time) time.Duration
+	// HasLowPriority, if set before the first Adopt, makes the loops yield while every core is busy. That suits
+	// sockets that bring new work. Responses end work, so a backlog of them would keep the cores busy for ever.
+	HasLowPriority bool
 
 	afterRound func(loopIndex int)
 

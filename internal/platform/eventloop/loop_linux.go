@@ -3,6 +3,7 @@ package eventloop
 import (
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -33,8 +34,9 @@ type loop struct {
 	buffer     []byte
 	events     []unix.EpollEvent
 	spareWoken []*Socket
+
 	// isBehind says that the round has left events or bytes unread, so that the next must not wait.
-	isBehind bool
+	isBehind atomic.Bool
 
 	mutex        sync.Mutex
 	added, woken []*Socket
@@ -94,7 +96,10 @@ func (l *loop) run() {
 	defer l.waiter.close()
 	hasEvents := func(uintptr) bool { return l.poll() || !l.park() }
 	var nextStart time.Time
-	var yielder env.Yielder
+	var yielder *env.Yielder
+	if l.group.HasLowPriority {
+		yielder = &env.Yielder{}
+	}
 	for len(l.sockets) > 0 || !l.group.stopIfEmpty(l.index) {
 		if l.events = l.events[:0]; time.Until(nextStart) < minSleep {
 			yielder.Yield()
@@ -105,7 +110,7 @@ func (l *loop) run() {
 		}
 		nextStart = time.Now()
 		l.runRound()
-		if l.group.GetRoundInterval != nil && !l.isBehind {
+		if l.group.GetRoundInterval != nil && !l.isBehind.Load() {
 			nextStart = nextStart.Add(l.group.GetRoundInterval(nextStart))
 		}
 	}
@@ -113,7 +118,7 @@ func (l *loop) run() {
 
 func (l *loop) runRound() {
 	woken := l.takeWoken(l.spareWoken)
-	l.isBehind = len(l.events) == maxRoundEvents
+	l.isBehind.Store(len(l.events) == maxRoundEvents)
 	for _, event := range l.events {
 		if socket := l.sockets[event.Fd]; socket != nil {
 			socket.handleEvents(event.Events)

@@ -22,15 +22,19 @@ type Socket struct {
 	handleReadiness ReadinessHandler
 	isWoken         atomic.Bool
 
+	// turnMutex is held during a turn, and guards the fields above mutex.
+	turnMutex sync.Mutex
+	// isDone says that handleReadiness has returned true.
+	isDone bool
 	// Events are edge-triggered, so isReadable lasts until a read has emptied the
 	// kernel's buffer. After a hang-up it lasts for ever: no further event comes.
 	isReadable, hasHungUp bool
 	// hasRead limits a turn to one system call, so that no socket starves the others.
 	hasRead bool
-	// unread aliases the loop's buffer during a turn, and is a copy between turns.
-	unread []byte
+	// unread aliases turnBuffer during a turn, and is a copy between turns.
+	turnBuffer, unread []byte
 
-	// mutex guards the rest. Only the loop closes descriptor, so its own reads need no lock.
+	// mutex guards the rest. Closing descriptor also takes turnMutex, so reads do not need mutex.
 	mutex      sync.Mutex
 	loop       *loop
 	descriptor int
@@ -41,6 +45,9 @@ type Socket struct {
 }
 
 const closedDescriptor = -1
+
+// turnBuffers serves the turns of TryTurn.
+var turnBuffers = sync.Pool{New: func() any { return new([readBufferBytes]byte) }}
 
 // NewSocket wraps connection.
 func NewSocket(connection *net.TCPConn) *Socket {
@@ -61,8 +68,27 @@ func (s *Socket) Wake() {
 
 // Yield follows a turn that leaves work undone with another, which waits for no round interval.
 func (s *Socket) Yield() {
-	s.loop.isBehind = true
+	s.loop.isBehind.Store(true)
 	s.Wake()
+}
+
+// TryTurn runs a turn on the calling goroutine, unless one is running or no loop has adopted the socket.
+// On busy cores a loop gets the share of one goroutine, however many sockets it has.
+// The ReadinessHandler must use no state of the loop, and no afterRound follows.
+func (s *Socket) TryTurn() {
+	s.mutex.Lock()
+	isAdopted := s.loop != nil
+	s.mutex.Unlock()
+	if !isAdopted || !s.turnMutex.TryLock() {
+		return
+	}
+	defer s.turnMutex.Unlock()
+	buffer := turnBuffers.Get().(*[readBufferBytes]byte)
+	defer turnBuffers.Put(buffer)
+	s.isReadable = true
+	if s.callHandler(buffer[:]); s.isDone {
+		s.Wake() // Only the loop can release the socket.
+	}
 }
 
 // Read returns ErrWouldBlock when the turn has nothing more to read. The socket
@@ -78,14 +104,14 @@ func (s *Socket) Read(buffer []byte) (int, error) {
 		return count, err
 	}
 	if len(s.unread) == 0 {
-		if len(buffer) >= len(s.loop.buffer) {
+		if len(buffer) >= len(s.turnBuffer) {
 			return s.readOnce(buffer)
 		}
-		count, err := s.readOnce(s.loop.buffer)
+		count, err := s.readOnce(s.turnBuffer)
 		if err != nil {
 			return 0, err
 		}
-		s.unread = s.loop.buffer[:count]
+		s.unread = s.turnBuffer[:count]
 	}
 	count := copy(buffer, s.unread)
 	s.unread = s.unread[count:]
@@ -220,8 +246,10 @@ func (s *Socket) shutDown(direction int, beforeAdoption func(*net.TCPConn) error
 }
 
 func (s *Socket) handleEvents(events uint32) {
+	s.turnMutex.Lock()
 	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0
 	s.isReadable = s.isReadable || s.hasHungUp || events&unix.EPOLLIN != 0
+	s.turnMutex.Unlock()
 	s.mutex.Lock()
 	if len(s.backlog) > 0 {
 		if s.backlog = s.writeOnce(s.backlog); s.backlog == nil {
@@ -233,15 +261,22 @@ func (s *Socket) handleEvents(events uint32) {
 }
 
 func (s *Socket) runTurn() {
-	if s.descriptor == closedDescriptor {
+	s.turnMutex.Lock()
+	defer s.turnMutex.Unlock()
+	if s.callHandler(s.loop.buffer); s.isDone && s.descriptor != closedDescriptor {
+		s.release()
+	}
+}
+
+func (s *Socket) callHandler(buffer []byte) {
+	if s.isDone {
 		return
 	}
-	s.hasRead = false
-	if s.handleReadiness(s.loop.index) {
-		s.release()
-	} else if s.hasRead {
+	s.hasRead, s.turnBuffer = false, buffer
+	if s.isDone = s.handleReadiness(s.loop.index); s.hasRead {
 		s.unread = append([]byte(nil), s.unread...)
 	}
+	s.turnBuffer = nil
 }
 
 func (s *Socket) release() {
