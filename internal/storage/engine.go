@@ -73,6 +73,8 @@ type Engine struct {
 	memory   *writebuffer.Budget
 
 	smallFlushes, largeFlushes flushLimiter
+	cuts                       cutLimiter
+	scanYielder                *env.Yielder
 
 	flushedBytes atomic.Uint64
 }
@@ -108,6 +110,8 @@ func NewEngine(options Options) *Engine {
 		memory:       &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
 		smallFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/2, 4)},
 		largeFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/4, 1)},
+		cuts:         cutLimiter{runtime: options.Runtime},
+		scanYielder:  options.Runtime.NewYielder(),
 	}
 }
 

@@ -84,6 +84,20 @@ func (s *Snapshot) Scan(span keys.Span, visit func(key, value []byte) (more bool
 	return nil
 }
 
+// ScanInBackground is Scan for work that no request awaits. On busy cores, all such scans of a node share one time slice.
+func (s *Snapshot) ScanInBackground(span keys.Span, visit func(key, value []byte) (more bool)) error {
+	const yieldIntervalBytes = 16 << 10
+	yielder, byteCount := s.files.store.engine.scanYielder, 0
+	yielder.Yield()
+	return s.Scan(span, func(key, value []byte) bool {
+		if byteCount += len(key) + len(value); byteCount >= yieldIntervalBytes {
+			byteCount = 0
+			yielder.Yield()
+		}
+		return visit(key, value)
+	})
+}
+
 func (s *Snapshot) scanPart(span keys.Span, visit func(key, value []byte) bool) (more bool, err error) {
 	cursor := memtable.NewCursor(s.views, span.Start, span.End)
 	memoryKey, memoryValue := cursor.Next()

@@ -136,7 +136,7 @@ func (a *applier) startChecksum(id uint64) {
 		digest := sha256.New()
 		var buffer []byte
 		for _, span := range spans {
-			if err := snapshots[0].Scan(span, func(key, row []byte) bool {
+			if err := snapshots[0].ScanInBackground(span, func(key, row []byte) bool {
 				buffer = binary.AppendUvarint(binary.AppendUvarint(buffer[:0], uint64(len(key))), uint64(len(row)))
 				buffer = append(append(buffer, key...), row...)
 				digest.Write(buffer)

@@ -205,16 +205,25 @@ func (s *Staging) begin() error {
 		return nil
 	}
 	s.setBottleneck(bottleneckDisk)
-	if err := s.resume(); err != nil {
-		if !errors.Is(err, errNoManifest) {
-			s.options.Logger.Warn("a split's staging files are unusable; cutting again", "error", err)
-		}
-		s.closeStores()
-		if err := s.cut(); err != nil {
-			return fmt.Errorf("cut: %w", err)
-		}
+	// A resume cannot wait for a turn: a flush before the recording would make its files unusable.
+	if err := s.resume(); err == nil {
+		return s.continueAfterCut()
+	} else if !errors.Is(err, errNoManifest) {
+		s.options.Logger.Warn("a split's staging files are unusable; cutting again", "error", err)
 	}
+	s.closeStores()
+	s.options.Parent.RunCut(func() { s.runStep(s.cutAndContinue) })
+	return nil
+}
 
+func (s *Staging) cutAndContinue() error {
+	if err := s.cut(); err != nil {
+		return fmt.Errorf("cut: %w", err)
+	}
+	return s.continueAfterCut()
+}
+
+func (s *Staging) continueAfterCut() error {
 	s.startRecording()
 	if s.source != nil {
 		s.copyPacer.fileTime = s.options.Runtime.Elapsed()

@@ -57,7 +57,7 @@ type verifiedRow struct{ key, value []byte }
 // readPage returns the first rows of span, and the key after them, if any.
 func readPage(snapshot *storage.Snapshot, span keys.Span) (rows []verifiedRow, nextKey []byte, err error) {
 	byteCount := 0
-	err = snapshot.Scan(span, func(key, value []byte) bool {
+	err = snapshot.ScanInBackground(span, func(key, value []byte) bool {
 		if byteCount >= verifyPageBytes {
 			nextKey = bytes.Clone(key)
 			return false
@@ -71,7 +71,7 @@ func readPage(snapshot *storage.Snapshot, span keys.Span) (rows []verifiedRow, n
 
 func comparePage(child *storage.Snapshot, span keys.Span, expected []verifiedRow) error {
 	var mismatch error
-	err := child.Scan(span, func(key, value []byte) bool {
+	err := child.ScanInBackground(span, func(key, value []byte) bool {
 		switch {
 		case len(expected) == 0 || bytes.Compare(key, expected[0].key) < 0:
 			mismatch = fmt.Errorf("%w: key %q is not in the parent", ErrMismatch, key)
