@@ -1,4 +1,4 @@
-# LIMIT-4: a suspended leader and a slow writer end a TTL early (open during a split on slow links)
+# LIMIT-4: a suspended leader and a slow writer end a TTL early (open on slow links)
 
 **Found by** the model that listed the known bugs, in docs/guarantees.md and [log-time.md](log-time.md#a-writer-that-was-frozen-with-the-leader). On real processes, `clocks/suspended-leader-slow-writer.sh` suspends the leader for 0.45 s with its clocks, beside a Go client that is 0.5 s slow. A second cart had the seat 2.80 to 2.86 s into a hold of 3 s, in 3 of 3 runs. With a correct client, it did not.
 
@@ -22,6 +22,8 @@ Unchanged fault tests then needed more:
 | Rounds overlap after a fixed 50 ms | 1.8 to 2.7 s, and `TestPacketLimitCausesNoCollapse` fell below its limit on 3 of 6 seeds |
 | The exception for children only | Over the limit on at least 2 of 16 seeds, at up to 2.45 s |
 | The round runs beside replication | Not built. The entry commits before the verdict, so a leader that is deposed before its repair leaves the short TTL |
+
+The writer's clock also counts if the two prompt voters contradict each other, and the third still sends messages 1.5 s into the round but does not answer in time. `TestWrongClockAndCongestedVoterDoNotMoveExpiry` requires timely expiry with round trips of 4 s to that voter. There, a follower's step of 4 s and a suspension of 4 s give the leader the same readings. A silent voter does not qualify.
 
 **Tests.** `TestSlowWriterAndFrozenLeaderDoNotShortenTTL`, which was the known bug's, and `TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit`. Two tests asserted the shortcut. `TestTTLWriteWaitsForNoPingIfWritersClockAgrees` is inverted. `TestLoneWriteNeedsLittleMoreThanItsAppends` keeps its limit of 4.5 messages for a write without a TTL, and allows 8.5 with one.
 

@@ -87,14 +87,17 @@ func (g *clockGate) holdWrite(call Call, write callSummary) bool {
 func (g *clockGate) acceptsWriterClock(call Call) bool {
 	l := g.leader
 	isSplitting := reshard.IsRunning(l.replica.applied.Split) || l.now < g.cutoverPeriodEnd
-	if !isSplitting || l.shared.Peers.IsMajorityWithin(l.replica.applied.Shard, maxCutoverRoundTrip) {
-		return false
-	}
+	return isSplitting && !l.shared.Peers.IsMajorityWithin(l.replica.applied.Shard, maxCutoverRoundTrip) && g.agreesWith(call, 0)
+}
+
+// agreesWith reports whether call, which has waited here for waitDuration, has another machine's clock that supports the leader's time.
+func (g *clockGate) agreesWith(call Call, waitDuration time.Duration) bool {
+	l := g.leader
 	writerID, localID := ids.ClockID(call.Request().WriteID().GetClockId()), l.shared.Peers.ClockID
 	earliest, latest, isKnown := l.shared.Peers.BoundTime(l.replica.applied.Shard)
 	sentTime := call.GetWrite().GetSentTime()
 	return writerID != 0 && localID != 0 && writerID != localID &&
-		isKnown && sentTime >= earliest.Add(-maxWriterClockLag) && sentTime <= latest.Add(peers.ClockTolerance)
+		isKnown && sentTime >= earliest.Add(-maxWriterClockLag-waitDuration) && sentTime <= latest.Add(peers.ClockTolerance)
 }
 
 // dependsOnTime reports whether write sets a TTL, or may read a record that has one.
@@ -206,10 +209,15 @@ func (g *clockGate) admitConfirmed(calls []Call, confirmedTime ids.Timestamp) (e
 	return expiry, hasDispute
 }
 
+// admitDisputed takes the result of AwaitSlowVoters. If that is zero, only a writer's clock can tell a fast follower from a frozen leader.
 func (g *clockGate) admitDisputed(checkNumber int, resolvedTime ids.Timestamp) {
 	for _, call := range removeCheckedCalls(g.disputed, checkNumber) {
 		confirmed := call.(*confirmedCall)
-		confirmed.confirmedTime = min(confirmed.confirmedTime, resolvedTime)
+		if resolvedTime != 0 {
+			confirmed.confirmedTime = min(confirmed.confirmedTime, resolvedTime)
+		} else if g.agreesWith(call, g.leader.shared.Runtime.Elapsed()-call.GetDeadline().Arrival) {
+			confirmed.confirmedTime = call.GetWrite().GetSentTime()
+		}
 		g.leader.writes.admit(call)
 	}
 }
