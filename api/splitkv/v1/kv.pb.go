@@ -878,8 +878,8 @@ type WriteID struct {
 	// Must be set once the outcome of any earlier attempt is unknown.
 	InDoubt bool `protobuf:"varint,6,opt,name=in_doubt,json=inDoubt,proto3" json:"in_doubt,omitempty"`
 	// Optional: the client's own wall clock when it sent the first attempt.
-	// If the leader's time agrees with it, a write that sets or may read
-	// a TTL saves a round trip between the replicas.
+	// If the voters' clocks contradict each other, it decides whether the write waits for
+	// a slow voter. During a split on slow links, it can save a round trip between the replicas.
 	SentMicros int64 `protobuf:"fixed64,7,opt,name=sent_micros,json=sentMicros,proto3" json:"sent_micros,omitempty"`
 	// That saving also needs the ID of the client's clock, because one that is suspended
 	// together with the leader's proves nothing: the CRC-32 (IEEE) of the content of
