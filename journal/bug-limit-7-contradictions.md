@@ -4,7 +4,7 @@
 
 | | Subject | What the system does | Resolution |
 |---|---|---|---|
-| 1 | A pause of 2 s, against 2.6 and 3.3 s | The 2.6 s behind relays is [fixed](bug-load-2-failed-relay.md). The 3.3 s never showed again, and is untraced | **Open** for a [leader without bandwidth](bug-load-3-lossy-leader.md), which docs/performance.md now lists too, and for [LIMIT-5](bug-limit-5-pause-beside-slow-replica.md) |
+| 1 | A pause of 2 s, against 2.6 and 3.3 s | The 2.6 s behind relays is [fixed](bug-load-2-failed-relay.md). The 3.3 s never showed again, and is untraced | A [leader without bandwidth](bug-load-3-capped-bandwidth.md) is now replaced. **Open** for [LIMIT-5](bug-limit-5-pause-beside-slow-replica.md) |
 | 2 | Exactly once across retries | It needs a write ID or an idempotency key. Without either, a retry equals a new write byte for byte | The README was imprecise |
 | 3 | A conflict never applies | It [now holds](bug-limit-1-conflict-evaluated-again.md) | Fixed in the system |
 | 4 | A backup pauses writes for 50 ms, or 1 s | The limit is 45 ms, and doubles only after three attempts that were too slow. A fixed limit would leave a slow network without backups | The changelog was imprecise |

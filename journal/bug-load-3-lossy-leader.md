@@ -19,4 +19,4 @@
 
 **Cost.** One `TCP_INFO` call for each active connection at each health reading. A deposal leaves the leader's proposed writes in doubt. A follower whose link alone is lossy ignores its leader half of the time.
 
-**Open.** With the leader's outgoing link capped at 300 kbit/s (`FAULTS=limit300kbit:L`), one trial still had a write of 8.6 s. By reading, its followers see little loss, and its own verdict needs round trips that its full link delays for seconds. `TestKnownBugLeaderWithCappedBandwidthPausesCutover` shows it in the simulation, with values of 200 bytes. With values of 1 or 4 KB, the simulated pause stays below 0.8 s.
+A leader whose bandwidth is capped shows little loss, and has [a fix of its own](bug-load-3-capped-bandwidth.md).

@@ -1,0 +1,39 @@
+# LOAD-3: a leader without bandwidth kept its shards
+
+**Found by** the model tester `pause`: `pause/lossy-node-at-cutover.sh` with `FAULTS=limit300kbit:L`.
+
+**Symptom.** A write took 8.6 s, and 5.9 s in the simulation.
+
+**Cause.** The followers saw no loss. The leader's own verdict, and its handover, needed round trips that its full link delayed for seconds. Its old messages meanwhile restarted the followers' timers, which the long round trips had also extended.
+
+**Fix.** Each replica message echoes the receiver's clock, so each is a round trip through the queue of entries, which pings bypass. Followers exchange these delays, and depose a leader that reaches a majority late while their own link is fast (`leadership/congested_peers.go`; [the rules](../docs/cluster.md#slow-and-stalled-leaders)). The leader adopts their verdict, so placement gives it no shard back. If its successor is late too, no further verdict follows.
+
+**Safety.** As for [a lossy leader](bug-load-3-lossy-leader.md): the verdict only starts the same deposal. Both releases ignore the three new fields, and are never judged.
+
+## What failed
+
+| Version | Trials over 2 s | Why |
+|---|---|---|
+| Both followers measure 0.7 s | 13 of 18, although the simulation passed | Real delays grow slowly and in bursts. Elections came after 1.3 s or more |
+| Both measure 0.35 s, and silence counts | 2 of 54 | TCP shares the link unevenly. One follower measured 1.5 s and the other 0.15 s, so only one campaigned |
+
+Now the mean counts, and a follower that sees the leader late adopts the other's verdict.
+
+## Results
+
+On four cores of a machine with a load average of 55 to 85:
+
+| Run | Trials | Longest write, ms |
+|---|---|---|
+| The script with 300 kbit/s | 12 | 1,034 |
+| With 500 and 600 kbit/s | 6 | 1,606 |
+| With 15 to 60% loss | 12 | 1,040 |
+| `pause/relay-retried-after-timeout.sh`, also with `FAULTS='P>L L>P'` | 16 | 1,849 |
+| Its workload, with a relay capped at 1 or 2 Mbit/s | 4 | 1,671 |
+| Its workload, with the leader capped at 0.3 to 10 Mbit/s | 36 | **Over 2 s in six**: 2,003, 2,103, 2,241, 3,100, 3,745, 5,489 |
+
+In the 28 trials of the last row that had logs, the verdict or the first election came within 1 s. In the two worst, a tracing client showed bytes unread in its sockets for seconds, to healthy nodes too: the process of the 400 clients was short of CPU. The other four are not explained. One lead is that clients return to the capped node as their relay, because any late answer ends its bypass.
+
+**Tests.** `TestLeaderWithCappedBandwidthPausesCutoverBriefly` fails without the fix. `TestPeerIsCongestedOnlyIfAMajorityWithFastLinksReceivesItLate`, `TestSilenceIsCongestionOnlyAfterALateMessage` and `TestCongestionThatFollowsLeadershipGetsOneVerdict` guard the other side.
+
+**Cost.** About 7 bytes and one lock for each replica message. A node that sees a peer late pings the other voters up to four times a second. With every link capped at 0.3 to 1 Mbit/s, below the load, six simulations of two minutes had 7 to 14 elections. They had 6 to 12 before the fix, and the cause of those is not traced.
