@@ -21,8 +21,8 @@ type Record struct {
 	Version uint64
 	// ExpiresAt is the zero Time if the record has no TTL.
 	ExpiresAt time.Time
-	// DividesPartition means that the rest of the record's partition comes from a later snapshot: a page
-	// has reached a limit below 1,000, or a node runs an earlier release. The two may each hold part of a transaction.
+	// DividesPartition means that the rest of the record's partition comes from a later snapshot: the record ends
+	// a page of ScanPage, or a node runs an earlier release. The two parts may each hold part of a transaction.
 	DividesPartition bool
 }
 
@@ -87,29 +87,53 @@ type Page struct {
 	Records []Record
 	// NextStart continues the scan, and is empty after the last page. A page
 	// ends at a shard's or a partition's boundary, so it can be short or empty before then.
-	// Pass it back unchanged: inside a large partition, it also names the snapshot.
 	NextStart string
+	// Cursor is set by ScanSnapshotPage if NextStart is inside a partition.
+	Cursor string
+	// DividesPartition means that NextStart is inside a partition and Cursor is empty. The last record, if any, has it set too.
+	DividesPartition bool
 }
 
 // ScanPage returns the first records of [start, end), at most limit of them.
 // An empty end means no upper bound, and a zero limit means 1,000 plus the rest of
-// the last partition. A page is one snapshot.
-//
-// The pages of a large partition share one snapshot, or fail with ErrSnapshotLost. The exception
-// is a page of exactly limit records, for a limit below 1,000: the next page is a new read.
+// the last partition. Each page is one snapshot and a linearizable read of its own, so two
+// pages of one partition may each hold part of a transaction: see Page.DividesPartition.
 func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Page, error) {
+	return c.readPage(ctx, &pb.ScanRequest{Start: []byte(start), End: []byte(end)}, limit)
+}
+
+// ScanSnapshotPage is ScanPage for a caller whose pages are one read. cursor is empty for the
+// first page; afterwards, start and cursor are the NextStart and Cursor of the previous one.
+// All pages of a partition show it as of the first, or fail with ErrSnapshotLost.
+func (c *Client) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (Page, error) {
+	return c.readPage(ctx, &pb.ScanRequest{Start: []byte(start), End: []byte(end), PinSnapshot: true, Cursor: []byte(cursor)}, limit)
+}
+
+func (c *Client) readPage(ctx context.Context, request *pb.ScanRequest, limit int) (Page, error) {
 	if limit < 0 || limit > pb.MaxScanLimit {
 		return Page{}, newInvalidError(fmt.Errorf("scan limit is %d; it must be 0 to %d", limit, pb.MaxScanLimit))
 	}
-	response, err := c.execute(ctx, &pb.Request{
-		Scan: &pb.ScanRequest{Start: []byte(start), End: []byte(end), Limit: uint32(limit)},
+	request.Limit = uint32(limit)
+	err := (&pb.Request{Scan: request}).Validate()
+	if err != nil {
+		return Page{}, newInvalidError(err)
+	}
+	response := partitionread.ReadPage(request, func(scan *pb.ScanRequest) (response *pb.Response) {
+		response, err = c.execute(ctx, &pb.Request{Scan: scan})
+		return response
 	})
-	page := Page{Records: slices.Grow([]Record(nil), len(response.Records)), NextStart: string(response.NextStart)}
+	if response.GetFailure().GetSnapshotLost() {
+		return Page{}, convertOutcome(ctx, response)
+	}
+	page := Page{
+		Records: slices.Grow([]Record(nil), len(response.Records)), NextStart: string(response.NextStart), Cursor: string(response.Cursor),
+		DividesPartition: !keys.IsPartitionBoundary(response.NextStart) && len(response.Cursor) == 0,
+	}
 	for _, record := range response.Records {
 		page.Records = append(page.Records, convertRecord(record))
 	}
 	if count := len(page.Records); count > 0 {
-		page.Records[count-1].DividesPartition = !keys.IsPartitionBoundary(response.NextStart) && !partitionread.IsCursor(page.NextStart)
+		page.Records[count-1].DividesPartition = page.DividesPartition
 	}
 	return page, err
 }
@@ -121,13 +145,13 @@ func (c *Client) ScanPage(ctx context.Context, start, end string, limit int) (Pa
 // It reads about 64 MiB of a partition before it yields the first record. Within
 // that, it starts again if the snapshot is lost; later, it may yield ErrSnapshotLost.
 func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, error] {
-	readPage := func(start string) ([]Record, string, error) {
-		page, err := c.ScanPage(ctx, start, end, 0)
-		return page.Records, page.NextStart, err
+	readPage := func(position partitionread.Position, limit int) ([]Record, partitionread.Position, error) {
+		page, err := c.ScanSnapshotPage(ctx, position.Start, end, position.Cursor, limit)
+		return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
 	}
 	return func(yield func(Record, error) bool) {
-		for next := start; ; {
-			records, nextStart, err := partitionread.JoinPages(next, readPage)
+		for position := (partitionread.Position{Start: start}); ; {
+			records, next, err := partitionread.JoinPages(position, 0, readPage)
 			if err != nil {
 				yield(Record{}, err)
 				return
@@ -137,7 +161,7 @@ func (c *Client) Scan(ctx context.Context, start, end string) iter.Seq2[Record, 
 					return
 				}
 			}
-			if next = nextStart; next == "" {
+			if position = next; next.Start == "" {
 				return
 			}
 		}

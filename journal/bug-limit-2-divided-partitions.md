@@ -10,8 +10,8 @@
 ## Fix
 
 - The node pins the snapshot (`storage.Pins`), within limits of time, count and memory. A store that closes drops its pins.
-- A scan's `next_start` names the pin (`keys.Cursor`). It is still a bound between two keys, so existing programs get
-  the snapshot, earlier releases forward it, and no cluster version is needed. A get names it in `snapshot_id`.
+- A scan that sets `pin_snapshot` gets a `cursor` (`keys.Cursor`) that names the pin. A get names it in `snapshot_id`.
+  The response repeats that ID, so a caller notices a release that ignores it, and no cluster version is needed.
 - The cursor holds a CRC-64 of the keys and versions returned. A leader without the pin reads that range again. Versions
   never repeat, so after a match the earlier pages are also pages of the new snapshot. A mismatch is `snapshot_lost`.
 - A caller that still holds all of the partition's records starts again (`partitionread`).
@@ -23,17 +23,20 @@
 | Never end a page at dead rows of its first partition (the first fix) | Nothing bounded or cancelled a page's work. With cursors the bound is back, and counts bytes too: a partition loaded with 3,000,000 rows that expired took 15 pages, the slowest 89 ms |
 | Pin the first page's snapshot as it is | Wrong: on an idle shard, later pages returned records that had expired before the scan began. The read now advances log time first |
 | Hide those records by the clock | Not built: a write in flight may still extend one |
-| A cursor in a new field | Not built: existing programs would stay wrong, and 729ebc2 refuses unknown fields |
+| The cursor inside `next_start`, so that existing programs get it | Wrong: [their pages became stale](bug-limit-2-stale-pages.md) |
 | The digest alone | Not built: a partition that is written constantly could never be read |
 | Read twice, and compare | Not built: a record that moves between two pages can be missed both times |
 | Copy the partition's rows out of the memory tables | Not built: readers would no longer share that memory |
 
 ## What remains two reads
 
-- **A page that fills a `limit` below 1,000.** After a transaction on both sides of the boundary, the next page is stale or
-  torn, or fails. `test/faults` checks each such page as a linearizable read, and programs keep such a `next_start` for
-  a user's next click, so these pages stay current. The threshold is a choice: the default page size.
-  `TestKnownBugPagesWithSmallLimitSeeHalfOfTransaction` shows it.
+- **Pages without a cursor.** No server can make them both current and untorn. Page 1 returns `p#a`. A transaction then
+  deletes `p#a` and `p#c`, and is acknowledged. Page 2 is requested afterwards, and covers `p#c`. If it returns `p#c`, it
+  misses an acknowledged write, so it is not linearizable. If it omits `p#c`, the pages hold half of the transaction, and
+  page 1 cannot be recalled. Two choices are left. Failing page 2 takes away a `next_start` that programs keep and repeat,
+  since every repetition must fail too. Delaying the transaction until page 2 blocks writes on a request that may never come.
+  Only the caller knows whether its pages are one read, so they are current and set `divides_partition`, unless it sends
+  the cursor. `TestKnownBugSeparatePagesSeeHalfOfTransaction` shows it.
 - **A `get` on a stream without `snapshot_id`.** The node cannot tell it from a new read of the same keys, which must not be stale.
 - **A read that an earlier release serves.**
 
@@ -42,8 +45,7 @@
 - A scan can fail where it used to return a torn partition, and also where the change to its returned records tore nothing.
 - On a shard with TTLs, a large partition's first response is read twice, and waits for one log entry.
 - `Scan` reads up to 32 pages before its first record, even if the caller then stops.
-- Pins keep up to 11% of a node's memory and, for 5 minutes after an abandoned read, overwritten rows on disk.
-- An earlier release refuses a cursor above 4,097 bytes.
+- Pins keep up to 11% of a node's memory and, for up to 5 minutes after an abandoned read, overwritten rows on disk.
 
 ## Tests
 
@@ -52,6 +54,6 @@ These fail with pins turned off, or without the rule that they name: `TestScanOf
 `TestLaterResponsesOmitRecordThatExpiredBeforeRead` and `TestAbsentRowsEndPageButNotSnapshot`.
 `internal/storage/pins_test.go` covers the limits.
 
-One run of 100 s on three nodes of 512 MiB read three constantly written partitions (35,000 records, 9 MB and 80 MB) through
+With the cursor still in `next_start`, one run of 100 s on three nodes of 512 MiB read three constantly written partitions (35,000 records, 9 MB and 80 MB) through
 10 splits, 9 transfers and 9 kills of the leader. None of 2,124 successful reads was torn. Go's `Scan` lost its snapshot only
 on the 80 MB partition, in 6 of 90 reads. Callers of single pages lost theirs 75 times. No node that ran at the end had exceeded 275 MiB.

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -13,18 +14,31 @@ import (
 )
 
 const (
-	// pinTimeout is how long a snapshot waits for its reader's next request.
-	pinTimeout = 5 * time.Minute
-	// shortPinTimeout replaces it while the disk is low, and after the last response, which may get lost.
-	shortPinTimeout = 10 * time.Second
-	maxPinCount     = 4096
+	// No request extends a pin beyond maxPinAge, or beyond maxLowDiskPinAge while the disk is low.
+	maxPinAge        = time.Hour
+	maxLowDiskPinAge = 10 * time.Second
+	maxPinCount      = 4096
 )
+
+// pinState also orders pins for eviction, lowest first.
+type pinState int
+
+const (
+	// pinFinished serves only a retry of the last request, whose response may get lost.
+	pinFinished pinState = iota
+	// pinUnused has not been continued yet, and may never be.
+	pinUnused
+	pinContinued
+)
+
+// pinTimeouts holds how long a pin in each state waits for its reader to advance.
+var pinTimeouts = [...]time.Duration{pinFinished: 10 * time.Second, pinUnused: 30 * time.Second, pinContinued: 5 * time.Minute}
 
 // Pins keeps a node's snapshots between the requests of reads that take several.
 // It may drop one at any time, and drops those of a store that closes. It is safe for concurrent use.
 type Pins struct {
 	runtime env.Runtime
-	// maxRetainedBytes bounds the memory tables that only pins keep alive. The most recent pin may exceed it alone.
+	// maxRetainedBytes bounds the memory tables that only pins keep alive. The last pin in eviction order may exceed it alone.
 	maxRetainedBytes int64
 
 	mu   sync.Mutex // acquired after Store.mu
@@ -32,18 +46,20 @@ type Pins struct {
 }
 
 type pin struct {
-	id         uint64
-	snapshot   *Snapshot
-	keyRange   keys.Range
-	useTime    time.Duration
-	isFinished bool
+	id       uint64
+	snapshot *Snapshot
+	keyRange keys.Range
+	state    pinState
+	// position is the highest key from which a request has continued, and advanceTime when it first did.
+	position                  []byte
+	creationTime, advanceTime time.Duration
 }
 
 func (p pin) getExpiry(isDiskLow bool) time.Duration {
-	if p.isFinished || isDiskLow {
-		return p.useTime + shortPinTimeout
+	if isDiskLow {
+		return p.creationTime + maxLowDiskPinAge
 	}
-	return p.useTime + pinTimeout
+	return min(p.advanceTime+pinTimeouts[p.state], p.creationTime+maxPinAge)
 }
 
 // Add pins snapshot, which holds the records of keyRange, under a new ID, which is not zero.
@@ -57,12 +73,14 @@ func (p *Pins) Add(snapshot *Snapshot, keyRange keys.Range) (id uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if !store.isClosed {
-		p.byID[id] = pin{id: id, snapshot: snapshot.clone(), keyRange: keyRange, useTime: p.runtime.Elapsed()}
+		now := p.runtime.Elapsed()
+		p.byID[id] = pin{id: id, snapshot: snapshot.clone(), keyRange: keyRange, state: pinUnused, creationTime: now, advanceTime: now}
 	}
 	return id
 }
 
 // Open returns the pinned snapshot, which the caller must close, or nil if id names none that holds key.
+// Only a key above all earlier ones renews the pin.
 func (p *Pins) Open(id uint64, key []byte) *Snapshot {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -70,8 +88,10 @@ func (p *Pins) Open(id uint64, key []byte) *Snapshot {
 	if !ok || !pinned.keyRange.Contains(key) {
 		return nil
 	}
-	pinned.useTime = p.runtime.Elapsed()
-	p.byID[id] = pinned
+	if pinned.state != pinFinished && bytes.Compare(key, pinned.position) > 0 {
+		pinned.state, pinned.position, pinned.advanceTime = pinContinued, bytes.Clone(key), p.runtime.Elapsed()
+		p.byID[id] = pinned
+	}
 	return pinned.snapshot.clone()
 }
 
@@ -80,7 +100,7 @@ func (p *Pins) MarkFinished(id uint64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if pinned, ok := p.byID[id]; ok {
-		pinned.isFinished = true
+		pinned.state = pinFinished
 		p.byID[id] = pinned
 	}
 }
@@ -95,11 +115,11 @@ func (p *Pins) Remove(id uint64) {
 	}
 }
 
-// Trim enforces the timeouts and limits, and drops the pins that would expire first.
+// Trim enforces the timeouts and limits.
 // It does not block, and should be called several times a second.
 func (p *Pins) Trim(isDiskLow bool) {
 	now, retainedBytes, isRetained := p.runtime.Elapsed(), int64(0), map[*memtable.Table]bool{}
-	for index, pinned := range p.listByExpiry() {
+	for index, pinned := range p.listByPriority() {
 		tables, addedBytes := pinned.snapshot.listFlushedTables(), int64(0)
 		for _, table := range tables {
 			if !isRetained[table] {
@@ -120,20 +140,20 @@ func (p *Pins) Trim(isDiskLow bool) {
 
 // removeStore follows the start of the store's Close, which waits for its snapshots.
 func (p *Pins) removeStore(store *Store) {
-	for _, pinned := range p.listByExpiry() {
+	for _, pinned := range p.listByPriority() {
 		if pinned.snapshot.files.store == store {
 			p.Remove(pinned.id)
 		}
 	}
 }
 
-// listByExpiry returns the pin that expires last first, in an order that a simulation can repeat.
-func (p *Pins) listByExpiry() []pin {
+// listByPriority returns the pin to evict last first, in an order that a simulation can repeat.
+func (p *Pins) listByPriority() []pin {
 	p.mu.Lock()
 	pins := slices.Collect(maps.Values(p.byID))
 	p.mu.Unlock()
 	slices.SortFunc(pins, func(a, b pin) int {
-		return cmp.Or(cmp.Compare(b.getExpiry(false), a.getExpiry(false)), cmp.Compare(a.id, b.id))
+		return cmp.Or(cmp.Compare(b.state, a.state), cmp.Compare(b.advanceTime, a.advanceTime), cmp.Compare(a.id, b.id))
 	})
 	return pins
 }

@@ -1,6 +1,7 @@
 package storage_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -20,8 +21,10 @@ func (f *fixture) pinSnapshot() uint64 {
 	return f.Engine.Pins.Add(snapshot, keys.Range{End: []byte("z")})
 }
 
-func (f *fixture) isPinned(id uint64) bool {
-	snapshot := f.Engine.Pins.Open(id, nil)
+func (f *fixture) isPinned(id uint64) bool { return f.continuePin(id, "") }
+
+func (f *fixture) continuePin(id uint64, key string) bool {
+	snapshot := f.Engine.Pins.Open(id, []byte(key))
 	if snapshot != nil {
 		snapshot.Close()
 	}
@@ -49,23 +52,46 @@ func TestPinOutlivesFlushesButNotItsStore(t *testing.T) {
 	require.False(t, f.isPinned(id))
 }
 
-func TestUnusedPinExpires(t *testing.T) {
-	for _, test := range []struct {
+func TestNoRequestsKeepPinIndefinitely(t *testing.T) {
+	getNoKey := func(int) string { return "" }
+	getSameKey := func(int) string { return "p#a" }
+	getNextKey := func(index int) string { return fmt.Sprintf("p#%05d", index) }
+	for name, test := range map[string]struct {
+		getKey                func(int) string
 		isDiskLow, isFinished bool
-		timeout               time.Duration
-	}{{false, false, 5 * time.Minute}, {true, false, 10 * time.Second}, {false, true, 10 * time.Second}} {
+		lifetime              time.Duration
+	}{
+		"unused":    {getNoKey, false, false, 30 * time.Second},
+		"repeated":  {getSameKey, false, false, 5 * time.Minute},
+		"advancing": {getNextKey, false, false, time.Hour},
+		"low disk":  {getNextKey, true, false, 10 * time.Second},
+		"finished":  {getNextKey, false, true, 10 * time.Second},
+	} {
 		f := createFixture(t, 1)
 		id := f.pinSnapshot()
 		if test.isFinished {
 			f.Engine.Pins.MarkFinished(id)
 		}
-		for _, delay := range []time.Duration{test.timeout - time.Second, test.timeout - time.Second, test.timeout + time.Second} {
-			f.Scheduler.RunFor(delay)
+		seconds := 0
+		for ; seconds < 4000 && f.continuePin(id, test.getKey(seconds)); seconds++ {
+			f.Scheduler.RunFor(time.Second)
 			f.Engine.Pins.Trim(test.isDiskLow)
-			require.Equal(t, delay < test.timeout, f.isPinned(id), "%+v", test)
 		}
+		require.InDelta(t, test.lifetime.Seconds(), seconds, 1, name)
 		f.close()
 	}
+}
+
+func TestUnusedPinsDoNotEvictContinuedPin(t *testing.T) {
+	f := createFixture(t, 1)
+	defer f.close()
+	id := f.pinSnapshot()
+	require.True(t, f.continuePin(id, "p#a"))
+	for range 5000 {
+		f.pinSnapshot()
+	}
+	f.Engine.Pins.Trim(false)
+	require.True(t, f.isPinned(id))
 }
 
 func TestPinsAreBoundedInCountAndMemory(t *testing.T) {

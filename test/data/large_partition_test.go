@@ -36,15 +36,15 @@ func startWithLargePartition(t *testing.T, nodeCount int) (*localcluster.Cluster
 func TestScanOfLargePartitionSeesWholeTransaction(t *testing.T) {
 	t.Parallel()
 	_, store := startWithLargePartition(t, 1)
-	ctx, versions := t.Context(), map[string]uint64{}
-	for record, err := range store.Scan(ctx, "p#", "") {
-		require.NoError(t, err)
-		if versions[record.Key] = record.Version; record.Key == "p#a" {
-			_, err = store.Txn(ctx, []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
-			require.NoError(t, err)
-		}
-	}
-	require.NotZero(t, versions["p#c"], "one transaction deleted p#a and p#c, and a scan returned %v", versions)
+	first, err := store.ScanSnapshotPage(t.Context(), "p#", "", "", 0)
+	require.NoError(t, err)
+	require.Len(t, first.Records, 2)
+	_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
+	require.NoError(t, err)
+	second, err := store.ScanSnapshotPage(t.Context(), first.NextStart, "", first.Cursor, 0)
+	require.NoError(t, err)
+	require.Len(t, second.Records, 1, "one transaction deleted p#a and p#c, and the first page has p#a")
+	require.Equal(t, "p#c", second.Records[0].Key)
 }
 
 func TestLaterResponsesOmitRecordThatExpiredBeforeRead(t *testing.T) {
@@ -65,20 +65,29 @@ func TestLaterResponsesOmitRecordThatExpiredBeforeRead(t *testing.T) {
 	require.Zero(t, records[2].Version)
 }
 
-func TestPageAfterSmallLimitIsNewRead(t *testing.T) {
+func TestPageFromNextStartIsCurrent(t *testing.T) {
 	t.Parallel()
-	_, store := startWithLargePartition(t, 1)
-	page, err := store.ScanPage(t.Context(), "p#", "", 1)
-	require.NoError(t, err)
-	require.True(t, page.Records[0].DividesPartition)
-	_, err = store.Put(t.Context(), "p#b", []byte("new"))
-	require.NoError(t, err)
-	page, err = store.ScanPage(t.Context(), page.NextStart, "", 1)
-	require.NoError(t, err)
-	require.Len(t, page.Records[0].Value, len("new"))
+	cluster, store := startWithLargePartition(t, 1)
+	for _, limit := range []int{0, 2, pb.DefaultScanLimit} {
+		first, err := store.ScanPage(t.Context(), "p#", "", limit)
+		require.NoError(t, err)
+		unary, err := pb.NewKVClient(cluster.Admin()).Scan(t.Context(), &pb.ScanRequest{Start: []byte("p#"), Limit: uint32(limit)})
+		require.NoError(t, err)
+		pinned, err := store.ScanSnapshotPage(t.Context(), "p#", "", "", limit)
+		require.NoError(t, err)
+		version, err := store.Put(t.Context(), "p#c", nil)
+		require.NoError(t, err)
+		for _, start := range []string{first.NextStart, string(unary.NextStart), pinned.NextStart} {
+			second, err := store.ScanPage(t.Context(), start, "", limit)
+			require.NoError(t, err)
+			require.Equal(t, version, second.Records[0].Version)
+		}
+		require.True(t, first.DividesPartition && first.Records[1].DividesPartition && unary.DividesPartition)
+		require.False(t, pinned.DividesPartition)
+	}
 }
 
-func TestKnownBugPagesWithSmallLimitSeeHalfOfTransaction(t *testing.T) {
+func TestKnownBugSeparatePagesSeeHalfOfTransaction(t *testing.T) {
 	t.Parallel()
 	_, store := startWithLargePartition(t, 1)
 	first, err := store.ScanPage(t.Context(), "p#", "", 2)
@@ -95,24 +104,24 @@ func TestScanAfterElectionContinuesOrReportsLostSnapshot(t *testing.T) {
 	t.Parallel()
 	cluster, store := startWithLargePartition(t, 3)
 	ctx := harness.NewContext(t)
-	first, err := store.ScanPage(ctx, "p#", "", 0)
+	first, err := store.ScanSnapshotPage(ctx, "p#", "", "", 0)
 	require.NoError(t, err)
 	for index := range 3 {
 		require.NoError(t, cluster.Kill(index))
 		require.NoError(t, cluster.Restart(ctx, index))
 	}
-	second, err := store.ScanPage(ctx, first.NextStart, "", 0)
+	second, err := store.ScanSnapshotPage(ctx, first.NextStart, "", first.Cursor, 0)
 	require.NoError(t, err)
 	require.Equal(t, "p#c", second.Records[0].Key)
 
 	_, err = store.Txn(ctx, []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
 	require.NoError(t, err)
-	_, err = store.ScanPage(ctx, first.NextStart, "", 0)
+	_, err = store.ScanSnapshotPage(ctx, first.NextStart, "", first.Cursor, 0)
 	require.ErrorIs(t, err, client.ErrSnapshotLost)
 	require.ErrorContains(t, err, `partition "p#"`)
 	// A unary call is not retried while the restarted nodes reconnect.
 	for isRetryable := true; isRetryable; isRetryable = status.Code(err) == codes.Unavailable {
-		_, err = pb.NewKVClient(cluster.Admin()).Scan(ctx, &pb.ScanRequest{Start: []byte(first.NextStart)})
+		_, err = pb.NewKVClient(cluster.Admin()).Scan(ctx, &pb.ScanRequest{Start: []byte(first.NextStart), Cursor: []byte(first.Cursor)})
 	}
 	require.Equal(t, codes.Aborted, status.Code(err), err)
 }
@@ -150,7 +159,7 @@ func TestEveryReaderTakesLargePartitionFromOneSnapshot(t *testing.T) {
 					}
 				})
 			}
-			readers := listScanReaders(t, cluster, store)
+			readers := listScanReaders(t, cluster, store, len(keys))
 			if len(keys) <= pb.MaxBatchGetKeys {
 				readers = append(readers, slices.Repeat(listBatchReaders(t, cluster, store, keys), 4)...)
 			}
@@ -202,28 +211,28 @@ func executeOnStream(t *testing.T, cluster *localcluster.Cluster, request *pb.Re
 	}
 }
 
-func listScanReaders(t *testing.T, cluster *localcluster.Cluster, store *client.Client) []partitionReader {
+func listScanReaders(t *testing.T, cluster *localcluster.Cluster, store *client.Client, recordCount int) []partitionReader {
 	readers := []partitionReader{
 		{"Scan", func() []string { return listVersions(scanAll(t, store)) }},
 		{"streamed scan", func() (versions []string) {
-			for start := []byte("p#"); len(start) > 0; {
-				page := executeOnStream(t, cluster, &pb.Request{Scan: &pb.ScanRequest{Start: start}})
-				versions, start = appendVersions(versions, page.Records), page.NextStart
+			for page := (&pb.Response{NextStart: []byte("p#")}); len(page.NextStart) > 0; {
+				page = executeOnStream(t, cluster, &pb.Request{Scan: &pb.ScanRequest{Start: page.NextStart, Cursor: page.Cursor, PinSnapshot: true}})
+				versions = appendVersions(versions, page.Records)
 			}
 			return versions
 		}},
 	}
-	for _, limit := range []uint32{0, pb.DefaultScanLimit} {
+	for _, limit := range []uint32{0, 500} {
 		readers = append(readers, partitionReader{fmt.Sprint("unary Scan with limit ", limit), func() (versions []string) {
-			for start := []byte("p#"); len(start) > 0; {
-				page, err := pb.NewKVClient(cluster.Admin()).Scan(t.Context(), &pb.ScanRequest{Start: start, Limit: limit})
+			for request := (&pb.ScanRequest{Start: []byte("p#"), Limit: limit, PinSnapshot: true}); len(request.Start) > 0; {
+				page, err := pb.NewKVClient(cluster.Admin()).Scan(t.Context(), request)
 				require.NoError(t, err)
-				versions, start = appendVersions(versions, page.Records), page.NextStart
+				versions, request.Start, request.Cursor = appendVersions(versions, page.Records), page.NextStart, page.Cursor
 			}
 			return versions
 		}})
 	}
-	for _, command := range [][]string{{"scan", "--output", "json"}, {"export"}} {
+	for _, command := range [][]string{{"scan", "--output", "json"}, {"scan", "--output", "json", "--limit", fmt.Sprint(recordCount)}, {"export"}} {
 		readers = append(readers, partitionReader{command[0], func() (versions []string) {
 			for line := range strings.Lines(harness.RunOn(t, cluster, command...).RequireSuccess(t)) {
 				var record struct{ Version json.Number }

@@ -579,15 +579,18 @@ func (x *BatchGetResponse) GetRecords() []*Record {
 
 type ScanRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Inclusive: a key, or the next_start of the previous page.
+	// Inclusive.
 	Start []byte `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Exclusive; empty means no upper bound.
 	End []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	// The most records in the page; zero means 1000 plus the rest of the last
 	// partition. A page divides a partition only if that alone exceeds a limit.
-	// The next page then continues the same snapshot, unless this one holds
-	// exactly limit records, and limit is below 1000.
-	Limit         uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// If the page ends inside a partition, keep its snapshot and return a cursor.
+	PinSnapshot bool `protobuf:"varint,4,opt,name=pin_snapshot,json=pinSnapshot,proto3" json:"pin_snapshot,omitempty"`
+	// The cursor of the page whose next_start is start. The rest of that partition is then read
+	// from the same snapshot, so it is not current. It implies pin_snapshot.
+	Cursor        []byte `protobuf:"bytes,5,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -643,14 +646,32 @@ func (x *ScanRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *ScanRequest) GetPinSnapshot() bool {
+	if x != nil {
+		return x.PinSnapshot
+	}
+	return false
+}
+
+func (x *ScanRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
 type ScanResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Records []*Record              `protobuf:"bytes,1,rep,name=records,proto3" json:"records,omitempty"`
 	// The start of the next page; empty after the last page. A page may be short.
-	// Pass it back unchanged: inside a partition, it also names the snapshot.
-	NextStart     []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextStart []byte `protobuf:"bytes,2,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// With pin_snapshot: set if next_start is inside a partition.
+	Cursor []byte `protobuf:"bytes,3,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// next_start is inside a partition, and there is no cursor. The next page is a
+	// new read, so the two may each hold part of a transaction.
+	DividesPartition bool `protobuf:"varint,4,opt,name=divides_partition,json=dividesPartition,proto3" json:"divides_partition,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanResponse) Reset() {
@@ -695,6 +716,20 @@ func (x *ScanResponse) GetNextStart() []byte {
 		return x.NextStart
 	}
 	return nil
+}
+
+func (x *ScanResponse) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ScanResponse) GetDividesPartition() bool {
+	if x != nil {
+		return x.DividesPartition
+	}
+	return false
 }
 
 // A field that the kind does not use must be unset.
@@ -2002,8 +2037,12 @@ type Response struct {
 	// Get: one record for each key of the handled prefix. Scan: the page.
 	Records   []*Record `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
 	NextStart []byte    `protobuf:"bytes,8,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	// Scan: as in ScanResponse.
+	Cursor           []byte `protobuf:"bytes,24,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	DividesPartition bool   `protobuf:"varint,25,opt,name=divides_partition,json=dividesPartition,proto3" json:"divides_partition,omitempty"`
 	// Get: set if the prefix ends inside a partition, or the request named this snapshot.
 	// Send it with the remaining keys if the first of them is in the last record's partition.
+	// Scan: set if the page continues the request's cursor.
 	SnapshotId uint64 `protobuf:"fixed64,21,opt,name=snapshot_id,json=snapshotId,proto3" json:"snapshot_id,omitempty"`
 	// Load: the length of the handled prefix.
 	LoadedCount uint32 `protobuf:"varint,9,opt,name=loaded_count,json=loadedCount,proto3" json:"loaded_count,omitempty"`
@@ -2105,6 +2144,20 @@ func (x *Response) GetNextStart() []byte {
 		return x.NextStart
 	}
 	return nil
+}
+
+func (x *Response) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *Response) GetDividesPartition() bool {
+	if x != nil {
+		return x.DividesPartition
+	}
+	return false
 }
 
 func (x *Response) GetSnapshotId() uint64 {
@@ -2767,15 +2820,19 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\vsnapshot_id\x18\x02 \x01(\x06R\n" +
 	"snapshotId\"@\n" +
 	"\x10BatchGetResponse\x12,\n" +
-	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"K\n" +
+	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\"\x86\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"[\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12!\n" +
+	"\fpin_snapshot\x18\x04 \x01(\bR\vpinSnapshot\x12\x16\n" +
+	"\x06cursor\x18\x05 \x01(\fR\x06cursor\"\xa0\x01\n" +
 	"\fScanResponse\x12,\n" +
 	"\arecords\x18\x01 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x02 \x01(\fR\tnextStart\"\xee\x01\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart\x12\x16\n" +
+	"\x06cursor\x18\x03 \x01(\fR\x06cursor\x12+\n" +
+	"\x11divides_partition\x18\x04 \x01(\bR\x10dividesPartition\"\xee\x01\n" +
 	"\tCondition\x12.\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1a.splitkv.v1.Condition.KindR\x04kind\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -2914,7 +2971,7 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"generation\x18\x06 \x01(\x04R\n" +
 	"generation\x12!\n" +
 	"\fremaining_ms\x18\a \x01(\rR\vremainingMs\x12&\n" +
-	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\xda\x04\n" +
+	"\x0frelay_advice_id\x18\b \x01(\rR\rrelayAdviceId\"\x9f\x05\n" +
 	"\bResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x13.splitkv.v1.OutcomeR\aoutcome\x12\x18\n" +
@@ -2924,7 +2981,9 @@ const file_api_splitkv_v1_kv_proto_rawDesc = "" +
 	"\afailure\x18\x06 \x01(\v2\x13.splitkv.v1.FailureR\afailure\x12,\n" +
 	"\arecords\x18\a \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\b \x01(\fR\tnextStart\x12\x1f\n" +
+	"next_start\x18\b \x01(\fR\tnextStart\x12\x16\n" +
+	"\x06cursor\x18\x18 \x01(\fR\x06cursor\x12+\n" +
+	"\x11divides_partition\x18\x19 \x01(\bR\x10dividesPartition\x12\x1f\n" +
 	"\vsnapshot_id\x18\x15 \x01(\x06R\n" +
 	"snapshotId\x12!\n" +
 	"\floaded_count\x18\t \x01(\rR\vloadedCount\x12/\n" +

@@ -159,11 +159,14 @@ func (r *BatchGetRequest) validate() error {
 }
 
 func (r *ScanRequest) validate() error {
-	switch start := keys.StripCursor(r.Start); {
-	case max(len(start), len(r.End)) > keys.MaxBoundBytes:
-		return fmt.Errorf("scan bound is %d bytes; the limit is %d", max(len(start), len(r.End)), keys.MaxBoundBytes)
-	case len(r.End) > 0 && bytes.Compare(start, r.End) > 0:
-		return fmt.Errorf("scan start %.100q is after end %.100q", start, r.End)
+	switch cursor, isCursor := keys.DecodeCursor(r.Cursor, r.Start); {
+	// A resume key is one byte longer than the last key of its page.
+	case max(len(r.Start), len(r.End)) > MaxKeyBytes+1:
+		return fmt.Errorf("scan bound is %d bytes; the limit is %d", max(len(r.Start), len(r.End)), MaxKeyBytes+1)
+	case len(r.End) > 0 && bytes.Compare(r.Start, r.End) > 0:
+		return fmt.Errorf("scan start %.100q is after end %.100q", r.Start, r.End)
+	case len(r.Cursor) > 0 && (!isCursor || len(cursor.Start) > MaxKeyBytes+1):
+		return fmt.Errorf("scan cursor is not that of a page whose next_start is %.100q", r.Start)
 	case r.Limit > MaxScanLimit:
 		return fmt.Errorf("scan limit is %d; the maximum is %d", r.Limit, MaxScanLimit)
 	}

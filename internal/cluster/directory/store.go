@@ -125,8 +125,7 @@ func (s *store) scan(start []byte, c *contents, done func(*contents)) {
 		case ids.Term(s.head.Term) > s.term:
 			s.close()
 		case len(response.NextStart) > 0:
-			// The fence excludes other writers, and execute would retry a lost cursor forever.
-			s.scan(keys.StripCursor(response.NextStart), c, done)
+			s.scan(response.NextStart, c, done)
 		default:
 			done(c)
 		}

@@ -143,19 +143,20 @@ func groupByShard(routes *routing.Table, batch [][]byte) (groups [][]int) {
 }
 
 func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.ScanResponse, error) {
-	if err := convertInvalid(pb.ValidateKnownFields(request)); err != nil {
+	if err := validate(&pb.Request{Scan: request}); err != nil {
 		return nil, err
 	}
 	limit := int(cmp.Or(request.Limit, pb.DefaultScanLimit))
-	page, size := &pb.ScanResponse{NextStart: request.Start}, 0
+	page, size := &pb.ScanResponse{NextStart: request.Start, Cursor: request.Cursor}, 0
+	pinsSnapshot := request.PinSnapshot || len(request.Cursor) > 0
 	partial := &partialResult{caller: getCaller(ctx).connection}
 	defer partial.release()
 	for range maxScanPageReads {
-		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: request.Limit}
+		scan := &pb.ScanRequest{Start: page.NextStart, End: request.End, Limit: request.Limit, PinSnapshot: pinsSnapshot, Cursor: page.Cursor}
 		if len(page.Records) > 0 {
-			scan.Limit = uint32(limit - len(page.Records))
+			scan.Limit, scan.PinSnapshot = uint32(limit-len(page.Records)), false
 		}
-		response, err := k.read(ctx, &pb.Request{Scan: scan}, partial)
+		response, err := k.readPage(ctx, scan, partial)
 		if err != nil {
 			return nil, err
 		}
@@ -163,7 +164,7 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 			break // the next page may hold that partition whole
 		}
 		partial.addResponse(response)
-		page.Records, page.NextStart = append(page.Records, response.Records...), response.NextStart
+		page.Records, page.NextStart, page.Cursor = append(page.Records, response.Records...), response.NextStart, response.Cursor
 		if size += response.SizeVT(); size >= scanPageBytes || len(page.Records) >= limit || len(page.NextStart) == 0 {
 			break
 		}
@@ -171,5 +172,17 @@ func (k *kvService) Scan(ctx context.Context, request *pb.ScanRequest) (*pb.Scan
 			break // absent rows have used up the work of one page
 		}
 	}
+	page.DividesPartition = !keys.IsPartitionBoundary(page.NextStart) && len(page.Cursor) == 0
 	return page, nil
+}
+
+func (k *kvService) readPage(ctx context.Context, request *pb.ScanRequest, partial *partialResult) (_ *pb.Response, err error) {
+	response := partitionread.ReadPage(request, func(scan *pb.ScanRequest) (response *pb.Response) {
+		response, err = k.read(ctx, &pb.Request{Scan: scan}, partial)
+		return response
+	})
+	if response.GetFailure().GetSnapshotLost() {
+		return nil, status.Error(codes.Aborted, response.Failure.Message)
+	}
+	return response, err
 }

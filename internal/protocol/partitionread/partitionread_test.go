@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
-	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 func TestReadBatchContinuesOneSnapshot(t *testing.T) {
@@ -45,25 +44,38 @@ func TestReadBatchContinuesOneSnapshot(t *testing.T) {
 	}
 }
 
+func TestEarlierReleaseServesFirstPageAndLosesSnapshot(t *testing.T) {
+	for _, refusesFields := range []bool{false, true} {
+		execute := func(scan *pb.ScanRequest) *pb.Response {
+			if refusesFields && (scan.PinSnapshot || len(scan.Cursor) > 0) {
+				return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: pb.Failure_REASON_INVALID}}
+			}
+			return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
+		}
+		require.Equal(t, pb.Outcome_OUTCOME_APPLIED, ReadPage(&pb.ScanRequest{PinSnapshot: true}, execute).Outcome)
+		require.True(t, ReadPage(&pb.ScanRequest{Cursor: []byte("cursor")}, execute).Failure.GetSnapshotLost())
+	}
+}
+
 func TestJoinPagesRestartsOnlyAtPartitionStart(t *testing.T) {
-	cursor := string(keys.Cursor{Start: []byte("p#"), LastKey: []byte("p#a")}.Encode([]byte("p#b")))
-	joinPages := func(start string, lossCount int) ([]int, error) {
+	first, cursor := Position{Start: "p#"}, Position{Start: "p#b", Cursor: "cursor"}
+	joinPages := func(start Position, lossCount int) ([]int, error) {
 		requestCount := 0
-		records, _, err := JoinPages(start, func(start string) ([]int, string, error) {
+		records, _, err := JoinPages(start, 0, func(start Position, _ int) ([]int, Position, error) {
 			if requestCount++; start == cursor && lossCount > 0 {
 				lossCount--
-				return nil, "", ErrSnapshotLost
+				return nil, Position{}, ErrSnapshotLost
 			}
 			return []int{requestCount}, cursor, nil
 		})
 		return records, err
 	}
-	records, err := joinPages("p#", 1)
+	records, err := joinPages(first, 1)
 	require.NoError(t, err)
 	require.Len(t, records, maxJoinedPageCount)
 	require.Equal(t, 3, records[0])
 	_, err = joinPages(cursor, 1)
 	require.ErrorIs(t, err, ErrSnapshotLost)
-	_, err = joinPages("p#", maxRestartCount+1)
+	_, err = joinPages(first, maxRestartCount+1)
 	require.ErrorIs(t, err, ErrSnapshotLost)
 }

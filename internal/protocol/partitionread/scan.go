@@ -2,38 +2,65 @@ package partitionread
 
 import (
 	"errors"
+	"fmt"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
 // maxJoinedPageCount pages hold about 64 MiB of keys and values, or 320,000 records.
 const maxJoinedPageCount = 32
 
-// JoinPages reads the page at start and, if that ends at a cursor, the next ones too. So the snapshot
-// of a partition of up to maxJoinedPageCount pages does not wait for a slow consumer, and its loss is no error.
-// Beside an error, it returns the pages before the one that failed.
-func JoinPages[Record any](
-	start string, readPage func(start string) (_ []Record, nextStart string, _ error),
-) (joined []Record, nextStart string, _ error) {
-	nextStart = start
-	for pageCount, restartCount := 0, 0; pageCount == 0 || pageCount < maxJoinedPageCount && IsCursor(nextStart); {
-		records, next, err := readPage(nextStart)
-		switch {
-		case errors.Is(err, ErrSnapshotLost) && !IsCursor(start) && restartCount < maxRestartCount:
-			joined, nextStart, pageCount, restartCount = nil, start, 0, restartCount+1
-		case err != nil:
-			return joined, nextStart, err
-		case pageCount == 0:
-			joined, nextStart, pageCount = records, next, 1
-		default:
-			joined, nextStart, pageCount = append(joined, records...), next, pageCount+1
-		}
-	}
-	return joined, nextStart, nil
+// Position is where a scan continues. Start is empty after the last page, and Cursor if the next page is a new read.
+type Position struct{ Start, Cursor string }
+
+// NewLostResponse rejects a read that continues a lost snapshot of key's partition.
+func NewLostResponse(key []byte) *pb.Response {
+	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{
+		Reason: pb.Failure_REASON_INVALID, SnapshotLost: true,
+		Message: fmt.Sprintf("the snapshot of partition %.100q was lost to a change of leader, a split or the node's limits; "+
+			"discard the partition's records and read it again from its start", keys.Partition(key)),
+	}}
 }
 
-// IsCursor reports whether a scan from start continues the snapshot of an earlier page.
-func IsCursor(start string) bool {
-	_, ok := keys.DecodeCursor([]byte(start))
-	return ok
+// ReadPage executes a valid request. A node of an earlier release rejects or ignores pin_snapshot
+// and cursor. It then serves a first page without a cursor, and the snapshot of a later page is lost.
+func ReadPage(request *pb.ScanRequest, execute func(*pb.ScanRequest) *pb.Response) *pb.Response {
+	response := execute(request)
+	isRefused := response.GetFailure().GetReason() == pb.Failure_REASON_INVALID
+	isIgnored := response.GetOutcome() == pb.Outcome_OUTCOME_APPLIED && response.SnapshotId == 0
+	switch {
+	case len(request.Cursor) > 0 && (isRefused || isIgnored):
+		return NewLostResponse(request.Start)
+	case request.PinSnapshot && isRefused:
+		return execute(&pb.ScanRequest{Start: request.Start, End: request.End, Limit: request.Limit})
+	}
+	return response
+}
+
+// JoinPages reads the page at start and, while it gets a cursor, the next ones too. So the snapshot
+// of a partition of up to maxJoinedPageCount pages does not wait for a slow consumer, and its loss is no error.
+// It reads at most limit records, unless limit is zero.
+func JoinPages[Record any](
+	start Position, limit int, readPage func(_ Position, pageLimit int) (_ []Record, next Position, _ error),
+) (joined []Record, next Position, _ error) {
+	next = start
+	for pageCount, restartCount := 0, 0; ; {
+		records, position, err := readPage(next, min(max(limit-len(joined), 0), pb.MaxScanLimit))
+		switch {
+		case errors.Is(err, ErrSnapshotLost) && start.Cursor == "" && restartCount < maxRestartCount:
+			joined, next, pageCount, restartCount = nil, start, 0, restartCount+1
+			continue
+		case err != nil:
+			return nil, Position{}, err
+		case pageCount == 0:
+			joined = records
+		default:
+			joined = append(joined, records...)
+		}
+		next, pageCount = position, pageCount+1
+		if next.Cursor == "" || pageCount == maxJoinedPageCount || limit > 0 && len(joined) >= limit {
+			return joined, next, nil
+		}
+	}
 }

@@ -35,8 +35,8 @@ type Reader struct {
 }
 
 // Read answers the part of a get or scan that the shard owns. The part ends between
-// partitions if it can, and otherwise names Source for the next request. A request
-// that continues a partition reads no other, because its snapshot may be old.
+// partitions if it can. Otherwise a get, or a scan that asks for it, names Source for the next request.
+// A request that continues a snapshot reads only one partition, because the snapshot may be old.
 func (r *Reader) Read(request *pb.Request) (*pb.Response, error) {
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
 	if request.Get != nil {
@@ -109,14 +109,14 @@ func trimPartition(records []*pb.Record, partition []byte) []*pb.Record {
 
 func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 	requested := keys.Range{Start: request.Start, End: request.End}
-	cursor, isContinued := keys.DecodeCursor(request.Start)
+	cursor, isContinued := keys.DecodeCursor(request.Cursor, request.Start)
 	if isContinued {
-		requested.Start = keys.Successor(cursor.LastKey)
-		requested = requested.Intersect(keys.Range{End: keys.PrefixEnd(keys.Partition(cursor.LastKey))})
+		response.SnapshotId = cursor.SnapshotID
+		requested = requested.Intersect(keys.Range{End: keys.PrefixEnd(keys.Partition(request.Start))})
 	}
 	if isContinued && r.SnapshotID == 0 {
-		if matches, err := r.matchesCursor(cursor); err != nil || !matches {
-			rejectLostSnapshot(response, cursor.LastKey)
+		if matches, err := r.matchesCursor(cursor, request.Start); err != nil || !matches {
+			rejectLostSnapshot(response, request.Start)
 			return err
 		}
 	}
@@ -128,7 +128,11 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 		return err
 	}
 	response.Records, response.NextStart = page.records, page.nextStart
-	if !page.needsCursor {
+	if keys.IsPartitionBoundary(page.nextStart) {
+		return nil
+	}
+	if !request.PinSnapshot && !isContinued {
+		response.DividesPartition = true
 		return nil
 	}
 	snapshotID, err := r.pinSource()
@@ -142,8 +146,8 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 	for _, record := range page.records {
 		digest.addRecord(record.Key, record.Version)
 	}
-	cursor.LastKey, cursor.Digest, cursor.SnapshotID = page.lastKey, digest.sum, snapshotID
-	response.NextStart = cursor.Encode(page.nextStart)
+	cursor.Digest, cursor.SnapshotID = digest.sum, snapshotID
+	response.Cursor = cursor.Encode(page.nextStart)
 	return nil
 }
 

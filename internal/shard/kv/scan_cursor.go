@@ -2,11 +2,11 @@ package kv
 
 import (
 	"encoding/binary"
-	"fmt"
 	"hash/crc64"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 )
 
 // maxVerificationCost bounds the rows that one request reads again for a cursor whose snapshot is lost.
@@ -31,16 +31,16 @@ func GetSnapshotID(request *pb.Request) uint64 {
 	if request.Get != nil {
 		return request.Get.SnapshotId
 	}
-	cursor, _ := keys.DecodeCursor(request.Scan.Start)
+	cursor, _ := keys.DecodeCursor(request.Scan.Cursor, request.Scan.Start)
 	return cursor.SnapshotID
 }
 
-// matchesCursor reports whether Source holds exactly the records that the pages before cursor returned.
+// matchesCursor reports whether Source holds exactly the records that the pages before nextStart returned.
 // Those pages and the later ones are then one scan of Source.
-func (r *Reader) matchesCursor(cursor keys.Cursor) (bool, error) {
+func (r *Reader) matchesCursor(cursor keys.Cursor, nextStart []byte) (bool, error) {
 	var digest recordDigest
 	cost := 0
-	err := r.scanRecords(keys.Range{Start: cursor.Start, End: keys.Successor(cursor.LastKey)}, func(key []byte, stored record) bool {
+	err := r.scanRecords(keys.Range{Start: cursor.Start, End: nextStart}, func(key []byte, stored record) bool {
 		if stored.isPresent() {
 			digest.addRecord(key, uint64(stored.version))
 		}
@@ -51,9 +51,6 @@ func (r *Reader) matchesCursor(cursor keys.Cursor) (bool, error) {
 }
 
 func rejectLostSnapshot(response *pb.Response, key []byte) {
-	response.Outcome, response.Failure = pb.Outcome_OUTCOME_REJECTED, &pb.Failure{
-		Reason: pb.Failure_REASON_INVALID, SnapshotLost: true,
-		Message: fmt.Sprintf("the snapshot of partition %.100q was lost to a change of leader, a split or the node's limits; "+
-			"discard the partition's records and read it again from its start", keys.Partition(key)),
-	}
+	lost := partitionread.NewLostResponse(key)
+	response.Outcome, response.Failure = lost.Outcome, lost.Failure
 }

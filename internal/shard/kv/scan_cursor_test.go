@@ -46,13 +46,13 @@ func TestAbsentRowsEndPageButNotSnapshot(t *testing.T) {
 	} {
 		reader := Reader{Source: source, LogTime: 2, PinSource: func() uint64 { return snapshotID }}
 		var records []*pb.Record
-		for request := (&pb.Request{Scan: &pb.ScanRequest{End: []byte("p$")}}); ; {
+		for request := (&pb.Request{Scan: &pb.ScanRequest{End: []byte("p$"), PinSnapshot: true}}); ; {
 			source.visitedCount = 0
 			response, err := reader.Read(request)
 			require.NoError(t, err)
 			require.LessOrEqual(t, source.visitedCount, maxVisitedCount)
 			records = append(records, response.Records...)
-			if request.Scan.Start = response.NextStart; len(response.NextStart) == 0 {
+			if request.Scan.Start, request.Scan.Cursor = response.NextStart, response.Cursor; len(response.NextStart) == 0 {
 				break
 			}
 			reader.SnapshotID = GetSnapshotID(request)
@@ -60,6 +60,16 @@ func TestAbsentRowsEndPageButNotSnapshot(t *testing.T) {
 		}
 		require.Len(t, records, 2)
 	}
+}
+
+func TestPlainPagePinsNothingAndReportsDivision(t *testing.T) {
+	// PinSource is nil, and a pin would first need a later log time.
+	reader := Reader{Source: &sparseSource{absentCount: 2 * pb.MaxSnapshotSkippedRows}, Now: 5, LatestExpiry: 9}
+	response, err := reader.Read(&pb.Request{Scan: &pb.ScanRequest{Start: []byte("p#b")}})
+	require.NoError(t, err)
+	require.Empty(t, response.Records)
+	require.Empty(t, response.Cursor)
+	require.True(t, response.DividesPartition)
 }
 
 func TestAbsentRowsLeaveLaterPartitionToNextPage(t *testing.T) {
@@ -76,13 +86,13 @@ func TestCursorOutlivesSnapshotOnlyIfReturnedRecordsAreUnchanged(t *testing.T) {
 	for _, key := range []string{"p#a", "p#c", "p#e", "p#g", "p#i", "p#k", "q#a"} {
 		s.storeLargestValue([]byte(key))
 	}
-	readPage := func(source mapSource, start []byte) *pb.Response {
+	readPage := func(source mapSource, previous *pb.Response) *pb.Response {
 		reader := Reader{Source: source, PinSource: func() uint64 { return 7 }}
-		response, err := reader.Read(&pb.Request{Scan: &pb.ScanRequest{Start: start}})
+		response, err := reader.Read(&pb.Request{Scan: &pb.ScanRequest{Start: previous.NextStart, Cursor: previous.Cursor, PinSnapshot: true}})
 		require.NoError(t, err)
 		return response
 	}
-	cursor := readPage(s.rows, readPage(s.rows, []byte("p#b")).NextStart).NextStart
+	second := readPage(s.rows, readPage(s.rows, &pb.Response{NextStart: []byte("p#b")}))
 	newRow := AppendRecordHeader(nil, 99, 0)
 	for _, test := range []struct {
 		key    string
@@ -90,11 +100,11 @@ func TestCursorOutlivesSnapshotOnlyIfReturnedRecordsAreUnchanged(t *testing.T) {
 		isLost bool
 	}{
 		{"p#a", newRow, false}, {"p#k", newRow, false}, {"p#d", nil, false},
-		{"p#b", newRow, true}, {"p#c", newRow, true}, {"p#e", nil, true}, {"p#f", newRow, true}, {"p#i", newRow, true},
+		{"p#b", newRow, true}, {"p#c", newRow, true}, {"p#e", nil, true}, {"p#f", newRow, true}, {"p#i", newRow, true}, {"p#j", newRow, true},
 	} {
 		changed := maps.Clone(s.rows)
 		changed[string(keys.AppendRecordKey(nil, []byte(test.key)))] = test.row
-		response := readPage(changed, cursor)
+		response := readPage(changed, second)
 		require.Equal(t, test.isLost, response.Failure.GetSnapshotLost(), test.key)
 		if !test.isLost {
 			require.Len(t, response.Records, 1)

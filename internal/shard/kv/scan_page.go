@@ -35,12 +35,6 @@ type scanPage struct {
 	partition           []byte
 	partitionOffset     int
 	hasEarlierPartition bool
-
-	// lastKey is that of the last row taken. For an absent row, it aliases skippedKey.
-	lastKey, skippedKey []byte
-	// needsCursor means that the page ends inside a partition whose snapshot the next page continues.
-	// One that fills a limit below the default is a complete read instead, and the next must not be stale.
-	needsCursor bool
 }
 
 func newScanPage(request *pb.ScanRequest) *scanPage {
@@ -65,15 +59,12 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 	case isFull && p.hasEarlierPartition:
 		p.records, p.nextStart = p.records[:p.partitionOffset], p.partition
 	case isFull:
-		p.nextStart, p.needsCursor = bytes.Clone(key), len(p.records) < p.maxCount || p.maxCount >= pb.DefaultScanLimit
+		p.nextStart = bytes.Clone(key)
 	case stored.isPresent():
 		p.records = append(p.records, p.copyRecord(key, stored))
 		p.byteCount += len(key) + len(stored.value)
-		p.lastKey = p.records[len(p.records)-1].Key
 	default:
 		p.skippedCount += getScanCost(key, stored)
-		p.skippedKey = append(p.skippedKey[:0], key...)
-		p.lastKey = p.skippedKey
 	}
 	return !isFull
 }

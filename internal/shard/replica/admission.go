@@ -25,7 +25,7 @@ var (
 // values, or the memory of a read's keys.
 func EstimateSize(request *pb.Request) int {
 	const resultBytes, rowBytes = 48, 24
-	size := resultBytes + len(request.Scan.GetStart()) + len(request.Scan.GetEnd())
+	size := resultBytes + len(request.Scan.GetStart()) + len(request.Scan.GetEnd()) + len(request.Scan.GetCursor())
 	for _, key := range request.Get.GetKeys() {
 		size += rowBytes + len(key)
 	}

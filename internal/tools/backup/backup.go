@@ -39,6 +39,7 @@ type Store interface {
 	MarkResultsMissing(ctx context.Context, duration time.Duration) error
 	BatchGet(ctx context.Context, keys ...string) ([]client.Record, error)
 	ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error)
+	ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error)
 	GetClusterTime() time.Time
 	Submit(request *pb.Request, timeout time.Duration, done func(*pb.Response))
 }

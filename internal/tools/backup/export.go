@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/base/keys"
+	"github.com/finchline/splitkv/internal/protocol/partitionread"
 	"github.com/finchline/splitkv/internal/tools/recordjson"
 )
 
@@ -18,14 +19,22 @@ import (
 func Export(ctx context.Context, store Store, span keys.Range, output io.Writer, progress *Progress) error {
 	group, ctx := errgroup.WithContext(ctx)
 	pages := make(chan []client.Record, 1) // One page is read while another is encoded.
+	readPage := func(position partitionread.Position, _ int) ([]client.Record, partitionread.Position, error) {
+		var page client.Page
+		err := repeatWhileOverloaded(ctx, func() (err error) {
+			page, err = store.ScanSnapshotPage(ctx, position.Start, string(span.End), position.Cursor, pb.MaxScanLimit)
+			return err
+		})
+		return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
+	}
 	group.Go(func() error {
 		defer close(pages)
-		for start := string(span.Start); ; {
-			page, err := scanPage(ctx, store, start, string(span.End), pb.MaxScanLimit)
+		for position := (partitionread.Position{Start: string(span.Start)}); ; {
+			records, next, err := partitionread.JoinPages(position, 0, readPage)
 			if err == nil {
-				err = sendValue(ctx, pages, page.Records)
+				err = sendValue(ctx, pages, records)
 			}
-			if start = page.NextStart; err != nil || start == "" {
+			if position = next; err != nil || next.Start == "" {
 				return err
 			}
 		}

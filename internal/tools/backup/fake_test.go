@@ -104,6 +104,10 @@ func (c *fakeCluster) ScanPage(_ context.Context, start, end string, limit int) 
 	return page, nil
 }
 
+func (c *fakeCluster) ScanSnapshotPage(ctx context.Context, start, end, _ string, limit int) (client.Page, error) {
+	return c.ScanPage(ctx, start, end, limit)
+}
+
 func (c *fakeCluster) GetClusterID(context.Context) (string, error) { return c.id, nil }
 
 func (c *fakeCluster) ListRoutes(_ context.Context, span keys.Range) ([]*pb.Route, error) {

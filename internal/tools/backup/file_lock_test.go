@@ -27,7 +27,7 @@ func (c hookedCluster) CaptureCluster(ctx context.Context) (*pb.CaptureClusterRe
 	return c.fakeCluster.CaptureCluster(ctx)
 }
 
-func (c hookedCluster) ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error) {
+func (c hookedCluster) ScanSnapshotPage(ctx context.Context, start, end, _ string, limit int) (client.Page, error) {
 	c.hook()
 	return c.fakeCluster.ScanPage(ctx, start, end, limit)
 }

@@ -125,7 +125,7 @@ func runImport(t *testing.T, store LineStore, input io.Reader, checkpointPath st
 // interruptedStore fails every scan that starts after the first page.
 type interruptedStore struct{ *fakeCluster }
 
-func (s interruptedStore) ScanPage(ctx context.Context, start, end string, _ int) (client.Page, error) {
+func (s interruptedStore) ScanSnapshotPage(ctx context.Context, start, end, _ string, _ int) (client.Page, error) {
 	if start != "" {
 		return client.Page{}, io.ErrUnexpectedEOF
 	}

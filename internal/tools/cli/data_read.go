@@ -80,20 +80,13 @@ Each partition is one snapshot; the whole scan is not.`,
 		}
 		return options.withClient(command.Context(), client.Config{}, func(store *client.Client) error {
 			output, scanner := bufio.NewWriter(command.OutOrStdout()), reportingScanner{store, command}
-			for start, remaining := string(span.Start), int(*limit); ; {
-				scanPage := scanner.ScanPage
-				if *limit > 0 && remaining < pb.MaxScanLimit {
-					scanPage = store.ScanPage // reads no record past --limit
-				}
-				page, err := scanPage(command.Context(), start, string(span.End), min(max(remaining, 0), pb.MaxScanLimit))
-				if *limit > 0 {
-					page.Records = page.Records[:min(len(page.Records), remaining)]
-				}
-				for _, record := range page.Records {
+			for position, remaining := (partitionread.Position{Start: string(span.Start)}), int(*limit); ; {
+				records, next, err := scanner.readRecords(command.Context(), position, string(span.End), max(remaining, 0))
+				for _, record := range records {
 					err = cmp.Or(err, options.printRecord(output, record))
 				}
-				start, remaining = page.NextStart, remaining-len(page.Records)
-				if err = cmp.Or(err, output.Flush()); err != nil || start == "" || *limit > 0 && remaining == 0 {
+				position, remaining = next, remaining-len(records)
+				if err = cmp.Or(err, output.Flush()); err != nil || next.Start == "" || *limit > 0 && remaining == 0 {
 					return err
 				}
 			}
@@ -102,25 +95,32 @@ Each partition is one snapshot; the whole scan is not.`,
 	return command
 }
 
-// reportingScanner is a client whose scans join the pages of a large partition, so that
-// a page can exceed limit, and call reportDividedPartitions.
+// reportingScanner is a client whose ScanSnapshotPage calls reportDividedPartitions.
 type reportingScanner struct {
 	*client.Client
 	command *cobra.Command
 }
 
-func (s reportingScanner) ScanPage(ctx context.Context, start, end string, limit int) (client.Page, error) {
-	records, nextStart, err := partitionread.JoinPages(start, func(start string) ([]client.Record, string, error) {
-		page, err := s.Client.ScanPage(ctx, start, end, limit)
-		return page.Records, page.NextStart, err
-	})
-	// An export outlasts overload, so it must keep the pages that it has read.
-	rejected, isRejected := errors.AsType[*client.RejectedError](err)
-	if keepsPages := isRejected && rejected.Reason == client.ReasonOverloaded && nextStart != start; err != nil && !keepsPages {
-		return client.Page{}, err
+func (s reportingScanner) ScanSnapshotPage(ctx context.Context, start, end, cursor string, limit int) (client.Page, error) {
+	page, err := s.Client.ScanSnapshotPage(ctx, start, end, cursor, limit)
+	reportDividedPartitions(s.command, page.Records)
+	return page, err
+}
+
+// readRecords returns the next records of a scan that ends after limit more, unless limit is zero.
+func (s reportingScanner) readRecords(
+	ctx context.Context, start partitionread.Position, end string, limit int,
+) ([]client.Record, partitionread.Position, error) {
+	if limit > 0 && limit <= pb.MaxScanLimit && start.Cursor == "" {
+		// One page usually completes the scan, and must then leave no pinned snapshot.
+		if page, err := s.ScanPage(ctx, start.Start, end, limit); !page.DividesPartition || len(page.Records) == limit {
+			return page.Records, partitionread.Position{Start: page.NextStart}, err
+		}
 	}
-	reportDividedPartitions(s.command, records)
-	return client.Page{Records: records, NextStart: nextStart}, nil
+	return partitionread.JoinPages(start, limit, func(position partitionread.Position, pageLimit int) ([]client.Record, partitionread.Position, error) {
+		page, err := s.ScanSnapshotPage(ctx, position.Start, end, position.Cursor, pageLimit)
+		return page.Records, partitionread.Position{Start: page.NextStart, Cursor: page.Cursor}, err
+	})
 }
 
 func reportDividedPartitions(command *cobra.Command, records []client.Record) {

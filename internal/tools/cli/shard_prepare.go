@@ -191,8 +191,7 @@ func (p *rangePreparation) chooseKeys(ctx context.Context, boundaries [][]byte, 
 			sample.addRow(record.Key)
 		}
 		p.progress.print(fmt.Sprintf("choosing keys: %d rows scanned", sample.rowCount))
-		// A sample needs no snapshot, so it must not fail with one.
-		if request.Start = keys.StripCursor(page.NextStart); len(request.Start) == 0 {
+		if request.Start = page.NextStart; len(request.Start) == 0 {
 			break
 		}
 	}
