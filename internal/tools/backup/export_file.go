@@ -95,8 +95,7 @@ func createMarker(path string) error {
 // findResumePoint returns the key of file's last whole line, and the offset and key at which to continue.
 // The last partition is exported again, because its rest, from a later scan, could tear a transaction.
 func findResumePoint(file *io.SectionReader) (keptBytes int64, lastKey, nextKey []byte, err error) {
-	tailOffset := max(file.Size()-3*maxLineBytes, 0)
-	tail, err := io.ReadAll(io.NewSectionReader(file, tailOffset, file.Size()))
+	tail, tailOffset, err := readTail(file, file.Size())
 	if err != nil {
 		return 0, nil, nil, err
 	}
@@ -106,8 +105,13 @@ func findResumePoint(file *io.SectionReader) (keptBytes int64, lastKey, nextKey 
 	}
 	for end > 0 {
 		start := bytes.LastIndexByte(tail[:end-1], '\n') + 1
-		if start == 0 && tailOffset > 0 && lastKey != nil {
-			break // No scan reads so large a partition from one snapshot.
+		if start == 0 && tailOffset > 0 && end < len(tail) {
+			// The line may start before the window.
+			if tail, tailOffset, err = readTail(file, tailOffset+int64(end)); err != nil {
+				return 0, nil, nil, err
+			}
+			end = len(tail)
+			continue
 		}
 		record, err := recordjson.ParseRecord(tail[start:end])
 		if err != nil {
@@ -117,14 +121,20 @@ func findResumePoint(file *io.SectionReader) (keptBytes int64, lastKey, nextKey 
 		if lastKey == nil {
 			lastKey = key
 		} else if !bytes.Equal(keys.Partition(key), keys.Partition(lastKey)) {
-			return tailOffset + int64(end), lastKey, keys.Successor(key), nil
+			// Not key's successor: a transaction may have added later keys to that partition.
+			return tailOffset + int64(end), lastKey, keys.Partition(lastKey), nil
 		}
-		end, nextKey = start, key
+		end = start
 	}
-	if tailOffset == 0 || lastKey == nil {
-		return 0, lastKey, nil, nil
-	}
-	return tailOffset + int64(end), lastKey, nextKey, nil
+	return 0, lastKey, nil, nil
+}
+
+// readTail returns a window of file that ends at endOffset, and has room for the longest line.
+func readTail(file io.ReaderAt, endOffset int64) (tail []byte, tailOffset int64, err error) {
+	tailOffset = max(endOffset-3*maxLineBytes, 0)
+	tail = make([]byte, endOffset-tailOffset)
+	_, err = io.ReadFull(io.NewSectionReader(file, tailOffset, endOffset-tailOffset), tail)
+	return tail, tailOffset, err
 }
 
 // checkFile returns an error unless the export that e describes wrote content.
