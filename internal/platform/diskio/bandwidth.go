@@ -1,6 +1,9 @@
 package diskio
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	intervalDuration = 100 * time.Millisecond
@@ -18,6 +21,7 @@ const (
 	// A shared disk has occasional stalls at any rate. Urgent work outgrows them by urgentIncrease for each interval.
 	urgentIncrease = 0.04
 	// The floor of the rate is a share of the peak, from minPeakShare to urgentPeakShare by the urgency.
+	// It exceeds minPeakShare only once pacing has ended the stalls, and stays below the rate that did so.
 	// Stalls that continue there have another cause, so pacing ends for the urgency's share of maxRetryDelay.
 	minPeakShare    = 0.25
 	urgentPeakShare = 0.6
@@ -74,6 +78,9 @@ type bandwidthEstimator struct {
 	wait time.Duration
 	// peakRate is the highest throughput of a window since the estimate began.
 	foregroundRate, throughput, peakRate float64
+	// unstalledRate is the rate at which pacing first ended the stalls, or zero. Under a cap
+	// of operations it is far below the peak, at which background I/O also took the log's operations.
+	unstalledRate float64
 	// startTime is when the estimate began, and failureTime when pacing last failed to end the stalls.
 	startTime, failureTime time.Duration
 	limitedTime, stallEnd  time.Duration
@@ -119,7 +126,7 @@ func (e *bandwidthEstimator) endIntervalIfDue(now time.Duration) {
 	case e.rate > 0:
 		e.peakRate = max(e.peakRate, e.throughput)
 		if !e.adjustRate(now, total) || now-e.limitedTime > idleTimeout {
-			e.rate, e.peakRate = 0, 0
+			e.rate, e.peakRate, e.unstalledRate = 0, 0, 0
 		}
 	case total.isSaturated() && !total.isLimited && !e.hasForeignStalls(now):
 		e.peakRate, e.startTime, e.limitedTime, e.failureTime, e.increaseCount = e.throughput, now, now, 0, 0
@@ -146,14 +153,19 @@ func (e *bandwidthEstimator) adjustRate(now time.Duration, total interval) (isVa
 	last := e.window[0]
 	switch {
 	case last.contendedCount > 0:
-		floor := max((minPeakShare+(urgentPeakShare-minPeakShare)*e.urgency)*e.peakRate, minRate)
+		urgentFloor := (minPeakShare + (urgentPeakShare-minPeakShare)*e.urgency) * e.peakRate
+		floor := max(min(urgentFloor, reachedShare*e.unstalledRate), minPeakShare*e.peakRate, minRate)
 		e.rate, e.increaseCount = max(decreaseFactor*e.rate, floor), 0
 		if e.rate == floor && e.throughput < reachedShare*e.peakRate {
-			e.failureTime = now
+			// The log may need more operations than when an old estimate began, so only a new one proves another cause.
+			if !e.isConfirmed() {
+				e.failureTime = now
+			}
 			return false
 		}
 		return !total.isSaturated() || e.throughput >= reachedShare*min(e.rate, e.peakRate)
 	case last.isLimited || e.isForegroundAtRate():
+		e.unstalledRate = cmp.Or(e.unstalledRate, e.rate)
 		e.increaseCount++
 		urgency := e.urgency
 		if e.isForegroundAtRate() {

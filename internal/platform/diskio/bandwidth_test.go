@@ -1,7 +1,6 @@
 package diskio
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -12,8 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const flushCategory = vfs.WriteCategoryUnspecified
@@ -169,9 +166,9 @@ func TestSlowSyncsAloneStartNoPacing(t *testing.T) {
 
 const cappedOperationsPerSecond, maxStalledShare = 800, 0.02
 
-func runLoadUnderOperationCap(t *testing.T, urgency float64) (load diskLoad) {
+func runLoadUnderOperationCap(t *testing.T, operationsPerSecond int64, urgency float64) (load diskLoad) {
 	synctest.Test(t, func(t *testing.T) {
-		disk, s := newCappedDisk(cappedOperationsPerSecond*maxPieceBytes, time.Millisecond/2)
+		disk, s := newCappedDisk(operationsPerSecond*maxPieceBytes, time.Millisecond/2)
 		disk.minOperationBytes = maxPieceBytes
 		s.SetUrgency(urgency)
 		runLoad(t, s, 15*time.Second, 1e6, flushCategory)
@@ -180,16 +177,31 @@ func runLoadUnderOperationCap(t *testing.T, urgency float64) (load diskLoad) {
 	return load
 }
 
-func TestCapOfOperationsIsFound(t *testing.T) {
+func requireOperationsShared(t *testing.T, operationsPerSecond int64, load diskLoad) {
 	const logOperationsPerSecond = 400
-	load := runLoadUnderOperationCap(t, 0)
 	require.Less(t, load.stalledShare, maxStalledShare)
-	require.Greater(t, load.rates[0], 0.7*(cappedOperationsPerSecond-logOperationsPerSecond)*(256<<10))
+	require.Greater(t, load.rates[0], 0.7*float64(operationsPerSecond-logOperationsPerSecond)*(256<<10))
 }
 
-func TestKnownBugUrgentFlushesStallLogUnderOperationCap(t *testing.T) {
-	share := runLoadUnderOperationCap(t, 1).stalledShare
-	knownbugs.ExpectFailure(t, "LOAD-14", share >= maxStalledShare, fmt.Sprintf("the log stalled for %.0f%% of the time", 100*share))
+func TestCapOfOperationsIsFound(t *testing.T) {
+	requireOperationsShared(t, cappedOperationsPerSecond, runLoadUnderOperationCap(t, cappedOperationsPerSecond, 0))
+}
+
+func TestUrgentFlushesDoNotStallLogUnderOperationCap(t *testing.T) {
+	for _, operationsPerSecond := range []int64{cappedOperationsPerSecond, 600} {
+		requireOperationsShared(t, operationsPerSecond, runLoadUnderOperationCap(t, operationsPerSecond, 1))
+	}
+}
+
+func TestUrgentFlushesYieldToLogThatNeedsMoreOperations(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk, s := newCappedDisk(cappedOperationsPerSecond*maxPieceBytes, 10*time.Millisecond)
+		disk.minOperationBytes = maxPieceBytes
+		runLoad(t, s, 2*confirmationDuration, 1e6, flushCategory)
+		disk.syncDuration = 0
+		runLoad(t, s, 3*time.Second, 1e6, flushCategory)
+		requireOperationsShared(t, cappedOperationsPerSecond, runLoad(t, s, 20*time.Second, 1e6, flushCategory))
+	})
 }
 
 func TestStallsOfAnotherProgramDoNotStarveUrgentFlushes(t *testing.T) {

@@ -161,6 +161,8 @@ func (l *limiter) getPieceBytes() int {
 	l.lockAndAdvance()
 	defer l.mu.Unlock()
 	if rate := l.bandwidth.rate; rate > 0 {
+		// A rate far below the peak suggests a cap of operations, of which smaller pieces would save none.
+		rate = max(rate, urgentPeakShare*l.bandwidth.peakRate)
 		return min(max(int(rate*pieceDuration.Seconds())/minPieceBytes, 1)*minPieceBytes, maxPieceBytes)
 	}
 	return maxPieceBytes
