@@ -10,6 +10,25 @@
 
 **Test.** `TestFlushDoesNotVoidCaptureThatWaitsForOtherShards` fails without the fix.
 
-**Cost.** A flush may wait for one checkpoint. The save still competes with the log for a saturated disk: in one run of the script the backup took 41 s and no write failed, but the slowest took 2.8 s, against 0.15 s before the backup.
+**Cost.** A flush may wait for one checkpoint.
 
-**Open.** `TestKnownBugCaptureSlowsWritesOnSaturatedDisk` shows that slowdown on one node, with 16 MB/s of writes on a disk of 29 MiB/s. In four of four runs, a write took over 0.5 s after the capture began. In three without a capture, the slowest took 0.13 s.
+## The save took the flushes' bandwidth
+
+**Symptom.** The script's backup then succeeded, but its slowest write took 2.8 to 5.8 s. On one node, with 16 MB/s of writes on a disk of 29 MiB/s, a write took over 0.5 s after the capture began in four of four runs, against 0.13 s without a capture.
+
+**Cause.** The save wrote every memory table, and a flush wrote it again. The flushes fell behind, memory filled, and pressure held the writes.
+
+**Fix.** A capture seals the active table. A node still links each shard at once. It then waits for the flush, links again, and writes only the rows that this checkpoint lacks. If the store freezes or closes, a flush fails, or the node stops, the wait ends and the first link is completed as before. A table is not sealed if it is smaller than the state, or behind four others, so void attempts cause no backlog. The flush starts with the save, or after 1 s, and so outside the pause.
+
+| Slowest write, s; a busy machine | Before | After | No backup |
+|---|---|---|---|
+| The script | 5.8, 4.7 | 1.9 | 1.8 |
+| One node | over 0.5 | 0.12, 0.17 | 0.13 |
+
+The script's load, with its flushes, exceeds its disks, so its writes slow after about 35 s even without a backup. Its backup took 26 s, and 40 s before.
+
+**Tests.** `TestSaveWritesOnlyRowsThatNoFlushHasWritten` and `TestRepeatedExportsCauseNoBacklog` cover the store, and `TestCaptureLinksFlushedRowsInsteadOfCopyingThem`, which fails without the fix, the node. `TestCaptureDoesNotSlowWritesOnSaturatedDisk` is the run on one node. It asserts a duration, so it needs `-assert-durations`.
+
+**Cost.** Each backup adds an early flush and a second checkpoint for each busy shard, on its leader.
+
+**Rejected on paper.** A lower priority for the save. On a disk that stays saturated, it would either still take the flushes' share or miss its timeout.

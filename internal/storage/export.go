@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
@@ -21,20 +22,28 @@ import (
 // unflushedPrefix starts the names of the table files that hold an Export's memory tables.
 const unflushedPrefix = "unflushed-"
 
+// exportFlushDelay keeps the flush of a TrySeal out of the pause in which other shards are captured.
+const exportFlushDelay = time.Second
+
 // ErrExportOvertaken means that a flush has taken the store's files past an Export.
 var ErrExportOvertaken = errors.New("a later flush overtook the export")
 
-// Export is the state of a store at one mark, to be copied without a flush.
-// On an overloaded disk, a flush may wait for many seconds.
+// Export is the state of a store at one mark. It holds the memory tables, so it can be copied even if they are never flushed.
 type Export struct {
 	store  *Store
 	record stateRecord
 	views  []memtable.View // newest first
 	spans  []keys.Span
+	// Files that are durable at sealedIndex hold the rows of all views but the first activeViewCount.
+	sealedIndex     ids.Index
+	activeViewCount int
 
 	directory string // set by Reserve
 	isLinked  bool
 	linkErr   error
+	// Only the store's I/O queue uses these.
+	onFlushed      func()
+	isWaitCanceled bool
 }
 
 // Export captures the last applied mark and a copy of state. It belongs to the
@@ -45,10 +54,33 @@ func (s *Store) Export(state []byte) *Export {
 	if s.buffer.IsFrozen() {
 		return nil
 	}
-	return &Export{
+	export := &Export{
 		store: s, record: stateRecord{s.mark, bytes.Clone(state)}, spans: s.spans,
-		views: s.buffer.AppendViews(nil),
+		views: s.buffer.AppendViews(nil), activeViewCount: 1,
 	}
+	if sealed := s.buffer.ListSealed(); len(sealed) > 0 {
+		export.sealedIndex = sealed[len(sealed)-1].Attachment.mark.Index
+	}
+	return export
+}
+
+// TrySeal seals the store with the export's state if AwaitFlush gains by that, and reports whether it did.
+// It belongs to the writer, which must have applied nothing since Export.
+func (e *Export) TrySeal() bool {
+	s, state := e.store, e.record.state
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.buffer.IsFrozen() || !s.buffer.AllowsEarlySeal(int64(len(state))) {
+		return false
+	}
+	s.buffer.Seal(seal{mark: e.record.mark, encodeState: func() []byte { return state }})
+	e.sealedIndex, e.activeViewCount = e.record.mark.Index, 0
+	s.engine.options.Runtime.After(exportFlushDelay, func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.startFlushLocked()
+	})
+	return true
 }
 
 // Reserve keeps flushes from overtaking the export: one that would do so first makes the
@@ -67,17 +99,78 @@ func (e *Export) Link(done func()) {
 	})
 }
 
-// linkExportsBefore makes the checkpoints of the reserved exports whose marks precede index. It must run on the I/O queue.
-func (s *Store) linkExportsBefore(index ids.Index) {
-	var due []*Export
+// AwaitFlush may follow Link. It waits until the export's sealed tables are flushed, replaces the checkpoint, and calls done.
+// Writing those rows a second time would take a saturated disk from the flushes, and so slow writes.
+// If a flush fails or the store freezes, the wait ends, and Write adds them to the first checkpoint.
+func (e *Export) AwaitFlush(done func()) {
+	s := e.store
+	s.PostIO(func() {
+		s.mu.Lock()
+		e.onFlushed, s.waitingExports = done, append(s.waitingExports, e)
+		s.startFlushLocked()
+		isFrozen := s.buffer.IsFrozen()
+		s.mu.Unlock()
+		s.resumeExports(isFrozen)
+	})
+}
+
+// CancelWait ends a running or later AwaitFlush. Any task may call it.
+func (e *Export) CancelWait() {
+	e.store.PostIO(func() {
+		e.isWaitCanceled = true
+		e.store.resumeExports(false)
+	})
+}
+
+// resumeExports ends each AwaitFlush whose tables are durable, or all if isFlushAbandoned. It must run on the I/O queue.
+func (s *Store) resumeExports(isFlushAbandoned bool) {
 	s.mu.Lock()
-	s.reservedExports = slices.DeleteFunc(s.reservedExports, func(e *Export) bool {
-		isDue := e.record.mark.Index < index
-		if isDue {
+	index := s.durable.Index
+	due := removeExports(&s.waitingExports, func(e *Export) bool {
+		return isFlushAbandoned || e.isWaitCanceled || e.linkErr != nil || e.sealedIndex <= index
+	})
+	s.mu.Unlock()
+	for _, e := range due {
+		if e.linkErr == nil && len(e.views) > e.activeViewCount && e.sealedIndex <= index && index <= e.record.mark.Index {
+			e.linkErr = e.replaceCheckpoint()
+		}
+		e.onFlushed()
+	}
+}
+
+// replaceCheckpoint keeps the first checkpoint if the store cannot make another, as when it has closed.
+func (e *Export) replaceCheckpoint() error {
+	fs, newDirectory := e.store.engine.shared.FS, e.directory+".new"
+	if e.writeCheckpoint(newDirectory) != nil {
+		return fs.RemoveAll(newDirectory)
+	}
+	if err := fs.RemoveAll(e.directory); err != nil {
+		return err
+	}
+	return errors.Join(fs.Rename(newDirectory, e.directory), diskio.SyncDirectory(fs, fs.PathDir(e.directory)))
+}
+
+func (s *Store) abandonExportFlushesLocked() {
+	if len(s.waitingExports) > 0 {
+		s.PostIO(func() { s.resumeExports(true) })
+	}
+}
+
+// removeExports removes and returns the elements of exports for which isDue is true.
+func removeExports(exports *[]*Export, isDue func(*Export) bool) (due []*Export) {
+	for _, e := range *exports {
+		if isDue(e) {
 			due = append(due, e)
 		}
-		return isDue
-	})
+	}
+	*exports = slices.DeleteFunc(*exports, isDue)
+	return due
+}
+
+// linkExportsBefore makes the checkpoints of the reserved exports whose marks precede index. It must run on the I/O queue.
+func (s *Store) linkExportsBefore(index ids.Index) {
+	s.mu.Lock()
+	due := removeExports(&s.reservedExports, func(e *Export) bool { return e.record.mark.Index < index })
 	s.mu.Unlock()
 	for _, e := range due {
 		fs := s.engine.shared.FS
@@ -91,6 +184,9 @@ func (e *Export) writeCheckpoint(directory string) error {
 	index, err := e.store.WriteCheckpoint(directory)
 	if err == nil && index > e.record.mark.Index {
 		return errors.Join(ErrExportOvertaken, e.store.engine.shared.FS.RemoveAll(directory))
+	}
+	if err == nil && index >= e.sealedIndex {
+		e.views = slices.Delete(e.views, e.activeViewCount, len(e.views))
 	}
 	return err
 }

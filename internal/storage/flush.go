@@ -142,7 +142,10 @@ func (s *Store) runFlush(attempt *flushAttempt) {
 		s.engine.options.Runtime.HitFailpoint("child.first-flush.before")
 	}
 	if s.runFlushStep(attempt, writeFiles) {
-		s.PostIO(func() { s.runFlushStep(attempt, ingestFiles) })
+		s.PostIO(func() {
+			s.runFlushStep(attempt, ingestFiles)
+			s.resumeExports(false)
+		})
 	}
 }
 
@@ -211,6 +214,9 @@ func (s *Store) runFlushStep(attempt *flushAttempt, step func() error) bool {
 		s.engine.options.Logger.Warn("flush failed", "directory", s.Directory(), "retry_delay", delay, "error", err)
 		s.db.Health.RecordResult(health.Flush, err)
 		s.diagnoseWriteError(err)
+		s.mu.Lock()
+		s.abandonExportFlushesLocked()
+		s.mu.Unlock()
 		s.engine.options.Runtime.After(delay, s.restartFlush)
 	}
 	return err == nil

@@ -55,8 +55,8 @@ type Store struct {
 	onDurable   func(Mark)
 	isClosed    bool
 	closeSignal chan struct{} // nil until GetCloseSignal
-	// reservedExports have no checkpoint yet.
-	reservedExports []*Export
+	// reservedExports have no checkpoint yet, and waitingExports are in AwaitFlush.
+	reservedExports, waitingExports []*Export
 }
 
 // seal is what a flush needs besides its rows.
@@ -178,6 +178,7 @@ func (s *Store) freezeLocked() {
 	s.buffer.Freeze()
 	s.cacheGate.Close()
 	s.cancelFlushLocked()
+	s.abandonExportFlushesLocked()
 	s.db.Compactions.Stop()
 	s.garbage.cancel()
 }

@@ -5,6 +5,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/node"
 )
 
 func TestFlushDoesNotVoidCaptureThatWaitsForOtherShards(t *testing.T) {
@@ -29,4 +32,23 @@ func TestFlushDoesNotVoidCaptureThatWaitsForOtherShards(t *testing.T) {
 		s.waitForBackup(backup)
 		s.EqualValues(1, backup.Capture.AttemptCount)
 	}, withUniformDisks, func(o *Options) { o.SplitKeys = [][]byte{[]byte("p02#"), []byte(splitKey)} })
+}
+
+func TestCaptureLinksFlushedRowsInsteadOfCopyingThem(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		value := strings.Repeat("x", 100<<10)
+		s.executeThrough(s.leader, NewPut(leftKey, value))
+		var captured *pb.CaptureClusterResponse
+		s.leader.Call(func(n *node.Node) {
+			n.CaptureCluster(func(response *pb.CaptureClusterResponse, _ error) { captured = response })
+		})
+		s.WaitUntil("the capture is saved", func() bool { return captured != nil })
+		shard := captured.Shards[0]
+		names, err := s.leader.Disk.List(fmt.Sprint(scenarioLayout.Captures(), "/", captured.CaptureId, "/", shard.Route.Shard.Id))
+		s.NoError(err)
+		s.NotContains(names, "unflushed-0")
+		backup := &Backup{Capture: captured, Records: map[string]*pb.Record{}}
+		s.NoError(s.readCapturedShard(s.leader.Node(), backup, shard))
+		s.Equal(value, string(backup.Records[leftKey].Value))
+	}, withLargeFiles)
 }

@@ -75,6 +75,8 @@ type savedCapture struct {
 	userCount  int
 	openShards []ids.ShardID
 	byteCount  int64
+	// waitingExports is nil once all have been linked and flushed.
+	waitingExports []*storage.Export
 	// The outcome of the save; both are nil while it runs.
 	shards []*pb.ShardStatus
 	err    error
@@ -83,6 +85,13 @@ type savedCapture struct {
 func (c *savedCapture) discard() {
 	c.isDiscarded = true
 	close(c.revoked)
+	c.cancelWaits()
+}
+
+func (c *savedCapture) cancelWaits() {
+	for _, export := range c.waitingExports {
+		export.CancelWait()
+	}
 }
 
 // OpenArchive finds the complete captures of an earlier process, and deletes the others. It blocks.
@@ -140,14 +149,32 @@ func (a *Archive) save(id uint64, captures []replica.Capture, done func()) {
 	release := a.acquireLocked(saved)
 	for _, capture := range captures {
 		capture.Export.Reserve(a.getPath(id, capture.Shard.Id))
+		saved.waitingExports = append(saved.waitingExports, capture.Export)
 	}
 	// A linked shard needs no store, so its split or move cannot void the capture while the memory tables are written.
 	linkExports(captures, func() {
-		a.saveExports(id, saved, captures, func() {
-			done()
-			release()
+		awaitFlushes(captures, func() {
+			a.mu.Lock()
+			saved.waitingExports = nil
+			a.mu.Unlock()
+			a.saveExports(id, saved, captures, func() {
+				done()
+				release()
+			})
 		})
 	})
+}
+
+// awaitFlushes runs done after the AwaitFlush of every export. captures must not be empty.
+func awaitFlushes(captures []replica.Capture, done func()) {
+	var finishedCount atomic.Int64
+	for _, capture := range captures {
+		capture.Export.AwaitFlush(func() {
+			if int(finishedCount.Add(1)) == len(captures) {
+				done()
+			}
+		})
+	}
 }
 
 // linkExports links saveTaskCount exports at a time, and then runs done.
@@ -349,6 +376,9 @@ func (a *Archive) removeFiles(id uint64) error {
 func (a *Archive) Close(done func()) {
 	a.mu.Lock()
 	a.isClosed, a.onClosed = true, done
+	for _, id := range slices.Sorted(maps.Keys(a.captures)) {
+		a.captures[id].cancelWaits()
+	}
 	release := a.acquireLocked(&savedCapture{})
 	a.mu.Unlock()
 	release()

@@ -252,9 +252,13 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 // at an index before its cutover, so that a restart replays the cutover.
 func (a *applier) seal() {
 	if !a.closed && !a.isFrozen() {
-		a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, a.retries.GetSize()
+		a.recordSeal()
 		a.store.SealWithEncoder((&State{a.Applied, a.retries}).newEncoder())
 	}
+}
+
+func (a *applier) recordSeal() {
+	a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, a.retries.GetSize()
 }
 
 // flushExpiredResults replaces a stored state whose retry results have mostly

@@ -62,6 +62,9 @@ func (a *applier) captureState() (Capture, error) {
 	if a.isFrozen() || export == nil {
 		return Capture{}, errFenceFrozen
 	}
+	if export.TrySeal() {
+		a.recordSeal()
+	}
 	return Capture{Shard: a.Shard, Index: a.Entry.Index, Export: export}, nil
 }
 

@@ -39,6 +39,13 @@ func (b *Buffer[_]) NeedsSeal(now time.Duration) bool {
 		isNodeShort && !hasSealedRows || b.surge.hasBegun(b.totalBytes, now))
 }
 
+// AllowsEarlySeal reports whether the active table is worth a flush that also writes
+// overheadBytes, and whether the queue of sealed tables would stay far from a backlog.
+func (b *Buffer[_]) AllowsEarlySeal(overheadBytes int64) bool {
+	const minTableShare = 0.001
+	return b.activeBytes > max(overheadBytes, int64(minTableShare*float64(b.budget.TableBytes))) && len(b.sealed) < MaxSealedCount/2
+}
+
 func (b *Budget) isExhausted() bool { return b.GetUsedBytes() >= b.MemoryBytes }
 
 // getShare returns the share of MemoryBytes that nodeBytes are, or zero if ownBytes are below their mean.

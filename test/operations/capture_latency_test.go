@@ -3,17 +3,21 @@ package operations_test
 import (
 	"context"
 	"crypto/rand"
+	"flag"
 	"fmt"
 	"slices"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
+
+var assertsDurations = flag.Bool("assert-durations", false, "run the tests that need an idle machine")
 
 // measureLongestWrite writes up to 1 MB/s to each shard, until duration has passed or a write exceeds maxLatency.
 func measureLongestWrite(ctx context.Context, kv *client.Client, shardCount int, duration, maxLatency time.Duration) time.Duration {
@@ -38,8 +42,11 @@ func measureLongestWrite(ctx context.Context, kv *client.Client, shardCount int,
 	return slices.Max(latencies)
 }
 
-// The simulation cannot show this bug, because it has no disk scheduler.
-func TestKnownBugCaptureSlowsWritesOnSaturatedDisk(t *testing.T) {
+// The simulation cannot measure this, because it has no disk scheduler.
+func TestCaptureDoesNotSlowWritesOnSaturatedDisk(t *testing.T) {
+	if !*assertsDurations {
+		t.Skip("it asserts a duration, so it runs only with -assert-durations")
+	}
 	t.Parallel()
 	const shardCount, duration = 16, 10 * time.Second
 	// The disk just sustains the load, with its flushes.
@@ -56,6 +63,5 @@ func TestKnownBugCaptureSlowsWritesOnSaturatedDisk(t *testing.T) {
 	t.Cleanup(capture.Wait) // The test's end cancels the capture.
 	capture.Go(func() { _, _ = cluster.Admin().CaptureCluster(t.Context(), &pb.CaptureClusterRequest{}) })
 	latency := measureLongestWrite(t.Context(), kv, shardCount, duration, maxLatency)
-	knownbugs.ExpectFailure(t, "LOAD-5", latency > maxLatency,
-		fmt.Sprintf("the longest write took %v before the capture, and %v after its start", baseline, latency))
+	require.LessOrEqual(t, latency, maxLatency, "the longest write before the capture took %v", baseline)
 }
