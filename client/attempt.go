@@ -111,6 +111,7 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 func (c *Client) applyAction(call *call, action nodeselect.Action, now time.Duration) {
 	switch action {
 	case nodeselect.Abandon:
+		call.rememberAttempt()
 		c.endAttempt(call, retry.NewLostResponse("no response from "+call.Node.Address), now)
 	case nodeselect.Probe:
 		probe, timeout := c.selector.NewProbe(&call.Call)
@@ -126,6 +127,7 @@ func (c *Client) handleResponses(connection *connection, responses []*pb.Respons
 	for _, response := range responses {
 		if call := connection.attempts.findCall(response.Id); call == nil {
 			needsRecheck = c.selector.RecordResponse(connection.node, nil, response, now) || needsRecheck
+			c.handleLateResponse(connection, response)
 		} else {
 			needsRecheck = c.selector.RecordResponse(connection.node, &call.Call, response, now) || needsRecheck
 			c.recordAnswer(call, response, now)

@@ -40,6 +40,8 @@ type call struct {
 	connection *connection
 	limit      *retry.InFlightLimit
 	attemptID  uint64
+	// abandonedAttempts are the call's entries in each connection's abandonedCalls.
+	abandonedAttempts []abandonedAttempt
 
 	// waitElement is set while the call waits for a connection.
 	waitElement *list.Element
@@ -73,7 +75,7 @@ func (c *call) releaseReference() {
 	}
 }
 
-// detachAttempt makes the client ignore a late response to the current attempt, if there is one.
+// detachAttempt ends the current attempt, if there is one.
 func (c *call) detachAttempt() {
 	if c.connection != nil {
 		c.connection.attempts.removeAttempt(c.attemptID)
@@ -173,6 +175,7 @@ func (c *Client) abortCall(call *call, cause string) {
 
 func (c *Client) finishCall(call *call, result *pb.Response) {
 	call.detachAttempt()
+	call.forgetAttempts()
 	c.waiting.removeCall(call)
 	c.schedule.removeCall(call)
 	if call.limit != nil {

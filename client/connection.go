@@ -15,6 +15,8 @@ type connection struct {
 	node     *nodeselect.Node
 	failure  error
 	attempts attemptTable
+	// abandonedCalls maps the ID of each abandoned attempt of an unfinished transaction to its call.
+	abandonedCalls map[uint64]*call
 
 	// The connection keeps these itself, because its calls may all have timeouts
 	// too short to see them pass. Each instant is zero until it applies.

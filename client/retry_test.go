@@ -50,6 +50,26 @@ func TestLateConflictOfAbandonedAttemptIsIgnored(t *testing.T) {
 	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, result).Outcome)
 }
 
+func TestLateSuccessOfAbandonedAttemptEndsTheWrite(t *testing.T) {
+	var latest atomic.Pointer[exchange]
+	cluster := startMock(t, func(e exchange) *pb.Response {
+		if !e.IsWrite() {
+			return nil
+		}
+		if abandoned := latest.Swap(&e); abandoned != nil {
+			abandoned.respond(newApplied())
+		}
+		return nil
+	})
+	c := cluster.connect(Config{AttemptTimeout: 500 * time.Millisecond})
+	require.Equal(t, pb.Outcome_OUTCOME_APPLIED, waitForValue(t, submitPut(c, "a")).Outcome)
+	c.mutex.Lock()
+	defer c.unlock()
+	for _, connection := range c.connections {
+		require.True(t, connection == nil || len(connection.abandonedCalls) == 0)
+	}
+}
+
 func TestWatermarkWaitsForOldestWrite(t *testing.T) {
 	cluster, receive := startManualMock(t)
 	c := cluster.connect(Config{})

@@ -1,0 +1,38 @@
+package client
+
+import pb "github.com/finchline/splitkv/api/splitkv/v1"
+
+// A leader that commits only a few large writes a second looks stalled to each of its clients, which
+// then repeat their attempts. A repeat waits at the end of the leader's queue. If only its response
+// counted, no write might be acknowledged for as long as that queue lasts, although they all apply.
+
+type abandonedAttempt struct {
+	connection *connection
+	id         uint64
+}
+
+// rememberAttempt lets the current attempt finish a transaction even after it has been abandoned.
+func (c *call) rememberAttempt() {
+	if c.Request.Txn == nil {
+		return
+	}
+	if c.connection.abandonedCalls == nil {
+		c.connection.abandonedCalls = map[uint64]*call{}
+	}
+	c.connection.abandonedCalls[c.attemptID] = c
+	c.abandonedAttempts = append(c.abandonedAttempts, abandonedAttempt{c.connection, c.attemptID})
+}
+
+func (c *call) forgetAttempts() {
+	for _, attempt := range c.abandonedAttempts {
+		delete(attempt.connection.abandonedCalls, attempt.id)
+	}
+	c.abandonedAttempts = nil
+}
+
+// handleLateResponse ignores every outcome but OUTCOME_APPLIED, which no other attempt can change.
+func (c *Client) handleLateResponse(connection *connection, response *pb.Response) {
+	if call := connection.abandonedCalls[response.Id]; call != nil && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
+		c.finishCall(call, response)
+	}
+}
