@@ -18,7 +18,7 @@
 
 An on-sale of 20 s at 60,000 writes/s through a split, on tmpfs, had no failed request and a longest pause of 79 ms.
 
-**Open.** In the last row (`VALUE_BYTES=500000 RATE=20`), one write takes a tenth of a second of the disk. The samples of the log's share then swing between 0 and 2, which ends the limit now and then, and the log's queue passes 1 s. The gap of 2.9 s came before the split, and was not traced. Without a split, that gap was 1.1 and 1.9 s, and 0.8 to 1.4 s in three runs before the fix. `TestKnownBugLargeValuesFloodSaturatedLog` shows the slow write in the simulation: two of six seeds have one of over 2 s, and none does with values of 50 KB.
+The last row had [further causes](bug-load-1-unstable-log-limit.md).
 
 **Cost.** Several busy shards with the same voters start with 512 KiB in flight, which doubles with each round trip. Entries are smaller under the log's limit, so more of the log is padding.
 

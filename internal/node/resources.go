@@ -5,6 +5,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/signals"
+	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
 
 // resourceMonitor adds the node's own signals to those of Options.GetResourceSignals.
@@ -16,7 +17,10 @@ type resourceMonitor struct {
 // sampleResources runs each signals.SampleInterval.
 func (n *Node) sampleResources() {
 	resources := n.options.GetResourceSignals()
-	n.shared.WriteScheduler.SetLogShare(resources.DiskLogShare, resources.DiskWait, n.shared.Runtime.Elapsed())
+	n.shared.WriteScheduler.SetLogShare(writepipeline.LogSample{
+		BytesPerSecond: resources.DiskBytesPerSecond, Share: resources.DiskLogShare, Wait: resources.DiskWait,
+		WrittenBytes: int64(n.shared.Log.Stats().WrittenBytes), PendingBytes: n.shared.Log.PendingBytes(),
+	}, n.shared.Runtime.Elapsed())
 	resources.NetworkWait = n.shared.Peers.GetQueueingDelay()
 	for _, r := range n.replicas.list() {
 		if !r.View().IsFrozen {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -48,4 +49,25 @@ func TestChildrenOfSaturatedShardQueueNoMoreThanTheirParent(t *testing.T) {
 		isStopped = true
 		s.requireWritePause(promisedWritePause)
 	}, withLargeFiles)
+}
+
+func TestLargeValuesDoNotFloodSaturatedLog(t *testing.T) {
+	t.Parallel()
+	// With seed 10, commits take long enough to look like a stalled store.
+	for _, seed := range []uint64{6, 10} {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			const childCount, valueBytes, logBytesPerSecond = 64, 500_000, 5 << 20
+			s := newScenario(t, seed, []scenarioOption{withLargeFiles})
+			defer s.throttleLogs(logBytesPerSecond)()
+			// The mean interval is half of the maximum, so the load is twice the log's bandwidth.
+			s.startChildWrites(childCount, valueBytes, valueBytes*time.Second/logBytesPerSecond, &s.isQuiescing)
+			s.RunFor(3 * time.Second)
+			s.waitForChildren(s.beginSplitInto(childCount, pb.Cut_CUT_LINK))
+			for end := s.Elapsed() + 10*time.Second; s.Elapsed() < end; {
+				s.executeThrough(s.leader, NewPut("a#", "1"))
+			}
+			s.requireWritePause(promisedWritePause)
+		})
+	}
 }

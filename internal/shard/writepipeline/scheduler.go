@@ -31,7 +31,8 @@ type Scheduler struct {
 	windows    map[string]*sharedWindow
 	disk       diskShare
 	isDiskBusy bool
-	// While disk has a limit, no write is proposed before pacedTime.
+	// While disk has a limit, the entries so far have used it up to pacedTime. A write waits
+	// for its own bytes before it is proposed, so a small one can pass a large one that waits.
 	pacedTime time.Duration
 	// virtualTime and the order of waiters are those of fair queueing, in bytes.
 	virtualTime int
@@ -49,17 +50,18 @@ type member struct {
 	grantedBytes int
 	isWaiting    bool
 	requestTime  time.Duration
+	// writeBytes estimates the write with which it last became a waiter.
+	writeBytes int
 	// finishTime is the virtual time at which its last entry ends, and dueTime that at which its next write would.
 	finishTime, dueTime int
 }
 
-// SetLogShare reports the share of the disk's bandwidth that the node's log takes,
-// and how long its batches wait. It should be called a few times a second.
-func (s *Scheduler) SetLogShare(share float64, wait, now time.Duration) {
+// SetLogShare reports how much of the disk the node's log takes. It should be called a few times a second.
+func (s *Scheduler) SetLogShare(sample LogSample, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.disk.update(share, wait, now)
-	s.isDiskBusy = share >= minBusyLogShare || s.disk.limit > 0
+	s.disk.update(sample, now)
+	s.isDiskBusy = sample.Share >= minBusyLogShare || s.disk.limit > 0
 }
 
 // JoinScheduler subjects the Pipeline to s. It shares a window with those that have the same voters, in ascending
@@ -138,7 +140,7 @@ func (m *member) enqueueLocked(writeBytes int, now time.Duration) {
 	}
 	m.withdrawLocked()
 	m.finishTime = max(m.finishTime, s.virtualTime)
-	m.dueTime, m.isWaiting = m.finishTime+writeBytes, true
+	m.writeBytes, m.dueTime, m.isWaiting = writeBytes, m.finishTime+writeBytes, true
 	m.window.waiterCount++
 	position, _ := slices.BinarySearchFunc(s.waiters, m.dueTime+1, func(other *member, dueTime int) int {
 		return cmp.Compare(other.dueTime, dueTime)
@@ -159,7 +161,8 @@ func (m *member) requestTurn(request turnRequest, now time.Duration) (isDue bool
 	s.mu.Lock()
 	defer s.unlockAndWake(now)
 	m.enqueueLocked(request.writeBytes, now)
-	isFirst, isPaced := s.findFirstLocked(now) == m, s.disk.limit > 0 && now < s.pacedTime
+	turnTime := s.pacedTime + s.getPacingDelayLocked(m.writeBytes)
+	isFirst, isPaced := s.findFirstLocked(now) == m, s.disk.limit > 0 && now < turnTime
 	isExempt := w.getFreeBytes() <= 0 && request.uncommittedBytes+request.fetchedBytes <= maxExemptBytes
 	// Half of a window is free for any leader. Otherwise a queue of waiters, each woken by the last, would outlast its cause.
 	fairBytes := w.getFreeBytes() - w.limitBytes/2
@@ -176,7 +179,7 @@ func (m *member) requestTurn(request turnRequest, now time.Duration) (isDue bool
 		w.grantTime = now
 		return true, 0
 	case isFirst:
-		return false, s.pacedTime - now
+		return false, turnTime - now
 	default:
 		return false, 0
 	}
@@ -186,16 +189,31 @@ func (m *member) requestTurn(request turnRequest, now time.Duration) (isDue bool
 	m.withdrawLocked()
 	m.grantedBytes = max(min(fairBytes, request.fetchedBytes), request.writeBytes, maxExemptBytes)
 	w.reservedBytes, w.grantTime = w.reservedBytes+m.grantedBytes, now
-	s.chargeLocked(m.grantedBytes, now)
+	m.chargeLocked(m.grantedBytes, now)
 	return true, 0
 }
 
-// chargeLocked moves pacedTime by byteCount, which is negative for the unused part of a grant.
-func (s *Scheduler) chargeLocked(byteCount int, now time.Duration) {
-	if s.disk.limit > 0 {
-		delay := time.Duration(float64(byteCount) / s.disk.limit * float64(time.Second))
-		s.pacedTime = min(max(s.pacedTime, now-turnDuration)+delay, now+maxEntryDelay)
+// getPacingDelayLocked returns how long byteCount takes at the log's limit, or zero without a limit.
+func (s *Scheduler) getPacingDelayLocked(byteCount int) time.Duration {
+	if s.disk.limit == 0 {
+		return 0
 	}
+	return min(time.Duration(float64(byteCount)/s.disk.limit*float64(time.Second)), maxEntryDelay)
+}
+
+// chargeLocked moves pacedTime by byteCount, which is negative for the unused part of a grant.
+func (m *member) chargeLocked(byteCount int, now time.Duration) {
+	s := m.scheduler
+	if s.disk.limit == 0 {
+		return
+	}
+	// Unused time accumulates up to what the largest waiting write needs, and one turn.
+	maxWriteBytes := m.writeBytes
+	for _, waiter := range s.waiters {
+		maxWriteBytes = max(maxWriteBytes, waiter.writeBytes)
+	}
+	startTime := max(s.pacedTime, now-turnDuration-s.getPacingDelayLocked(maxWriteBytes))
+	s.pacedTime = min(startTime+s.getPacingDelayLocked(byteCount), now+maxEntryDelay)
 }
 
 func (m *member) addEntry(byteCount int, now time.Duration) windowEntry {
@@ -204,7 +222,7 @@ func (m *member) addEntry(byteCount int, now time.Duration) windowEntry {
 	defer s.unlockAndWake(now)
 	s.disk.byteCount += byteCount
 	if m.grantedBytes > 0 { // An entry without writes does not use up the turn.
-		s.chargeLocked(byteCount-m.grantedBytes, now)
+		m.chargeLocked(byteCount-m.grantedBytes, now)
 		m.finishTime += byteCount
 		m.withdrawLocked()
 	}

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -40,6 +41,7 @@ type modelLog struct {
 	entries                []modelEntry
 	now, endTime, maxQueue time.Duration
 	busyDuration           time.Duration
+	appendedBytes          int64
 }
 
 func (l *modelLog) addShards(count, writeBytes int, interval time.Duration) []*modelShard {
@@ -63,6 +65,7 @@ func (l *modelLog) proposeEntries(s *modelShard) {
 		entry := s.member.addEntry(1+count*s.writeBytes, l.now)
 		if s.uncommittedBytes += entry.byteCount; !s.isStalled {
 			l.endTime = max(l.endTime, l.now) + time.Duration(entry.byteCount)*time.Second/logBytesPerSecond
+			l.appendedBytes += int64(entry.byteCount)
 			l.entries = append(l.entries, modelEntry{entry, s, s.arrivals[:count], l.now, l.endTime + l.roundTrip})
 		}
 		s.arrivals = s.arrivals[count:]
@@ -95,8 +98,12 @@ func (l *modelLog) runFor(duration time.Duration) {
 			l.proposeEntries(s)
 		}
 		if l.maxQueue = max(l.maxQueue, l.endTime-l.now); l.isBandwidthKnown && l.now%sampleInterval == 0 {
+			pendingBytes := int64(max(l.endTime-l.now, 0).Seconds() * logBytesPerSecond)
 			for index := range l.schedulers {
-				l.schedulers[index].SetLogShare(float64(l.busyDuration)/float64(sampleInterval), l.endTime-l.now, l.now)
+				l.schedulers[index].SetLogShare(LogSample{
+					BytesPerSecond: logBytesPerSecond, Share: float64(l.busyDuration) / float64(sampleInterval), Wait: l.endTime - l.now,
+					WrittenBytes: l.appendedBytes - pendingBytes, PendingBytes: pendingBytes,
+				}, l.now)
 			}
 			l.busyDuration = 0
 		}
@@ -134,6 +141,21 @@ func TestKnownBandwidthEmptiesTheQueueOfManyChildren(t *testing.T) {
 	log.runFor(5 * time.Second)
 	require.Less(t, quiet.maxLatency, 100*time.Millisecond)
 	requireFairUse(t, children, 0.8, 5*time.Second)
+}
+
+func TestLimitsOfThreeNodesEndTheBacklogOfACutover(t *testing.T) {
+	for writeBytes, maxLatency := range map[int]time.Duration{4 << 10: 100 * time.Millisecond, 500_000: 350 * time.Millisecond} {
+		log := modelLog{isBandwidthKnown: true}
+		interval := time.Duration(writeBytes/10_000+1) * time.Millisecond
+		parent, quiet := log.addShards(1, 2*writeBytes, interval)[0], log.addShards(1, 100, 20*time.Millisecond)[0]
+		log.runFor(10 * time.Second)
+		parent.arrivals, parent.interval = nil, time.Hour
+		children := log.addShards(64, writeBytes, 16*interval)
+		log.runFor(3 * time.Second)
+		log.runFor(20 * time.Second)
+		assert.Less(t, quiet.maxLatency, maxLatency, "writes of %d bytes", writeBytes)
+		requireFairUse(t, children, 0.75, 20*time.Second)
+	}
 }
 
 func TestSharedWindowFillsALongLink(t *testing.T) {
