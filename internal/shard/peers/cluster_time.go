@@ -2,6 +2,7 @@ package peers
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
@@ -50,7 +51,8 @@ func (t *Tracker) ReadClusterTime() (now ids.Timestamp, isConfirmed bool) {
 func (t *Tracker) updateClusterTimeLocked(elapsed time.Duration) {
 	var results []timeBounds
 	readings, own := make(map[ids.NodeID]timeBounds), newReading(t.Runtime.Now(), elapsed, t.Runtime.Elapsed())
-	for _, set := range t.voterSets {
+	for _, key := range slices.Sorted(maps.Keys(t.voterSets)) { // The order of pings must be deterministic.
+		set := t.voterSets[key]
 		clear(readings)
 		for _, node := range set.nodes {
 			if p := t.peers[node]; node == t.Self {
@@ -59,7 +61,15 @@ func (t *Tracker) updateClusterTimeLocked(elapsed time.Duration) {
 				readings[node] = p.clock
 			}
 		}
-		if result, ok := combineReadings(readings, len(set.nodes)); ok && result.isConfirmedAt(elapsed) {
+		result, ok := combineReadings(readings, len(set.nodes))
+		if ok && t.contradictsClusterTime(result, elapsed) {
+			// These readings differ in age, so clocks that were wrong in turn can form a majority. Those of a round cannot.
+			if elapsed-set.lastStart >= t.getRoundRetryDelayLocked() {
+				t.startRoundLocked(set, false)
+			}
+			result, ok = set.bounds, set.isKnown(elapsed)
+		}
+		if ok && result.isConfirmedAt(elapsed) {
 			results = append(results, result)
 		}
 	}
@@ -67,6 +77,16 @@ func (t *Tracker) updateClusterTimeLocked(elapsed time.Duration) {
 		slices.SortFunc(results, func(a, b timeBounds) int { return cmp.Or(cmp.Compare(a.low, b.low), cmp.Compare(a.high, b.high)) })
 		t.clusterTime.Store(&clusterTime{results[len(results)/2], elapsed})
 	}
+}
+
+// contradictsClusterTime reports whether bounds are further from the known time than correct clocks can be.
+func (t *Tracker) contradictsClusterTime(bounds timeBounds, elapsed time.Duration) bool {
+	known := t.clusterTime.Load()
+	if known == nil {
+		return false
+	}
+	earliest, latest := timeBounds{max(known.bounds.low, bounds.low), min(known.bounds.high, bounds.high)}.getAt(elapsed)
+	return earliest.Sub(latest) > maxClockOffset
 }
 
 func (t *Tracker) needsClusterTime(elapsed time.Duration) bool {

@@ -48,3 +48,35 @@ func TestOneClockConfirmsNoClusterTime(t *testing.T) {
 	_, isConfirmed = readTimeAmong(map[ids.NodeID]time.Duration{2: time.Hour}, [2]uint64{2, 3})
 	require.False(t, isConfirmed, "against one other clock")
 }
+
+func TestClocksThatAreWrongInTurnDoNotMoveClusterTime(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		n := newDelayedNetwork()
+		n.peerBootID = 1
+		n.runFor(time.Second)
+		for _, node := range []int{2, 1, 3, 1, 2, 3, 2, 1, 3, 1} {
+			*n.getSkew(node) = skew
+			for range 113 { // shifts the change against the pings and summaryInterval
+				n.runFor(networkStep)
+				now, isConfirmed := n.ReadClusterTime()
+				require.True(t, isConfirmed)
+				require.Less(t, now.Sub(n.getTrueTime()).Abs(), maxClockOffset)
+			}
+			*n.getSkew(node) = 0
+			n.runFor(3 * networkStep) // longer than a round trip
+		}
+	}
+}
+
+func TestClusterTimeCatchesUpAfterFreezeOfIdleNode(t *testing.T) {
+	n := newDelayedNetwork()
+	n.peerBootID = 1
+	n.runFor(time.Second)
+	n.freeze(time.Minute)
+	for range 2 * pingInterval / networkStep {
+		n.clock.elapsed += networkStep
+		n.deliverNext()
+		n.Tick(networkStep)
+	}
+	require.Less(t, n.ClusterTime().Sub(n.getTrueTime()).Abs(), maxClockOffset)
+}

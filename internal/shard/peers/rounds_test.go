@@ -23,6 +23,8 @@ type delayedNetwork struct {
 	trueElapsed time.Duration
 	// The arrays are indexed by node.
 	skews, requestDelays, replyDelays [5]time.Duration
+	// peerBootID must be nonzero for the peers to count in ClusterTime.
+	peerBootID uint64
 	// events holds the deliveries that are due at each value of trueElapsed.
 	events map[time.Duration][]func()
 }
@@ -34,7 +36,7 @@ func newDelayedNetwork() *delayedNetwork {
 		n.schedule(n.requestDelays[to], func() {
 			wall := n.getTrueTime().Add(n.skews[to])
 			n.schedule(n.replyDelays[to], func() {
-				n.Receive(to, &peerpb.Ping{IsReply: true, RequesterBootId: 1, SentNanos: ping.SentNanos, WallMicros: int64(wall)})
+				n.Receive(to, &peerpb.Ping{IsReply: true, BootId: n.peerBootID, RequesterBootId: 1, SentNanos: ping.SentNanos, WallMicros: int64(wall)})
 			})
 		})
 	}
