@@ -98,3 +98,20 @@ func TestQueuedScanServesNoExpiredRecordAfterLeaderClockStepsBack(t *testing.T) 
 		s.Empty(response.Records)
 	})
 }
+
+// With one voter silent, the leader's bounds span the fast clock's error.
+func TestCorrectedClockExtendsNoNewTTL(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.Network.Isolate(s.other)
+		s.follower.SetClockOffset(time.Hour)
+		// The narrow bounds from before the step expire, as they do in an idle period.
+		defer s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote)).Release()
+		messages := s.Network.Drop(func(p *Packet) bool { return p.To == s.leader && p.Message.Ping.GetIsReply() })
+		s.RunFor(3200 * time.Millisecond)
+		messages.Release()
+		s.executeOnce(s.leader, newPutIfAbsent(leftKey+"hold", "held", time.Second))
+		s.follower.SetClockOffset(0)
+		s.RunFor(300 * time.Millisecond)
+		s.requireTimelyExpiry(seatKey)
+	})
+}

@@ -59,17 +59,24 @@ func (t *Tracker) GetQueueingDelay() time.Duration {
 	return t.queueingDelay
 }
 
-// IsMajorityWithin reports whether recent pings have reached a majority of shard's voters within roundTrip.
-func (t *Tracker) IsMajorityWithin(shard *pb.Shard, roundTrip time.Duration) bool {
+// NeedsSlowVoter reports whether a majority of shard's voters must include one whose recent pings took over roundTrip.
+// A voter that has stopped answering counts as neither fast nor slow.
+func (t *Tracker) NeedsSlowVoter(shard *pb.Shard, roundTrip time.Duration) bool {
 	t.mu.RLock()
 	defer t.mu.RUnlock()
-	voters, nearCount := AppendVoterNodes(make([]ids.NodeID, 0, 8), shard), 0
+	voters, fastCount, slowCount := AppendVoterNodes(make([]ids.NodeID, 0, 8), shard), 0, 0
 	for _, node := range voters {
-		if p := t.peers[node]; node == t.Self || p != nil && p.roundTrips.base+p.roundTrips.queueingDelay <= roundTrip {
-			nearCount++
+		switch p := t.peers[node]; {
+		case node == t.Self:
+			fastCount++
+		case p == nil || p.silence >= promptReplyTimeout:
+		case p.roundTrips.base+p.roundTrips.queueingDelay <= roundTrip:
+			fastCount++
+		default:
+			slowCount++
 		}
 	}
-	return nearCount > len(voters)/2
+	return fastCount <= len(voters)/2 && slowCount > 0
 }
 
 // GetTimeoutExtension returns how much longer than usual node may be silent

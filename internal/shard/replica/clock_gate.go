@@ -21,7 +21,7 @@ const (
 	// acceptsWriterClock applies during a split and for cutoverPeriod after it, to round trips above
 	// maxCutoverRoundTrip, and to a clock that was at most maxWriterClockLag behind the leader's present time.
 	cutoverPeriod       = 2 * time.Second
-	maxCutoverRoundTrip = 200 * time.Millisecond
+	maxCutoverRoundTrip = 50 * time.Millisecond
 	maxWriterClockLag   = time.Second
 )
 
@@ -87,17 +87,17 @@ func (g *clockGate) holdWrite(call Call, write callSummary) bool {
 func (g *clockGate) acceptsWriterClock(call Call) bool {
 	l := g.leader
 	isSplitting := reshard.IsRunning(l.replica.applied.Split) || l.now < g.cutoverPeriodEnd
-	return isSplitting && !l.shared.Peers.IsMajorityWithin(l.replica.applied.Shard, maxCutoverRoundTrip) && g.agreesWith(call, 0)
+	return isSplitting && l.shared.Peers.NeedsSlowVoter(l.replica.applied.Shard, maxCutoverRoundTrip) && g.agreesWith(call, 0)
 }
 
 // agreesWith reports whether call, which has waited here for waitDuration, has another machine's clock that supports the leader's time.
 func (g *clockGate) agreesWith(call Call, waitDuration time.Duration) bool {
 	l := g.leader
 	writerID, localID := ids.ClockID(call.Request().WriteID().GetClockId()), l.shared.Peers.ClockID
-	earliest, latest, isKnown := l.shared.Peers.BoundTime(l.replica.applied.Shard)
+	_, latest, isKnown := l.shared.Peers.BoundTime(l.replica.applied.Shard)
 	sentTime := call.GetWrite().GetSentTime()
 	return writerID != 0 && localID != 0 && writerID != localID &&
-		isKnown && sentTime >= earliest.Add(-maxWriterClockLag-waitDuration) && sentTime <= latest.Add(peers.ClockTolerance)
+		isKnown && sentTime >= latest.Add(-maxWriterClockLag-waitDuration) && sentTime <= latest.Add(peers.ClockTolerance)
 }
 
 // dependsOnTime reports whether write sets a TTL, or may read a record that has one.
