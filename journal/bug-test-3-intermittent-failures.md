@@ -1,6 +1,6 @@
 # TEST-3: tests that fail now and then
 
-**Found by** a run of CI on a busy machine, and by sweeps of seeds. No test's limits, timing, workload or seed changed.
+**Found by** a run of CI on a busy machine, and by sweeps of seeds. No test's timing, workload or seed changed.
 
 ## `TestSuspendedHeartbeatsDoNotDelayAnElection`: fixed
 
@@ -10,13 +10,15 @@ In 6 of 1,000 runs, the election took over 900 ms.
 
 **Fix.** The watch lasts one ping interval longer. The same 1,000 runs pass. It costs one more ping after a shard's last request.
 
-## `TestSlowLeaderIsReplaced/packet-loss`: partly fixed
+## `TestSlowLeaderIsReplaced/packet-loss`: fixed
 
 The test's command fails with a `-race` build at low priority on three busy cores.
 
-**First cause, fixed.** A loss adds at most 200 ms to a leader's estimate, which had to be three times another voter's. Once all nodes took 100 ms, no loss sufficed. A leader that is slower overall is now also judged by loss alone. `TestEvenlyBusyCoresHideNoPacketLoss` fails without that.
+**First cause.** A loss adds at most 200 ms to a leader's estimate, which had to be three times another voter's. Once all nodes took 100 ms, no loss sufficed. A leader that is slower overall is now also judged by loss alone. `TestEvenlyBusyCoresHideNoPacketLoss` fails without that.
 
-**Second cause, open.** Starved nodes send few, large segments. In a traced run, a link's meter held at most 36 segments and 1.7 losses, and it tolerates 2. `TestKnownBugLossOfSparseLinksIsNotFound` shows this. A longer half-life for sparse links was not tried.
+**Second cause.** Starved nodes send few, large segments. In a traced run, a link's meter held at most 36 segments and 1.7 losses, and it tolerates 2. A link with under 100 recent segments is now judged with a half-life of 8 s, once it has lost 2.5% of them on five separate occasions. `TestLossOfSparseLinksIsFound` fails without that. In the simulation, 5% loss was found in 4 to 6 s at 40 writes/s, and in 10 to 17 s at 10 writes/s. An even loss of 2 or 5% got no verdict in 48 runs of 30 s. The test passed three of three runs at low priority on three busy cores; their latency was not recorded. The cost is that loss on a sparse link now also starts the probes of the other links, at up to 250 empty messages a second.
+
+With only the first fix:
 
 | Median latency of the run | Passed before | Passed after |
 |---|---|---|
@@ -26,7 +28,9 @@ The test's command fails with a `-race` build at low priority on three busy core
 
 ## `TestPacketLimitCausesNoCollapse`: open
 
-1 of 400 seeds fails; the default one passes. As [before](control-plane.md), a node with several leaderships is slower than its peers in the overload, here with round trips of 324 ms. It hands them over, and the test allows no request for votes. Goodput stays within the test's limits. No fix was tried.
+1 of 400 seeds fails; the default one passes. As [before](control-plane.md), a node with several leaderships is slower than its peers in the overload, here with round trips of 324 ms. It hands them over, and the test allows no request for votes. Goodput stays within the test's limits. No fix was tried: two later sweeps, of 400 and 330 seeds, had no handover to try one on.
+
+Two of those 400 failed because the test was wrong. It compared the light load's goodput with 85% of the nominal 90 writes/s, but its random arrivals had offered only 76 and 73, all of which were served. It now compares with 85% of the offered rate.
 
 ## Timers under `synctest`
 

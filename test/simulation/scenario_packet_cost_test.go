@@ -55,12 +55,18 @@ func TestPacketLimitCausesNoCollapse(t *testing.T) {
 		s.Network.SetPacketCost(PacketCost{PacketsPerSecond: sparsePacketsPerSecond, ConnectionDelay: 300 * time.Millisecond})
 		s.RunFor(3 * time.Second)
 		s.forgetPackets()
-		const lightLoad = 0.4 * writeCapacity
-		light := s.offerHolds(lightLoad, 5*time.Second, 500*time.Millisecond)
+		// Arrivals are random, so the goodput is compared with the rate that was in fact offered.
+		offerLightLoad := func() (goodput float64) {
+			const duration = 5 * time.Second
+			initialCount := len(s.History.operations)
+			goodput = s.offerHolds(0.4*writeCapacity, duration, 500*time.Millisecond)
+			s.Greater(goodput, 0.85*float64(len(s.History.operations)-initialCount)/duration.Seconds())
+			return goodput
+		}
+		light := offerLightLoad()
 		overloaded := s.offerHolds(2*writeCapacity, 6*time.Second, 5*time.Second)
-		recovered := s.offerHolds(lightLoad, 5*time.Second, 500*time.Millisecond)
+		recovered := offerLightLoad()
 		s.t.Logf("goodput: %.0f, %.0f and %.0f writes/s", light, overloaded, recovered)
-		s.Greater(min(light, recovered), 0.85*lightLoad)
 		s.Greater(overloaded, 0.8*writeCapacity)
 		s.Nil(s.findPacket(isVoteRequest), "the overload caused an election")
 	}, withSparseShards)
