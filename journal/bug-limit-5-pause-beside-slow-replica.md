@@ -18,16 +18,18 @@ Every link is delayed, and the leader pauses at the cutover.
 
 **Causes.** The election timeout grows with the queues, the two candidates split the vote, and a child then waits again for the leader that its parent has just timed out.
 
-**Partial fix.** Candidates start a round trip further apart, and the child does not wait. `TestOneFaultOnMildlyQueueingNetworkPausesCutoverBriefly` fails without that. The second candidate's timeout is up to 0.95 s longer under overload.
+**Partial fix.** Candidates start a round trip further apart, and the child does not wait. `TestChildDoesNotWaitForLeaderThatItsParentTimedOut` fails without that. The second candidate's timeout is up to 0.95 s longer under overload.
 
 The longest write of four seeds, in seconds:
 
-| One-way delay, ms | Before | Now | With a quarter of the timeouts' extension | The same without a cutover |
+| One-way delay, ms | Before | With the partial fix | With a quarter of the timeouts' extension | The same without a cutover |
 |---|---|---|---|---|
 | 25 | 1.3 to 1.4 | 1.1 to 1.2 | 1.1 to 1.2 | 0.9 |
 | 50 | 1.7 to 2.5 | 1.6 to 1.9 | 1.6 to 1.7 | 1.2 to 1.3 |
 | 100 | 4.0 to 4.9 | 3.4 to 3.6 | 2.6 to 3.6 | 1.9 to 2.2 |
 | 200 | 6.1 to 7.9 | 5.9 to 7.9 | 4.6 to 6.2 | 4.0 to 5.5 |
+
+The margin at 50 ms is too thin to promise: with later changes elsewhere, seed 1 took 2.1 s.
 
 **What failed.** The shorter extension misses 2 s as well, and the extension is what keeps an overload from causing elections, so it stays.
 

@@ -19,6 +19,8 @@
 
 Now the mean counts, and a follower that sees the leader late adopts the other's verdict.
 
+A pause of both followers, followed by one of the leader, then looked like a late message and a stalled link, and made the leader slow for 10 s (`outcomes/paused-leader-sells-expired-hold.sh`). A node now subtracts its own pauses from the delays (`TestPausesOfTheReceiversAreNotCongestion`), and adopts no verdict for 5 s after one.
+
 ## Results
 
 On four cores of a machine with a load average of 55 to 85:

@@ -56,11 +56,21 @@ func (s *scenario) pauseLeaderOnQueueingNetwork(delay time.Duration) {
 	s.pauseAtCutover(s.leader, release)
 }
 
-func TestOneFaultOnMildlyQueueingNetworkPausesCutoverBriefly(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		s.pauseLeaderOnQueueingNetwork(50 * time.Millisecond)
-		s.requireWritePause(promisedWritePause)
-	})
+func TestChildDoesNotWaitForLeaderThatItsParentTimedOut(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	t.Parallel()
+	for seed := uint64(1); seed <= 6; seed++ { // Only some seeds would wait.
+		s := newScenario(t, seed, []scenarioOption{withUniformDisks})
+		s.StartWorkloadThrough([]*Machine{s.follower, s.other})
+		split, release := s.prepareSplit()
+		s.delayAllLinks(roundTrip / 2)
+		s.onPacket(isCommitEntry, func() { s.leader.Pause() })
+		var cutoverTime time.Duration
+		s.OnFailpoint(nil, "cutover.record.before", func(*Machine) { cutoverTime = s.Elapsed() })
+		release()
+		s.waitForPacket("a child requests votes", matchChildren(split).and(isVoteRequest))
+		s.Less(s.Elapsed()-cutoverTime, 4*roundTrip, "seed %d", seed)
+	}
 }
 
 // prepareSplitBesideCatchUp restarts s.other with a backlog of mebibyteCount, which it receives at bytesPerSecond.

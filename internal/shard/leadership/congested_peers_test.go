@@ -60,3 +60,12 @@ func TestCongestionThatFollowsLeadershipGetsOneVerdict(t *testing.T) {
 	m.runFor(successorTrialPeriod + delaySampleLifetime)
 	require.True(t, m.runWithMessageDelays(time.Second, 1, successorDelays))
 }
+
+func TestPausesOfTheReceiversAreNotCongestion(t *testing.T) {
+	m := newModel()
+	for range 8 {
+		m.monitors[1].ObserveTimerDelay(300 * time.Millisecond)
+		m.monitors[2].ObserveTimerDelay(300 * time.Millisecond)
+		require.False(t, m.runWithMessageDelays(500*time.Millisecond, 0, map[int]time.Duration{1: 600 * time.Millisecond, 2: 600 * time.Millisecond}))
+	}
+}

@@ -52,6 +52,8 @@ type Monitor struct {
 	verdict                 verdict
 	losses                  lossyPeerDetector
 	congestion              congestionDetector
+	// reportsValidFrom is when the node next adopts its peers' verdict that it is congested.
+	reportsValidFrom time.Duration
 }
 
 type assessment struct {
@@ -120,7 +122,10 @@ func (m *Monitor) Update(readings Readings, now time.Duration) {
 	}
 	isSuspect := next.view.isMostlyOutperformed(readings.VoterSets, by)
 	recentView := m.buildConfirmingView(next.view)
-	isCongested := next.view.isReportedCongested(readings.VoterSets)
+	if elapsed > minCongestedDelay { // The peers may take this pause for a stalled link.
+		m.reportsValidFrom = now + congestionLifetime + sampleLifetime
+	}
+	isCongested := now >= m.reportsValidFrom && next.view.isReportedCongested(readings.VoterSets)
 	m.verdict.update(isCongested || isSuspect, isCongested || isSuspect && recentView.isMostlyOutperformed(readings.VoterSets, by), elapsed, now)
 	if !m.verdict.isSlow {
 		next.slowReason = ""
@@ -167,11 +172,17 @@ func (m *Monitor) buildView(readings Readings, now time.Duration) healthView {
 	if now-m.syncs.lastTime < syncSampleLifetime { // An idle node could not disprove an old sample.
 		own.logSync = m.syncs.getQuantile(0.5)
 	}
+	maxTimerDelay := m.schedulingDelays.getQuantile(1)
+	if maxTimerDelay < minLateDelay {
+		maxTimerDelay = 0
+	}
 	for node, peer := range m.peers {
-		latest := peer.roundTrips.getLatest()
+		latest, delay := peer.roundTrips.getLatest(), m.getMessageDelay(node)
+		// A pause of this process delays both its ping and the echo, and a timer sees only a part of it.
+		delay.duration = max(delay.duration-2*maxTimerDelay, 0)
 		own.links[node] = linkHealth{
 			roundTrip: min(peer.roundTrips.getQuantile(0.5), latest), segmentCounts: peer.loss.segmentCounts, measuredAt: peer.previousReplyTime,
-			latestRoundTrip: latest, delay: m.getMessageDelay(node),
+			latestRoundTrip: latest, delay: delay,
 		}
 		if peer.health != nil {
 			view.nodes[node] = *peer.health
