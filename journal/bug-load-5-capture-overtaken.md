@@ -18,7 +18,7 @@
 
 **Cause.** The save wrote every memory table, and a flush wrote it again. The flushes fell behind, memory filled, and pressure held the writes.
 
-**Fix.** A capture seals the active table. A node still links each shard at once. It then waits for the flush, links again, and writes only the rows that this checkpoint lacks. If the store freezes or closes, a flush fails, or the node stops, the wait ends and the first link is completed as before. A table is not sealed if it is smaller than the state, or behind four others, so void attempts cause no backlog. The flush starts with the save, or after 1 s, and so outside the pause.
+**Fix.** A capture seals the active table. A node still links each shard at once. It then waits for the flush, links again, and writes only the rows that this checkpoint lacks. If the store freezes or closes, a flush fails, or the node stops, the wait ends and the first link is completed as before. A table is not sealed if it is smaller than the retry results, or behind four others, so void attempts cause no backlog. The flush starts with the save, or after 1 s, and so outside the pause.
 
 | Slowest write, s; a busy machine | Before | After | No backup |
 |---|---|---|---|
@@ -30,5 +30,7 @@ The script's load, with its flushes, exceeds its disks, so its writes slow after
 **Tests.** `TestSaveWritesOnlyRowsThatNoFlushHasWritten` and `TestRepeatedExportsCauseNoBacklog` cover the store, and `TestCaptureLinksFlushedRowsInsteadOfCopyingThem`, which fails without the fix, the node. `TestCaptureDoesNotSlowWritesOnSaturatedDisk` is the run on one node. It asserts a duration, so it needs `-assert-durations`.
 
 **Cost.** Each backup adds an early flush and a second checkpoint for each busy shard, on its leader.
+
+**A regression, and its fix.** The first version, e0998e3, sealed with the capture's state, which has no retry results. After a restart, a retried write applied twice. Seed 134 of `TestRandomFaults` found it. Both kinds of seal now get their state from one function, and `TestFlushOfACaptureKeepsRetryResults` fails without that.
 
 **Rejected on paper.** A lower priority for the save. On a disk that stays saturated, it would either still take the flushes' share or miss its timeout.

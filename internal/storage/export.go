@@ -64,23 +64,23 @@ func (s *Store) Export(state []byte) *Export {
 	return export
 }
 
-// TrySeal seals the store with the export's state if AwaitFlush gains by that, and reports whether it did.
-// It belongs to the writer, which must have applied nothing since Export.
-func (e *Export) TrySeal() bool {
-	s, state := e.store, e.record.state
+// TrySeal is SealWithEncoder with the result of newEncoder, if AwaitFlush gains by a flush of stateBytes more.
+// The export's own state is no substitute, because it may omit what a restart needs.
+// TrySeal belongs to the writer, which must have applied nothing since Export.
+func (e *Export) TrySeal(stateBytes int, newEncoder func() func() []byte) {
+	s := e.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.buffer.IsFrozen() || !s.buffer.AllowsEarlySeal(int64(len(state))) {
-		return false
+	if s.buffer.IsFrozen() || !s.buffer.AllowsEarlySeal(int64(stateBytes)) {
+		return
 	}
-	s.buffer.Seal(seal{mark: e.record.mark, encodeState: func() []byte { return state }})
+	s.buffer.Seal(seal{mark: e.record.mark, encodeState: newEncoder()})
 	e.sealedIndex, e.activeViewCount = e.record.mark.Index, 0
 	s.engine.options.Runtime.After(exportFlushDelay, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.startFlushLocked()
 	})
-	return true
 }
 
 // Reserve keeps flushes from overtaking the export: one that would do so first makes the

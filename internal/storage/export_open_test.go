@@ -60,6 +60,11 @@ func TestExportFailsOnceALaterSealIsFlushed(t *testing.T) {
 	require.NoError(t, err, "the directory is free again")
 }
 
+func (f *fixture) newEncoder() func() []byte {
+	state := formatState(f.applied)
+	return func() []byte { return state }
+}
+
 func TestSaveWritesOnlyRowsThatNoFlushHasWritten(t *testing.T) {
 	const directory = "/node/capture"
 	for name, test := range map[string]struct {
@@ -80,7 +85,7 @@ func TestSaveWritesOnlyRowsThatNoFlushHasWritten(t *testing.T) {
 			f.flush()
 			f.apply(10)
 			export, index := f.store.Export(formatState(f.applied)), f.applied
-			require.True(t, export.TrySeal())
+			export.TrySeal(0, f.newEncoder)
 			f.apply(10)
 			export.Reserve(directory)
 			f.WaitForCallback(t, export.Link)
@@ -106,7 +111,7 @@ func TestRepeatedExportsCauseNoBacklog(t *testing.T) {
 	defer f.close()
 	for range 2 * writebuffer.MaxSealedCount {
 		f.apply(1)
-		f.store.Export(formatState(f.applied)).TrySeal()
+		f.store.Export(formatState(f.applied)).TrySeal(0, f.newEncoder)
 		require.False(t, f.store.IsBacklogged())
 	}
 	f.Scheduler.RunFor(10 * time.Second)

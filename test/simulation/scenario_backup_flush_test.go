@@ -52,3 +52,21 @@ func TestCaptureLinksFlushedRowsInsteadOfCopyingThem(t *testing.T) {
 		s.Equal(value, string(backup.Records[leftKey].Value))
 	}, withLargeFiles)
 }
+
+func TestFlushOfACaptureKeepsRetryResults(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		request := NewPut(leftKey, strings.Repeat("x", 100<<10))
+		request.Txn.WriteId = s.NewClient().NewWriteID(requestTimeout)
+		operation := s.History.Begin(request)
+		var lost *pb.Response
+		s.leader.Send(request, func(response *pb.Response) { lost = response })
+		s.WaitUntil("the write applies", func() bool { return lost != nil })
+		backup, _ := s.leader.StartBackup(time.Millisecond)
+		s.waitForBackup(backup)
+
+		s.leader.Kill()
+		s.leader.Start()
+		s.transferLeader(s.FindRoute(leftKey).Shard.Id, s.leader)
+		s.Equal(lost.Version, s.retryInDoubt(operation).Version)
+	}, withLargeFiles)
+}

@@ -252,13 +252,14 @@ func decodeLoggedEntry(logged *raftpb.Entry) (entry kv.Entry, control *statepb.C
 // at an index before its cutover, so that a restart replays the cutover.
 func (a *applier) seal() {
 	if !a.closed && !a.isFrozen() {
-		a.recordSeal()
-		a.store.SealWithEncoder((&State{a.Applied, a.retries}).newEncoder())
+		a.store.SealWithEncoder(a.beginSeal())
 	}
 }
 
-func (a *applier) recordSeal() {
+// beginSeal records a seal of the applied state, and returns that state's encoder.
+func (a *applier) beginSeal() func() []byte {
 	a.sealedIndex, a.sealedRetryBytes = a.Entry.Index, a.retries.GetSize()
+	return (&State{a.Applied, a.retries}).newEncoder()
 }
 
 // flushExpiredResults replaces a stored state whose retry results have mostly

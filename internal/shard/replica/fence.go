@@ -62,9 +62,7 @@ func (a *applier) captureState() (Capture, error) {
 	if a.isFrozen() || export == nil {
 		return Capture{}, errFenceFrozen
 	}
-	if export.TrySeal() {
-		a.recordSeal()
-	}
+	export.TrySeal(a.retries.GetSize(), a.beginSeal)
 	return Capture{Shard: a.Shard, Index: a.Entry.Index, Export: export}, nil
 }
 
