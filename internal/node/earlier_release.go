@@ -41,8 +41,7 @@ type peerRollback struct {
 	nextRequestTime time.Duration
 
 	mu sync.Mutex
-	// isConfirmed starts with every shard in the catalog. A later child inherits from
-	// its parent, and a replica that a later snapshot creates recovers by itself.
+	// isConfirmed starts with every shard in the catalog. A later one starts with the value of its nearest ancestor.
 	isConfirmed map[ids.ShardID]bool
 	// droppedShards is the set of each ids.ShardID for which a message was dropped.
 	droppedShards sync.Map
@@ -55,17 +54,26 @@ func (r *peerRollback) confirmShard(shard ids.ShardID) {
 }
 
 func (r *peerRollback) isShardConfirmed(records *catalog.Catalog, shard ids.ShardID) bool {
-	if records.Get(shard).IsFrozen() {
+	record := records.Get(shard)
+	if record.IsFrozen() {
 		return true
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	for ; shard != 0; shard = ids.ShardID(records.Get(shard).GetParentId()) {
-		if isConfirmed, isListed := r.isConfirmed[shard]; isListed {
-			return isConfirmed
+	if _, isListed := r.isConfirmed[shard]; !isListed && record != nil {
+		r.isConfirmed[shard] = r.isConfirmed[r.findAncestorLocked(records, record.Shard)]
+	}
+	return r.isConfirmed[shard]
+}
+
+// findAncestorLocked returns shard's nearest ancestor in isConfirmed, or zero. A replica that a snapshot created has no ParentId.
+func (r *peerRollback) findAncestorLocked(records *catalog.Catalog, shard *pb.Shard) (ancestor ids.ShardID) {
+	for id := range r.isConfirmed {
+		if record := records.Get(id); id > ancestor && record != nil && isAncestor(record.Shard, shard) {
+			ancestor = id
 		}
 	}
-	return true
+	return ancestor
 }
 
 // needsConfirmation reports whether the peer is an unconfirmed member of shard. The local descriptor may not list it yet.
@@ -98,19 +106,20 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 	if message.Replica == nil {
 		return true
 	}
-	rollback, shard := n.peerEpochs.getRollback(from), ids.ShardID(message.Replica.ShardId)
+	rollback := n.peerEpochs.getRollback(from)
 	isConnectionVerified := n.verifyConnection(from, message.BootId, rollback)
-	if message.Replica.Raft == nil {
-		return true
+	return message.Replica.Raft == nil || isConnectionVerified && rollback != nil
+}
+
+// deliverToReplica passes message to r, unless the sender's guard drops it. The guard applies
+// no earlier, because a message for an absent replica must get its Absence reply, or be parked.
+func (n *Node) deliverToReplica(r *replica.Replica, from ids.NodeID, message *peerpb.ReplicaMessage) {
+	rollback := n.peerEpochs.getRollback(from)
+	if rollback != nil && message.Raft != nil && !rollback.isShardConfirmed(n.shared.Catalog, r.ShardID()) {
+		rollback.droppedShards.Store(r.ShardID(), nil)
+		return
 	}
-	if !isConnectionVerified || rollback == nil {
-		return false
-	}
-	if !rollback.isShardConfirmed(n.shared.Catalog, shard) {
-		rollback.droppedShards.Store(shard, nil)
-		return false
-	}
-	return true
+	r.Receive(from, message)
 }
 
 // connectionCheck describes the last connection that brought a replica message from a release of cluster version 1.

@@ -152,9 +152,12 @@ func hasMissedCutover(batch *catalog.Batch, shard ids.ShardID, r *replica.Replic
 // in shard: it has no record of it, and has forgotten nothing since before it existed.
 func (s *replicaSet) hasNeverHeldLocked(batch *catalog.Batch, shard *pb.Shard, recorded []ids.ShardID) bool {
 	return batch.Get(shard.ShardID()) == nil && slices.ContainsFunc(recorded, func(id ids.ShardID) bool {
-		isAncestor := id != ids.SystemShard && id < shard.ShardID() && batch.Get(id).Shard.Range().Overlaps(shard.Range())
-		return isAncestor && hasMissedCutover(batch, id, s.running[id])
+		return isAncestor(batch.Get(id).Shard, shard) && hasMissedCutover(batch, id, s.running[id])
 	})
+}
+
+func isAncestor(ancestor, shard *pb.Shard) bool {
+	return ancestor.ShardID() != ids.SystemShard && ancestor.ShardID() < shard.ShardID() && ancestor.Range().Overlaps(shard.Range())
 }
 
 // destroy stops r, unless it has stopped already, and records state.

@@ -96,7 +96,7 @@ func (s *replicaSet) startLocked(options replica.Options) {
 	s.running[r.ShardID()], s.sorted = r, nil
 	delete(s.damageReports, r.ShardID())
 	s.node.routes.Update(r.View().Route())
-	s.parked.deliver(r.ShardID(), r.ID(), r.Receive)
+	s.parked.deliver(r.ShardID(), r.ID(), func(from ids.NodeID, message *peerpb.ReplicaMessage) { s.node.deliverToReplica(r, from, message) })
 }
 
 func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
@@ -112,7 +112,7 @@ func (s *replicaSet) deliver(from ids.NodeID, message *peerpb.ReplicaMessage) {
 	switch {
 	case r == nil || to < r.ID():
 	case to == r.ID():
-		r.Receive(from, message)
+		s.node.deliverToReplica(r, from, message)
 	default: // The shard removed this replica, and has added the node again.
 		s.destroy(r, statepb.Catalog_STATE_REMOVED)
 	}

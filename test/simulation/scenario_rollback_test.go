@@ -104,6 +104,31 @@ func TestEarlierReleaseThatChangesCopiesElectsNoLeader(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
+func TestChildFromSnapshotInheritsGuardAgainstEarlierRelease(t *testing.T) {
+	runScenarios(t, map[string]bool{"confirmed process": false, "old copy": true}, func(s *scenario, changesCopies bool) {
+		s.installReleases(ids.MaxClusterVersion, s.other)
+		s.RunFor(time.Second)
+		s.Network.Isolate(s.other)
+		s.completeSplit()
+		s.waitForParentDeletion(s.leader, s.follower)
+		if !changesCopies {
+			s.leader.Kill()
+			s.Network.Heal()
+			s.put(leftKey, "1")
+			return
+		}
+		returnToOriginal := s.follower.Migrate()
+		s.follower.Start()
+		s.RunFor(time.Second)
+		s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // The isolated voter cannot answer.
+		s.loseWriteOfFollower(s.other, returnToOriginal)
+		s.RunFor(100 * time.Millisecond)
+		s.follower.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
+		s.WaitUntil("a snapshot creates the child", func() bool { return s.countSnapshots(s.other) > 0 })
+		s.requireReadWaitsForLeader(s.other)
+	}, withFirstClusterVersion)
+}
+
 func TestRecoveringMajorityCatchesUpFromEarlierRelease(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.installReleases(ids.MaxClusterVersion, s.Machines...)
