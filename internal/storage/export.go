@@ -22,7 +22,7 @@ import (
 // unflushedPrefix starts the names of the table files that hold an Export's memory tables.
 const unflushedPrefix = "unflushed-"
 
-// exportFlushDelay keeps the flush of a TrySeal out of the pause in which other shards are captured.
+// exportFlushDelay keeps the flush of an Export.Seal out of the pause in which other shards are captured.
 const exportFlushDelay = time.Second
 
 // ErrExportOvertaken means that a flush has taken the store's files past an Export.
@@ -64,18 +64,28 @@ func (s *Store) Export(state []byte) *Export {
 	return export
 }
 
-// TrySeal is SealWithEncoder with the result of newEncoder, if AwaitFlush gains by a flush of stateBytes more.
-// The export's own state is no substitute, because it may omit what a restart needs.
-// TrySeal belongs to the writer, which must have applied nothing since Export.
-func (e *Export) TrySeal(stateBytes int, newEncoder func() func() []byte) {
+// PrepareSeal reports whether AwaitFlush gains by a flush at the export's mark, which also
+// writes stateBytes. If so, the writer must call Seal. It must apply nothing from Export until then.
+func (e *Export) PrepareSeal(stateBytes int) bool {
+	e.store.mu.Lock()
+	defer e.store.mu.Unlock()
+	if !e.store.buffer.AllowsEarlySeal(int64(stateBytes)) {
+		return false
+	}
+	e.sealedIndex, e.activeViewCount = e.record.mark.Index, 0
+	return true
+}
+
+// Seal is Store.SealWithEncoder with a delayed flush. Other tasks may use the export meanwhile.
+// The export's own state is no substitute for encodeState, because it may omit what a restart needs.
+func (e *Export) Seal(encodeState func() []byte) {
 	s := e.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.buffer.IsFrozen() || !s.buffer.AllowsEarlySeal(int64(stateBytes)) {
+	if s.buffer.IsFrozen() {
 		return
 	}
-	s.buffer.Seal(seal{mark: e.record.mark, encodeState: newEncoder()})
-	e.sealedIndex, e.activeViewCount = e.record.mark.Index, 0
+	s.buffer.Seal(seal{mark: s.mark, encodeState: encodeState})
 	s.engine.options.Runtime.After(exportFlushDelay, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()

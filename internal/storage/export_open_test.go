@@ -60,9 +60,10 @@ func TestExportFailsOnceALaterSealIsFlushed(t *testing.T) {
 	require.NoError(t, err, "the directory is free again")
 }
 
-func (f *fixture) newEncoder() func() []byte {
-	state := formatState(f.applied)
-	return func() []byte { return state }
+func (f *fixture) sealExport(export *storage.Export) {
+	if state := formatState(f.applied); export.PrepareSeal(len(state)) {
+		export.Seal(func() []byte { return state })
+	}
 }
 
 func TestSaveWritesOnlyRowsThatNoFlushHasWritten(t *testing.T) {
@@ -85,7 +86,7 @@ func TestSaveWritesOnlyRowsThatNoFlushHasWritten(t *testing.T) {
 			f.flush()
 			f.apply(10)
 			export, index := f.store.Export(formatState(f.applied)), f.applied
-			export.TrySeal(0, f.newEncoder)
+			f.sealExport(export)
 			f.apply(10)
 			export.Reserve(directory)
 			f.WaitForCallback(t, export.Link)
@@ -111,7 +112,7 @@ func TestRepeatedExportsCauseNoBacklog(t *testing.T) {
 	defer f.close()
 	for range 2 * writebuffer.MaxSealedCount {
 		f.apply(1)
-		f.store.Export(formatState(f.applied)).TrySeal(0, f.newEncoder)
+		f.sealExport(f.store.Export(formatState(f.applied)))
 		require.False(t, f.store.IsBacklogged())
 	}
 	f.Scheduler.RunFor(10 * time.Second)

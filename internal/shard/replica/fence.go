@@ -50,20 +50,24 @@ func (r *Replica) StartFence(limit time.Duration, done func(Capture, error)) *Fe
 		l.holds.set(holdFence, true)
 		r.shared.Runtime.After(limit, func() { r.post(f.expire) })
 		r.runAfterApplied(l.group.lastIndex, func() {
-			r.applier.queue.Post(func() { done(r.applier.captureState()) })
+			r.applier.queue.Post(func() { r.applier.captureState(done) })
 		})
 	}, func() { done(Capture{}, errFenceLeaderChanged) })
 	return f
 }
 
-func (a *applier) captureState() (Capture, error) {
+func (a *applier) captureState(done func(Capture, error)) {
 	// The children of a frozen parent take writes that no fence has paused.
 	export := a.store.Export(a.encode(nil))
 	if a.isFrozen() || export == nil {
-		return Capture{}, errFenceFrozen
+		done(Capture{}, errFenceFrozen)
+		return
 	}
-	export.TrySeal(a.retries.GetSize(), a.beginSeal)
-	return Capture{Shard: a.Shard, Index: a.Entry.Index, Export: export}, nil
+	needsSeal := export.PrepareSeal(a.retries.GetSize())
+	done(Capture{Shard: a.Shard, Index: a.Entry.Index, Export: export}, nil)
+	if needsSeal { // after done, so that encoding the retry results does not lengthen the pause
+		export.Seal(a.beginSeal())
+	}
 }
 
 func (f *Fence) expire() {
