@@ -77,4 +77,12 @@ func TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode(t *testing.T) {
 	harness.RunOn(t, target, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
 	require.Equal(t, "1\n", harness.RunOn(t, target, "get", "sold").RequireSuccess(t))
 	harness.RunOn(t, target, "incr", "sold").RequireSuccess(t)
+
+	// A backup of the restored cluster lacks the same results.
+	for _, flag := range []string{"--per-shard=false", "--per-shard=true"} {
+		secondTarget, directory := harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir()
+		harness.RunOn(t, target, "backup", directory, flag).RequireSuccess(t)
+		harness.RunOn(t, secondTarget, "restore", directory).RequireSuccess(t)
+		harness.RunOn(t, secondTarget, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
+	}
 }

@@ -2323,8 +2323,10 @@ type ReadShardResponse struct {
 	Records     []*Record `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	// They follow the last record.
 	IdempotencyResults []*IdempotencyResult `protobuf:"bytes,5,rep,name=idempotency_results,json=idempotencyResults,proto3" json:"idempotency_results,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In the first message: the shard was restored without results that would not have expired yet.
+	LacksIdempotencyResults bool `protobuf:"varint,6,opt,name=lacks_idempotency_results,json=lacksIdempotencyResults,proto3" json:"lacks_idempotency_results,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *ReadShardResponse) Reset() {
@@ -2390,6 +2392,13 @@ func (x *ReadShardResponse) GetIdempotencyResults() []*IdempotencyResult {
 		return x.IdempotencyResults
 	}
 	return nil
+}
+
+func (x *ReadShardResponse) GetLacksIdempotencyResults() bool {
+	if x != nil {
+		return x.LacksIdempotencyResults
+	}
+	return false
 }
 
 var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
@@ -2568,13 +2577,14 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
 	"capture_id\x18\x02 \x01(\x04R\tcaptureId\x12\x19\n" +
-	"\bshard_id\x18\x03 \x01(\x04R\ashardId\"\xf3\x01\n" +
+	"\bshard_id\x18\x03 \x01(\x04R\ashardId\"\xaf\x02\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +
 	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\x12,\n" +
 	"\arecords\x18\x04 \x03(\v2\x12.splitkv.v1.RecordR\arecords\x12N\n" +
-	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults2\x95\f\n" +
+	"\x13idempotency_results\x18\x05 \x03(\v2\x1d.splitkv.v1.IdempotencyResultR\x12idempotencyResults\x12:\n" +
+	"\x19lacks_idempotency_results\x18\x06 \x01(\bR\x17lacksIdempotencyResults2\x95\f\n" +
 	"\x05Admin\x12N\n" +
 	"\vInitCluster\x12\x1e.splitkv.v1.InitClusterRequest\x1a\x1f.splitkv.v1.InitClusterResponse\x12K\n" +
 	"\n" +

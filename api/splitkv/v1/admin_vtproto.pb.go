@@ -819,6 +819,7 @@ func (m *ReadShardResponse) CloneVT() *ReadShardResponse {
 	r.Shard = m.Shard.CloneVT()
 	r.Index = m.Index
 	r.LastVersion = m.LastVersion
+	r.LacksIdempotencyResults = m.LacksIdempotencyResults
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*Record, len(rhs))
 		for k, v := range rhs {
@@ -1967,6 +1968,9 @@ func (this *ReadShardResponse) EqualVT(that *ReadShardResponse) bool {
 				return false
 			}
 		}
+	}
+	if this.LacksIdempotencyResults != that.LacksIdempotencyResults {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3991,6 +3995,16 @@ func (m *ReadShardResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LacksIdempotencyResults {
+		i--
+		if m.LacksIdempotencyResults {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.IdempotencyResults) > 0 {
 		for iNdEx := len(m.IdempotencyResults) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.IdempotencyResults[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4824,6 +4838,9 @@ func (m *ReadShardResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.LacksIdempotencyResults {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9443,6 +9460,26 @@ func (m *ReadShardResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksIdempotencyResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksIdempotencyResults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14120,6 +14157,26 @@ func (m *ReadShardResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksIdempotencyResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksIdempotencyResults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -307,7 +307,7 @@ func (a *Archive) OpenShard(id uint64, shardID ids.ShardID) (*kv.ShardReader, er
 		return nil, err
 	}
 	return &kv.ShardReader{
-		Shard: state.Shard, Index: state.Entry.Index, LastVersion: state.LastVersion,
+		Shard: state.Shard, Index: state.Entry.Index, LastVersion: state.LastVersion, MissingResultsExpiry: state.Retries.GetMissingResultsExpiry(),
 		Reader: kv.Reader{Source: snapshot, LogTime: state.LogTime}, Revoked: revoked,
 		Close: func() {
 			snapshot.Close()

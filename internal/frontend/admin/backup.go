@@ -72,6 +72,10 @@ func (s *Service) ReadShard(request *pb.ReadShardRequest, stream pb.Admin_ReadSh
 	if err != nil {
 		return err
 	}
+	// The log time of an idle shard does not reach the expiry.
+	if now, isConfirmed := s.node.Load().ReadClusterTime(); isConfirmed && now > reader.MissingResultsExpiry {
+		reader.MissingResultsExpiry = 0
+	}
 	return serveReader(reader, request, stream.Send, s.node.Load().IsDiskLow)
 }
 
@@ -111,6 +115,7 @@ func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func
 func sendShard(reader *kv.ShardReader, start []byte, send func(*pb.ReadShardResponse) error) error {
 	defer reader.Close()
 	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
+	batch.LacksIdempotencyResults = reader.MissingResultsExpiry > reader.Reader.LogTime
 	batchBytes := 0
 	var sendErr error
 	sendIfFull := func(addedBytes int) (more bool) {

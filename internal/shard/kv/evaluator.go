@@ -96,7 +96,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		inlineValueLimiter:   rate.NewLimiter(conflictValueBytesPerSecond, inlineValueBurstBytes),
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
 		fenceVersion:         base.LastVersion,
-		missingResultsExpiry: base.Retries.getMissingResultsExpiry(),
+		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
 	}
 }
 

@@ -13,11 +13,21 @@ import (
 // every child of a split inherits it, and every release stores it.
 var missingResultsClient = clientID{0x6d697373696e672d, 0x726573756c747321}
 
-func (t *RetryTable) getMissingResultsExpiry() ids.Timestamp {
+// GetMissingResultsExpiry returns when the idempotency results that a restore lacked expire, or zero.
+func (t *RetryTable) GetMissingResultsExpiry() ids.Timestamp {
 	if s, _ := t.findSession(missingResultsClient); s != nil {
 		return s.deadline
 	}
 	return 0
+}
+
+// EncodeMissingResults encodes a table that holds only GetMissingResultsExpiry, which is all that a backup needs.
+func (t *RetryTable) EncodeMissingResults() []byte {
+	var table RetryTable
+	if expiry := t.GetMissingResultsExpiry(); expiry != 0 {
+		table.add(missingResultsClient, 0, storedResult{deadline: expiry})
+	}
+	return table.NewEncoder()()
 }
 
 // recordMissingResults applies the missing_results_ms of a session's probe.

@@ -180,7 +180,9 @@ type ShardReader struct {
 	Index ids.Index
 	// LastVersion is at least the version of every record that the shard has held.
 	LastVersion ids.Version
-	Reader      Reader
+	// MissingResultsExpiry is that of the retry table.
+	MissingResultsExpiry ids.Timestamp
+	Reader               Reader
 	// Close releases the snapshot.
 	Close func()
 	// Revoked is closed once the node waits for Close, to replace or delete the files.

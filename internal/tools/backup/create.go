@@ -110,6 +110,7 @@ func (w pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb
 			}
 			piece.End, piece.ShardID = bytes.Clone(message.Shard.End), message.Shard.ShardID()
 			piece.Index, piece.LastVersion = ids.Index(message.Index), ids.Version(message.LastVersion)
+			piece.LacksIdempotencyResults = message.LacksIdempotencyResults
 			checker = newPieceChecker(piece)
 		}
 		if len(message.Records)+len(message.IdempotencyResults) == 0 {

@@ -105,7 +105,7 @@ func (w pieceWriter) writeLivePiece(ctx context.Context, node ids.NodeID, start 
 			w.progress.add(-piece.RecordCount, -piece.ByteCount)
 		}
 	}
-	piece.LacksIdempotencyResults = !sendsResults
+	piece.LacksIdempotencyResults = piece.LacksIdempotencyResults || !sendsResults
 	return piece, err
 }
 

@@ -29,7 +29,7 @@ func (c hookedCluster) CaptureCluster(ctx context.Context) (*pb.CaptureClusterRe
 
 func (c hookedCluster) ScanSnapshotPage(ctx context.Context, start, end, _ string, limit int) (client.Page, error) {
 	c.hook()
-	return c.fakeCluster.ScanPage(ctx, start, end, limit)
+	return c.ScanPage(ctx, start, end, limit)
 }
 
 func TestSecondBackupIntoOneDirectoryIsRefused(t *testing.T) {

@@ -129,7 +129,7 @@ func (s interruptedStore) ScanSnapshotPage(ctx context.Context, start, end, _ st
 	if start != "" {
 		return client.Page{}, io.ErrUnexpectedEOF
 	}
-	return s.fakeCluster.ScanPage(ctx, start, end, 2)
+	return s.ScanPage(ctx, start, end, 2)
 }
 
 func TestInterruptedExportResumesOnlyWithItsArguments(t *testing.T) {

@@ -56,7 +56,8 @@ type Piece struct {
 	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
 }
 
-// HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, served a piece.
+// HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, served a piece,
+// or if a shard still lacked some after the restore of such a backup.
 func (m Manifest) HasAllIdempotencyResults() bool {
 	return m.FormatVersion > formatVersionWithoutResults
 }

@@ -16,7 +16,8 @@ const perShardWarning = "Warning: this backup read its shards at different momen
 func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 	if !manifest.HasAllIdempotencyResults() {
 		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of nodes of cluster version 1, "+
-			"which cannot send them. A restored cluster rejects new idempotency keys until %v after the backup ended.",
+			"which cannot send them; they served it, or the backup from which its cluster was restored. "+
+			"A restored cluster rejects new idempotency keys until %v after the backup ended.",
 			pb.IdempotencyWindow))
 	}
 }
