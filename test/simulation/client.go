@@ -42,6 +42,8 @@ func (m *Machine) Send(request *pb.Request, done func(*pb.Response)) {
 type Client struct {
 	// Gateway, if set, receives every attempt. Otherwise the first goes to a random machine.
 	Gateway *Machine
+	// HasCost sends every attempt by SendWithCost.
+	HasCost bool
 	// DialCount counts the dials of a NewSelectingClient.
 	DialCount int
 
@@ -151,8 +153,12 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 	}
 	k.attemptNumber++
 	attemptNumber := k.attemptNumber
+	send := target.Send
+	if k.client.HasCost {
+		send = target.SendWithCost
+	}
 	c.After(c.Network.drawClientDelay(), func() {
-		target.Send(request, func(response *pb.Response) {
+		send(request, func(response *pb.Response) {
 			if !c.drawChance(c.Network.LossRate) {
 				receive(response, k.attemptNumber == attemptNumber)
 			}
