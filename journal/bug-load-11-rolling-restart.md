@@ -1,10 +1,25 @@
-# LOAD-11: a rolling restart refused requests (open, not reproduced)
+# LOAD-11: a rolling restart refused requests (no defect found)
 
-**Found by** one benchmark run of six at 60,000 writes/s, in [separate-machines.md](separate-machines.md). Its cause is unknown.
+**Found by** one benchmark run of six at 60,000 writes/s, in [separate-machines.md](separate-machines.md). Its third stop made a node
+leader that needed 2.3 to 2.9 cores where its peers had needed 2, and automation was frozen. That fits refusals above that node's
+capacity. It was not profiled, and separate machines were not available again, so the cause is not proven.
 
-One run on three shared cores stopped each node for 20 s. No request failed, and the longest pause was 61 ms:
+Nodes that share cores have no capacity of their own, so these runs limit each node's disk instead. Each node was down for 20 s.
+The processes had `--disk-throttle 5MiB`, under which a closed loop applied 12,900 writes/s for 13 s.
 
-    splitkv bench onsale --seed 1 --local-nodes 3 --shard-size 16MiB --no-split --freeze-automation --rate 20000 \
-        --faults stop-leader,stop-leader,stop-leader --fault-duration 20s --split-at 4s --duration 20s
+| Nodes | Load | Before the next stop | Failed or unknown | Catch-up |
+|---|---|---|---|---|
+| Simulated | 50, 70 and 85% of the log's bandwidth | the replica is current | 0, 0, 0 | 21, 50 and 124 s |
+| Processes | 5,000/s | `cluster status --wait` | 0; the longest pause was 177 ms | under 40 s |
+| Processes | 8,000/s | `cluster status --wait` | 0 | not in 170 s of load; then within 15 s |
+| Processes | 8,000/s | 2 s, as `--faults stop-leader,stop-leader,stop-leader` does | 150,510, with pauses of 10.7 and 6.5 s | |
 
-That is a third of the rate and a sixth of the runs, so it shows no fix. Separate machines were not available. No test shows the bug.
+No run that followed the documented procedure failed a request. In the last row, the majority needed a replica that was 20 s
+behind. Its failures ended by themselves, and no write was lost or repeated. In the third, `--wait` rightly held back the second stop.
+We did not measure whether that node's disk had any bandwidth to spare.
+
+An earlier run without a throttle, at 20,000/s on three shared cores, failed no request either.
+
+**Tests.** `TestRollingRestartOnBusyDisksFailsNoWrite` is the simulated case at 70%, with 5 s of downtime.
+`TestMildOverloadFailsOnlyItsExcessAndEnds` offers a frozen cluster 1.2 times its capacity: it serves over 90% of that capacity, and
+no write fails or is slow from 3 s after the overload. The simulated client has no limit on requests in flight, so some of its writes can end unknown.

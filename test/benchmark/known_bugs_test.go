@@ -14,7 +14,7 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-var saturatesCores = flag.Bool("saturate", false, "run the tests of known bugs that saturate three cores; use taskset")
+var saturatesCores = flag.Bool("saturate", false, "run the tests that saturate three cores; use taskset")
 
 func runSaturating(t *testing.T, flags string) (result bench.Result) {
 	if !*saturatesCores {
@@ -25,11 +25,10 @@ func runSaturating(t *testing.T, flags string) (result bench.Result) {
 	return result
 }
 
-func TestKnownBugBacklogOfStallFailsRequests(t *testing.T) {
+func TestBacklogOfStallFailsNoRequest(t *testing.T) {
 	result := runSaturating(t, "--shard-size 16MiB --no-split --rate 25000 --connections 1000 --duration 25s "+
 		"--faults pause-followers --split-at 6s")
-	failureCount := result.FailedCount + result.UnknownCount
-	knownbugs.ExpectFailure(t, "LOAD-10", failureCount > 0, fmt.Sprint("a stall of 3 s failed ", failureCount, " requests"))
+	require.Zero(t, result.FailedCount+result.UnknownCount)
 }
 
 func TestKnownBugConcurrentVerifiedSplitsPauseWrites(t *testing.T) {
