@@ -11,6 +11,19 @@
 
 A healthy cluster shows no cost beyond the spread. Each bug's file has what its fix costs under faults.
 
+The same comparison at f384797, where writes also wait for the voters' clocks (LIMIT-4) and messages carry log positions (LIMIT-3):
+
+| Writes/s | Commit | p50, ms | p99, ms | CPU for a write, us | Pause at the split, ms |
+|---|---|---|---|---|---|
+| 60,000 | 729ebc2 | 2.6, 2.8, 2.6 | 5.7, 6.1, 5.0 | 131, 132, 130 | 5, 5, 4 |
+| 60,000 | f384797 | 3.6, 3.6, 3.5 | 7.0, 6.7, 6.6 | 122, 121, 115 | 6, 7, 7 |
+| 400,000 | 729ebc2 | 8.0, 8.1, 7.9 | 13.5, 14.2, 13.3 | 15.0, 15.4, 14.6 | 11, 12, 8 |
+| 400,000 | f384797 | 9.2, 9.2, 9.0 | 16.6, 17.3, 15.4 | 17.5, 17.7, 17.0 | 17, 9, 7 |
+
+That is about 1 ms for each write, and 16% more CPU at 400,000 writes/s. The fixes were not measured separately.
+
 ## A record with wrong clocks and faults together
 
 A model tester's checker, which has no exception for a wrong clock beside an unreachable voter, reported 228 violations in one run of 100 s; their details were not kept. A repeat at 2668d46 reported 83, and printed 10. Each of those was a late expiry or a TTL that counted from the fast clock, while one clock was wrong and another node was killed or having its connections reset. docs/guarantees.md allows that. The other 73 were not traced.
+
+The model tester `record` ran that seed twice more at 5ab7676. Of 248 violations, 241 fell under the exception, and 7 were the documented `conflict_value_lost`. With the exception in the checker, two remained: a slow reconnection, which it covers too, and LOSS-41.

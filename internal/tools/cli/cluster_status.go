@@ -91,7 +91,7 @@ func getClusterStatus(
 // of cluster version 1 takes a silent follower on a live node for current.
 func checkOwnReportsOfVoters(ctx context.Context, admin *adminclient.Client, cluster *pb.GetClusterResponse) error {
 	const maxConcurrentQueries = 64
-	checkNode := func(_, _ *adminclient.Client, node *pb.GetNodeResponse) error {
+	checkNode := func(node *pb.GetNodeResponse) error {
 		for _, replica := range node.UnavailableReplicas {
 			shard, err := getShard(ctx, admin, &pb.ListShardsRequest{ShardId: replica.Route.GetShard().GetId()})
 			if err != nil && status.Code(err) != codes.NotFound {
@@ -106,9 +106,17 @@ func checkOwnReportsOfVoters(ctx context.Context, admin *adminclient.Client, clu
 	var queries errgroup.Group
 	queries.SetLimit(maxConcurrentQueries)
 	for _, node := range cluster.Nodes {
-		if node.Live && !node.Load.GetUnreachable() {
-			queries.Go(func() error { return connectToNode(ctx, admin, node.Node, checkNode) })
+		if !node.Live {
+			continue
 		}
+		queries.Go(func() (err error) {
+			// Behind a load balancer, an earlier release cannot be asked. Its leaders' reports are then all that is known.
+			_ = connectToNode(ctx, admin, node.Node, func(_, _ *adminclient.Client, description *pb.GetNodeResponse) error {
+				err = checkNode(description)
+				return nil
+			})
+			return err
+		})
 	}
 	return queries.Wait()
 }
