@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -30,6 +31,7 @@ const leaderConfirmationInterval = 400 * time.Millisecond
 //   - The local replica is recovering, and gets its floor from new replies.
 //   - The shard has no majority without this node.
 //   - The local replica is frozen, and so holds the shard's last write.
+//   - A logComparison has passed.
 //
 // None of this is stored, so this node's next process starts over.
 type peerRollback struct {
@@ -43,6 +45,7 @@ type peerRollback struct {
 	mu sync.Mutex
 	// isConfirmed starts with every shard in the catalog. A later one starts with the value of its nearest ancestor.
 	isConfirmed map[ids.ShardID]bool
+	comparisons map[ids.ShardID]*logComparison
 	// droppedShards is the set of each ids.ShardID for which a message was dropped.
 	droppedShards sync.Map
 }
@@ -51,6 +54,7 @@ func (r *peerRollback) confirmShard(shard ids.ShardID) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.isConfirmed[shard] = true
+	delete(r.comparisons, shard)
 }
 
 func (r *peerRollback) isShardConfirmed(records *catalog.Catalog, shard ids.ShardID) bool {
@@ -85,6 +89,11 @@ func (r *peerRollback) needsConfirmation(records *catalog.Catalog, shard ids.Sha
 	return hasDropped || records.Get(shard).GetShard().FindReplicaOnNode(r.peer) != nil
 }
 
+// isBlocking reports whether the peer is a member of shard whose Raft messages are all dropped.
+func (r *peerRollback) isBlocking(records *catalog.Catalog, shard ids.ShardID) bool {
+	return r.needsConfirmation(records, shard) && !r.getComparison(shard).hasPassed
+}
+
 // checkMessageWithoutEpoch reports whether message may be handled.
 func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	if message.Replica == nil && message.Ping == nil {
@@ -94,7 +103,7 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 	if n.GetDiskVersion() >= ids.ClusterVersion2 {
 		return false // The transport refuses only new connections.
 	}
-	n.observeLeaderConfirmation(message.Replica)
+	n.observeLeaderConfirmation(from, message.Replica)
 	if n.options.MaxClusterVersion < ids.ClusterVersion2 {
 		return true // That release has no guard.
 	}
@@ -115,7 +124,8 @@ func (n *Node) checkMessageWithoutEpoch(from ids.NodeID, message *peerpb.Message
 // no earlier, because a message for an absent replica must get its Absence reply, or be parked.
 func (n *Node) deliverToReplica(r *replica.Replica, from ids.NodeID, message *peerpb.ReplicaMessage) {
 	rollback := n.peerEpochs.getRollback(from)
-	if rollback != nil && message.Raft != nil && !rollback.isShardConfirmed(n.shared.Catalog, r.ShardID()) {
+	if rollback != nil && message.Raft != nil && !rollback.isShardConfirmed(n.shared.Catalog, r.ShardID()) &&
+		!rollback.getComparison(r.ShardID()).permitsMessage(message.Raft) {
 		rollback.droppedShards.Store(r.ShardID(), nil)
 		return
 	}
@@ -162,7 +172,10 @@ func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 		return existing
 	}
 	n.options.Logger.Info("a peer runs an earlier release; each of its replicas counts once its shard commits an entry", "peer", peer)
-	rollback := &peerRollback{peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), isConfirmed: make(map[ids.ShardID]bool)}
+	rollback := &peerRollback{
+		peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(),
+		isConfirmed: make(map[ids.ShardID]bool), comparisons: make(map[ids.ShardID]*logComparison),
+	}
 	for _, shard := range n.shared.Catalog.Shards() {
 		rollback.isConfirmed[shard] = false
 	}
@@ -209,27 +222,55 @@ func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Repl
 		// It may need entries that only the peer holds before any leader can commit.
 		r.RenewRecoveryFloor(rollback.nonce, confirmShard)
 	default:
-		n.replicas.sendToMembers(n.shared.Catalog.Get(r.ShardID()),
+		shard, comparison := view.Shard, rollback.getComparison(r.ShardID())
+		if reported := comparison.guard.GetShard(); reported.GetGeneration() > shard.Generation {
+			shard = reported
+		}
+		n.replicas.sendToMembers(&statepb.Catalog{Shard: shard, ReplicaId: uint64(r.ID())},
 			&peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: rollback.nonce}})
 	}
 }
 
 // observeLeaderConfirmation acts on message, which may be nil, if it answers requestLeaderConfirmation.
-func (n *Node) observeLeaderConfirmation(message *peerpb.ReplicaMessage) {
-	if !message.GetRecoveryReply().GetConfirmedLeader() {
+func (n *Node) observeLeaderConfirmation(from ids.NodeID, message *peerpb.ReplicaMessage) {
+	reply, shard := message.GetRecoveryReply(), ids.ShardID(message.GetShardId())
+	if reply == nil {
 		return
 	}
 	for _, rollback := range n.peerEpochs.listRollbacks() {
-		if message.RecoveryReply.Nonce == rollback.nonce {
-			rollback.confirmShard(ids.ShardID(message.ShardId))
+		if reply.Nonce != rollback.nonce {
+			continue
+		}
+		if reply.ConfirmedLeader {
+			rollback.confirmShard(shard)
+		} else if local := n.replicas.get(shard); local != nil {
+			n.compareLogs(rollback, local, from, message)
 		}
 	}
+}
+
+// describeUncountedVoter names a live voter of shard that the local replica does not count yet, or returns "".
+// A peer that has sent no ping has no guard yet, and may need one.
+func (n *Node) describeUncountedVoter(shard *pb.Shard) string {
+	if n.options.MaxClusterVersion < ids.ClusterVersion2 || n.GetDiskVersion() >= ids.ClusterVersion2 {
+		return ""
+	}
+	for _, member := range shard.Replicas {
+		peer := member.NodeID()
+		if !member.IsVoter() || !n.shared.Peers.IsLive(peer) || n.shared.Peers.HasVersion(peer, ids.ClusterVersion2) {
+			continue
+		}
+		if rollback := n.peerEpochs.getRollback(peer); rollback == nil || rollback.isBlocking(n.shared.Catalog, shard.ShardID()) {
+			return fmt.Sprintf("node %d counts node %d, which may run an earlier release, once the other voters have answered", n.shared.NodeID, peer)
+		}
+	}
+	return ""
 }
 
 // describeRollbackWait returns why shard may be unable to elect a leader, or "".
 func (n *Node) describeRollbackWait(shard ids.ShardID) string {
 	for _, rollback := range n.peerEpochs.listRollbacks() {
-		if rollback.needsConfirmation(n.shared.Catalog, shard) {
+		if rollback.isBlocking(n.shared.Catalog, shard) {
 			return fmt.Sprintf("node %d still runs or has returned to an earlier release, so its disk may be out of date, and the other voters "+
 				"have no leader; if they are permanently lost, run 'splitkv node confirm-disk %d'", rollback.peer, n.shared.NodeID)
 		}

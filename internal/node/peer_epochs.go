@@ -138,7 +138,7 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 	case previous < epoch:
 		n.checkPeerIsRegistered(from)
 	}
-	n.observeLeaderConfirmation(message.Replica)
+	n.observeLeaderConfirmation(from, message.Replica)
 	if message.Replica.GetRecoveryQuery() != nil && !n.peerEpochs.isDurable(from, epoch) {
 		n.storePeerEpochs(func() { n.options.Runtime.Go(func() { n.Receive(from, []*peerpb.Message{message}) }) })
 		return false

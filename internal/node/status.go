@@ -97,7 +97,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 	return load
 }
 
-// ListUnavailable returns the local replicas that cannot vote, each with the reason.
+// ListUnavailable returns the local replicas that cannot vote or do not count a live voter, each with the reason.
 func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 	for _, shard := range n.shared.Catalog.Shards() {
 		record := n.shared.Catalog.Get(shard)
@@ -106,6 +106,9 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 			route, reason = r.View().Route(), r.View().RecoveryReason
 			if view := r.View(); reason == "" && view.Leader == 0 && !view.IsFrozen {
 				reason = n.describeRollbackWait(shard)
+			}
+			if view := r.View(); reason == "" && !view.IsFrozen {
+				reason = n.describeUncountedVoter(view.Shard)
 			}
 		} else if record.State == statepb.Catalog_STATE_DAMAGED {
 			reason = n.replicas.describeDamage(shard)

@@ -140,6 +140,53 @@ func TestRecoveringMajorityCatchesUpFromEarlierRelease(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
+func TestFirstUpgradedNodeWithLongestLogIsElectedAfterPowerLoss(t *testing.T) {
+	runScenarios(t, map[string]bool{"two nodes": false, "all nodes": true}, func(s *scenario, rebootsLeader bool) {
+		s.installReleases(ids.MaxClusterVersion, s.leader)
+		s.put(leftKey, "1")
+		s.Network.Isolate(s.leader)
+		s.sendOnce(s.leader, NewPut(rightKey, "1"))
+		s.RunFor(50 * time.Millisecond)
+		reboot(s.follower)
+		reboot(s.other)
+		if rebootsLeader {
+			reboot(s.leader)
+		}
+		s.Network.Heal()
+		s.startAll()
+		s.put(leftKey, "2")
+	}, withFirstClusterVersion)
+}
+
+func TestOldCopyOfEarlierReleaseDoesNotCountWhileThirdVoterHasLongestLog(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
+		s.changeCopiesOfEarlierRelease()
+		raftMessages := s.Network.Drop(func(packet *Packet) bool { return packet.From == s.leader && packet.Message.Replica.GetRaft() != nil })
+		s.leader.Start()
+		read := s.NewClient().Submit(NewGet(leftKey))
+		s.requireUndecided(read, 5*time.Second)
+		raftMessages.Release()
+		s.Equal("1", string(s.waitForResponse(read).Records[0].Value))
+	}, withFirstClusterVersion)
+}
+
+func TestNodeReportsUncountedVoterOfEarlierRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.other)
+		replies := s.Network.Drop(func(packet *Packet) bool {
+			return packet.To == s.other && packet.Message.Replica.GetRecoveryReply() != nil
+		})
+		s.installReleases(ids.ClusterVersion1, s.follower)
+		s.RunFor(time.Second)
+		s.Contains(s.findUnavailableReason(s.other, s.parentID), "may run an earlier release")
+		replies.Release()
+		s.waitForRecovery(s.other, s.parentID)
+		s.leader.Kill()
+		s.put(leftKey, "1")
+	}, withFirstClusterVersion)
+}
+
 func TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved(t *testing.T) {
 	runScenarios(t, nameVariants("leader restarts", "follower restarts", "both restart"), func(s *scenario, variant string) {
 		s.installReleases(ids.MaxClusterVersion, s.Machines...)
