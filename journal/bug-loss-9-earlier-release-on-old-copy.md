@@ -21,7 +21,7 @@ It announces no disk epoch, and peers accepted a message without one from any no
 
 **Safety.** A node can change copies only between two processes. An upgraded voter notices each process by the boot ID in
 its pings, and takes Raft messages from a new connection only once a later ping has been answered. It then counts the
-process for a shard after one of four events:
+process for a shard after one of five events:
 
 - A leader commits an entry that it proposed after the notice, which a nonce proves. The quorum that holds this entry
   holds every earlier write, and has forgotten nothing since. It refuses any candidate with a forgotten vote.
@@ -29,6 +29,8 @@ process for a shard after one of four events:
   another voter recorded, so the floor covers it.
 - No majority exists without the voter, which therefore holds every write.
 - The voter's replica is frozen, and so holds the shard's last write. Its children do not inherit this.
+- Every other voter has replied, and [the voter's log or the node's is the longest](bug-hang-34-power-loss-after-first-upgrade.md).
+  Children do not inherit this either.
 
 Otherwise children inherit their parent's state. The voter's next process starts over.
 
