@@ -13,3 +13,5 @@
 **Test.** `TestLargeFrameOnSlowLinkOutlastsAttemptTimeout` does not finish without the fix, in either direction. The script passes.
 
 **Cost.** A node that fails in the middle of a large frame is left up to 0.75 s later. Only Linux reports the progress of a request.
+
+**Still open.** An abandoned transfer continues, and takes the bandwidth of its repeats (`TestKnownBugAbandonedRequestKeepsSlowLinkBusy`). So one wrong verdict fails several calls: 5 of 16 puts of 1 MB by four callers at 6 Mbit/s. The rate also ignores responses that are queued before the call's own (`degraded-link-fails-gets.sh`). Closing the connection of an abandoned transfer was tried. Both cases still failed, and it would repeat every other call of a congested connection outside the retry budget, so it was removed. In `slow-link-put-fails.sh`, a put takes 7.7 s of its 10 s to arrive, so the node refuses it, as docs/overload.md says.
