@@ -95,3 +95,26 @@ func TestLongOverloadCausesNoElectionAndNoRepair(t *testing.T) {
 		}
 	}, withSparseShards, func(o *Options) { o.Automation = true })
 }
+
+func TestConfirmationOnQueueingNetworkPingsOnlyAMajority(t *testing.T) {
+	runScenarios(t, nameVariants("follower", "other"), func(s *scenario, pausedRole string) {
+		const holdCount = 20
+		s.delayAllLinks(10 * time.Millisecond)
+		pingCount := 0
+		s.Network.Drop(func(p *Packet) bool {
+			if p.From == s.leader && p.Message.Ping != nil {
+				pingCount++
+			}
+			return false
+		})
+		for index := range 2 * holdCount {
+			if index == holdCount {
+				s.Less(pingCount, 2*holdCount)
+				map[string]*Machine{"follower": s.follower, "other": s.other}[pausedRole].Pause()
+			}
+			start := s.Elapsed()
+			s.executeOnce(s.leader, newPutIfAbsent(fmt.Sprint(seatKey, index), "held", time.Hour))
+			s.Less(s.Elapsed()-start, 300*time.Millisecond)
+		}
+	}, withUniformDisks)
+}

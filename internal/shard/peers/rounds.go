@@ -3,6 +3,7 @@ package peers
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -22,6 +23,8 @@ const (
 	// one runs, it waits for roundOverlapDelay, and longer if pings wait in queues.
 	minRoundInterval  = time.Millisecond
 	roundOverlapDelay = 50 * time.Millisecond
+	// From minDeferralDelay of queueing on, packets are scarce, and a confirmation first asks only the fastest majority.
+	minDeferralDelay = 5 * time.Millisecond
 	// roundTimeout bounds a round, and the wait for one.
 	roundTimeout = 3 * time.Second
 )
@@ -40,6 +43,8 @@ type round struct {
 	// isLate means that no majority had answered within promptReplyTimeout.
 	isLate         bool
 	disputeWaiters []disputeWaiter
+	// deferred are the voters that get their ping only if the others do not suffice.
+	deferred []ids.NodeID
 }
 
 // waiter waits for a round that starts at or after since.
@@ -100,12 +105,16 @@ func (t *Tracker) scheduleConfirmationLocked(set *voterSet) {
 // startRoundLocked lets the pings wait, if mayBeCarried, until the next Tick for other messages to carry them.
 func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 	r := &round{set: set, start: t.stampPingLocked(), readings: make(map[ids.NodeID]timeBounds), isConfirmation: len(set.waiters) > 0}
+	if r.isConfirmation && !set.isDisputed && t.queueingDelay >= minDeferralDelay {
+		r.deferred = t.listSpareVotersLocked(set)
+	}
 	t.rounds, set.lastStart, set.isDisputed = append(t.rounds, r), r.start, false
 	for _, node := range set.nodes {
 		switch p := t.peers[node]; {
 		case node == t.Self:
 			r.readings[node] = newReading(t.Runtime.Now(), r.start, t.Runtime.Elapsed())
 		case p == nil: // The last shard of set has gone.
+		case slices.Contains(r.deferred, node):
 		case r.isConfirmation:
 			t.sendConfirmationPingLocked(node, r.start)
 		case mayBeCarried && p.roundStart == 0 && p.maxVersion >= ids.ClusterVersion2:
@@ -115,6 +124,29 @@ func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 		}
 	}
 	t.advanceRoundLocked(r, true)
+}
+
+// listSpareVotersLocked returns the voters beyond the majority that has answered fastest and most recently.
+func (t *Tracker) listSpareVotersLocked(set *voterSet) []ids.NodeID {
+	estimateReply := func(node ids.NodeID) time.Duration {
+		if node == t.Self {
+			return -1
+		} else if p := t.peers[node]; p != nil && p.isLive() {
+			return p.roundTrips.base + p.roundTrips.queueingDelay + p.silence
+		}
+		return math.MaxInt64
+	}
+	nodes := slices.Clone(set.nodes)
+	slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(estimateReply(a), estimateReply(b)) })
+	return nodes[len(nodes)/2+1:]
+}
+
+// sendDeferredPingsLocked uses the round's stamp, so a reading is as wide as if the network had delayed the ping.
+func (t *Tracker) sendDeferredPingsLocked(r *round) {
+	for _, node := range r.deferred {
+		t.sendConfirmationPingLocked(node, r.start)
+	}
+	r.deferred = nil
 }
 
 // findRoundLocked returns the index of the first round that started at or after start.
@@ -142,7 +174,10 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	}
 	_, latest := result.getAt(elapsed)
 	isWide := result.isWide(elapsed)
-	set.isDisputed = set.isDisputed || isWide
+	if isWide {
+		set.isDisputed = true
+		t.sendDeferredPingsLocked(r)
+	}
 	r.isFinished = r.isFinished || !isWide || !t.expectsReadingLocked(r, elapsed)
 	isUsable := !isWide || !r.isLate || set.isKnown(elapsed) || set.acceptLateResult(r, elapsed)
 	if isUsable && (r.isFinished || hasNewReading) {
@@ -186,6 +221,9 @@ func (t *Tracker) findPendingVoterLocked(r *round, node ids.NodeID) *peer {
 func (t *Tracker) tickRoundsLocked(elapsed time.Duration) {
 	for _, r := range t.rounds {
 		if !r.isFinished {
+			if elapsed-r.start >= roundOverlapDelay+2*t.queueingDelay {
+				t.sendDeferredPingsLocked(r)
+			}
 			t.advanceRoundLocked(r, false)
 		}
 		t.advanceDisputeLocked(r, elapsed)
@@ -201,7 +239,7 @@ func (t *Tracker) tickRoundsLocked(elapsed time.Duration) {
 		}
 	}
 	t.rounds = slices.DeleteFunc(t.rounds, func(r *round) bool {
-		return len(r.readings) == len(r.set.nodes) || elapsed-r.start >= roundTimeout
+		return len(r.readings)+len(r.deferred) == len(r.set.nodes) || elapsed-r.start >= roundTimeout
 	})
 }
 
