@@ -14,7 +14,7 @@ Unchanged fault tests then needed more:
 | A leader suspected itself sooner, and capped its entries | The health monitor takes medians of five round trips, and rounds displaced the carried pings | Confirmations are not sampled, and postpone no other ping |
 | `TestBusyShardCutsOverDespiteSlowReplication` took up to 3.8 s, against a limit of 2 s | Shared rounds released bursts; writes waited for the round and then for that cap; retries waited for a second round | A round for each 256 KiB; the cap spares earlier writes; a retry with a stored result skips the gate |
 
-**What stays open.** With those changes, that test's variant with 300 ms between all nodes still took 1.8 to 2.3 s over 8 seeds: a forwarded write now needs 1.2 s, and its first attempt times out at 1 s. So the writer's clock still counts if a split is running or ended under 2 s ago, and round trips to a majority exceed 50 ms. At 0.2 s, `TestOneFaultOnMildlyQueueingNetworkPausesCutoverBriefly` took up to 2.12 s, over its limit on 7 of 12 seeds. `TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks` ends a hold 240 ms early there.
+**What stays open.** With those changes, that test's variant with 300 ms between all nodes still took 1.8 to 2.3 s over 8 seeds: a forwarded write now needs 1.2 s, and its first attempt times out at 1 s. So the writer's clock still counts if a split is running or ended under 2 s ago, and round trips to a majority exceed 0.2 s. A threshold of 50 ms widened this exception, and still did not keep [the pause with one fault](bug-limit-5-pause-beside-slow-replica.md) on links of 100 ms within 2 s. `TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks` ends a hold 240 ms early there.
 
 | Attempt to close it | Result |
 |---|---|
@@ -32,5 +32,5 @@ The writer's clock also counts if the two prompt voters contradict each other, a
 - A write that depends on the time takes one more round trip. An isolated one needs 8.2 messages.
 - With one wrong clock, such writes wait for the slower follower. If the clock is fast and that follower is down, holds end late by the clock's error. The manual allowed that, but the Go client's clock used to prevent it. The leader cannot tell this state from the bug's.
 - On 300 ms links at 25 MiB/s, the cutover test passes at its own seed, but exceeded 2 s in 4 of 32 runs with 16 seeds, by up to 0.14 s, and cut over late in one more. Before, it took at most 1.92 s.
-- Under `TestPacketLimitCausesNoCollapse`'s light load, 83 to 97 writes/s met their timeout over 6 seeds, against 86 to 94 before. The limit is 76.5.
-- `TestOneFaultOnMildlyQueueingNetworkPausesCutoverBriefly` exceeds 2 s on 3 of 16 seeds, and on 2 of 16 with the gate disabled.
+- Under `TestPacketLimitCausesNoCollapse`'s light load, 83 to 97 writes/s met their timeout over 6 seeds, against 86 to 94 before. So while pings queue for 5 ms or more, a confirmation first asks only the fastest majority, and the others if the result is wide or late. A deferred ping keeps the round's stamp, so it is as safe as one that the network delayed. The worst of 32 seeds then served 97% of that load, instead of 87% (`TestConfirmationOnQueueingNetworkPingsOnlyAMajority`). If the chosen follower fails, writes wait about 0.1 s and two queueing delays longer.
+- With one fault on links of 100 ms, the cutover's pause exceeded 2 s on 7 of 12 seeds, and on 2 of 16 with the gate disabled.

@@ -29,7 +29,7 @@ The longest write of four seeds, in seconds:
 | 100 | 4.0 to 4.9 | 3.4 to 3.6 | 2.6 to 3.6 | 1.9 to 2.2 |
 | 200 | 6.1 to 7.9 | 5.9 to 7.9 | 4.6 to 6.2 | 4.0 to 5.5 |
 
-The margin at 50 ms is too thin to promise: with later changes elsewhere, seed 1 took 2.1 s.
+50 ms is not fixed either: 3 of 32 seeds took 2.1 to 2.4 s (`TestKnownBugOneFaultOnMildlyQueueingNetworkPausesCutover`).
 
 **What failed.** The shorter extension misses 2 s as well, and the extension is what keeps an overload from causing elections, so it stays.
 

@@ -34,7 +34,7 @@ On four cores of a machine with a load average of 55 to 85:
 | Its workload, with a relay capped at 1 or 2 Mbit/s | 4 | 1,671 |
 | Its workload, with the leader capped at 0.3 to 10 Mbit/s | 36 | **Over 2 s in six**: 2,003, 2,103, 2,241, 3,100, 3,745, 5,489 |
 
-In the 28 trials of the last row that had logs, the verdict or the first election came within 1 s. In the two worst, a tracing client showed bytes unread in its sockets for seconds, to healthy nodes too: the process of the 400 clients was short of CPU. The other four are not explained. One lead is that clients return to the capped node as their relay, because any late answer ends its bypass.
+In the 28 trials of the last row that had logs, the verdict or the first election came within 1 s. In the two worst, a tracing client showed bytes unread in its sockets for seconds, to healthy nodes too: the process of the 400 clients was short of CPU. The other four are not explained. One lead is that clients return to the capped node as their relay, because any late answer ends its bypass. Eight later trials, on a busier machine, had three more: 2,328, 4,730 and 6,522 ms.
 
 **Tests.** `TestLeaderWithCappedBandwidthPausesCutoverBriefly` fails without the fix. `TestPeerIsCongestedOnlyIfAMajorityWithFastLinksReceivesItLate`, `TestSilenceIsCongestionOnlyAfterALateMessage` and `TestCongestionThatFollowsLeadershipGetsOneVerdict` guard the other side.
 

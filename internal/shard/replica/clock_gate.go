@@ -21,7 +21,7 @@ const (
 	// acceptsWriterClock applies during a split and for cutoverPeriod after it, to round trips above
 	// maxCutoverRoundTrip, and to a clock that was at most maxWriterClockLag behind the leader's present time.
 	cutoverPeriod       = 2 * time.Second
-	maxCutoverRoundTrip = 50 * time.Millisecond
+	maxCutoverRoundTrip = 200 * time.Millisecond
 	maxWriterClockLag   = time.Second
 )
 
