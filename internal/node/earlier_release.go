@@ -19,7 +19,12 @@ import (
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
-const leaderConfirmationInterval = 400 * time.Millisecond
+const (
+	leaderConfirmationInterval = 400 * time.Millisecond
+	// Each earlierReleasePingInterval, a node pings at most maxEarlierReleasePings nodes with which it shares no shard.
+	earlierReleasePingInterval = time.Second
+	maxEarlierReleasePings     = 8
+)
 
 // peerRollback guards against one process of a peer that runs a release of cluster
 // version 1. That release announces no epoch, and may take an outdated copy of the
@@ -37,6 +42,7 @@ const leaderConfirmationInterval = 400 * time.Millisecond
 type peerRollback struct {
 	peer          ids.NodeID
 	bootID, nonce uint64
+	creationTime  time.Duration
 	// answeredStamp is that of the last ping that the process has answered.
 	answeredStamp atomic.Int64
 	// nextRequestTime is used only by requestLeaderConfirmations.
@@ -173,7 +179,7 @@ func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 	}
 	n.options.Logger.Info("a peer runs an earlier release; each of its replicas counts once its shard commits an entry", "peer", peer)
 	rollback := &peerRollback{
-		peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(),
+		peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), creationTime: n.options.Runtime.Elapsed(),
 		isConfirmed: make(map[ids.ShardID]bool), comparisons: make(map[ids.ShardID]*logComparison),
 	}
 	for _, shard := range n.shared.Catalog.Shards() {
@@ -197,27 +203,75 @@ func (p *peerEpochs) listRollbacks() (rollbacks []*peerRollback) {
 	return rollbacks
 }
 
+// startEarlierReleasePings creates guards for the nodes that share no shard with this one.
+// A shard may move to one of them while this node is cut off, and then need both for a majority.
+func (n *Node) startEarlierReleasePings() {
+	nextIndex := 0
+	n.repeatTask(earlierReleasePingInterval, func() {
+		if !n.guardsEarlierRelease() {
+			return
+		}
+		var targets []ids.NodeID
+		for _, registered := range n.directory.ListRegisteredNodes() {
+			id := ids.NodeID(registered.Id)
+			if ids.DecodeClusterVersion(registered.MaxClusterVersion) < ids.ClusterVersion2 && !n.shared.Peers.IsLive(id) && !n.shared.Peers.IsDown(id) {
+				targets = append(targets, id)
+			}
+		}
+		for range min(len(targets), maxEarlierReleasePings) {
+			n.shared.Peers.SendPing(targets[nextIndex%len(targets)])
+			nextIndex++
+		}
+	})
+}
+
+func (n *Node) guardsEarlierRelease() bool {
+	return n.options.MaxClusterVersion >= ids.ClusterVersion2 && n.GetDiskVersion() < ids.ClusterVersion2
+}
+
+// listActiveRollbacks returns no guard once the disk is marked. That of a peer that is no longer pinged outlasts its upgrade.
+func (n *Node) listActiveRollbacks() []*peerRollback {
+	if !n.guardsEarlierRelease() {
+		return nil
+	}
+	return n.peerEpochs.listRollbacks()
+}
+
 // requestLeaderConfirmations asks the leader of each unconfirmed shard to commit an entry.
+// Only the newest guard asks in the shards that lack its peer, because that commit serves all.
 func (n *Node) requestLeaderConfirmations() {
-	for _, rollback := range n.peerEpochs.listRollbacks() {
-		if now := n.options.Runtime.Elapsed(); now >= rollback.nextRequestTime {
-			rollback.nextRequestTime = now + leaderConfirmationInterval
-			for _, r := range n.replicas.list() {
-				if rollback.needsConfirmation(n.shared.Catalog, r.ShardID()) {
-					n.requestLeaderConfirmation(rollback, r)
-				}
+	rollbacks, now := n.listActiveRollbacks(), n.options.Runtime.Elapsed()
+	for _, rollback := range rollbacks {
+		if now < rollback.nextRequestTime {
+			continue
+		}
+		rollback.nextRequestTime = now + leaderConfirmationInterval
+		isNewest := !slices.ContainsFunc(rollbacks, func(other *peerRollback) bool { return other.creationTime > rollback.creationTime })
+		for _, r := range n.replicas.list() {
+			if view := r.View(); rollback.needsConfirmation(n.shared.Catalog, r.ShardID()) ||
+				isNewest && view.Leader != 0 && !rollback.isShardConfirmed(n.shared.Catalog, r.ShardID()) {
+				n.requestLeaderConfirmation(rollback, r, view)
 			}
 		}
 	}
 }
 
-func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Replica) {
+// confirmCommit confirms shard, which has committed an entry at requester's request, in that guard and every older one.
+func (p *peerEpochs) confirmCommit(requester *peerRollback, shard ids.ShardID) {
+	for _, rollback := range p.listRollbacks() {
+		if rollback == requester || rollback.creationTime < requester.creationTime {
+			rollback.confirmShard(shard)
+		}
+	}
+}
+
+func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Replica, view *replica.View) {
 	confirmShard := func() { rollback.confirmShard(r.ShardID()) }
-	switch view := r.View(); {
+	switch {
 	case !raftgroup.HasQuorum(view.Shard, func(member *pb.Replica) bool { return member.ReplicaID() != r.ID() }):
 		confirmShard()
 	case view.IsLeader:
-		r.CommitEmptyEntry(confirmShard)
+		r.CommitEmptyEntry(func() { n.peerEpochs.confirmCommit(rollback, r.ShardID()) })
 	case view.RecoveryReason != "" && view.Leader == 0:
 		// It may need entries that only the peer holds before any leader can commit.
 		r.RenewRecoveryFloor(rollback.nonce, confirmShard)
@@ -242,7 +296,7 @@ func (n *Node) observeLeaderConfirmation(from ids.NodeID, message *peerpb.Replic
 			continue
 		}
 		if reply.ConfirmedLeader {
-			rollback.confirmShard(shard)
+			n.peerEpochs.confirmCommit(rollback, shard)
 		} else if local := n.replicas.get(shard); local != nil {
 			n.compareLogs(rollback, local, from, message)
 		}
@@ -252,7 +306,7 @@ func (n *Node) observeLeaderConfirmation(from ids.NodeID, message *peerpb.Replic
 // describeUncountedVoter names a live voter of shard that the local replica does not count yet, or returns "".
 // A peer that has sent no ping has no guard yet, and may need one.
 func (n *Node) describeUncountedVoter(shard *pb.Shard) string {
-	if n.options.MaxClusterVersion < ids.ClusterVersion2 || n.GetDiskVersion() >= ids.ClusterVersion2 {
+	if !n.guardsEarlierRelease() {
 		return ""
 	}
 	for _, member := range shard.Replicas {
@@ -269,7 +323,7 @@ func (n *Node) describeUncountedVoter(shard *pb.Shard) string {
 
 // describeRollbackWait returns why shard may be unable to elect a leader, or "".
 func (n *Node) describeRollbackWait(shard ids.ShardID) string {
-	for _, rollback := range n.peerEpochs.listRollbacks() {
+	for _, rollback := range n.listActiveRollbacks() {
 		if rollback.isBlocking(n.shared.Catalog, shard) {
 			return fmt.Sprintf("node %d still runs or has returned to an earlier release, so its disk may be out of date, and the other voters "+
 				"have no leader; if they are permanently lost, run 'splitkv node confirm-disk %d'", rollback.peer, n.shared.NodeID)

@@ -147,6 +147,7 @@ func (n *Node) Start() (err error) {
 	n.startPeriodicTasks()
 	n.schedulePositionSave()
 	n.repeatTask(firstNodePingInterval, n.pingFirstNode)
+	n.startEarlierReleasePings()
 	(&healthSampler{node: n}).scheduleReading()
 	return nil
 }

@@ -187,6 +187,20 @@ func TestNodeReportsUncountedVoterOfEarlierRelease(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
+func TestVoterThatMissedMoveToEarlierReleaseCountsIt(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.emptySpareNode()
+		s.installReleases(ids.MaxClusterVersion, s.leader, s.follower, s.other)
+		s.RunFor(2 * time.Second)
+		s.Network.Isolate(s.follower)
+		s.moveReplica(s.parentID, s.other, s.spare)
+		s.waitForParentDeletion(s.other)
+		s.leader.Kill()
+		s.Network.Heal()
+		s.put(leftKey, "1")
+	}, withFirstClusterVersion, withNodeCount(4))
+}
+
 func TestRolledBackNodeCountsAlthoughItsRecoveryWasNotObserved(t *testing.T) {
 	runScenarios(t, nameVariants("leader restarts", "follower restarts", "both restart"), func(s *scenario, variant string) {
 		s.installReleases(ids.MaxClusterVersion, s.Machines...)
@@ -311,16 +325,20 @@ func TestSoleVoterConsultsNodesOfEarlierRelease(t *testing.T) {
 	}, withFirstClusterVersion, withNodeCount(1))
 }
 
+func (s *scenario) emptySpareNode() {
+	systemID := uint64(ids.SystemShard)
+	for _, m := range s.Machines {
+		if m != s.spare && len(s.listStores(m, systemID)) == 0 {
+			s.executeCommandThrough(s.leader, s.newMove(systemID, s.spare, m))
+		}
+	}
+	s.WaitUntil("the spare node holds no replica", func() bool { return len(s.listStores(s.spare, systemID)) == 0 })
+}
+
 func TestEpochFromBeforeRollbackDoesNotStopRepair(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		// Between nodes that share a shard, the first ping corrects a wrong epoch.
-		systemID := uint64(ids.SystemShard)
-		for _, m := range s.Machines {
-			if m != s.spare && len(s.listStores(m, systemID)) == 0 {
-				s.executeCommandThrough(s.leader, s.newMove(systemID, s.spare, m))
-			}
-		}
-		s.WaitUntil("the spare node holds no replica", func() bool { return len(s.listStores(s.spare, systemID)) == 0 })
+		s.emptySpareNode()
 		// 729ebc2 kept this epoch when it raised the version, although a rollback had lowered the leader's.
 		reboot(s.spare)
 		s.editIdentity(s.spare, ids.MaxClusterVersion, func(identity *statepb.Identity) {
