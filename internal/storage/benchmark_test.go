@@ -160,7 +160,7 @@ func BenchmarkWrite(b *testing.B) {
 
 func openPlainPebble(b *testing.B, workload *storagetest.Workload) *pebble.DB {
 	adviseHugePages()
-	engine, directory := storage.NewEngine(storage.Options{FS: vfs.Default}), b.TempDir()
+	engine, directory := storage.NewEngine(storage.Options{FS: vfs.Default, Runtime: env.NewSystem()}), b.TempDir()
 	defer engine.Close()
 	options := tablefile.NewPebbleOptions()
 	options.MemTableSize, options.MemTableStopWritesThreshold, options.L0StopWritesThreshold = 64<<20, 3, 36

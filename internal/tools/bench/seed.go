@@ -8,6 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
@@ -29,7 +30,7 @@ func writeSeedTables(ctx context.Context, sale *workload.Sale, directory string)
 		return err
 	}
 	// A failed sync is also returned by the writer.
-	engine := storage.NewEngine(storage.Options{FS: vfs.Default, OnFailure: func(error) {}})
+	engine := storage.NewEngine(storage.Options{FS: vfs.Default, Runtime: env.NewSystem(), OnFailure: func(error) {}})
 	defer engine.Close()
 	return sale.ExportPreload(ctx, seedVersion, func(chunk int) workload.RowWriter {
 		return &seedWriter{engine: engine, pathPrefix: filepath.Join(directory, fmt.Sprintf("%04d", chunk))}
