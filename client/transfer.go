@@ -71,10 +71,14 @@ func (m *transferMeter) canFinish(call *call, maxSilence, now time.Duration) boo
 	if m.progressTime == 0 || now-m.progressTime >= maxSilence || now >= call.deadline {
 		return false
 	}
+	// A read that has waited for an earlier frame may be behind any number of them. It keeps half of its time for another node.
+	if !call.retry.IsWrite && m.transferStart-call.SentAt > maxSilence && now-call.SentAt > call.deadline-now {
+		return false
+	}
 	// Slow start and lost segments understate the rate at first, and a repeat over the same link could not finish.
 	// The margin only delays the verdict, because the remaining time shrinks faster than the remaining bytes.
 	maxRate := rateMargin * m.bytesPerSecond
-	return now-m.transferStart < 2*maxSilence ||
+	return now-call.SentAt < 2*maxSilence ||
 		m.remainingBytes <= maxRate*(call.deadline-now).Seconds() &&
 			float64(call.byteCount) <= maxRate*call.getTimeout().Seconds() // The kernel may hold only a part of the request.
 }

@@ -28,3 +28,13 @@ func TestTransferIsNotJudgedByItsSlowStart(t *testing.T) {
 		require.True(t, meter.canFinish(&call{deadline: 10 * time.Second}, 3*interval, now), "at %v", now)
 	}
 }
+
+func TestReadLeavesQueueOfSlowFrames(t *testing.T) {
+	canFinish := func(now time.Duration) bool {
+		var meter transferMeter
+		meter.recordProgress(375_000, 125_000, now-time.Second, now)
+		return meter.canFinish(&call{deadline: 10 * time.Second}, time.Second, now)
+	}
+	require.True(t, canFinish(4*time.Second))
+	require.False(t, canFinish(6*time.Second))
+}

@@ -8,10 +8,10 @@
 
 **Fix.** The client samples a silent connection. While an incomplete frame grows, or bytes that have waited for 250 ms are being acknowledged, by 2 KiB at a time, it neither pings, probes nor times an attempt out. The call's deadline still applies. Acknowledgements alone would not do, because a paused node's kernel sends them too.
 
-**What failed.** At first any progress was enough. The model tester `loads` showed a client that stayed on a link of 300 kbit/s until every deadline, although other nodes were fast. Progress now counts only at a rate that can finish before the call's deadline (`TestTransferThatCannotFinishInTimeIsLeft`). That rate was judged from the first 250 ms, when slow start halves it, so gets of 1 MB failed again at 1.1 Mbit/s (the model tester `record`, `slow-link-get-fails.sh`). It is now judged after 1.5 s, with a margin of 30%. The script passes, and `TestTransferIsNotJudgedByItsSlowStart` fails without that. A probe also read the stalled key, and so downloaded its value over the same link; that of a scan from the empty key was invalid. It now reads the key's successor (`TestProbeIsValidAndOmitsTheStalledKey`).
+**What failed.** At first any progress was enough. The model tester `loads` showed a client that stayed on a link of 300 kbit/s until every deadline, although other nodes were fast. Progress now counts only at a rate that can finish before the call's deadline (`TestTransferThatCannotFinishInTimeIsLeft`). That rate was judged from the first 250 ms, when slow start halves it, so gets of 1 MB failed again at 1.1 Mbit/s (the model tester `record`, `slow-link-get-fails.sh`). It is now judged after 1.5 s, with a margin of 30%. The script passes, and `TestTransferIsNotJudgedByItsSlowStart` fails without that. That grace restarted with each frame, so 13 to 16 of 51 gets behind a queue of frames timed out (the model tester `links`, `degraded-link-fails-gets.sh`). It now counts from the attempt's start, and a read that has waited for an earlier frame leaves with half of its time left. None fails, in two runs (`TestReadLeavesQueueOfSlowFrames`). A probe also read the stalled key, and so downloaded its value over the same link; that of a scan from the empty key was invalid. It now reads the key's successor (`TestProbeIsValidAndOmitsTheStalledKey`).
 
 **Test.** `TestLargeFrameOnSlowLinkOutlastsAttemptTimeout` does not finish without the fix, in either direction. The script passes.
 
 **Cost.** A node that fails in the middle of a large frame is left up to 0.75 s later. Only Linux reports the progress of a request.
 
-**Still open.** An abandoned transfer continues, and takes the bandwidth of its repeats (`TestKnownBugAbandonedRequestKeepsSlowLinkBusy`). So one wrong verdict fails several calls: 5 of 16 puts of 1 MB by four callers at 6 Mbit/s. The rate also ignores responses that are queued before the call's own (`degraded-link-fails-gets.sh`). Closing the connection of an abandoned transfer was tried. Both cases still failed, and it would repeat every other call of a congested connection outside the retry budget, so it was removed. In `slow-link-put-fails.sh`, a put takes 7.7 s of its 10 s to arrive, so the node refuses it, as docs/overload.md says.
+**Still open.** An abandoned transfer continues, and takes the bandwidth of its repeats (`TestKnownBugAbandonedRequestKeepsSlowLinkBusy`). So one wrong verdict fails several calls: 5 of 16 puts of 1 MB by four callers at 6 Mbit/s. Closing the connection of an abandoned transfer was tried. That case still failed, and it would repeat every other call of a congested connection outside the retry budget, so it was removed. In `slow-link-put-fails.sh`, a put takes 7.7 s of its 10 s to arrive, so the node refuses it, as docs/overload.md says.
