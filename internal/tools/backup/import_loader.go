@@ -41,21 +41,9 @@ type importLine struct {
 	storedByteCount int
 	// hasUnexpiredLine is true if any of the key's lines in the chunk is unexpired.
 	hasUnexpiredLine bool
-	// previous is the key's preceding line in the chunk, or nil.
-	previous *importLine
 }
 
 func (l *importLine) isExpired() bool { return l.ExpiresAt.Equal(pastExpiry) }
-
-// hasLineEqualTo reports whether any of the key's lines in the chunk has the content of record.
-func (l *importLine) hasLineEqualTo(record client.Record) bool {
-	for line := l; line != nil; line = line.previous {
-		if hasEqualContent(record, line.Record) {
-			return true
-		}
-	}
-	return false
-}
 
 // setHandled records the line's result, given the key's record.
 func (l *importLine) setHandled(status keyStatus, version uint64, expiry time.Time) {
@@ -77,7 +65,7 @@ func listLastLines(records []client.Record, isExpired func(client.Record) bool) 
 	slices.SortStableFunc(lines, func(a, b *importLine) int { return cmp.Compare(a.Key, b.Key) })
 	for index := len(lines) - 1; index > 0; index-- {
 		if earlier, later := lines[index], lines[index-1]; earlier.Key == later.Key {
-			later.previous, later.hasUnexpiredLine = earlier, later.hasUnexpiredLine || earlier.hasUnexpiredLine
+			later.hasUnexpiredLine = later.hasUnexpiredLine || earlier.hasUnexpiredLine
 		}
 	}
 	return slices.CompactFunc(lines, func(a, b *importLine) bool { return a.Key == b.Key })
@@ -107,13 +95,13 @@ type lineLoader struct {
 }
 
 // getVersionTag returns the tag of the chunk with records, given that of the previous chunk. Tags count up from a
-// hash of the input's first record and skip zero, so every import of one input gives a chunk the same tag.
-func getVersionTag(previousTag uint16, records []client.Record) uint16 {
+// hash of sessionID and skip zero, so every run with one checkpoint gives a chunk the same tag.
+func getVersionTag(sessionID string, previousTag uint16, records []client.Record) uint16 {
 	if len(records) == 0 {
 		return previousTag
 	}
 	if previousTag == 0 {
-		previousTag = uint16(crc32.ChecksumIEEE(append([]byte(records[0].Key), records[0].Value...)))
+		previousTag = uint16(crc32.ChecksumIEEE([]byte(sessionID)))
 	}
 	return max(previousTag+1, 1)
 }
@@ -173,7 +161,7 @@ func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount 
 	if err != nil {
 		return 0, err
 	}
-	l.versionTag = getVersionTag(l.state.VersionTag, next.records)
+	l.versionTag = getVersionTag(l.session.ID, l.state.VersionTag, next.records)
 	lines := listLastLines(next.records, l.expiry.isKnownExpired)
 	if err := errors.Join(l.state.index.readStates(lines), l.state.startChunk(next)); err != nil {
 		return 0, err
@@ -352,16 +340,13 @@ func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) erro
 func (l *lineLoader) compareLine(line *importLine, current client.Record) {
 	state, isEqual := &line.state, hasEqualContent(current, line.Record)
 	isUnwritten := !isSent(*state) || current.Version <= state.sentVersion || current.Version == state.version
-	// Only an import gets a version with this tag, for this chunk, and any later write would have replaced it.
-	isImported := pb.HasVersionTag(current.Version, l.versionTag) && line.hasLineEqualTo(current)
+	// No client's write gets a tag, but another import may have the same one. So it identifies only a load that was sent.
+	hasLoadVersion := pb.HasVersionTag(current.Version, l.versionTag) || current.Version <= pb.GetNextVersion(state.sentVersion)
 	switch {
 	case isUnwritten && (l.overwrite || state.status == keyOwned && current.Version == state.version):
 		state.version, state.sentVersion = current.Version, 0
-	case isEqual && (isImported || !isUnwritten && current.Version <= pb.GetNextVersion(state.sentVersion)):
+	case isEqual && !isUnwritten && hasLoadVersion:
 		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
-	case isUnwritten && isImported:
-		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
-		state.isPending = true
 	case isEqual:
 		line.setHandled(keyEqual, current.Version, current.ExpiresAt)
 	default:

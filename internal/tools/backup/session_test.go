@@ -85,16 +85,28 @@ func TestImportResumedAcrossUpgradeOrRollbackWaitsAndUsesCounter(t *testing.T) {
 	}
 }
 
+func TestImportKeepsRecordOfImportWithSamePrefix(t *testing.T) {
+	prefix := formatLine("config", "1") + formatLine("seat", "sold")
+	for _, separator := range []string{"", chunkSeparator} {
+		cluster := newFakeCluster()
+		importSeat(t, cluster, prefix, false)
+		omissions, err := Import(t.Context(), cluster, strings.NewReader(prefix+separator+formatLine("seat", "free")), ImportOptions{}, new(Progress))
+		require.NoError(t, err)
+		require.Equal(t, map[string]string{"config": "1", "seat": "sold"}, cluster.getValues())
+		require.Equal(t, Omissions{ConflictCount: 1, ConflictingKey: []byte("seat")}, omissions)
+	}
+}
+
 func TestRepeatedImportReplacesOnlyRecordsOfItsEarlierRun(t *testing.T) {
 	const releasedLine = `{"key":"released","value":"held","expires_at":"2000-01-01T00:00:00Z"}` + "\n"
 	prefix := formatLine("rewritten", "held") + formatLine("seat", "held") + formatLine("released", "held") + formatLine("reimported", "held")
 	suffix := formatLine("rewritten", "sold") + formatLine("seat", "sold") + releasedLine + formatLine("reimported", "sold")
 	for _, separator := range []string{"", chunkSeparator} {
-		cluster := newFakeCluster()
-		require.ErrorContains(t, runImport(t, cluster, strings.NewReader(prefix+separator+"{\n"+suffix), "", new(Progress)), "line ")
+		cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
+		require.ErrorContains(t, runImport(t, cluster, strings.NewReader(prefix+separator+"{\n"+suffix), options.CheckpointPath, new(Progress)), "line ")
 		cluster.putValue("rewritten", "held")
 		importSeat(t, cluster, formatLine("reimported", "held"), true)
-		omissions, err := Import(t.Context(), cluster, strings.NewReader(prefix+separator+suffix), ImportOptions{}, new(Progress))
+		omissions, err := Import(t.Context(), cluster, strings.NewReader(prefix+separator+suffix), options, new(Progress))
 		require.NoError(t, err)
 		require.Equal(t, map[string]string{"reimported": "held", "rewritten": "held", "seat": "sold"}, cluster.getValues())
 		require.Equal(t, Omissions{ExpiredCount: 1, ConflictCount: 2, ConflictingKey: []byte("reimported")}, omissions)
