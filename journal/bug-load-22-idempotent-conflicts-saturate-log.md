@@ -4,7 +4,7 @@
 
 **Cause.** Each idempotency row held the whole conflicting value.
 
-**Fix.** Values above 512 bytes stay in their own rows up to 32 KiB/s, in bursts of 1 MiB. Further rows refer to one value row for each version. That is an ordinary idempotency row of the same partition, which expires no earlier than any of them, so splits and backups keep both. Its key includes a checksum of the value, because a restore can bring another value with the same key and version. While a member runs an earlier release, or the cluster version is 1, every row holds its value.
+**Fix.** Values above 512 bytes stay in their own rows up to 32 KiB/s, in bursts of 1 MiB. Further rows refer to one value row for each version. That is an ordinary idempotency row of the same partition, which expires no earlier than any of them, so splits and backups keep both. Its key includes a checksum of the value, because a restore can bring another value with the same key and version. While [any node](bug-load-26-shared-value-reaches-earlier-release.md) runs an earlier release, or the cluster version is 1, every row holds its value.
 
 **Tests.** `TestIdempotentConflictsDoNotFloodLog`, `TestIdempotentConflictsLogOneVersionOnceAndReplayIt`, `TestValueRowOutlivesEveryRowThatRefersToIt`, `TestRestoredConflictKeepsItsValueBesideTheSameVersion`, `TestRetryThatPrecedesApplyOfSharedConflictNeverApplies`, `TestIdempotencyRowsKeepValuesForEarlierRelease`. In the script no put fails, and the slowest takes 118 ms.
 

@@ -45,6 +45,8 @@ type Base struct {
 	Retries *RetryTable
 	// RetryPool is charged for all retry tables of the node. It may be nil.
 	RetryPool *budget.Pool
+	// IsClusterUpgraded reports whether every node can read value rows. If it is nil, they all can.
+	IsClusterUpgraded func() bool
 }
 
 // Evaluator builds one leader's log entries, in order. Its state assumes that
@@ -59,6 +61,7 @@ type Evaluator struct {
 	// The limiters count the bytes of conflicts that are logged with their values, and run on log time.
 	conflictValueLimiter, upgradeValueLimiter, inlineValueLimiter *rate.Limiter
 	hasEarlierRelease                                             bool
+	isClusterUpgraded                                             func() bool
 	conflictValues                                                conflictValueCache
 	// records is keyed by user key, and idempotency by store key.
 	records, idempotency overlay
@@ -95,6 +98,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		upgradeValueLimiter:  rate.NewLimiter(upgradeValueBytesPerSecond, upgradeValueBurstBytes),
 		inlineValueLimiter:   rate.NewLimiter(conflictValueBytesPerSecond, inlineValueBurstBytes),
 		conflictValues:       conflictValueCache{creditTime: base.LogTime},
+		isClusterUpgraded:    base.IsClusterUpgraded,
 		fenceVersion:         base.LastVersion,
 		missingResultsExpiry: base.Retries.GetMissingResultsExpiry(),
 	}

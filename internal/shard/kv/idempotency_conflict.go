@@ -33,7 +33,8 @@ func getValueRowKey(conflict *pb.Record, checksum uint64) hashedKey {
 func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, expiry ids.Timestamp) result {
 	valueBytes := len(response.Current.GetValue())
 	if valueBytes <= smallConflictBytes || e.hasEarlierRelease || e.entry.Format < ids.ClusterVersion2 ||
-		e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) {
+		e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) ||
+		e.isClusterUpgraded != nil && !e.isClusterUpgraded() { // The shard may move to any node before expiry.
 		return newResult(response)
 	}
 	checksum := checksumValue(response.Current.Value)

@@ -35,6 +35,7 @@ type Shared struct {
 	Catalog   *catalog.Catalog
 	Engine    *storage.Engine
 	Peers     *peers.Tracker
+	Releases  *peers.ReleaseChecker
 	Health    *leadership.Monitor
 	Snapshots *snapshot.Manager
 	Host      Host

@@ -1,0 +1,42 @@
+package peers
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
+)
+
+func TestReleaseCheckerPingsNodeThatSharesNoShard(t *testing.T) {
+	for name, test := range map[string]struct {
+		isUpgraded, expected        bool
+		replyDuration, callInterval time.Duration
+	}{
+		"upgraded":                   {isUpgraded: true, replyDuration: time.Hour, callInterval: testTick, expected: true},
+		"earlier release":            {replyDuration: time.Hour, callInterval: testTick},
+		"earlier release, rare call": {replyDuration: time.Hour, callInterval: 2 * silenceTimeout},
+		"earlier release that stops": {replyDuration: pingInterval, callInterval: testTick},
+		"no reply":                   {callInterval: testTick, expected: true},
+	} {
+		p := newTrackerPair()
+		p.first.Replace(&pb.Shard{Replicas: []*pb.Replica{{NodeId: 1}, {NodeId: 2}}}, nil)
+		p.first.Send = func(_ ids.NodeID, ping *peerpb.Ping) { p.second.Receive(1, ping) }
+		p.second.Send = func(_ ids.NodeID, ping *peerpb.Ping) {
+			if ping.RestoresConflictValues = test.isUpgraded; ping.IsReply && p.clock.elapsed < test.replyDuration {
+				p.first.Receive(2, ping)
+			}
+		}
+		checker := ReleaseChecker{Tracker: p.first, ListNodes: func() []*pb.Node { return []*pb.Node{{Id: 1}, {Id: 2}} }}
+		require.False(t, checker.IsClusterUpgraded(), "%s, before the first reply", name)
+		for elapsed := testTick; elapsed <= 4*silenceTimeout; elapsed += testTick {
+			if p.tick(); elapsed%test.callInterval == 0 {
+				expected := test.expected && (test.isUpgraded || elapsed >= silenceTimeout)
+				require.Equal(t, expected, checker.IsClusterUpgraded(), "%s, after %v", name, elapsed)
+			}
+		}
+	}
+}

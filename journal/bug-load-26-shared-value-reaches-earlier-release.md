@@ -1,0 +1,15 @@
+# LOAD-26: a shared conflict value reaches a node of 729ebc2
+
+**Found by** the model tester `rows`: `rows/move-to-old-node-loses-conflict.sh`, as a regression of the fix of [LOAD-22](bug-load-22-idempotent-conflicts-saturate-log.md). Three of four nodes were upgraded, and their shard moved to the fourth. About 40 of 80 idempotency keys then answered *unknown* instead of their conflict. No write applied.
+
+**Cause.** A leader shared values once the shard's members were upgraded, but the rows last 10 minutes, and members change. Both releases have cluster version 2.
+
+**Fix.** A leader shares a value only once every registered node has replied that it can read it. A node pings those that share no shard with it once a second, and only while one of its shards has values to share.
+
+**Tests.** `TestIdempotencyRowsKeepValuesForEarlierRelease` fails without the fix. `TestReleaseCheckerPingsNodeThatSharesNoShard` checks the pings.
+
+**Cost.** LOAD-22 lasts until the last node is upgraded. Otherwise sharing starts one round trip later, or 2.5 s later if a node that shares no shard is down.
+
+**Still open.** A node of 729ebc2 that was unreachable, or that joins or is rolled back within the 10 minutes, still answers *unknown*: `TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue`. Only a new cluster version can exclude such a node. Waiting for unreachable nodes would bring LOAD-22 back in every outage.
+
+**A caller's key can equal a value row's.** It must then contain the prefix, 16 bytes of the record key's SHA-256, the version and the value's checksum, so that takes intent. The value row may replace that caller's row, whose retry is then rejected. A replay checks the value's checksum.
