@@ -12,4 +12,4 @@
 
 **Still open.** A node of 729ebc2 that was unreachable, or that joins or is rolled back within the 10 minutes, still answers *unknown*: `TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue`. Only a new cluster version can exclude such a node. Waiting for unreachable nodes would bring LOAD-22 back in every outage.
 
-**A caller's key can equal a value row's.** It must then contain the prefix, 16 bytes of the record key's SHA-256, the version and the value's checksum, so that takes intent. The value row may replace that caller's row, whose retry is then rejected. A replay checks the value's checksum.
+**A related lead of that tester.** A caller's idempotency key could equal a value row's, if it was computed from the record's key, version and value. In a unit test, the value row replaced that caller's row, whose retry was then rejected; other keys still replayed. `Validate` now refuses the prefix, as its case "reserved idempotency key" shows.

@@ -13,6 +13,9 @@ import (
 	"github.com/finchline/splitkv/internal/base/keys"
 )
 
+// ReservedIdempotencyKeyPrefix starts the keys of the rows in which a shard stores the values of conflicts.
+const ReservedIdempotencyKeyPrefix = "\x00conflict-value/"
+
 // Limits on one request.
 const (
 	MaxKeyBytes            = 4 << 10
@@ -75,6 +78,9 @@ func (r *TxnRequest) validate() error {
 	}
 	if len(r.IdempotencyKey) > MaxIdempotencyKeyBytes {
 		return fmt.Errorf("idempotency key is %d bytes; the limit is %d", len(r.IdempotencyKey), MaxIdempotencyKeyBytes)
+	}
+	if bytes.HasPrefix(r.IdempotencyKey, []byte(ReservedIdempotencyKeyPrefix)) {
+		return fmt.Errorf("idempotency key starts with %q, which is reserved", ReservedIdempotencyKeyPrefix)
 	}
 	partition := keys.Partition(r.Mutations[0].GetKey())
 	size := 0

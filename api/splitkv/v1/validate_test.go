@@ -89,6 +89,9 @@ var validationCases = map[string]struct {
 	"idempotency key too long": {editTxn(func(txn *TxnRequest) {
 		txn.IdempotencyKey = make([]byte, MaxIdempotencyKeyBytes+1)
 	}), "idempotency key is 257 bytes"},
+	"reserved idempotency key": {editTxn(func(txn *TxnRequest) {
+		txn.IdempotencyKey = []byte("\x00conflict-value/1")
+	}), "is reserved"},
 	"write ID": {editTxn(func(txn *TxnRequest) {
 		txn.WriteId = &WriteID{ClientLow: 1, Sequence: 1, Watermark: 1}
 	}), ""},

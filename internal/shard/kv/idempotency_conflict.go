@@ -15,7 +15,7 @@ import (
 // log and store one version once, their rows may omit it, and refer to a value row. That is an idempotency
 // row of the same partition which holds the conflict and expires no earlier, so splits and backups keep both.
 const (
-	valueRowKeyPrefix = "\x00conflict-value/"
+	valueRowKeyPrefix = pb.ReservedIdempotencyKeyPrefix
 	// inlineValueBurstBytes lets a light load keep any conflict in its own row, which every release can replay.
 	inlineValueBurstBytes = pb.MaxValueBytes
 )
