@@ -3,6 +3,7 @@ package compatibility_test
 import (
 	"encoding/json"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestBackupDuringUpgradeIsPerShardOnlyOnRequest(t *testing.T) {
@@ -85,4 +87,32 @@ func TestRetryDoesNotApplyTwiceAfterBackupOfReleasedNode(t *testing.T) {
 		harness.RunOn(t, secondTarget, "restore", directory).RequireSuccess(t)
 		harness.RunOn(t, secondTarget, increment...).RequireFailure(t, exitRejected, "lacks its idempotency keys")
 	}
+}
+
+// backUpRestoredCluster restores a backup that release took after command, and backs up the restored cluster.
+func backUpRestoredCluster(t *testing.T, release string, command ...string) (restored *localcluster.Cluster, directory string) {
+	source, sourceDirectory := harness.StartCluster(t, localcluster.Options{NodeCount: 1, Binary: release}), t.TempDir()
+	restored, directory = harness.StartCluster(t, localcluster.Options{NodeCount: 1}), t.TempDir()
+	harness.RunOn(t, source, command...).RequireSuccess(t)
+	harness.RunOn(t, source, "backup", sourceDirectory, "--per-shard").RequireSuccess(t)
+	harness.RunOn(t, restored, "restore", sourceDirectory).RequireSuccess(t)
+	harness.RunOn(t, restored, "backup", directory).RequireSuccess(t)
+	return restored, directory
+}
+
+func TestFirstReleaseVerifiesBackupOfRestoredCluster(t *testing.T) {
+	release := harness.BuildRelease(t, "7744f2b")
+	_, directory := backUpRestoredCluster(t, release, "put", "seat", "sold")
+	output, err := exec.CommandContext(harness.NewContext(t), release, "restore", "--verify-only", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestKnownBugRestoreCommandOfEarlierReleaseLetsRetryApplyTwice(t *testing.T) {
+	release, increment := harness.BuildRelease(t, "729ebc2"), []string{"incr", "sold", "--idempotency-key", "order-1"}
+	_, directory := backUpRestoredCluster(t, harness.BuildRelease(t, "7744f2b"), increment...)
+	target := harness.StartCluster(t, localcluster.Options{NodeCount: 1})
+	output, err := exec.CommandContext(harness.NewContext(t), release, "--endpoints", target.Endpoints()[0], "restore", directory).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	harness.RunOn(t, target, increment...)
+	knownbugs.ExpectFailure(t, "LOSS-16", harness.RunOn(t, target, "get", "sold").RequireSuccess(t) != "1\n", "the retry applied twice")
 }

@@ -2256,10 +2256,12 @@ type ReadShardRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// If set, shard_id is read from this capture.
-	CaptureId     uint64 `protobuf:"varint,2,opt,name=capture_id,json=captureId,proto3" json:"capture_id,omitempty"`
-	ShardId       uint64 `protobuf:"varint,3,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CaptureId uint64 `protobuf:"varint,2,opt,name=capture_id,json=captureId,proto3" json:"capture_id,omitempty"`
+	ShardId   uint64 `protobuf:"varint,3,opt,name=shard_id,json=shardId,proto3" json:"shard_id,omitempty"`
+	// The caller reads lacks_idempotency_results. Otherwise a shard that lacks some fails with FAILED_PRECONDITION.
+	AcceptsMissingResults bool `protobuf:"varint,4,opt,name=accepts_missing_results,json=acceptsMissingResults,proto3" json:"accepts_missing_results,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ReadShardRequest) Reset() {
@@ -2311,6 +2313,13 @@ func (x *ReadShardRequest) GetShardId() uint64 {
 		return x.ShardId
 	}
 	return 0
+}
+
+func (x *ReadShardRequest) GetAcceptsMissingResults() bool {
+	if x != nil {
+		return x.AcceptsMissingResults
+	}
+	return false
 }
 
 type ReadShardResponse struct {
@@ -2572,12 +2581,13 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\adiscard\x18\x02 \x01(\bR\adiscard\"6\n" +
 	"\x15RetainCaptureResponse\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"b\n" +
+	"byte_count\x18\x01 \x01(\x04R\tbyteCount\"\x9a\x01\n" +
 	"\x10ReadShardRequest\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x1d\n" +
 	"\n" +
 	"capture_id\x18\x02 \x01(\x04R\tcaptureId\x12\x19\n" +
-	"\bshard_id\x18\x03 \x01(\x04R\ashardId\"\xaf\x02\n" +
+	"\bshard_id\x18\x03 \x01(\x04R\ashardId\x126\n" +
+	"\x17accepts_missing_results\x18\x04 \x01(\bR\x15acceptsMissingResults\"\xaf\x02\n" +
 	"\x11ReadShardResponse\x12'\n" +
 	"\x05shard\x18\x01 \x01(\v2\x11.splitkv.v1.ShardR\x05shard\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12!\n" +

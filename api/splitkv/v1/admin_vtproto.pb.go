@@ -795,6 +795,7 @@ func (m *ReadShardRequest) CloneVT() *ReadShardRequest {
 	r := new(ReadShardRequest)
 	r.CaptureId = m.CaptureId
 	r.ShardId = m.ShardId
+	r.AcceptsMissingResults = m.AcceptsMissingResults
 	if rhs := m.Start; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1908,6 +1909,9 @@ func (this *ReadShardRequest) EqualVT(that *ReadShardRequest) bool {
 		return false
 	}
 	if this.ShardId != that.ShardId {
+		return false
+	}
+	if this.AcceptsMissingResults != that.AcceptsMissingResults {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3945,6 +3949,16 @@ func (m *ReadShardRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsMissingResults {
+		i--
+		if m.AcceptsMissingResults {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.ShardId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShardId))
 		i--
@@ -4806,6 +4820,9 @@ func (m *ReadShardRequest) SizeVT() (n int) {
 	}
 	if m.ShardId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ShardId))
+	}
+	if m.AcceptsMissingResults {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9267,6 +9284,26 @@ func (m *ReadShardRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsMissingResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsMissingResults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13964,6 +14001,26 @@ func (m *ReadShardRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsMissingResults", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsMissingResults = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

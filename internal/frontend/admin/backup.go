@@ -87,7 +87,7 @@ func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func
 	stallTicker.Stop()
 	result := make(chan error, 1)
 	go func() {
-		result <- sendShard(reader, request.Start, func(batch *pb.ReadShardResponse) error {
+		result <- sendShard(reader, request, func(batch *pb.ReadShardResponse) error {
 			stallTicker.Reset(sendStallTimeout)
 			defer stallTicker.Stop()
 			return send(batch)
@@ -111,12 +111,16 @@ func serveReader(reader *kv.ShardReader, request *pb.ReadShardRequest, send func
 	}
 }
 
-// sendShard streams the rows of reader from start, and closes it.
-func sendShard(reader *kv.ShardReader, start []byte, send func(*pb.ReadShardResponse) error) error {
+// sendShard streams the rows of reader from request.Start, and closes it.
+func sendShard(reader *kv.ShardReader, request *pb.ReadShardRequest, send func(*pb.ReadShardResponse) error) error {
 	defer reader.Close()
 	batch := &pb.ReadShardResponse{Shard: reader.Shard, Index: uint64(reader.Index), LastVersion: uint64(reader.LastVersion)}
 	batch.LacksIdempotencyResults = reader.MissingResultsExpiry > reader.Reader.LogTime
-	batchBytes := 0
+	if batch.LacksIdempotencyResults && !request.AcceptsMissingResults {
+		return status.Errorf(codes.FailedPrecondition, "read shard %d: it was restored without idempotency keys, which this command cannot record; "+
+			"upgrade the command, or wait until %v after the restore", reader.Shard.Id, pb.IdempotencyWindow)
+	}
+	start, batchBytes := request.Start, 0
 	var sendErr error
 	sendIfFull := func(addedBytes int) (more bool) {
 		if batchBytes += addedBytes; batchBytes >= readBatchBytes {

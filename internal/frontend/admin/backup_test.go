@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -36,4 +37,25 @@ func TestStalledReadEndsOnlyOnLowDisk(t *testing.T) {
 		require.Equal(t, codes.Unavailable, status.Code(readWithDelay(time.Hour, true)))
 		time.Sleep(time.Hour) // ends the stalled send
 	})
+}
+
+func TestShardWithMissingResultsRefusesCallerThatIgnoresThem(t *testing.T) {
+	var responses []*pb.ReadShardResponse
+	closeCount := 0
+	readShard := func(logTime ids.Timestamp, acceptsMissingResults bool) error {
+		reader := &kv.ShardReader{
+			Shard: &pb.Shard{}, MissingResultsExpiry: 2, Reader: kv.Reader{Source: emptySource{}, LogTime: logTime}, Close: func() { closeCount++ },
+		}
+		return serveReader(reader, &pb.ReadShardRequest{AcceptsMissingResults: acceptsMissingResults}, func(response *pb.ReadShardResponse) error {
+			responses = append(responses, response)
+			return nil
+		}, func() bool { return false })
+	}
+	require.Equal(t, codes.FailedPrecondition, status.Code(readShard(1, false)))
+	require.NoError(t, readShard(1, true))
+	require.NoError(t, readShard(2, false))
+	require.Len(t, responses, 2)
+	require.True(t, responses[0].LacksIdempotencyResults)
+	require.False(t, responses[1].LacksIdempotencyResults)
+	require.Equal(t, 3, closeCount)
 }

@@ -103,6 +103,7 @@ func (w pieceWriter) writePiece(ctx context.Context, node ids.NodeID, request *p
 // copyShard writes one snapshot to output, and describes it in piece as it goes.
 func (w pieceWriter) copyShard(ctx context.Context, node ids.NodeID, request *pb.ReadShardRequest, piece *Piece, output io.Writer) error {
 	var checker *pieceChecker
+	request.AcceptsMissingResults = true
 	err := w.source.ReadShard(ctx, node, request, func(message *pb.ReadShardResponse) error {
 		if checker == nil {
 			if message.Shard == nil || !message.Shard.Range().Contains(piece.Start) {

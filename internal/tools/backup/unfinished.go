@@ -180,6 +180,7 @@ func (b *unfinishedBackup) finish() (*Manifest, error) {
 	for index := range manifest.Pieces {
 		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults {
 			manifest.FormatVersion, piece.LacksIdempotencyResults = formatVersionWithoutResults, false
+			manifest.IsConsistent = false // That format lacks the field, so its readers would compute another digest.
 		}
 	}
 	if err := writeManifest(b.directory, manifest); err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/finchline/splitkv/internal/tools/backup"
 )
 
-const perShardWarning = "Warning: this backup read its shards at different moments, so it may hold a write without an earlier one in another shard."
+const perShardWarning = "Warning: this backup may have read its shards at different moments, so it may hold a write without an earlier one in another shard."
 
 func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 	if !manifest.HasAllIdempotencyResults() {
