@@ -14,6 +14,7 @@
 | With two such followers, the leader's uncommitted puts block all deletions | The leader admits no more puts. A follower takes a put that is still uncommitted 1 s after it refused it |
 | A snapshot needed its size plus 512 MiB, beside the old store | A voter's needs 16 MiB more if it shrinks the store or replaces a damaged one, and otherwise must leave 128 MiB in the end. If it fits only without the store, the store is deleted first |
 | Compactions ran to ENOSPC, where a manifest write ends the process | Tables over 1 MiB leave 32 MiB. A short disk runs one compaction at a time, cuts flushes at the base level's bounds, and reclaims one table at a time |
+| Pebble compacts all tables that overlap, transitively. One wide table, flushed before the disk became short, made a compaction need space for the whole store | Every flush is cut into ranges of at most an eighth of the tables below level 0, a limit that stays between 16 and 256 MiB. It prefers keys that no table of level 0 crosses, so the bounds survive compactions and restarts |
 | A compaction that does not fit kept the pressure at 1, which also stops purges | After ENOSPC, the disk backlog causes no pressure |
 
 ## Why deleting a store before its snapshot is safe
@@ -24,10 +25,14 @@ A first version refused the snapshot after it had deleted the store, because the
 
 ## Tests
 
-`scenario_space_test.go` has the simulations, `policy_test.go` the bounds, and `headroom_test.go` the last 32 MiB.
+`scenario_space_test.go` has the simulations, `policy_test.go` the bounds, and `headroom_test.go` the last 32 MiB. `TestDeletionsFlushedBeforeTheDiskFilledAreReclaimed` fails without the flush bounds, and `flush_bounds_test.go` checks their stability in a model.
 
 ## Cost and limits
 
 A disk with less than about 33 GiB free defers less of a large surge, and so writes more; this was not measured. A replica whose store was deleted does not vote until its snapshot is installed. Releases without the ping field ignore it.
 
-Pebble compacts all tables that overlap, transitively. A wide table that was flushed before the disk became short can therefore need more space than is left, and that store then keeps its garbage. Rewriting a range by ingestion with an excise would bound the space, but an excise removes rows from open Pebble snapshots, so it was not tried. Excising a range without keys would split the wide table and spare the snapshots, but after a failed read an excise silently drops rows, which a store in service cannot risk. `TestKnownBugDeletionsFlushedBeforeTheDiskFilledNeedSpaceForAllLiveRows` shows the limit.
+A flush that spans its store writes more files: in the model, about 12 for a store of up to 1 GiB, and about 128 for 25 GiB. Its latency was not measured.
+
+A store still keeps its garbage if the live rows of one range do not fit: after another program has taken most of the reserve, or if a wide table dates from an earlier release or from when the store was much smaller. The ranges are approximate. With a new random layout of the lower tables before each of 48 flushes, those of a 256 MiB store exceeded 96 MiB with 8 of 60 seeds, and reached 134 MiB. `TestKnownBugGarbageStaysIfLiveRowsOfOneRangeDoNotFit` shows the limit.
+
+A first version preferred a bound near the middle to one that no table crosses, and the model's ranges of 256 MiB grew to 396 MiB. Rewriting a range by ingestion with an excise would bound the space, but an excise removes rows from open Pebble snapshots, so it was not tried. Excising a range without keys would split the wide table and spare the snapshots, but after a failed read an excise silently drops rows, which a store in service cannot risk.

@@ -156,8 +156,12 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 		unsynced = nil
 		return s.engine.options.Runtime.RunParallel(len(files), func(index int) error { return files[index].Close() })
 	}
+	bounds, err := s.db.ListFlushBounds()
+	if err != nil {
+		return nil, err
+	}
 	boundingSpans := attempt.observedSpans
-	// A compaction needs space for all that its inputs overlap, and one small table of deletions can span the store.
+	// A short disk may have space for the compaction of only one table.
 	if s.db.Compactions.IsDiskShort() {
 		baseSpans, err := s.db.ListBaseSpans()
 		if err != nil {
@@ -166,7 +170,7 @@ func (s *Store) writeRowTables(attempt *flushAttempt) ([]RowTable, error) {
 		boundingSpans = slices.Concat(boundingSpans, baseSpans)
 	}
 	tables, err := s.flusher.writer.WriteTables(rowtable.Flush{
-		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: boundingSpans,
+		Views: attempt.tables.Views, Spans: clipSpans(attempt.spans, tablefile.RowSpan), ObservedSpans: boundingSpans, ExtraBounds: bounds,
 		CreateFile: func(index int) (string, rowtable.File, error) {
 			if len(unsynced) == syncGroupCount {
 				if err := syncFiles(); err != nil {

@@ -39,8 +39,8 @@ func (b *boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 // reclaimOnShortDisk deletes every other row of 48 MiB, with less free space than the other rows take.
-func reclaimOnShortDisk(t *testing.T, freeBytesAtFlush int64, stopsWhenFull bool) (hasFit bool) {
-	runtime, disk := env.NewSystem(), &boundedFS{FS: vfs.NewMem(), maxBytes: 68 << 20}
+func reclaimOnShortDisk(t *testing.T, diskBytes, freeBytesAtFlush int64, stopsWhenFull bool) (hasFit bool) {
+	runtime, disk := env.NewSystem(), &boundedFS{FS: vfs.NewMem(), maxBytes: diskBytes}
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{FS: disk, Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
 	defer engine.Close()
@@ -66,9 +66,13 @@ func reclaimOnShortDisk(t *testing.T, freeBytesAtFlush int64, stopsWhenFull bool
 }
 
 func TestShortDiskReclaimsOneTableAtATime(t *testing.T) {
-	require.True(t, reclaimOnShortDisk(t, 0, false)) // Pebble deletes replaced tables with a delay
+	require.True(t, reclaimOnShortDisk(t, 68<<20, 0, false)) // Pebble deletes replaced tables with a delay
 }
 
-func TestKnownBugDeletionsFlushedBeforeTheDiskFilledNeedSpaceForAllLiveRows(t *testing.T) {
-	knownbugs.ExpectFailure(t, "HANG-1", !reclaimOnShortDisk(t, 1<<40, true), "one compaction took the whole store, and ran out of space")
+func TestDeletionsFlushedBeforeTheDiskFilledAreReclaimed(t *testing.T) {
+	require.True(t, reclaimOnShortDisk(t, 68<<20, 1<<40, false))
+}
+
+func TestKnownBugGarbageStaysIfLiveRowsOfOneRangeDoNotFit(t *testing.T) {
+	knownbugs.ExpectFailure(t, "HANG-1", !reclaimOnShortDisk(t, 50<<20, 1<<40, true), "the compaction of one table ran out of space")
 }

@@ -46,6 +46,8 @@ type Flush struct {
 	Views []memtable.View // newest first
 	// Only the rows in Spans are written. No file crosses a bound of ObservedSpans.
 	Spans, ObservedSpans []keys.Span
+	// ExtraBounds, in order, also divide files. They do not move the bounds that the next flush prefers.
+	ExtraBounds [][]byte
 	// CreateFile starts the file with the given index in the result.
 	CreateFile func(index int) (path string, file File, err error)
 	// OnProgress gets the share of the views' rows that has been written. An error ends the flush.
@@ -74,6 +76,7 @@ type flushWriter struct {
 	bounds     [][]byte // the previous flush's bounds that lie ahead
 	nextBounds [][]byte
 	tables     []Table
+	file       File // that of the last of tables
 
 	keyCount, rowCount, nextReportCount int
 }
@@ -105,43 +108,72 @@ func (w *Writer) WriteTables(flush Flush) ([]Table, error) {
 	return f.tables, nil
 }
 
-func (f *flushWriter) writeTable() error {
+func (f *flushWriter) startFile() error {
 	path, file, err := f.CreateFile(len(f.tables))
+	f.file, f.tables = file, append(f.tables, Table{Path: path, FirstKey: f.key})
+	for f.hasReachedExtraBound() {
+		f.ExtraBounds = f.ExtraBounds[1:]
+	}
+	return err
+}
+
+func (f *flushWriter) finishFile() error {
+	err := f.file.Finish()
+	f.tables[len(f.tables)-1].ByteCount = f.file.ByteCount()
+	return err
+}
+
+func (f *flushWriter) hasReachedExtraBound() bool {
+	return len(f.ExtraBounds) > 0 && bytes.Compare(f.ExtraBounds[0], f.key) <= 0
+}
+
+// writeTable writes the rows up to the next bound: one file, unless ExtraBounds divide it.
+func (f *flushWriter) writeTable() error {
+	err := f.startFile()
 	if err != nil {
 		return err
 	}
-	table := Table{Path: path, FirstKey: f.key}
+	var finishedBytes int64
 	var divisions [][]byte // the keys that would cut this file to the target size
 	var bound []byte
 	for end := f.findMandatoryEnd(); err == nil && f.key != nil && bytes.Compare(f.key, end) < 0; {
-		if passed := f.passBounds(); passed != nil && file.ByteCount() >= minFileBytes {
+		byteCount := finishedBytes + f.file.ByteCount()
+		if passed := f.passBounds(); passed != nil && byteCount >= minFileBytes {
 			bound = passed
 			break
 		}
 		// The range has grown suddenly, and a compaction must be able to take a part of it.
-		if file.ByteCount() > 2*maxFileBytes {
+		if byteCount > 2*maxFileBytes {
 			bound = bytes.Clone(f.key)
 			break
 		}
-		if file.ByteCount() > int64(len(divisions)+1)*TargetFileBytes {
+		if byteCount > int64(len(divisions)+1)*TargetFileBytes {
 			divisions = append(divisions, bytes.Clone(f.key))
 		}
-		err = file.Add(f.key, f.value)
+		if f.hasReachedExtraBound() {
+			if err := f.finishFile(); err != nil {
+				return err
+			}
+			finishedBytes += f.file.ByteCount()
+			if err := f.startFile(); err != nil {
+				return err
+			}
+		}
+		err = f.file.Add(f.key, f.value)
 		f.key, f.value = f.cursor.Next()
 		if f.rowCount++; err == nil && f.rowCount > f.nextReportCount {
 			f.nextReportCount = f.rowCount + f.keyCount/progressStepCount
 			err = f.OnProgress(float64(f.rowCount) / float64(f.keyCount))
 		}
 	}
-	err = errors.Join(err, file.Finish())
-	if table.ByteCount = file.ByteCount(); table.ByteCount > maxFileBytes {
+	err = errors.Join(err, f.finishFile())
+	if byteCount := finishedBytes + f.file.ByteCount(); byteCount > maxFileBytes {
 		// The last part must not be below the target.
-		f.nextBounds = append(f.nextBounds, divisions[:min(len(divisions), int(table.ByteCount/TargetFileBytes)-1)]...)
+		f.nextBounds = append(f.nextBounds, divisions[:min(len(divisions), int(byteCount/TargetFileBytes)-1)]...)
 	}
 	if bound != nil {
 		f.nextBounds = append(f.nextBounds, bound)
 	}
-	f.tables = append(f.tables, table)
 	return err
 }
 
