@@ -12,4 +12,6 @@
 
 **Tests.** `TestChildrenOfDamagedParentVoteUnlessDiskMayBeOld` fails without the fix. Its reboot variant shows who must not vote.
 
-**Cost.** One catalog record for each replica and disk epoch. A replica that stops within 1 s of its recovery or snapshot still has recovering children.
+**Cost.** One catalog record for each replica and disk epoch.
+
+**Still open.** A replica that stops as damaged within 1 s of its recovery or snapshot has not stored the epoch, so its children recover, and wait for a voter that fails meanwhile. `TestKnownBugCrashAndDamageRightAfterRecoveryLeaveChildrenRecovering` shows that, and passes if the crash comes 2 s later. Storing the epoch when a running replica stops was tried and removed: it does not cover a crash, and no test failed without it. A fix must store the epoch with the record that ends the recovery or creates the replica, when the replica may not yet have applied its recovered index.

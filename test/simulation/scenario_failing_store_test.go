@@ -12,6 +12,7 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestReplicaRebuiltFromSnapshotKeepsItsVote(t *testing.T) {
@@ -276,35 +277,68 @@ func TestRecoveryReplyNamesVotersThatAreNotApplied(t *testing.T) {
 	}, withNodeCount(4))
 }
 
+func (s *scenario) startWithUnreadableParent() {
+	s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
+	s.follower.Start()
+}
+
+// installChildrenAfterVoterFails splits after stopParent, and kills the other voter before the follower has the children's snapshots.
+func (s *scenario) installChildrenAfterVoterFails(stopParent func(*scenario)) (rightID uint64) {
+	s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && s.other.IsRunning() })
+	stopParent(s)
+	split := s.completeSplit()
+	s.put(rightKey, "1")
+	s.waitForParentDeletion(s.Machines...)
+	s.other.Kill()
+	s.WaitUntil("both children are installed", func() bool { return s.failpointCounts[s.follower]["snapshot.install.after"] >= 2 })
+	s.RunFor(5 * time.Second)
+	return split.RightId
+}
+
 func TestChildrenOfDamagedParentVoteUnlessDiskMayBeOld(t *testing.T) {
 	type variant struct {
 		stopParent func(*scenario)
 		canVote    bool
 	}
-	restartUnreadable := func(s *scenario) {
-		s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
-		s.follower.Start()
-	}
 	runScenarios(t, map[string]variant{
 		"running": {func(s *scenario) { s.makeUnreadable(s.parentID, s.follower) }, true},
-		"restart": {func(s *scenario) { s.follower.Kill(); restartUnreadable(s) }, true},
-		"reboot":  {func(s *scenario) { reboot(s.follower); restartUnreadable(s) }, false},
+		"restart": {func(s *scenario) { s.follower.Kill(); s.startWithUnreadableParent() }, true},
+		"reboot":  {func(s *scenario) { reboot(s.follower); s.startWithUnreadableParent() }, false},
 	}, func(s *scenario, v variant) {
 		s.RunFor(2 * time.Second)
-		s.Network.Drop(func(p *Packet) bool { return isSnapshot(p) && s.other.IsRunning() })
-		v.stopParent(s)
-		split := s.completeSplit()
-		s.put(rightKey, "1")
-		s.waitForParentDeletion(s.Machines...)
-		s.other.Kill()
-		s.WaitUntil("both children are installed", func() bool { return s.failpointCounts[s.follower]["snapshot.install.after"] >= 2 })
-		if s.RunFor(5 * time.Second); v.canVote {
+		if rightID := s.installChildrenAfterVoterFails(v.stopParent); v.canVote {
 			s.requireValue(rightKey, "1")
 			s.put(rightKey, "2")
 		} else {
-			s.Contains(s.findUnavailableReason(s.follower, split.RightId), "may be out of date")
+			s.Contains(s.findUnavailableReason(s.follower, rightID), "may be out of date")
 		}
 	})
+}
+
+func (s *scenario) rebootAndRecoverFollower() {
+	isRecovering := func() bool {
+		return strings.Contains(s.findUnavailableReason(s.follower, s.parentID), "may be out of date")
+	}
+	replies := s.Network.Drop(func(p *Packet) bool { return p.Message.Replica.GetRecoveryReply() != nil })
+	reboot(s.follower)
+	s.follower.Start()
+	s.WaitUntil("the parent is recovering", isRecovering)
+	replies.Release()
+	s.WaitUntil("the parent has recovered", func() bool { return !isRecovering() })
+}
+
+func TestKnownBugCrashAndDamageRightAfterRecoveryLeaveChildrenRecovering(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, nil)
+	rightID := s.installChildrenAfterVoterFails(func(s *scenario) {
+		s.rebootAndRecoverFollower()
+		s.put(leftKey, "1")
+		s.RunFor(100 * time.Millisecond) // the end of the recovery becomes durable
+		s.follower.Kill()
+		s.startWithUnreadableParent()
+	})
+	reason := s.findUnavailableReason(s.follower, rightID)
+	knownbugs.ExpectFailure(t, "HANG-31", reason != "", fmt.Sprintf("the child's unavailable reason is %q", reason))
 }
 
 func TestReplayThatBuildsOneChildDoesNotVerifySplit(t *testing.T) {
