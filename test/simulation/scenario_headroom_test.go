@@ -39,9 +39,14 @@ func (s *scenario) startSteadyLoad(writesPerSecond int) *steadyLoad {
 	return load
 }
 
-func (s *scenario) requireOnlyAppliedWrites(load *steadyLoad) {
+// stopSteadyLoad waits for the open writes, which outcomeCounts and slowTime do not cover yet.
+func (s *scenario) stopSteadyLoad(load *steadyLoad) {
 	load.isStopped = true
 	s.WaitUntil("the writes end", func() bool { return s.openRequestCount == 0 })
+}
+
+func (s *scenario) requireOnlyAppliedWrites(load *steadyLoad) {
+	s.stopSteadyLoad(load)
 	s.Positive(load.outcomeCounts[pb.Outcome_OUTCOME_APPLIED])
 	s.Len(load.outcomeCounts, 1)
 }
@@ -77,7 +82,7 @@ func TestMildOverloadFailsOnlyItsExcessAndEnds(t *testing.T) {
 		s.RunFor(3 * time.Second)
 		recoveryTime := s.Elapsed()
 		s.RunFor(3 * time.Second)
-		load.isStopped = true
+		s.stopSteadyLoad(load)
 		s.Less(load.slowTime, recoveryTime)
 	}, withLargeFiles, withUniformDisks)
 }
