@@ -23,9 +23,9 @@ Unchanged fault tests then needed more:
 | The exception for children only | Over the limit on at least 2 of 16 seeds, at up to 2.45 s |
 | The round runs beside replication | Not built. The entry commits before the verdict, so a leader that is deposed before its repair leaves the short TTL |
 
-The writer's clock also counts if the two prompt voters contradict each other, and the third still sends messages 1.5 s into the round but does not answer in time. `TestWrongClockAndCongestedVoterDoNotMoveExpiry` requires timely expiry with round trips of 4 s to that voter. There, a follower's step of 4 s and a suspension of 4 s give the leader the same readings. A silent voter does not qualify.
+The writer's clock also counts if the two prompt voters contradict each other, and the third still sends messages 1.5 s into the round but does not answer in time. `TestWrongClockAndCongestedVoterDoNotMoveExpiry` requires timely expiry with round trips of 4 s to that voter. There, a follower's step of 4 s and a suspension of 4 s give the leader the same readings. A silent voter does not qualify. `TestKnownBugSlowWriterShortensTTLBesideLateVoter` ends a hold 1.5 s early after a suspension of 4 s. The write waits 2.25 s for that voter, which postpones the start of its TTL by as much.
 
-**Tests.** `TestSlowWriterAndFrozenLeaderDoNotShortenTTL`, which was the known bug's, and `TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit`. Two tests asserted the shortcut. `TestTTLWriteWaitsForNoPingIfWritersClockAgrees` is inverted. `TestLoneWriteNeedsLittleMoreThanItsAppends` keeps its limit of 4.5 messages for a write without a TTL, and allows 8.5 with one.
+**Tests.** `TestSlowWriterAndFrozenLeaderDoNotShortenTTL`, which was the known bug's, and `TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit`. `TestClockThatMayBeLeadersOwnNeverConfirmsTime` keeps writers on the leader's machine, and those without a clock ID, out of both exceptions. Two tests asserted the shortcut. `TestTTLWriteWaitsForNoPingIfWritersClockAgrees` is inverted. `TestLoneWriteNeedsLittleMoreThanItsAppends` keeps its limit of 4.5 messages for a write without a TTL, and allows 8.5 with one.
 
 **Cost.**
 

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -54,9 +55,33 @@ func (s *scenario) delayLeaderLinks() {
 	s.RunFor(5 * time.Second)
 }
 
+// writerClockCase is a state in which a writer's clock confirms the leader's time.
+type writerClockCase struct {
+	setUp          func(*scenario)
+	freezeDuration time.Duration
+}
+
+var (
+	splitOnSlowLinksCase = writerClockCase{(*scenario).prepareSplitOnSlowLinks, 700 * time.Millisecond}
+	// The freeze must exceed the write's wait for the late voter, which postpones the start of the TTL.
+	lateVoterCase = writerClockCase{(*scenario).delayOtherVoter, 4 * time.Second}
+)
+
+func (s *scenario) prepareSplitOnSlowLinks() {
+	s.delayLeaderLinks()
+	s.prepareSplit()
+}
+
+// delayOtherVoter makes round trips between the leader and s.other take 4 s.
+func (s *scenario) delayOtherVoter() {
+	s.StartWorkload() // A silent voter does not qualify.
+	s.Network.Congest(s.leader, s.other, Congestion{Delay: 2 * time.Second})
+	s.Network.Congest(s.other, s.leader, Congestion{Delay: 2 * time.Second})
+	s.RunFor(8 * time.Second)
+}
+
 // measureSlowWritersTTL freezes the leader, and returns how long a hold with ttl lasts whose writer's clock is as far behind.
-func (s *scenario) measureSlowWritersTTL(ttl time.Duration) time.Duration {
-	const freezeDuration = 700 * time.Millisecond
+func (s *scenario) measureSlowWritersTTL(ttl, freezeDuration time.Duration, writerClockID ids.ClockID) time.Duration {
 	defer s.Network.Drop(matchShards(s.parentID).ofType(raftpb.MsgPreVote)).Release()
 	s.executeThrough(s.leader, newPutIfAbsent(leftKey+"hold", "held", ttl))
 	// The write overtakes the messages that were in flight at the freeze.
@@ -67,6 +92,7 @@ func (s *scenario) measureSlowWritersTTL(ttl time.Duration) time.Duration {
 	s.After(20*time.Millisecond, messages.Release)
 	start, hold := s.Now(), s.begin(newPutIfAbsent(seatKey, "held", ttl))
 	hold.Request.Txn.WriteId.SentMicros = int64(start.Add(-freezeDuration))
+	hold.Request.Txn.WriteId.ClockId = uint32(writerClockID)
 	s.leader.Send(hold.Request, hold.Finish)
 	s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(hold).Outcome)
 	s.leader.SetClockOffset(0)
@@ -81,15 +107,43 @@ func TestSlowWriterDoesNotShortenTTLWithSlowLinksOrDuringSplit(t *testing.T) {
 		} else {
 			s.delayLeaderLinks()
 		}
-		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute), time.Minute)
+		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute, splitOnSlowLinksCase.freezeDuration, clientClockID), time.Minute)
+	})
+}
+
+func TestClockThatMayBeLeadersOwnNeverConfirmsTime(t *testing.T) {
+	type variant struct {
+		writerClockCase
+		hasClockID bool
+	}
+	runScenarios(t, map[string]variant{
+		"split on slow links, clock ID":    {splitOnSlowLinksCase, true},
+		"split on slow links, no clock ID": {splitOnSlowLinksCase, false},
+		"late voter, clock ID":             {lateVoterCase, true},
+		"late voter, no clock ID":          {lateVoterCase, false},
+	}, func(s *scenario, v variant) {
+		var clockID ids.ClockID
+		if v.hasClockID {
+			clockID = s.leader.getClockID()
+		}
+		v.setUp(s)
+		s.GreaterOrEqual(s.measureSlowWritersTTL(time.Minute, v.freezeDuration, clockID), time.Minute)
 	})
 }
 
 func TestKnownBugSlowWriterShortensTTLDuringSplitOnSlowLinks(t *testing.T) {
+	expectShortenedTTL(t, splitOnSlowLinksCase)
+}
+
+func TestKnownBugSlowWriterShortensTTLBesideLateVoter(t *testing.T) {
+	expectShortenedTTL(t, lateVoterCase)
+}
+
+func expectShortenedTTL(t *testing.T, c writerClockCase) {
+	t.Parallel()
 	s := newScenario(t, 1, nil)
-	s.delayLeaderLinks()
-	s.prepareSplit()
-	duration := s.measureSlowWritersTTL(time.Minute)
+	c.setUp(s)
+	duration := s.measureSlowWritersTTL(time.Minute, c.freezeDuration, clientClockID)
 	knownbugs.ExpectFailure(t, "LIMIT-4", duration < time.Minute, "a hold of a minute lasted "+duration.String())
 }
 
