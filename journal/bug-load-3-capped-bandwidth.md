@@ -36,6 +36,8 @@ On four cores of a machine with a load average of 55 to 85:
 
 In the 28 trials of the last row that had logs, the verdict or the first election came within 1 s. In the two worst, a tracing client showed bytes unread in its sockets for seconds, to healthy nodes too: the process of the 400 clients was short of CPU. The other four are not explained. One lead is that clients return to the capped node as their relay, because any late answer ends its bypass. Eight later trials, on a busier machine, had three more: 2,328, 4,730 and 6,522 ms.
 
+The simulation does not show this, so it has no test. In 82 cutovers behind relays, into 2 or 8 children, with 40 or 200 clients and the leader capped at 0.05 to 4 Mbit/s, the longest write took 0.89 s. In 77 of them, the leader's responses to clients queued too. Those runs model neither a shortage of CPU in clients nor TCP's retransmissions.
+
 **Tests.** `TestLeaderWithCappedBandwidthPausesCutoverBriefly` fails without the fix. `TestPeerIsCongestedOnlyIfAMajorityWithFastLinksReceivesItLate`, `TestSilenceIsCongestionOnlyAfterALateMessage` and `TestCongestionThatFollowsLeadershipGetsOneVerdict` guard the other side.
 
 **Cost.** About 7 bytes and one lock for each replica message. A node that sees a peer late pings the other voters up to four times a second. With every link capped at 0.3 to 1 Mbit/s, below the load, six simulations of two minutes had 7 to 14 elections. They had 6 to 12 before the fix, and the cause of those is not traced.

@@ -44,6 +44,8 @@ type Client struct {
 	Gateway *Machine
 	// HasCost sends every attempt by SendWithCost.
 	HasCost bool
+	// GetRequestDelay, if set, returns the extra time that an attempt takes to reach target.
+	GetRequestDelay func(target *Machine, request *pb.Request) time.Duration
 	// DialCount counts the dials of a NewSelectingClient.
 	DialCount int
 
@@ -157,7 +159,11 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 	if k.client.HasCost {
 		send = target.SendWithCost
 	}
-	c.After(c.Network.drawClientDelay(), func() {
+	delay := c.Network.drawClientDelay()
+	if k.client.GetRequestDelay != nil {
+		delay += k.client.GetRequestDelay(target, request)
+	}
+	c.After(delay, func() {
 		send(request, func(response *pb.Response) {
 			if !c.drawChance(c.Network.LossRate) {
 				receive(response, k.attemptNumber == attemptNumber)
