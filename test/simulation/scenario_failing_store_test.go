@@ -116,14 +116,17 @@ func TestCutThatKeepsFailingEndsInRebuild(t *testing.T) {
 func TestFailingCutDoesNotHoldUpSibling(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		split := s.splitWithFailingCut()
-		s.Network.Drop(isSnapshot) // One would replace the uncut child.
+		// A snapshot may replace the right child until it is cut. Any other snapshot arrives, and is counted.
+		offers := s.Network.Drop(func(p *Packet) bool { return p.Message.Snapshot.GetOffer().GetShard().GetId() == split.RightId })
 		s.other.Kill()
 		s.put(leftKey, "1")
 		s.RunFor(20 * time.Second)
 		s.Nil(s.follower.Node().GetVerification(split.Id), "one child has not been compared")
 		s.follower.Disk.OnAccess = nil
 		s.put(rightKey, "1")
+		offers.Release()
 		s.requireVerified(s.follower, split)
+		s.RunFor(10 * time.Second)
 		s.Zero(s.countSnapshots(s.follower))
 	})
 }
