@@ -1,0 +1,41 @@
+# LOAD-25: one large put deposed its node's leaders
+
+Partly fixed: see [what stays open](#what-stays-open).
+
+**Found by** the model tester `links`: `links/large-put-deposes-leader.sh`.
+
+**Symptom.** With every node limited to 20 Mbit/s and no fault, a put of 1 MB started elections in the shards that its node led, and small unary writes ended as unknown. No answer was wrong.
+
+**Cause.** Entries and heartbeats of all shards share the control lane, and only a complete frame counted. Followers campaigned after 0.6 s of one frame, and the leader, which got no responses, would step down after 0.8 s.
+
+**Fix.** The transport reports the progress of an incomplete frame. The receiver postpones its election timers and tells the sender, which postpones its step-down (`leadership/frame_progress.go`; [the rules](../docs/architecture.md#failure-detection)). The wait behind one such frame is not congestion. Progress does not count if the link is slower than the traffic, so [a leader without bandwidth](bug-load-3-capped-bandwidth.md) is still replaced.
+
+**Safety.** Only timeouts change. No vote, commit or read depends on a report. Both releases ignore the two new fields, and send no reports.
+
+## What failed
+
+At first only the receiver judged a frame, by the traffic before it. A leader whose large puts began after its cap then stayed for 2.3 to 3.9 s in the simulation. Only the sender knows what queues behind a frame, so it now answers a report with `is_backlogged`, on the ping lane.
+
+## Results
+
+The script, on four cores of a machine with a load average of 75 to 325. Each pair is one run's rise of the terms and failed unary writes, of 1,021.
+
+| `LINK_RATE` | Before | After |
+|---|---|---|
+| 20 Mbit/s | 13 and 65; 9 and 53 | 0 and 0 in three runs |
+| 14 Mbit/s | not run | 0 and 0 |
+| 10 Mbit/s | 13 and 12 | **2 and 28; 4 and 21** |
+| The same with `QUEUE_LATENCY=3s`, which drops nothing | not run | 0 and 0 |
+| 6 Mbit/s | 17 and 304 | 0 and 0 in one run, but **all five runs failed** before `is_backlogged`, which does not help here |
+| The same with `QUEUE_LATENCY=3s` | not run | **4 and 81** |
+
+`pause/lossy-node-at-cutover.sh` with `FAULTS=limit300kbit:L` still passes: the longest write of six trials took 1,015 ms.
+
+**Tests.** `TestLargePutOnSlowLinksKeepsLeader` fails without the fix. `TestReportsProgressOfIncompleteFrame` covers the transport. `TestLargePutsDoNotKeepLeaderWithCappedBandwidth`, `TestQueueOfLargePutsDeposesLeaderThatWasCappedEarlier` and `TestLeaderThatHearsNoFrameProgressIsReplaced` guard the other side.
+
+**Cost.** In the simulation, a leader that is capped at 6 to 20 Mbit/s and then gets 1 MB every 0.3 s is replaced after 1.2 to 1.6 s instead of 0.8 s. A leader whose link alone is slow, but carries its traffic, can now stay through a large frame, and its writes wait for that frame, up to 4 s. Each message with entries takes one more lock.
+
+## What stays open
+
+- At 10 Mbit/s or less, the frame fills the link for long enough that the leader can call itself slow, by its round trips or by the packets that a full queue drops (18% in one run). Its followers can call it impaired, and TCP can starve one of them. The simulation's links drop nothing, and do not show this. A lead is to discount these samples during a frame, but that must not hide a bad link from a workload of large values. It was not tried.
+- A frame that needs over 4 s is still silence (`TestKnownBugFrameOfOverFourSecondsDeposesLeader`).
