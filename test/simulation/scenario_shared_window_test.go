@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 var withLargeFiles = withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 4<<20, 4<<20 })
@@ -49,6 +50,45 @@ func TestChildrenOfSaturatedShardQueueNoMoreThanTheirParent(t *testing.T) {
 		isStopped = true
 		s.requireWritePause(promisedWritePause)
 	}, withLargeFiles)
+}
+
+// sendLargePutsToQuietChild sends two puts of 1 MB among small writes, while the other children saturate the log.
+func (s *scenario) sendLargePutsToQuietChild() (hasLeaderChanged bool) {
+	const childCount, quietShardID = 64, 3
+	s.waitForChildren(s.beginSplitInto(childCount, pb.Cut_CUT_LINK))
+	defer s.throttleLogs(4 << 20)()
+	s.startChildWrites(childCount, 12<<10, 3*time.Millisecond, &s.isQuiescing)
+	s.RunFor(2 * time.Second)
+	// The first put is within the share of the first child, which has no other load. The second exceeds it.
+	var outcomes [2]pb.Outcome
+	for index := range outcomes {
+		s.leader.Send(NewPut("a#large", strings.Repeat("x", 1_000_000)), func(response *pb.Response) { outcomes[index] = response.Outcome })
+		for end := s.Elapsed() + 2500*time.Millisecond; s.Elapsed() < end; {
+			s.executeThrough(s.leader, NewPut("a#", "1"))
+		}
+	}
+	s.Equal(pb.Outcome_OUTCOME_APPLIED, outcomes[0])
+	return len(s.monitor.shards[quietShardID].leaders) > 1
+}
+
+func TestLargeWriteDoesNotStopSmallWritesOfQuietShard(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+8; seed++ {
+		// TestKnownBugLeaderTransferOnSaturatedLogDelaysWrites covers a change of the leader.
+		if s := newScenario(t, seed, []scenarioOption{withLargeFiles}); !s.sendLargePutsToQuietChild() {
+			s.requireWritePause(promisedWritePause)
+			return
+		}
+	}
+	t.Fatal("the quiet shard's leader changed with every seed")
+}
+
+func TestKnownBugLeaderTransferOnSaturatedLogDelaysWrites(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, []scenarioOption{withLargeFiles})
+	s.sendLargePutsToQuietChild()
+	pause, _ := s.History.MeasureWritePause()
+	knownbugs.ExpectFailure(t, "LOAD-29", pause > promisedWritePause, fmt.Sprint("the longest write took ", pause))
 }
 
 func TestLargeValuesDoNotFloodSaturatedLog(t *testing.T) {

@@ -137,10 +137,20 @@ func (w *WriteQueue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T
 	return items, size, expired
 }
 
-// Requeue is Queue.Requeue on the class of the first item.
+// PopSmall is Queue.Pop on the small writes.
+func (w *WriteQueue[T]) PopSmall(maxCount, maxSize int, now time.Duration) (items []T, size int, expired []T) {
+	return w.queues[smallWrites].Pop(maxCount, maxSize, now)
+}
+
+// Requeue is Queue.Requeue on the class of each item.
 func (w *WriteQueue[T]) Requeue(items []T) {
-	if len(items) > 0 {
-		w.queues[getWriteClass(items[0].GetSize())].Requeue(items)
+	var itemsByClass [2][]T
+	for _, item := range items {
+		class := getWriteClass(item.GetSize())
+		itemsByClass[class] = append(itemsByClass[class], item)
+	}
+	for class, classItems := range itemsByClass {
+		w.queues[class].Requeue(classItems)
 	}
 }
 

@@ -44,3 +44,12 @@ func TestWriteThatWouldCommitAfterItsTimeoutIsRefused(t *testing.T) {
 	require.Equal(t, TooSlowFailure, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 1500)}))
 	require.Nil(t, queue.Push(testItem{Deadline: NewDeadline(time.Hour+time.Second, 10_000)}))
 }
+
+func TestRequeueReturnsEachWriteToItsClass(t *testing.T) {
+	queue := NewWriteQueue[testItem](budget.NewPool(1 << 30))
+	small := testItem{size: 100}
+	queue.Requeue([]testItem{{size: MinLargeWriteBytes}, small})
+	items, _, _ := queue.PopSmall(2, 1<<20, 0)
+	require.Equal(t, []testItem{small}, items)
+	require.Equal(t, 1, queue.Len())
+}

@@ -78,7 +78,14 @@ func (w *writePipeline) hasRoom() bool {
 func (w *writePipeline) startFetches() {
 	l := w.leader
 	for w.queue.Len() > 0 && w.ShouldStartFetch(w.queue.Len(), w.queue.GetDelay(l.now)) && w.hasRoom() {
-		calls, size, expired := w.queue.Pop(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
+		popWrites := w.queue.Pop
+		if w.HasLargeBacklog() {
+			popWrites = w.queue.PopSmall
+		}
+		calls, size, expired := popWrites(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
+		if len(calls)+len(expired) == 0 {
+			return
+		}
 		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) == 0 {
 			continue
 		}

@@ -1,6 +1,7 @@
 package writepipeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -47,25 +48,52 @@ type Fetch[C any] struct {
 	// size estimates the calls' share of an entry.
 	size   int
 	isDone bool
+	// isLarge is the calls' class in admission.WriteQueue.
+	isLarge bool
 }
 
 // ShouldStartFetch reports whether to fetch for the waitingCount admitted
 // writes, the oldest of which has waited for waitDuration.
 func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Duration) bool {
-	if p.unevaluatedCalls >= maxUnevaluatedCalls || p.unevaluatedBytes >= min(maxUnevaluatedBytes, 1+int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds())) {
+	unevaluatedBytes := p.unevaluatedBytes - p.getLargeBacklogBytes()
+	if p.unevaluatedCalls >= maxUnevaluatedCalls || unevaluatedBytes >= min(maxUnevaluatedBytes, 1+int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds())) {
 		return false
 	}
-	if p.member != nil && p.member.isWaiting && p.unevaluatedBytes >= MaxFetchBytes {
+	if p.member != nil && p.member.isWaiting && unevaluatedBytes >= MaxFetchBytes {
 		return false
 	}
 	return p.runningCount == 0 ||
 		p.runningCount < maxRunningFetches && (waitingCount >= minParallelFetchCalls || waitDuration > slowFetchDuration)
 }
 
+// HasLargeBacklog reports whether enough large writes wait for a turn, so that only small ones may be fetched.
+func (p *Pipeline[C]) HasLargeBacklog() bool { return p.getLargeBacklogBytes() > 0 }
+
+func (p *Pipeline[C]) isLargeWriteWaiting() bool {
+	return p.largeMember != nil && p.largeMember.hasDueTime
+}
+
+// getLargeBacklogBytes returns the size of the large writes that wait for a turn, or zero below MaxFetchBytes.
+func (p *Pipeline[C]) getLargeBacklogBytes() (byteCount int) {
+	if !p.isLargeWriteWaiting() {
+		return 0
+	}
+	for _, f := range p.fetches {
+		if f.isLarge {
+			byteCount += f.size + f.RowBytes
+		}
+	}
+	if byteCount < MaxFetchBytes {
+		return 0
+	}
+	return byteCount
+}
+
 // BeginFetch registers f, whose task must read a state that includes applied.
 // size estimates what the calls add to an entry. FinishFetch or CancelFetch must follow.
 func (p *Pipeline[C]) BeginFetch(f *Fetch[C], size int, applied ids.Index, now time.Duration) {
 	f.size, f.startIndex, f.Expiry = size, applied, now+admission.MaxWait
+	f.isLarge = size/max(len(f.Calls), 1) >= admission.MinLargeWriteBytes
 	p.fetches = append(p.fetches, f)
 	p.runningCount++
 	p.unevaluatedCalls += len(f.Calls)
@@ -106,10 +134,13 @@ func (p *Pipeline[C]) RemoveFetched(cutoff time.Duration) (calls []C) {
 }
 
 // GetExecuting returns the number of unanswered calls, and the arrival of the oldest, or now.
+// It omits large writes that wait for a turn, because their wait predicts nothing for small ones.
 func (p *Pipeline[C]) GetExecuting(now time.Duration) (callCount int, arrival time.Duration) {
 	callCount, arrival = p.unevaluatedCalls, now
 	for _, f := range p.fetches {
-		if len(f.Calls) > 0 {
+		if f.isLarge && p.isLargeWriteWaiting() {
+			callCount -= len(f.Calls)
+		} else if len(f.Calls) > 0 {
 			arrival = min(arrival, f.Arrival)
 		}
 	}
@@ -134,10 +165,24 @@ func (p *Pipeline[C]) removeFetch(f *Fetch[C]) []C {
 	return f.Calls
 }
 
-func (p *Pipeline[C]) listFetched(maxBytes int) (fetched []*Fetch[C], callCount int) {
-	size := 0
+func (p *Pipeline[C]) hasFetched(isLarge bool) bool {
+	return slices.ContainsFunc(p.fetches, func(f *Fetch[C]) bool { return f.isDone && f.isLarge == isLarge })
+}
+
+// measureFetched estimates the fetched writes of one class, and the first of them.
+func (p *Pipeline[C]) measureFetched(isLarge bool) (size, writeBytes int) {
 	for _, f := range p.fetches {
-		if f.isDone && size < maxBytes {
+		if f.isDone && f.isLarge == isLarge {
+			size, writeBytes = size+f.size, cmp.Or(writeBytes, f.size/max(len(f.Calls), 1))
+		}
+	}
+	return size, writeBytes
+}
+
+func (p *Pipeline[C]) listFetched(maxBytes int) (fetched []*Fetch[C], callCount int) {
+	size, admitsLarge := 0, p.member == nil || p.grantee == p.largeMember
+	for _, f := range p.fetches {
+		if f.isDone && size < maxBytes && (admitsLarge || !f.isLarge) {
 			fetched, callCount, size = append(fetched, f), callCount+len(f.Calls), size+f.size
 		}
 	}

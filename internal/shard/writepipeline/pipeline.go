@@ -9,7 +9,6 @@
 package writepipeline
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -56,8 +55,9 @@ type Pipeline[C any] struct {
 	unapplied      []entrySize // in log order
 	unappliedBytes int
 	window         replicationWindow
-	// member is nil outside JoinScheduler and LeaveScheduler.
-	member *member
+	// member takes the turns of small writes, and largeMember those of large ones, whose entries may hold
+	// both. grantee is the one that the next entry is charged to. All are nil outside JoinScheduler and LeaveScheduler.
+	member, largeMember, grantee *member
 	// isGrantPartial is whether the Scheduler had no room for all fetched writes.
 	isGrantPartial bool
 }
@@ -118,21 +118,18 @@ func (p *Pipeline[C]) SetDiskContended(isContended bool) { p.isDiskContended = i
 // IsEntryDue reports whether to propose now. If only time is lacking, it also
 // returns the delay after which to ask again.
 func (p *Pipeline[C]) IsEntryDue(now time.Duration) (isDue bool, delay time.Duration) {
-	hasWork, size, writeBytes := p.needsEntry, 0, 0
+	hasWork, size := p.needsEntry, 0
 	for _, f := range p.fetches {
 		if f.isDone {
 			hasWork, size = true, size+f.size
-			writeBytes = cmp.Or(writeBytes, f.size/max(len(f.Calls), 1))
 		}
 	}
 	if isDue, delay = p.isWithinOwnLimits(hasWork, size, now); !isDue || p.member == nil {
 		p.YieldTurn(now)
 		return isDue, delay
 	}
-	isDue, delay = p.member.requestTurn(turnRequest{
-		fetchedBytes: size, writeBytes: writeBytes, uncommittedBytes: p.window.usedBytes, hasProposals: p.HasProposals(), needsEntry: p.needsEntry,
-	}, now)
-	p.isGrantPartial = p.member.grantedBytes < size
+	isDue, delay = p.requestTurns(size, now)
+	p.isGrantPartial = p.grantee.grantedBytes < size
 	return isDue, min(delay, PacingInterval)
 }
 
@@ -174,7 +171,7 @@ func (p *Pipeline[C]) BeginEntry(index ids.Index, version ids.ClusterVersion, no
 func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err error) {
 	limitBytes := min(max(p.window.getFreeBytes(), minWindowBytes), maxEntryBytes, 1+int(p.pacer.getLimit()*maxEntryDuration.Seconds()))
 	if p.isGrantPartial {
-		limitBytes = min(limitBytes, p.member.grantedBytes)
+		limitBytes = min(limitBytes, p.grantee.grantedBytes)
 	}
 	hasRoom := func(writeCount int) bool {
 		return p.evaluator.EntryBytes() < limitBytes && p.conflictBytes+next.conflictBytes < maxConflictBytes || writeCount == 0 && limitBytes > 0
@@ -230,7 +227,7 @@ func (p *Pipeline[C]) AddProposal(next *Proposal[C], index ids.Index) {
 	p.window.usedBytes += next.EntryBytes
 	next.windowBytes = p.window.usedBytes
 	if p.member != nil {
-		next.sharedEntry = p.member.addEntry(next.EntryBytes, next.Time)
+		next.sharedEntry = p.addSharedEntry(next.EntryBytes, next.Time)
 	}
 	p.pacer.countEntry(len(next.Calls), next.EntryBytes, next.Time)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/flow/admission"
 )
 
 const (
@@ -21,6 +22,8 @@ const (
 	minBusyLogShare = 0.5
 	// A waiting leader asks again at each tick. One that has not for waiterTimeout is stuck, and is skipped.
 	waiterTimeout = 200 * time.Millisecond
+	// A promoted write is due promotionLeadBytes after the virtual time, so a quiet shard's small writes still pass it.
+	promotionLeadBytes = admission.MinLargeWriteBytes
 )
 
 // Scheduler divides among a node's leaders what its log and their followers can take. So a split
@@ -37,11 +40,14 @@ type Scheduler struct {
 	// virtualTime and the order of waiters are those of fair queueing, in bytes.
 	virtualTime int
 	waiters     []*member
+	// promotionDelayBytes must be proposed before the next promotion.
+	promotionDelayBytes int
 	// woken is the first waiter, once it has been told so.
 	woken *member
 }
 
-// member is one Pipeline's part in a Scheduler. Only its own task changes it, and holds Scheduler.mu to do so.
+// member is the part of one Pipeline's small or large writes in a Scheduler. Every change holds
+// Scheduler.mu. Other tasks than the Pipeline's change only dueTime.
 type member struct {
 	scheduler *Scheduler
 	window    *sharedWindow
@@ -49,7 +55,9 @@ type member struct {
 	// grantedBytes are reserved for the next entry.
 	grantedBytes int
 	isWaiting    bool
-	requestTime  time.Duration
+	// hasDueTime lasts from a write's first request to its turn, so YieldTurn does not restart its wait.
+	hasDueTime  bool
+	requestTime time.Duration
 	// writeBytes estimates the write with which it last became a waiter.
 	writeBytes int
 	// finishTime is the virtual time at which its last entry ends, and dueTime that at which its next write would.
@@ -80,17 +88,19 @@ func (p *Pipeline[C]) JoinScheduler(s *Scheduler, voters []ids.NodeID, wake func
 	window := cmp.Or(s.windows[key], &sharedWindow{key: key, limitBytes: initialSharedBytes})
 	window.memberCount++
 	s.windows[key], p.member = window, &member{scheduler: s, window: window, wake: wake}
+	p.largeMember, p.grantee = new(*p.member), p.member
 }
 
 // LeaveScheduler undoes JoinScheduler, if that was called.
 func (p *Pipeline[C]) LeaveScheduler(now time.Duration) {
-	m := p.member
-	if p.member = nil; m == nil {
+	m, large := p.member, p.largeMember
+	if p.member, p.largeMember, p.grantee = nil, nil, nil; m == nil {
 		return
 	}
 	m.scheduler.mu.Lock()
 	defer m.scheduler.unlockAndWake(now)
 	m.withdrawLocked()
+	large.withdrawLocked()
 	if m.window.memberCount--; m.window.memberCount == 0 {
 		delete(m.scheduler.windows, m.window.key)
 	}
@@ -98,11 +108,41 @@ func (p *Pipeline[C]) LeaveScheduler(now time.Duration) {
 
 // YieldTurn lets other leaders pass one that cannot propose.
 func (p *Pipeline[C]) YieldTurn(now time.Duration) {
-	if m := p.member; m != nil && (m.isWaiting || m.grantedBytes > 0) {
+	p.member.yieldTurn(p.hasFetched(false), now)
+	p.largeMember.yieldTurn(p.hasFetched(true), now)
+}
+
+// yieldTurn ends a wait or a grant. The due time is kept if hasWrites.
+func (m *member) yieldTurn(hasWrites bool, now time.Duration) {
+	if m != nil && (m.isWaiting || m.grantedBytes > 0 || m.hasDueTime && !hasWrites) {
 		m.scheduler.mu.Lock()
 		defer m.scheduler.unlockAndWake(now)
 		m.withdrawLocked()
+		m.hasDueTime = m.hasDueTime && hasWrites
 	}
+}
+
+// requestTurns requests a turn for each class of fetched writes, that of the oldest fetch first, and
+// sets grantee. size estimates all fetched writes. Its results are those of IsEntryDue.
+func (p *Pipeline[C]) requestTurns(size int, now time.Duration) (isDue bool, delay time.Duration) {
+	oldest := slices.IndexFunc(p.fetches, func(f *Fetch[C]) bool { return f.isDone })
+	isOldestLarge := oldest >= 0 && p.fetches[oldest].isLarge
+	for _, isLarge := range [...]bool{isOldestLarge, !isOldestLarge} {
+		m, request := p.member, turnRequest{uncommittedBytes: p.window.usedBytes, hasProposals: p.HasProposals(), needsEntry: p.needsEntry}
+		if request.fetchedBytes, request.writeBytes = p.measureFetched(isLarge); isLarge {
+			m, request.fetchedBytes = p.largeMember, size
+		}
+		if isLarge != isOldestLarge && !p.hasFetched(isLarge) {
+			m.yieldTurn(false, now)
+			continue
+		}
+		isClassDue, classDelay := m.requestTurn(request, now)
+		if p.grantee = m; m.grantedBytes > 0 {
+			return true, 0
+		}
+		isDue, delay = isDue || isClassDue, cmp.Or(classDelay, delay)
+	}
+	return isDue, delay
 }
 
 // findFirstLocked returns the first waiter whose window has room, or nil.
@@ -135,17 +175,39 @@ func (m *member) withdrawLocked() {
 
 func (m *member) enqueueLocked(writeBytes int, now time.Duration) {
 	s := m.scheduler
-	if m.requestTime = now; m.isWaiting {
+	if m.requestTime = now; m.isWaiting && writeBytes == m.writeBytes {
 		return
 	}
 	m.withdrawLocked()
-	m.finishTime = max(m.finishTime, s.virtualTime)
-	m.writeBytes, m.dueTime, m.isWaiting = writeBytes, m.finishTime+writeBytes, true
+	if !m.hasDueTime {
+		m.finishTime = max(m.finishTime, s.virtualTime)
+	}
+	if !m.hasDueTime || writeBytes != m.writeBytes {
+		m.dueTime = m.finishTime + writeBytes
+	}
+	m.writeBytes, m.hasDueTime, m.isWaiting = writeBytes, true, true
 	m.window.waiterCount++
 	position, _ := slices.BinarySearchFunc(s.waiters, m.dueTime+1, func(other *member, dueTime int) int {
 		return cmp.Compare(other.dueTime, dueTime)
 	})
 	s.waiters = slices.Insert(s.waiters, position, m)
+}
+
+// promoteWaiterLocked advances the large write that others have overtaken for longest. By its size alone, it would
+// wait until every busy leader had written as much. Its member is still charged in full, so shares stay equal.
+func (s *Scheduler) promoteWaiterLocked() {
+	var oldest *member
+	startTime, dueTime := s.virtualTime, s.virtualTime+promotionLeadBytes
+	for _, m := range s.waiters {
+		if m.finishTime < startTime && m.dueTime > dueTime {
+			oldest, startTime = m, m.finishTime
+		}
+	}
+	if oldest != nil {
+		// Promoted writes get at most half of the bytes.
+		oldest.dueTime, s.promotionDelayBytes = dueTime, 2*oldest.writeBytes
+		slices.SortStableFunc(s.waiters, func(a, b *member) int { return cmp.Compare(a.dueTime, b.dueTime) })
+	}
 }
 
 // turnRequest describes a Pipeline whose entry is otherwise due.
@@ -187,6 +249,7 @@ func (m *member) requestTurn(request turnRequest, now time.Duration) (isDue bool
 		fairBytes = min(fairBytes, int(s.disk.limit*turnDuration.Seconds()))
 	}
 	m.withdrawLocked()
+	m.hasDueTime = false
 	m.grantedBytes = max(min(fairBytes, request.fetchedBytes), request.writeBytes, maxExemptBytes)
 	w.reservedBytes, w.grantTime = w.reservedBytes+m.grantedBytes, now
 	m.chargeLocked(m.grantedBytes, now)
@@ -226,7 +289,24 @@ func (m *member) addEntry(byteCount int, now time.Duration) windowEntry {
 		m.finishTime += byteCount
 		m.withdrawLocked()
 	}
+	if s.promotionDelayBytes = max(s.promotionDelayBytes-byteCount, 0); s.promotionDelayBytes == 0 {
+		s.promoteWaiterLocked()
+	}
 	return m.window.addEntry(byteCount)
+}
+
+// addSharedEntry charges an entry to grantee. A small write can log a large row, as a change of its TTL does.
+// That excess is charged to the large writes, unless they have used their share.
+func (p *Pipeline[C]) addSharedEntry(byteCount int, now time.Duration) windowEntry {
+	m, large, s := p.grantee, p.largeMember, p.member.scheduler
+	if excessBytes := byteCount - m.grantedBytes; m != large && m.grantedBytes > 0 && excessBytes >= admission.MinLargeWriteBytes {
+		s.mu.Lock()
+		if large.finishTime <= s.virtualTime && !large.hasDueTime {
+			m.finishTime, large.finishTime = m.finishTime-excessBytes, s.virtualTime+excessBytes
+		}
+		s.mu.Unlock()
+	}
+	return m.addEntry(byteCount, now)
 }
 
 func (m *member) recordCommit(entry windowEntry, duration, now time.Duration) {
