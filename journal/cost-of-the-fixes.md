@@ -22,6 +22,17 @@ The same comparison at f384797, where writes also wait for the voters' clocks (L
 
 That is about 1 ms for each write, and 16% more CPU at 400,000 writes/s. The fixes were not measured separately.
 
+At 4d4ddd0, flushes are also cut into key ranges (HANG-1). These runs have 60,000 writes/s and `--duration 20s --shard-size 2GiB --share-preload --disk-throttle 125MiB`. No request failed, and every answer was right.
+
+| Cut | Commit | p99, ms | Split, s | Pause at the split, ms |
+|---|---|---|---|---|
+| link, 5,000 clients | 729ebc2 | 18.7, 4.3, 4.4 | 0.20, 0.15, 0.13 | 12, 7, 6 |
+| link, 5,000 clients | 4d4ddd0 | 8.4, 8.4, 4.9 | 0.14, 0.11, 0.09 | 9, 8, 6 |
+| copy, 64 clients | 729ebc2 | 8.3, 5.5, 5.2 | 20.9, 21.1, 21.1 | 12, 10, 8 |
+| copy, 64 clients | 4d4ddd0 | 6.9, 7.4, 7.7 | 20.9, 20.9, 20.8 | 9, 10, 10 |
+
+The host was contended during the first run of each.
+
 ## A record with wrong clocks and faults together
 
 A model tester's checker, which has no exception for a wrong clock beside an unreachable voter, reported 228 violations in one run of 100 s; their details were not kept. A repeat at 2668d46 reported 83, and printed 10. Each of those was a late expiry or a TTL that counted from the fast clock, while one clock was wrong and another node was killed or having its connections reset. docs/guarantees.md allows that. The other 73 were not traced.
