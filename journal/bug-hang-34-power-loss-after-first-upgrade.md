@@ -17,7 +17,8 @@ A node also lists a replica as unavailable while it does not count a live voter,
 
 **Safety.** Every other voter replies after the peer's process was noticed, so the floor or the local log covers each write
 that the peer forgot. Any majority with both nodes therefore has a member that holds it. The peer's votes and requests for
-votes stay dropped up to the highest term that any voter had, which covers its forgotten votes. Children do not inherit
+votes stay dropped up to the highest term that any voter had, which covers its forgotten votes. So do its messages as
+leader ([LOSS-45](bug-loss-45-old-copy-is-appointed-again.md)). Children do not inherit
 the result, because the floor may include a cutover after which they took writes. The guard keeps asking for a commit,
 which they do inherit.
 

@@ -64,10 +64,11 @@ func (r *peerRollback) confirmShard(shard ids.ShardID) {
 }
 
 func (r *peerRollback) isShardConfirmed(records *catalog.Catalog, shard ids.ShardID) bool {
+	return records.Get(shard).IsFrozen() || r.hasConfirmation(records, shard)
+}
+
+func (r *peerRollback) hasConfirmation(records *catalog.Catalog, shard ids.ShardID) bool {
 	record := records.Get(shard)
-	if record.IsFrozen() {
-		return true
-	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if _, isListed := r.isConfirmed[shard]; !isListed && record != nil {
@@ -136,6 +137,14 @@ func (n *Node) deliverToReplica(r *replica.Replica, from ids.NodeID, message *pe
 		return
 	}
 	r.Receive(from, message)
+}
+
+// MayHaveForgottenEntry implements replica.Host. A frozen replica does not count as a confirmation
+// here, and a confirmation by recovery covers only the entries after its floor.
+func (h replicaHost) MayHaveForgottenEntry(peer ids.NodeID, shard ids.ShardID, index ids.Index) bool {
+	rollback := h.peerEpochs.getRollback(peer)
+	return rollback != nil && h.guardsEarlierRelease() &&
+		(!rollback.hasConfirmation(h.shared.Catalog, shard) || uint64(index) <= h.shared.Catalog.Get(shard).GetRecoveredThroughIndex())
 }
 
 // connectionCheck describes the last connection that brought a replica message from a release of cluster version 1.

@@ -60,9 +60,12 @@ func (r *peerRollback) getComparison(shard ids.ShardID) logComparison {
 	return logComparison{}
 }
 
-// permitsMessage excludes the elections in which the peer may have forgotten a vote.
+// permitsMessage excludes the terms in which the peer may have forgotten a vote, or entries that it appended as leader.
 func (c logComparison) permitsMessage(message *peerpb.Raft) bool {
-	messageType := raftpb.MessageType(message.Type)
-	isVote := messageType == raftpb.MsgVote || messageType == raftpb.MsgVoteResp
-	return c.hasPassed && (!isVote || ids.Term(message.Term) > c.guard.VoteFloorTerm)
+	switch raftpb.MessageType(message.Type) {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+		return c.hasPassed
+	default:
+		return c.hasPassed && ids.Term(message.Term) > c.guard.VoteFloorTerm
+	}
 }

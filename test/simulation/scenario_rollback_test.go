@@ -129,6 +129,42 @@ func TestChildFromSnapshotInheritsGuardAgainstEarlierRelease(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
+func TestOldCopyOfEarlierReleaseIsNotAppointedAgain(t *testing.T) {
+	runScenarios(t, map[string]bool{"log comparison": false, "recovery": true}, func(s *scenario, restartsFollower bool) {
+		s.installReleases(ids.MaxClusterVersion, s.follower, s.other)
+		returnToOriginal := s.leader.Migrate()
+		s.leader.Start()
+		s.waitForRecovery(s.leader, s.parentID)
+		s.RunFor(time.Second)
+		s.transferLeader(s.parentID, s.leader)
+		s.Network.Isolate(s.other)
+		split := s.completeSplit()
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.executeThrough(s.leader, NewPut(rightKey, "1"))
+
+		returnToOriginal()
+		s.Network.Isolate(s.leader)
+		s.leader.Start()
+		s.RunFor(100 * time.Millisecond)
+		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
+		s.Network.Heal()
+		s.Network.Isolate(s.other)
+		s.RunFor(5 * time.Second)
+		if restartsFollower {
+			s.follower.InstallRelease(ids.MaxClusterVersion)
+		}
+		s.Network.Heal()
+		s.RunFor(5 * time.Second)
+		for _, m := range s.Machines {
+			for _, child := range split.ListChildIDs() {
+				s.transferLeader(uint64(child), m)
+			}
+			s.requireValue(leftKey, "1")
+			s.requireValue(rightKey, "1")
+		}
+	}, withFirstClusterVersion)
+}
+
 func TestRecoveringMajorityCatchesUpFromEarlierRelease(t *testing.T) {
 	runScenario(t, func(s *scenario) {
 		s.installReleases(ids.MaxClusterVersion, s.Machines...)

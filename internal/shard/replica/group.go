@@ -72,7 +72,7 @@ func (g *group) processReady() {
 		output := g.raft.TakeOutput()
 		g.setStatus(output.Status)
 		for _, message := range output.Messages {
-			if g.isNeeded(message) {
+			if g.isNeeded(message) && !g.mayRepeatAppointment(message) {
 				g.sendRaft(message)
 			}
 		}

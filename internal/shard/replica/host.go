@@ -61,6 +61,8 @@ type Host interface {
 	ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string)
 	// IsAwaitingContact reports whether the node started too recently for every running member to have reached it.
 	IsAwaitingContact() bool
+	// MayHaveForgottenEntry reports whether node runs an earlier release, and may have applied shard's entry at index on another copy of its disk.
+	MayHaveForgottenEntry(node ids.NodeID, shard ids.ShardID, index ids.Index) bool
 	GetResourceSignals() signals.Resources
 	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
 	GetClusterVersion() ids.ClusterVersion
