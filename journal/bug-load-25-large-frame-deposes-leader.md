@@ -1,6 +1,6 @@
 # LOAD-25: one large put deposed its node's leaders
 
-Partly fixed: see [what stays open](#what-stays-open).
+**Open.** The fix below, 542a416, was undone because it broke the 2 s pause. With only the leader capped at 6 Mbit/s, one put of 1 MB paused another shard's writes at its cutover for 2.4 to 2.8 s, and for up to 4 s under a leader of 729ebc2, against 0.6 to 0.9 s without it. The model tester `flushes` found that with `capped-leader-large-put-at-cutover.sh`. A next attempt must tell a leader that alone is slow from links that all are. `TestKnownBugLargePutOnSlowLinksDeposesLeader` shows the bug. The rest of this file describes 542a416.
 
 **Found by** the model tester `links`: `links/large-put-deposes-leader.sh`.
 
@@ -8,7 +8,7 @@ Partly fixed: see [what stays open](#what-stays-open).
 
 **Cause.** Entries and heartbeats of all shards share the control lane, and only a complete frame counted. Followers campaigned after 0.6 s of one frame, and the leader, which got no responses, would step down after 0.8 s.
 
-**Fix.** The transport reports the progress of an incomplete frame. The receiver postpones its election timers and tells the sender, which postpones its step-down (`leadership/frame_progress.go`; [the rules](../docs/architecture.md#failure-detection)). The wait behind one such frame is not congestion. Progress does not count if the link is slower than the traffic, so [a leader without bandwidth](bug-load-3-capped-bandwidth.md) is still replaced.
+**Fix.** The transport reports the progress of an incomplete frame. The receiver postpones its election timers and tells the sender, which postpones its step-down (`leadership/frame_progress.go`). The wait behind one such frame is not congestion. Progress does not count if the link is slower than the traffic, so [a leader without bandwidth](bug-load-3-capped-bandwidth.md) is still replaced.
 
 **Safety.** Only timeouts change. No vote, commit or read depends on a report. Both releases ignore the two new fields, and send no reports.
 
@@ -35,7 +35,7 @@ The script, on four cores of a machine with a load average of 75 to 325. Each pa
 
 **Cost.** In the simulation, a leader that is capped at 6 to 20 Mbit/s and then gets 1 MB every 0.3 s is replaced after 1.2 to 1.6 s instead of 0.8 s. A leader whose link alone is slow, but carries its traffic, can now stay through a large frame, and its writes wait for that frame, up to 4 s. Each message with entries takes one more lock.
 
-## What stays open
+## What that fix left open
 
 - At 10 Mbit/s or less, the frame fills the link for long enough that the leader can call itself slow, by its round trips or by the packets that a full queue drops (18% in one run). Its followers can call it impaired, and TCP can starve one of them. The simulation's links drop nothing, and do not show this. A lead is to discount these samples during a frame, but that must not hide a bad link from a workload of large values. It was not tried.
 - A frame that needs over 4 s is still silence (`TestKnownBugFrameOfOverFourSecondsDeposesLeader`).

@@ -78,8 +78,6 @@ type peer struct {
 	restoresConflictValues bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
-	// frameProgressExpiry is frameProgressLifetime after the last RecordFrameProgress.
-	frameProgressExpiry time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
 	lastMessageTime atomic.Int64
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/election"
-	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
@@ -107,9 +106,6 @@ func (e *electionDriver) tick() {
 	r.checkLossyLeader()
 	if r.group.leaderID == 0 && r.group.raft.HasUnsyncedVote() { // The timeout is for the other members.
 		return
-	}
-	if r.group.leaderID != 0 && r.shared.Peers.HasFrameProgress(e.leaderNode) {
-		e.timer.Postpone(countTicks(leadership.MaxFrameDuration))
 	}
 	decision := e.timer.Tick(func() int { return countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode)) })
 	if e.lastLeaderNode != 0 && (decision.IsLeaderOverdue || e.leaderNode == 0) {
