@@ -8,7 +8,7 @@
 
 **Tests.** `TestIdempotencyRowsKeepValuesForEarlierRelease` fails without the fix. `TestReleaseCheckerPingsNodeThatSharesNoShard` checks the pings.
 
-**Cost.** LOAD-22 lasts until the last node is upgraded. Otherwise sharing starts one round trip later, or 2.5 s later if a node that shares no shard is down.
+**Cost.** LOAD-22 lasts until the last node is upgraded. Otherwise sharing starts one round trip later, or 2.5 s later if a node that shares no shard is down. That wait at first recurred after each idle second, and 447 to 800 of 9,000 small puts failed beside bursts of conflicts (the model tester `flushes`, `silent-node-disables-value-sharing.sh`). It now happens once (`TestReleaseCheckerRemembersSilentNodeBetweenCalls`). The script still fails, with 137: `TestKnownBugSilentNodeDelaysSharingOfValues`.
 
 **Still open.** A node of 729ebc2 that was unreachable, or that joins or is rolled back within the 10 minutes, still answers *unknown*: `TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue`. Only a new cluster version can exclude such a node. Waiting for unreachable nodes would bring LOAD-22 back in every outage.
 

@@ -38,9 +38,14 @@ func (c *ReleaseChecker) IsClusterUpgraded() bool {
 	if now < c.cacheExpiry {
 		return c.isUpgraded
 	}
-	// The Tracker deletes a transient peer with its reply, so a longer interval between calls is no evidence of silence.
-	if c.nodes == nil || now-c.cacheExpiry > pingInterval {
+	if c.nodes == nil {
 		c.nodes = make(map[ids.NodeID]*nodeRelease)
+	}
+	// The Tracker deletes a transient peer with its reply, so a longer interval between calls is no evidence of silence.
+	if interval := now - c.cacheExpiry; interval > pingInterval {
+		for _, node := range c.nodes {
+			node.replyDeadline += interval
+		}
 	}
 	nodes := c.ListNodes()
 	c.isUpgraded, c.cacheExpiry = len(nodes) > 0, now+releaseCacheDuration

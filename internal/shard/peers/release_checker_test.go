@@ -9,6 +9,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestReleaseCheckerPingsNodeThatSharesNoShard(t *testing.T) {
@@ -39,4 +40,29 @@ func TestReleaseCheckerPingsNodeThatSharesNoShard(t *testing.T) {
 			}
 		}
 	}
+}
+
+func newCheckerWithSilentNode() (*trackerPair, *ReleaseChecker) {
+	p := newTrackerPair()
+	p.first.Replace(&pb.Shard{Replicas: []*pb.Replica{{NodeId: 1}, {NodeId: 2}}}, nil)
+	p.first.Send, p.second.Send = func(ids.NodeID, *peerpb.Ping) {}, func(ids.NodeID, *peerpb.Ping) {}
+	return p, &ReleaseChecker{Tracker: p.first, ListNodes: func() []*pb.Node { return []*pb.Node{{Id: 1}, {Id: 2}} }}
+}
+
+func TestReleaseCheckerRemembersSilentNodeBetweenCalls(t *testing.T) {
+	p, checker := newCheckerWithSilentNode()
+	for elapsed := testTick; elapsed <= 6*silenceTimeout; elapsed += testTick {
+		if p.tick(); elapsed <= 2*silenceTimeout {
+			checker.IsClusterUpgraded()
+		}
+	}
+	require.True(t, checker.IsClusterUpgraded())
+}
+
+func TestKnownBugSilentNodeDelaysSharingOfValues(t *testing.T) {
+	p, checker := newCheckerWithSilentNode()
+	for range 6 * silenceTimeout / testTick {
+		p.tick()
+	}
+	knownbugs.ExpectFailure(t, "LOAD-22", !checker.IsClusterUpgraded(), "a node that has long been down counts as an earlier release")
 }
