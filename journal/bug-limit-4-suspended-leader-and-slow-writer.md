@@ -32,5 +32,5 @@ The writer's clock also counts if the two prompt voters contradict each other, a
 - A write that depends on the time takes one more round trip. An isolated one needs 8.2 messages.
 - With one wrong clock, such writes wait for the slower follower. If the clock is fast and that follower is down, holds end late by the clock's error. The manual allowed that, but the Go client's clock used to prevent it. The leader cannot tell this state from the bug's.
 - On 300 ms links at 25 MiB/s, the cutover test passes at its own seed, but exceeded 2 s in 4 of 32 runs with 16 seeds, by up to 0.14 s, and cut over late in one more. Before, it took at most 1.92 s.
-- Under `TestPacketLimitCausesNoCollapse`'s light load, 83 to 97 writes/s met their timeout over 6 seeds, against 86 to 94 before. So while pings queue for 5 ms or more, a confirmation first asks only the fastest majority, and the others if the result is wide or late. A deferred ping keeps the round's stamp, so it is as safe as one that the network delayed. The worst of 32 seeds then served 97% of that load, instead of 87% (`TestConfirmationOnQueueingNetworkPingsOnlyAMajority`). If the chosen follower fails, writes wait about 0.1 s and two queueing delays longer.
+- Under `TestPacketLimitCausesNoCollapse`'s light load, 83 to 97 writes/s met their timeout over 6 seeds, against 86 to 94 before. So while pings queue for 5 ms or more, a confirmation first asks only the fastest majority, and [all voters in a new round](bug-loss-46-deferred-ping-extends-holds.md) if the result is wide or late. The worst of 32 seeds then served 97% of that load, instead of 87% (`TestConfirmationOnQueueingNetworkPingsOnlyAMajority`). If the chosen follower fails, writes wait about 0.1 s and two queueing delays longer.
 - With one fault on links of 100 ms, the cutover's pause exceeded 2 s on 7 of 12 seeds, and on 2 of 16 with the gate disabled.

@@ -43,8 +43,10 @@ type round struct {
 	// isLate means that no majority had answered within promptReplyTimeout.
 	isLate         bool
 	disputeWaiters []disputeWaiter
-	// deferred are the voters that get their ping only if the others do not suffice.
+	// deferred are the live voters that get no ping. If there are any, only a narrow result finishes the round.
 	deferred []ids.NodeID
+	// isRepeated means that the round is wide or late, and another has asked all voters.
+	isRepeated bool
 }
 
 // waiter waits for a round that starts at or after since.
@@ -126,7 +128,7 @@ func (t *Tracker) startRoundLocked(set *voterSet, mayBeCarried bool) {
 	t.advanceRoundLocked(r, true)
 }
 
-// listSpareVotersLocked returns the voters beyond the majority that has answered fastest and most recently.
+// listSpareVotersLocked returns the live voters beyond the majority that has answered fastest and most recently.
 func (t *Tracker) listSpareVotersLocked(set *voterSet) []ids.NodeID {
 	estimateReply := func(node ids.NodeID) time.Duration {
 		if node == t.Self {
@@ -138,15 +140,16 @@ func (t *Tracker) listSpareVotersLocked(set *voterSet) []ids.NodeID {
 	}
 	nodes := slices.Clone(set.nodes)
 	slices.SortStableFunc(nodes, func(a, b ids.NodeID) int { return cmp.Compare(estimateReply(a), estimateReply(b)) })
-	return nodes[len(nodes)/2+1:]
+	return slices.DeleteFunc(nodes[len(nodes)/2+1:], func(node ids.NodeID) bool { return estimateReply(node) == math.MaxInt64 })
 }
 
-// sendDeferredPingsLocked uses the round's stamp, so a reading is as wide as if the network had delayed the ping.
-func (t *Tracker) sendDeferredPingsLocked(r *round) {
-	for _, node := range r.deferred {
-		t.sendConfirmationPingLocked(node, r.start)
+// repeatRoundLocked starts one round with all voters if r has deferred any. They cannot
+// join r, because its timeouts and their round trips count from r.start.
+func (t *Tracker) repeatRoundLocked(r *round) {
+	if len(r.deferred) > 0 && !r.isRepeated {
+		r.isRepeated, r.set.isDisputed = true, true
+		t.startRoundLocked(r.set, false)
 	}
-	r.deferred = nil
 }
 
 // findRoundLocked returns the index of the first round that started at or after start.
@@ -174,10 +177,11 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 	}
 	_, latest := result.getAt(elapsed)
 	isWide := result.isWide(elapsed)
-	if isWide {
-		set.isDisputed = true
-		t.sendDeferredPingsLocked(r)
+	if isWide && len(r.deferred) > 0 {
+		t.repeatRoundLocked(r)
+		return
 	}
+	set.isDisputed = set.isDisputed || isWide
 	r.isFinished = r.isFinished || !isWide || !t.expectsReadingLocked(r, elapsed)
 	isUsable := !isWide || !r.isLate || set.isKnown(elapsed) || set.acceptLateResult(r, elapsed)
 	if isUsable && (r.isFinished || hasNewReading) {
@@ -222,7 +226,7 @@ func (t *Tracker) tickRoundsLocked(elapsed time.Duration) {
 	for _, r := range t.rounds {
 		if !r.isFinished {
 			if elapsed-r.start >= roundOverlapDelay+2*t.queueingDelay {
-				t.sendDeferredPingsLocked(r)
+				t.repeatRoundLocked(r)
 			}
 			t.advanceRoundLocked(r, false)
 		}

@@ -374,3 +374,23 @@ func TestConfirmationDoesNotShareRoundFromBeforeFreeze(t *testing.T) {
 	_, confirmedTime := n.confirmTime(t)
 	require.NotZero(t, confirmedTime)
 }
+
+// Each round trip is below promptReplyTimeout, and their sum is above it.
+func TestConfirmationOnQueueingNetworkOutvotesFastClock(t *testing.T) {
+	n := newDelayedNetwork()
+	n.replyDelays[2], n.replyDelays[3] = 340*time.Millisecond, 500*time.Millisecond
+	n.runFor(3 * time.Second)
+	require.GreaterOrEqual(t, n.GetQueueingDelay(), minDeferralDelay)
+	n.skews[2] = time.Hour
+	const confirmationCount = 100
+	confirmedCount := 0
+	for index := range confirmationCount {
+		n.ConfirmTime(n.shard, func(confirmedTime ids.Timestamp) {
+			require.Less(t, confirmedTime.Sub(n.getTrueTime()).Abs(), time.Second)
+			confirmedCount++
+		})
+		n.runFor(time.Duration(1+index%40) * networkStep)
+	}
+	n.runFor(roundTimeout)
+	require.Equal(t, confirmationCount, confirmedCount)
+}

@@ -31,7 +31,7 @@ type voterSet struct {
 	lateResultTime time.Duration
 	// checkedClocks holds each voter's latest reading in a finished round.
 	checkedClocks map[ids.NodeID]timeBounds
-	// isDisputed means that a result since the start of the last round was wide.
+	// isDisputed means that a result since the start of the last round was wide, or that a round is being repeated.
 	isDisputed bool
 	waiters    []waiter
 	// isTimerSet means that a round for waiters is delayed by minRoundInterval.
