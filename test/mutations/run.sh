@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Shows that the simulation's tests can fail. Each patch in this directory
 # seeds one bug, and its "Test:" line names the test that must catch it. The
-# script applies the patches one at a time to a temporary copy of the tree.
+# script applies each patch alone to a temporary copy of the tree.
 #
 # Usage: test/mutations/run.sh [--compile-only] [PATCH...]
 set -euo pipefail
@@ -16,6 +16,10 @@ root=$(cd "$(dirname "$0")/../.." && pwd)
 if (($# == 0)); then
 	set -- "$root"/test/mutations/*.patch
 fi
+if $is_compile_only && (($# > 1)); then
+	printf '%s\0' "$@" | xargs -0 -n 1 -P "$((($(nproc) + 1) / 2))" "$0" --compile-only
+	exit
+fi
 copy=$(mktemp -d)
 trap 'rm -rf "$copy"' EXIT
 cp -R "$root"/{go.mod,go.sum,api,client,internal,test} "$copy"
@@ -29,12 +33,9 @@ build_tests() { go -C "$copy" test -trimpath -vet=off -c -o simulation.test ./te
 run_tests() { "$copy/simulation.test" -test.timeout 5m -test.run "^($1)\$" >"$output" 2>&1; }
 
 if $is_compile_only; then
-	for patch in "$@"; do
-		echo "compiling $(basename "$patch" .patch)"
-		git -C "$copy" apply <"$patch"
-		go -C "$copy" build -trimpath ./test/simulation
-		git -C "$copy" apply --reverse <"$patch"
-	done
+	echo "compiling $(basename "$1" .patch)"
+	git -C "$copy" apply <"$1"
+	go -C "$copy" build -trimpath ./test/simulation
 	exit
 fi
 
