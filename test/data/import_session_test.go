@@ -17,7 +17,6 @@ import (
 	"github.com/finchline/splitkv/client"
 	"github.com/finchline/splitkv/internal/tools/backup"
 	"github.com/finchline/splitkv/test/harness"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 // killedImportStore writes only appliedKeys of its import's first load, and reports no outcome.
@@ -82,15 +81,11 @@ func TestImportFencesDelayedLoadOfEarlierImport(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrNotFound)
 }
 
-func TestKnownBugImportRepeatedWithoutCheckpointKeepsSupersededLine(t *testing.T) {
+func TestImportRepeatedWithoutCheckpointWritesLastLine(t *testing.T) {
 	cluster, held, sold := startCluster(t, 1), formatLines("held", "seat"), formatLines("sold", "seat")
 	harness.RunOn(t, cluster, "import", writeFile(t, held+"{\n"+sold)).RequireFailure(t, exitFailure, "line 2")
-	result := harness.RunOn(t, cluster, "import", writeFile(t, held+sold))
-	isSuperseded := harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t) != "sold\n"
-	if isSuperseded {
-		result.RequireFailure(t, exitConflict, "seat")
-	}
-	knownbugs.ExpectFailure(t, "LOSS-38", isSuperseded, "the repeated import kept its earlier run's record in place of the key's last line")
+	harness.RunOn(t, cluster, "import", writeFile(t, held+sold)).RequireSuccess(t)
+	require.Equal(t, "sold\n", harness.RunOn(t, cluster, "get", "seat").RequireSuccess(t))
 }
 
 // racingStore deletes the key of its import's first expired line just before the load, and reports no outcome.

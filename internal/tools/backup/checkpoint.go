@@ -93,9 +93,9 @@ func (s *inputSpan) addLines(data []byte, lineCount int) {
 	s.CRC32 = crc32.Update(s.CRC32, crc32.IEEETable, data)
 }
 
-// skipPrefix reads the prefix, and returns the lines of the started chunk. It does
+// skipPrefix copies the prefix to skipped, and returns the lines of the started chunk. It does
 // not seek, to support pipes and to prove that this is the same input.
-func (c *checkpoint) skipPrefix(input io.Reader) (startedLines []byte, _ error) {
+func (c *checkpoint) skipPrefix(input io.Reader, skipped io.Writer) (startedLines []byte, _ error) {
 	copySpan := func(output io.Writer, span inputSpan) error {
 		digest := crc32.NewIEEE()
 		byteCount, err := io.Copy(io.MultiWriter(output, digest), io.LimitReader(input, span.ByteCount))
@@ -105,7 +105,7 @@ func (c *checkpoint) skipPrefix(input io.Reader) (startedLines []byte, _ error) 
 		}
 		return err
 	}
-	if err := copySpan(io.Discard, c.inputSpan); err != nil {
+	if err := copySpan(skipped, c.inputSpan); err != nil {
 		return nil, err
 	}
 	var started bytes.Buffer

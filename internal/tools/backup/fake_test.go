@@ -40,6 +40,8 @@ type fakeCluster struct {
 	// fenceCount counts the probes of all shards.
 	fenceCount             int
 	missingResultsDuration time.Duration
+	// assignsEveryVersion means that plain writes do not skip tagged versions, as in earlier releases.
+	assignsEveryVersion bool
 }
 
 func newFakeCluster(splitKeys ...string) *fakeCluster {

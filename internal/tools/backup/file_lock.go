@@ -40,11 +40,15 @@ func lockFile(file *os.File) error {
 	} else if err != nil {
 		return err
 	}
+	return checkStillLinked(file)
+}
+
+// checkStillLinked returns ErrInUse if the lock's previous holder deleted file after it was opened here.
+func checkStillLinked(file *os.File) error {
 	locked, err := file.Stat()
 	if err != nil {
 		return err
 	}
-	// The previous holder may have deleted the file after it was opened here.
 	if current, err := os.Stat(file.Name()); err != nil || !os.SameFile(locked, current) {
 		return ErrInUse
 	}

@@ -25,6 +25,8 @@ type ImportOptions struct {
 	// CheckpointPath, unless empty, is where Import records its position and resumes from.
 	// The file is deleted once the input has ended, unless a new import could undo a delete.
 	CheckpointPath string
+	// HistoryDirectory, unless empty, is where an unfinished import leaves the proof of which records are its own.
+	HistoryDirectory string
 	// Overwrite replaces existing records that differ from the input's.
 	Overwrite bool
 	// Notify, if set, receives a message for each key of Omissions.MissingCount,
@@ -64,6 +66,9 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 	if err := importLines(ctx, loader, input, progress); err != nil {
 		return Omissions{}, err
 	}
+	if err := state.history.finishRuns(); err != nil {
+		return Omissions{}, err
+	}
 	omissions, err := reportOmissions(ctx, state, options)
 	if err != nil || options.CheckpointPath == "" || omissions.MissingCount > 0 || options.Overwrite && omissions.ConflictCount > 0 {
 		return omissions, err
@@ -73,7 +78,7 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 
 func importLines(ctx context.Context, loader *lineLoader, input io.Reader, progress *Progress) error {
 	state := loader.state
-	startedLines, err := state.skipPrefix(input)
+	startedLines, err := state.skipPrefix(input, state.history)
 	if err != nil {
 		return err
 	}

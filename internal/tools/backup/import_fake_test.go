@@ -128,7 +128,11 @@ func (c *fakeCluster) applyLoad(records []client.Record, expectedVersions []uint
 	for _, record := range records {
 		c.lastVersions[start] = max(c.lastVersions[start], record.Version)
 	}
-	c.lastVersions[start] = pb.GetNextVersion(c.lastVersions[start])
+	if c.assignsEveryVersion {
+		c.lastVersions[start]++
+	} else {
+		c.lastVersions[start] = pb.GetNextVersion(c.lastVersions[start])
+	}
 	return c.writeRecords(records, expectedVersions, c.lastVersions[start])
 }
 

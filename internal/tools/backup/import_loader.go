@@ -14,8 +14,8 @@ import (
 )
 
 const (
-	// importVersionStep is the count of other writes to a shard after which its counter
-	// no longer proves that an import's load has not applied.
+	// importVersionStep is the mean distance between the versions of an import's loads. For at least half
+	// as many other writes, a shard's counter proves that a load has not applied.
 	importVersionStep = 1 << 20
 	// maxConditionalRounds loads of a line are conditional under --overwrite, so that one which
 	// outlives its command replaces no later record. A key that keeps changing needs an unconditional one.
@@ -41,6 +41,16 @@ type importLine struct {
 	storedByteCount int
 	// hasUnexpiredLine is true if any of the key's lines in the chunk is unexpired.
 	hasUnexpiredLine bool
+	// superseded is the key's previous line in the chunk, or nil.
+	superseded *importLine
+}
+
+// hasContentOf reports whether record equals the line, or one that it supersedes.
+func (l *importLine) hasContentOf(record client.Record) bool {
+	for l != nil && !hasEqualContent(record, l.Record) {
+		l = l.superseded
+	}
+	return l != nil
 }
 
 func (l *importLine) isExpired() bool { return l.ExpiresAt.Equal(pastExpiry) }
@@ -65,6 +75,7 @@ func listLastLines(records []client.Record, isExpired func(client.Record) bool) 
 	slices.SortStableFunc(lines, func(a, b *importLine) int { return cmp.Compare(a.Key, b.Key) })
 	for index := len(lines) - 1; index > 0; index-- {
 		if earlier, later := lines[index], lines[index-1]; earlier.Key == later.Key {
+			later.superseded = earlier
 			later.hasUnexpiredLine = later.hasUnexpiredLine || earlier.hasUnexpiredLine
 		}
 	}
@@ -92,6 +103,8 @@ type lineLoader struct {
 	hasOldRelease bool
 	// versionTag marks the records that the current chunk writes.
 	versionTag uint16
+	// earlierTags mark those that the runs which this import repeats wrote for that chunk.
+	earlierTags []uint16
 }
 
 // getVersionTag returns the tag of the chunk with records, given that of the previous chunk. Tags count up from a
@@ -162,6 +175,11 @@ func (l *lineLoader) loadChunk(ctx context.Context, next *chunk) (importedCount 
 		return 0, err
 	}
 	l.versionTag = getVersionTag(l.session.ID, l.state.VersionTag, next.records)
+	if l.earlierTags = l.state.history.matchInput(next.data); len(next.records) > 0 {
+		if err := l.state.history.recordChunk(l.versionTag); err != nil {
+			return 0, err
+		}
+	}
 	lines := listLastLines(next.records, l.expiry.isKnownExpired)
 	if err := errors.Join(l.state.index.readStates(lines), l.state.startChunk(next)); err != nil {
 		return 0, err
@@ -265,9 +283,10 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 	for _, line := range lines {
 		version = max(version, l.offset.raiseVersion(line.Version, now))
 	}
-	step := epochOffset(importVersionStep)
-	if !l.state.IsSessionRefused {
-		step /= 2 // The shard rounds up to the next version with the tag, which adds the other half.
+	step := epochOffset(importVersionStep / 2) // Rounding up to the next version with the tag adds the other half.
+	if l.state.IsSessionRefused {
+		// A leader of an earlier release does not round, but assigns the version after the given one.
+		step = epochOffset(pb.GetNextTaggedVersion(version+uint64(step), l.versionTag) - 1 - version)
 	}
 	version = step.raiseVersion(version, now)
 	records := make([]client.Record, len(lines))
@@ -337,6 +356,10 @@ func (l *lineLoader) compareLines(ctx context.Context, lines []*importLine) erro
 	return nil
 }
 
+func (l *lineLoader) isFromRepeatedRun(line *importLine, current client.Record) bool {
+	return slices.ContainsFunc(l.earlierTags, func(tag uint16) bool { return pb.HasVersionTag(current.Version, tag) }) && line.hasContentOf(current)
+}
+
 func (l *lineLoader) compareLine(line *importLine, current client.Record) {
 	state, isEqual := &line.state, hasEqualContent(current, line.Record)
 	isUnwritten := !isSent(*state) || current.Version <= state.sentVersion || current.Version == state.version
@@ -345,6 +368,9 @@ func (l *lineLoader) compareLine(line *importLine, current client.Record) {
 	switch {
 	case isUnwritten && (l.overwrite || state.status == keyOwned && current.Version == state.version):
 		state.version, state.sentVersion = current.Version, 0
+	case l.isFromRepeatedRun(line, current):
+		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
+		state.isPending = !isEqual
 	case isEqual && !isUnwritten && hasLoadVersion:
 		line.setHandled(keyOwned, current.Version, current.ExpiresAt)
 	case isEqual:

@@ -25,6 +25,7 @@ type importState struct {
 	checkpoint
 	checkpointPath string
 	index          *keyIndex
+	history        *importHistory
 	journal        *keyJournal // nil without a checkpoint
 	// resumedStates holds what an earlier run recorded about the keys of the started chunk.
 	resumedStates map[string]keyState
@@ -32,6 +33,7 @@ type importState struct {
 
 func openImportState(ctx context.Context, clusterID string, options ImportOptions) (_ *importState, err error) {
 	s := &importState{checkpointPath: options.CheckpointPath, resumedStates: map[string]keyState{}}
+	s.history = openImportHistory(options.HistoryDirectory, clusterID)
 	if s.index, err = newKeyIndex(); err != nil {
 		return nil, err
 	}
@@ -88,6 +90,7 @@ func (s *importState) removeCheckpoint() error {
 
 func (s *importState) close() {
 	s.index.close()
+	s.history.close()
 	if s.journal != nil {
 		if !s.isResumable() {
 			os.Remove(s.journal.file.Name())

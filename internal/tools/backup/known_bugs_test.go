@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -24,8 +25,16 @@ func TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease(t *tes
 	input := formatLine("order", "paid")
 	_, err := Import(interruptAt(t, cluster, "paid", false), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
 	require.Error(t, err)
-	importSeat(t, cluster, exportedSeat, false)
+	// Offsets and steps are random, so only this version is sure to raise the counter past that of the interrupted load.
+	importSeat(t, cluster, fmt.Sprintf(`{"key":"seat","value":"free","version":%d}`, 2*minImportOffset), false)
 	omissions, err := Import(t.Context(), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
 	require.NoError(t, err)
 	knownbugs.ExpectFailure(t, "LOSS-37", omissions.MissingCount > 0, "the resumed import omitted a key that no client had deleted")
+}
+
+func TestKnownBugImportRepeatedOnAnotherHostKeepsSupersededLine(t *testing.T) {
+	cluster := newFakeCluster()
+	stopAtBadLine(t, cluster, t.TempDir(), heldSeat)
+	importWithHistory(t, cluster, t.TempDir(), heldSeat+soldSeat)
+	knownbugs.ExpectFailure(t, "LOSS-38", cluster.getValues()["seat"] != "sold", "the repeated import kept its earlier run's record in place of the key's last line")
 }

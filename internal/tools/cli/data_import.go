@@ -43,7 +43,7 @@ rest is imported, and the exit code is 5. A bad line stops the import after all
 lines before it have been written.`,
 		Args: cobra.MaximumNArgs(1),
 	}
-	var settings backup.ImportOptions
+	settings := backup.ImportOptions{HistoryDirectory: os.TempDir()}
 	command.Flags().StringVar(&settings.CheckpointPath, "checkpoint", "",
 		"record the position in this file, and resume from it if it exists")
 	command.Flags().BoolVar(&settings.Overwrite, "overwrite", false, "replace existing records that differ")

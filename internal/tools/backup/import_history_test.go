@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+var (
+	heldSeat, soldSeat = formatLine("seat", "held"), formatLine("seat", "sold")
+	seatConflict       = Omissions{ConflictCount: 1, ConflictingKey: []byte("seat")}
+)
+
+func importWithHistory(t *testing.T, store LineStore, directory, input string) Omissions {
+	t.Helper()
+	omissions, err := Import(t.Context(), store, strings.NewReader(input), ImportOptions{HistoryDirectory: directory}, new(Progress))
+	require.NoError(t, err)
+	return omissions
+}
+
+func stopAtBadLine(t *testing.T, store LineStore, directory, prefix string) {
+	t.Helper()
+	_, err := Import(t.Context(), store, strings.NewReader(prefix+"{\n"), ImportOptions{HistoryDirectory: directory}, new(Progress))
+	require.ErrorAs(t, err, new(*LineError))
+}
+
+func TestImportRepeatedAfterBadLinesReplacesOnlyRecordsOfItsRuns(t *testing.T) {
+	const releasedLine = `{"key":"released","value":"held","expires_at":"2000-01-01T00:00:00Z"}` + "\n"
+	prefix := heldSeat + formatLine("released", "held") + formatLine("rewritten", "held")
+	for _, hasSessions := range []bool{false, true} {
+		cluster, directory := newFakeCluster(), t.TempDir()
+		cluster.assignsEveryVersion = !hasSessions
+		store := map[bool]LineStore{false: sessionlessStore{cluster}, true: cluster}[hasSessions]
+		stopAtBadLine(t, store, directory, prefix)
+		cluster.putValue("rewritten", "held")
+		stopAtBadLine(t, store, directory, prefix+formatLine("seat", "paid"))
+		omissions := importWithHistory(t, store, directory, prefix+formatLine("seat", "paid")+soldSeat+releasedLine+formatLine("rewritten", "sold"))
+		require.Equal(t, Omissions{ExpiredCount: 1, ConflictCount: 1, ConflictingKey: []byte("rewritten")}, omissions)
+		require.Equal(t, map[string]string{"rewritten": "held", "seat": "sold"}, cluster.getValues())
+		require.NoError(t, os.Remove(directory), "a file remains")
+	}
+}
+
+func TestImportRepeatedAfterUnknownOutcomeWritesLastLine(t *testing.T) {
+	input := heldSeat + formatLine("order", "open") + chunkSeparator + formatLine("seat", "paid") + chunkSeparator + soldSeat
+	for _, isApplied := range []bool{false, true} {
+		cluster, directory := newFakeCluster(), t.TempDir()
+		_, err := Import(interruptAt(t, cluster, "paid", isApplied), cluster, strings.NewReader(input), ImportOptions{HistoryDirectory: directory}, new(Progress))
+		require.Error(t, err)
+		order := cluster.records["order"]
+		require.Zero(t, importWithHistory(t, cluster, directory, input))
+		require.Equal(t, "sold", cluster.getValues()["seat"])
+		require.Equal(t, order, cluster.records["order"], "a line was written twice")
+	}
+}
+
+func TestImportOwnsNoRecordOfFinishedImport(t *testing.T) {
+	for _, hasCheckpoint := range []bool{false, true} {
+		for _, inputs := range [][]string{{heldSeat}, {heldSeat + "{\n", heldSeat}} {
+			cluster, options := newFakeCluster(), ImportOptions{HistoryDirectory: t.TempDir()}
+			if hasCheckpoint {
+				options.CheckpointPath = filepath.Join(t.TempDir(), "checkpoint")
+			}
+			for _, input := range inputs {
+				_, err := Import(t.Context(), cluster, strings.NewReader(input), options, new(Progress))
+				require.Equal(t, input == heldSeat, err == nil, err)
+			}
+			require.Equal(t, seatConflict, importWithHistory(t, cluster, options.HistoryDirectory, heldSeat+soldSeat))
+		}
+	}
+}
+
+func TestImportKeepsDifferentRecordWithTagOfItsEarlierRun(t *testing.T) {
+	cluster, directory := newFakeCluster(), t.TempDir()
+	stopAtBadLine(t, cluster, directory, heldSeat)
+	record, tag := cluster.records["seat"], openImportHistory(directory, cluster.ClusterID()).matchInput([]byte(heldSeat))[0]
+	record.Value, record.Version = []byte("reimported"), pb.GetNextTaggedVersion(record.Version, tag)
+	cluster.records["seat"] = record
+	require.Equal(t, seatConflict, importWithHistory(t, cluster, directory, heldSeat+soldSeat))
+}
+
+func TestHistoryMatchesOnlyEndedRunWithSameClusterAndInput(t *testing.T) {
+	const versionTag = 7
+	directory, input := t.TempDir(), firstLine+heldSeat
+	listTags := func(clusterID, input string) []uint16 {
+		return openImportHistory(directory, clusterID).matchInput([]byte(input))
+	}
+	first := openImportHistory(directory, "cluster")
+	first.matchInput([]byte(input))
+	require.NoError(t, first.recordChunk(versionTag))
+	_, err := first.file.WriteString("torn entry")
+	require.NoError(t, err)
+	require.Empty(t, listTags("cluster", input), "the run has not ended")
+	first.close()
+
+	unrelated := openImportHistory(directory, "cluster")
+	require.Empty(t, unrelated.matchInput([]byte(firstLine+soldSeat+heldSeat)))
+	require.NoError(t, unrelated.finishRuns())
+	require.Empty(t, listTags("other", input))
+	require.Empty(t, listTags("cluster", firstLine))
+	require.Equal(t, []uint16{versionTag}, listTags("cluster", input+soldSeat))
+}
