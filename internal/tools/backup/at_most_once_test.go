@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"path/filepath"
 	"strings"
@@ -338,5 +339,7 @@ func TestDelayedOverwriteReplacesNoLaterRecord(t *testing.T) {
 	importSeat(t, store.fakeCluster, exportedSeat, true)
 	store.putValue("seat", "sold")
 	store.applyDelayedLoad()
-	require.Equal(t, map[string]string{"seat": "sold"}, store.getValues())
+	values := store.getValues()
+	maps.DeleteFunc(values, func(key, _ string) bool { return strings.HasPrefix(key, unfencedMarkerPrefix) })
+	require.Equal(t, map[string]string{"seat": "sold"}, values)
 }

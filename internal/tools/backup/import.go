@@ -59,7 +59,7 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 		return Omissions{}, err
 	}
 	loader := &lineLoader{
-		store: store, state: state, expiry: expiryChecker{store: store}, overwrite: options.Overwrite,
+		store: store, state: state, expiry: expiryChecker{store: store}, overwrite: options.Overwrite, notify: options.Notify,
 		offset: drawEpochOffset(minImportOffset), session: &client.LoadSession{ID: state.SessionID},
 	}
 	defer loader.endSession(ctx)
@@ -98,9 +98,11 @@ func importLines(ctx context.Context, loader *lineLoader, input io.Reader, progr
 		}
 		progress.add(importedCount, len(next.data))
 		if next.lineErr != nil {
+			loader.deleteMarker(ctx)
 			return cmp.Or[error](state.save(state.checkpointPath), &LineError{Number: state.LineCount + 1, Err: next.lineErr})
 		}
 	}
+	loader.deleteMarker(ctx)
 	return readErr
 }
 

@@ -93,6 +93,7 @@ type lineLoader struct {
 	state     *importState
 	expiry    expiryChecker
 	overwrite bool
+	notify    func(message string)
 	// offset is added to the input's versions, not to the shards' counters, so
 	// repeated and resumed imports of one input do not accumulate offsets.
 	offset         epochOffset
@@ -121,7 +122,7 @@ func getVersionTag(sessionID string, previousTag uint16, records []client.Record
 
 func (l *lineLoader) getSender() loadSender {
 	if l.state.IsSessionRefused {
-		return counterSender{l.store}
+		return unfencedSender{counterSender{l.store}, l.getMarkerKey()}
 	}
 	return sessionSender{l.store, l.session, l.versionTag}
 }
@@ -147,6 +148,9 @@ func (l *lineLoader) startEpoch(ctx context.Context) (err error) {
 		if err := checkConditionalLoads(ctx, l.store); err != nil {
 			return err
 		}
+	}
+	if err := l.waitForUnfencedLoads(ctx); err != nil {
+		return err
 	}
 	if l.lastVersion, err = getLastVersion(ctx, l.store); err != nil {
 		return err

@@ -11,15 +11,6 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestKnownBugDelayedLoadWithoutCheckpointRecreatesKeyOnEarlierRelease(t *testing.T) {
-	store := &delayingStore{fakeCluster: newFakeCluster()}
-	require.ErrorIs(t, runImport(t, sessionlessStore{store}, strings.NewReader(exportedSeat), "", new(Progress)), errInterrupted)
-	importSeat(t, store.fakeCluster, exportedSeat, false)
-	store.deleteKey("seat")
-	store.applyDelayedLoad()
-	knownbugs.ExpectFailure(t, "LOSS-31", len(store.records) > 0, "the first import's load recreated a key that was deleted after the second")
-}
-
 func TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease(t *testing.T) {
 	cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
 	input := formatLine("order", "paid")

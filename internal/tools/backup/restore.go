@@ -21,8 +21,12 @@ func CheckEmpty(ctx context.Context, store Store) error {
 }
 
 func checkEmptyExcept(ctx context.Context, store Store, isIgnored func(key string) bool) error {
-	for start := ""; ; {
-		page, err := scanPage(ctx, store, start, "", 1)
+	return checkRangeEmptyExcept(ctx, store, "", "", isIgnored)
+}
+
+func checkRangeEmptyExcept(ctx context.Context, store Store, start, end string, isIgnored func(key string) bool) error {
+	for {
+		page, err := scanPage(ctx, store, start, end, 1)
 		if err != nil {
 			return err
 		}
