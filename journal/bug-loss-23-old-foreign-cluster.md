@@ -8,7 +8,17 @@
 
 **Fix.** Before it uses such a node, the client repeats the handshake with a member, to learn the version. Asking only connected members was not enough: the model tester `votes` showed a client that had no other connection. It then asks the node for its cluster with `GetNode`, as the commands do.
 
-**What no fix can cover.** 7744f2b tells its cluster only to the admin role. So a client with a lesser certificate cannot tell two clusters of one CA apart, while both have such nodes. Refusing them all would end the rolling upgrade.
+**What no fix can cover** (`TestKnownBugNonAdminClientFollowsAddressIntoClusterOfOldRelease`). 7744f2b tells its cluster only through the Admin service and the dashboard, which need the admin role, and through formation and peer handshakes, which need the node role. Take a client with a lesser certificate, whose only reachable address stops answering and then answers again. Either its node has restarted, or a node of another cluster has the address. The client must use the first, or a rolling upgrade fails, and refuse the second. It can see the same in both:
+
+| Evidence | Why it does not separate them |
+|---|---|
+| The node's certificate | It names a host, not a cluster. Two clusters may share it, and a member may renew it |
+| Node and shard IDs, routes and terms | Each cluster counts them from the same start, so two with the same addresses can agree in all |
+| Records and versions | Other clients may have made any change meanwhile, and the other cluster's counter may be the higher one |
+| A hidden token, as a retry or idempotency result | It expires within 10 minutes, so it is also missing after an outage. A read-only client cannot write one |
+| A permanent token, as a record | A read-only client cannot write it either. It would show in scans, make `restore` refuse the cluster, and pass to another with a backup or export |
+
+This is from the source of 7744f2b; none of these was built.
 
 **Cost.** Two short connections for each dial of a node of 7744f2b.
 

@@ -24,9 +24,21 @@ The fence is not stored. A new leader, or a child of a split, starts with the sh
 
 **Cost.** The first request to each shard, of up to 1 MiB, is sent twice, and so is the first after a change of leader, a split or a probe. LOSS-37 has the times.
 
-**Still open.** After a node of an earlier release has rejected a load, the import sends plain ones (`TestKnownBugDelayedLoadWithoutCheckpointRecreatesKeyOnEarlierRelease`). Those nodes refuse a delayed load only after its deadline, or below its client's watermark. These designs were rejected, and not built:
+A resumed restore still waits, because its predecessor may be alive, and would repeat a refused load.
+
+## On nodes of earlier releases
+
+After such a node has rejected a load, the import sends plain ones, which no probe fences. They apply until their deadline.
+
+**Fix.** Before each plain load, and within its deadline, the import writes the key `\x00unfenced-import/SESSION` with a TTL of 2 minutes. It deletes the key when its input ends. Every import scans that prefix before it reads or writes a record, and waits 69 s if it finds another's key. The evidence is in the cluster, so it also reaches an import on another host, or one that only upgraded nodes answer.
+
+**Test.** `TestDelayedLoadWithoutCheckpointRecreatesNoKeyOnEarlierRelease` fails without the wait. On a real node of 729ebc2, and one of 7744f2b, a proxy held a killed import's load until a second import had finished and a client had deleted the key. The key came back before the fix, and stays absent now.
+
+**Cost.** Only where an earlier release has answered: one more write in the first shard for each load, a key that scans of the whole key space see, and 69 s for an import that starts beside such an import or within 2 minutes of its interruption.
+
+**Limit.** The `import` command of an earlier release writes no such key.
+
+**Rejected, and not built.**
 
 - One client ID for all imports would let the watermark fence them, but would discard the results of an import that still runs.
-- Waiting for the deadline would add 69 s to every import during an upgrade.
-
-A resumed restore still waits, because its predecessor may be alive, and would repeat a refused load.
+- Waiting after every refusal would add 69 s to each import during an upgrade, and miss a load that a stalled old node holds while upgraded ones answer.

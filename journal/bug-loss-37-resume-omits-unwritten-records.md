@@ -32,9 +32,19 @@ The receipt is an idempotency row, which earlier releases replicate like any oth
 
 **Cost.** One more row in each load, and one more log entry in each shard at the end. Resolving an unknown outcome needs every shard. An abandoned import leaves one row in each shard that it wrote. With three nodes and the command on three cores, 133 MiB of random keys took 14.3, 14.2 and 14.7 s, alternating with 14.4, 14.7 and 14.8 s before.
 
-**Still open.** Nodes of earlier releases write no receipt (`TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease`). A load changes only their records, their counter, and a retry result that lasts at most 2 minutes. So there, a load whose records were all deleted leaves the state of one that never applied, unless it also writes a record that applications see:
+## Still open: nodes of earlier releases
 
-- A temporary key in each load would show in scans.
+They write no receipt (`TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease`).
+
+**The test passed unexpectedly** in 102 of 200 runs. Its second import had one line, so it raised the counter past the interrupted load only if it drew the higher random offset. Its line now has a version above every offset, and 200 of 200 runs show the bug. So does a real node of 729ebc2, and one of 7744f2b, with a second import of 5 MiB.
+
+**Why no command can fix it.** Take two histories. In one, the load of absent keys never applies. In the other, it applies and clients delete its keys. The resumed import must write the keys in the first, and must not in the second. On those nodes, a load changes only its records, the counter, and a retry result that lasts at most 2 minutes. Once another import has raised the counter above both values and that result has expired, the two states are equal, and so are the checkpoints. The other import may be an earlier release's command, so it cannot be asked to save the counter.
+
+Only a witness in the load's own log entry would separate the histories, and those nodes can hide none:
+
+- 729ebc2 rejects a load that has both records and idempotency results, and 7744f2b loads no results.
+- Transactions with idempotency keys, in place of loads, leave a result for only 10 minutes.
+- A temporary key in each shard would show in scans of applications' prefixes, until the import resumes.
 - Rewriting an imported record in each load would fail clients' conditions on its version.
 
-Excluding other imports would let an abandoned checkpoint block them all.
+Excluding other imports would let an abandoned checkpoint block them all, and earlier commands would ignore it.

@@ -10,6 +10,6 @@
 
 **Test.** `TestImportKeepsRecordOfImportWithSamePrefix` fails without the fix.
 
-**Cost.** LOSS-38 is open again: it keeps a record and says so. Writes outside imports still skip one version in 16.
+**Cost.** LOSS-38 was open again, until a later fix let an import own the records of its unfinished runs. Writes outside imports still skip one version in 16.
 
 **Limit.** A resumed import mistakes a record for its own if its load's outcome is unknown, no receipt disproves that load, and another import has since written equal content with the same tag. Two imports have the same tag with probability 2^-16.
