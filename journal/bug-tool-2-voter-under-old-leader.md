@@ -13,3 +13,15 @@
 **Test.** `TestStatusWaitsForDamagedVoterUnderReleasedLeader` fails without the fix. Both scripts pass.
 
 **Cost.** At version 1, one connection to each node for each poll that finds no other obstacle.
+
+## The node's own report had two gaps
+
+**Found by** CI, where the test above failed once: `--wait` returned while the snapshot was being installed, and `node status` then listed the replica again.
+
+**Cause.** The node listed a replica that does not run only if its record said damaged. An installation makes the record active, syncs it, and only then starts the replica, so a poll during that sync found nothing. A pending child and a stopping replica were omitted too. And a recovering replica's first view had no reason, until its queue had run.
+
+**Fix.** An active or damaged record without a running replica is listed, and at version 1 a pending one. The first view takes its reason from the record.
+
+**Test.** `TestRebuiltReplicaIsListedAsUnavailableUntilItVotes` suspends the installation, and then reads the report after every simulated event. It fails without either part. `TestUnstartedChildIsListedAsUnavailableDuringUpgrade` covers the child.
+
+**Cost.** `splitkv_unavailable_replicas` briefly counts a replica that starts or stops. Its alert waits 5 minutes.

@@ -58,16 +58,18 @@ func (s *replicaSet) getDamageReportLocked(shard ids.ShardID) *damageReport {
 	return s.damageReports[shard]
 }
 
-// describeDamage says why a damaged replica does not run.
-func (s *replicaSet) describeDamage(shard ids.ShardID) string {
+// describeStoppedReplica says why record's replica does not run. A record changes before its replica starts, and after it stops.
+func (s *replicaSet) describeStoppedReplica(record *statepb.Catalog) string {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	description := fmt.Sprintf("the store on node %d is corrupt or unreadable, and waits for a snapshot", s.shared.NodeID)
-	if report := s.damageReports[shard]; report != nil && report.cause != nil {
+	if report := s.damageReports[record.Shard.ShardID()]; report != nil && report.cause != nil {
 		if report.isFailing {
 			description = fmt.Sprintf("the store on node %d kept failing, and waits for a snapshot", s.shared.NodeID)
 		}
 		description += fmt.Sprintf(": %.300q", report.cause)
+	} else if record.State != statepb.Catalog_STATE_DAMAGED {
+		return fmt.Sprintf("the replica on node %d is starting or stopping", s.shared.NodeID)
 	}
 	return description
 }

@@ -3,7 +3,6 @@ package node
 import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/reshard"
@@ -110,8 +109,9 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 			if view := r.View(); reason == "" && !view.IsFrozen {
 				reason = n.describeUncountedVoter(view.Shard)
 			}
-		} else if record.State == statepb.Catalog_STATE_DAMAGED {
-			reason = n.replicas.describeDamage(shard)
+		} else if !isTombstone(record) && !record.IsFrozen() && (!record.IsPending() || n.guardsEarlierRelease()) {
+			// Only a leader of an earlier release takes a child that has not started for current.
+			reason = n.replicas.describeStoppedReplica(record)
 		}
 		if reason != "" {
 			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: n.diskCheck.correctAdvice(reason)})

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -50,4 +52,34 @@ func TestStatusQueryReachesLeaderDespiteOneBrokenLink(t *testing.T) {
 		}
 		s.executeOnce(s.other, NewPut(leftKey, "1"))
 	}, withNodeCount(4))
+}
+
+// During an upgrade, `cluster status --wait` returns at the first report that omits the replica.
+func TestRebuiltReplicaIsListedAsUnavailableUntilItVotes(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		isOmitted := func() bool { return s.findUnavailableReason(s.follower, s.parentID) == "" }
+		s.follower.LosePower(false)
+		s.removeStore(s.follower, s.parentID)
+		filter := s.Network.Drop(func(p *Packet) bool {
+			return p.Message.Replica.GetShardId() == s.parentID && p.Message.Replica.RecoveryReply != nil
+		})
+		resume := s.suspendTask(s.follower, "snapshot.install.after", s.follower.Start)
+		s.False(isOmitted(), "the catalog has the snapshot, but the replica has not started")
+		resume()
+		s.False(s.RunUntil(isOmitted, time.Second), "the replica has started, but no voter has answered its recovery")
+		filter.Release()
+		s.WaitUntil("the replica votes", isOmitted)
+	})
+}
+
+func TestUnstartedChildIsListedAsUnavailableDuringUpgrade(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.killAllBeforeFirstFlushes()
+		s.follower.MaxClusterVersion = ids.ClusterVersion2
+		clearErrors := s.injectErrors(fmt.Sprintf("^mkdir .*/%d-0", split.RightId), syscall.EIO, s.follower)
+		s.startAll()
+		s.waitForLeader(split.RightId, s.leader, s.other)
+		s.NotEmpty(s.findUnavailableReason(s.follower, split.RightId))
+		clearErrors()
+	}, withFirstClusterVersion)
 }

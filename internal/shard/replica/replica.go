@@ -10,6 +10,7 @@
 package replica
 
 import (
+	"fmt"
 	"log/slog"
 	"slices"
 	"sync/atomic"
@@ -98,7 +99,11 @@ func Start(shared *Shared, options Options) *Replica {
 		r.cutoverEntry = r.applied.Entry
 	}
 	r.queue = env.NewBatchQueue(shared.Runtime, r.processBatch)
-	r.view.Store(&View{Shard: r.applied.Shard, Split: r.applied.Split})
+	view := &View{Shard: r.applied.Shard, Split: r.applied.Split}
+	if record.Recovering {
+		view.RecoveryReason = fmt.Sprintf("the disk of node %d may be out of date", shared.NodeID)
+	}
+	r.view.Store(view)
 	r.store.Store(options.Store)
 	shared.Peers.Replace(nil, r.applied.Shard)
 	r.election.replica, r.recovery.replica, r.reporter.replica, r.seeder.replica = r, r, r, r
