@@ -11,7 +11,7 @@
 | A small request that logs a large row, such as a change of its TTL, delayed the next small one as long (found by reading) | The excess is charged to the large writes, unless they have used their share |
 | Expired fetches of both classes returned to the queue of the first (found by reading) | Each write returns to its own |
 
-**Tests.** `TestLargeWriteDoesNotStopSmallWritesOfQuietShard` and the three tests of `writepipeline/write_classes_test.go` fail without the fix. `TestRequeueReturnsEachWriteToItsClass` covers the last row. The simulation's test takes the first seed with which the quiet shard keeps its leader, because a transfer has [a delay of its own](bug-load-29-leader-transfer-on-saturated-log.md).
+**Tests.** `TestLargeWriteDoesNotStopSmallWritesOfQuietShard` and the three tests of `writepipeline/write_classes_test.go` fail without the fix. `TestRequeueReturnsEachWriteToItsClass` covers the last row.
 
 In the script, the slowest hold took 0.48 s and the put 1.3 s. Without the fix, the slowest hold took 8.8 s. `pause/split-floods-saturated-log.sh` ran once for each row, with both builds at the same time on four busy cores:
 

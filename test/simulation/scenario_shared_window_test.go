@@ -8,7 +8,6 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/node"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 var withLargeFiles = withNodeOptions(func(o *node.Options) { o.Storage.TableBytes, o.Log.SegmentBytes = 4<<20, 4<<20 })
@@ -73,22 +72,49 @@ func (s *scenario) sendLargePutsToQuietChild() (hasLeaderChanged bool) {
 
 func TestLargeWriteDoesNotStopSmallWritesOfQuietShard(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+8; seed++ {
-		// TestKnownBugLeaderTransferOnSaturatedLogDelaysWrites covers a change of the leader.
-		if s := newScenario(t, seed, []scenarioOption{withLargeFiles}); !s.sendLargePutsToQuietChild() {
-			s.requireWritePause(promisedWritePause)
-			return
-		}
-	}
-	t.Fatal("the quiet shard's leader changed with every seed")
+	s := newScenario(t, 1, []scenarioOption{withLargeFiles})
+	s.False(s.sendLargePutsToQuietChild(), "the quiet shard's leader changed")
+	s.requireWritePause(promisedWritePause)
 }
 
-func TestKnownBugLeaderTransferOnSaturatedLogDelaysWrites(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, []scenarioOption{withLargeFiles})
-	s.sendLargePutsToQuietChild()
-	pause, _ := s.History.MeasureWritePause()
-	knownbugs.ExpectFailure(t, "LOAD-29", pause > promisedWritePause, fmt.Sprint("the longest write took ", pause))
+// delayLogSyncs returns once the nodes have reported the delay to each other.
+func (s *scenario) delayLogSyncs(delay time.Duration) {
+	for _, m := range s.Machines {
+		m.SlowDown(Slowdown{LogSyncDelay: delay})
+	}
+	s.startSteadyWrites(s.follower)
+}
+
+func TestLongFirstSyncAmongSlowLogsKeepsNewLeader(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.delayLogSyncs(300 * time.Millisecond)
+		term := s.getTerm() + 1
+		// A longer stall could make the node three times slower than its peers for 0.8 s.
+		s.onPacket(func(p *Packet) bool {
+			return p.From == s.other && p.Message.Replica.GetShardId() == s.parentID && len(p.Message.Replica.GetRaft().GetEntries()) > 0
+		}, func() { s.After(900*time.Millisecond, s.other.Stall("raftlog.")) })
+		s.transferLeader(s.parentID, s.other)
+		s.RunFor(4 * time.Second)
+		s.Equal(term, s.getTerm())
+	})
+}
+
+func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	type variant struct {
+		failpoint          string
+		syncDelay, timeout time.Duration
+	}
+	runScenarios(t, map[string]variant{
+		"log among fast logs":   {"raftlog.", 0, time.Second},
+		"log among slow logs":   {"raftlog.", 200 * time.Millisecond, 3 * time.Second},
+		"store among slow logs": {"apply.before", 200 * time.Millisecond, 2500 * time.Millisecond},
+	}, func(s *scenario, v variant) {
+		s.delayLogSyncs(v.syncDelay)
+		defer s.leader.Stall(v.failpoint)()
+		start := s.Elapsed()
+		s.waitForLeader(s.parentID, s.follower, s.other)
+		s.Less(s.Elapsed()-start, v.timeout)
+	})
 }
 
 func TestLargeValuesDoNotFloodSaturatedLog(t *testing.T) {

@@ -6,6 +6,10 @@ import "github.com/finchline/splitkv/internal/base/ids"
 // gives up after stepDownTicks. Ticks do not count a pause of the process.
 const stallTicks, stepDownTicks = 16, 80
 
+// handoverSyncCount is the cost of a handover on busy logs. The candidate's vote, the other votes
+// and the first entry each wait for the running sync, and then for their own.
+const handoverSyncCount = 6
+
 // StallCause says why no write of a shard can commit. The values are metric labels.
 type StallCause string
 
@@ -37,6 +41,10 @@ type Progress struct {
 	MatchSum ids.Index
 	// WaitCause is what unproposed writes wait for, if any do.
 	WaitCause StallCause
+	// IsAwaitingLog means that the store is idle, because the leader's log has not synced the next committed entry.
+	IsAwaitingLog bool
+	// PeerSyncTicks is the duration of a sync on the other voter with the fastest log, or zero if that is unknown.
+	PeerSyncTicks float64
 }
 
 // StallDetector finds a leader that is alive, but makes no progress.
@@ -44,12 +52,15 @@ type StallDetector struct {
 	last      Progress
 	cause     StallCause
 	tickCount int
+	// extensionTicks is the part of tickCount that the other voters' logs explain.
+	extensionTicks int
 }
 
 // Tick takes the leader's present state.
 func (d *StallDetector) Tick(progress Progress) {
-	// The wait for a quorum is not the store's fault.
+	// The waits for a quorum and for the log are not the store's fault.
 	hasCommitted := d.cause == QuorumStall && progress.Commit != d.last.Commit
+	hasSynced := d.last.IsAwaitingLog && !progress.IsAwaitingLog
 	switch {
 	case progress.Applied < progress.Commit:
 		d.cause = ApplyStall
@@ -59,15 +70,20 @@ func (d *StallDetector) Tick(progress Progress) {
 		d.cause = progress.WaitCause
 	}
 	isCatchingUp := d.cause == QuorumStall && progress.MatchSum != d.last.MatchSum
-	if d.tickCount++; d.cause == NoStall || progress.Applied != d.last.Applied || isCatchingUp || hasCommitted {
-		d.tickCount = 0
+	if d.tickCount++; d.cause == NoStall || progress.Applied != d.last.Applied || isCatchingUp || hasCommitted || hasSynced {
+		d.tickCount, d.extensionTicks = 0, 0
+	}
+	if progress.IsAwaitingLog {
+		// A peer also reports the age of a running sync, so the highest value counts.
+		// An idle peer's value may be outdated, so stepDownTicks bounds the wait.
+		d.extensionTicks = max(d.extensionTicks, min(int(handoverSyncCount*progress.PeerSyncTicks), stepDownTicks)-stallTicks)
 	}
 	d.last = progress
 }
 
 // GetCause returns NoStall unless the leader is stalled.
 func (d *StallDetector) GetCause() StallCause {
-	if d.tickCount < stallTicks {
+	if d.tickCount < stallTicks+d.extensionTicks {
 		return NoStall
 	}
 	return d.cause
@@ -80,5 +96,5 @@ func (d *StallDetector) IsStoreStalled() bool {
 
 // MustStepDown reports that no transfer has ended a stall which another leader might not have.
 func (d *StallDetector) MustStepDown() bool {
-	return d.tickCount >= stepDownTicks && (d.IsStoreStalled() || d.cause == QuorumStall)
+	return d.tickCount >= stepDownTicks+d.extensionTicks && (d.IsStoreStalled() || d.cause == QuorumStall)
 }

@@ -47,3 +47,27 @@ func TestWaitForQuorumDoesNotCountAgainstStore(t *testing.T) {
 	detector.Tick(Progress{Applied: 1, Commit: 3, Last: 3})
 	require.True(t, detector.IsStoreStalled())
 }
+
+func TestWaitForLogIsComparedWithPeerSyncs(t *testing.T) {
+	for peerSyncTicks, expectedTicks := range map[float64]int{0: stallTicks, 2: stallTicks, 5: 30, 1000: stepDownTicks} {
+		var detector StallDetector
+		for tickCount := range expectedTicks {
+			require.False(t, detector.IsStoreStalled())
+			detector.Tick(Progress{Commit: 1, Last: 1, IsAwaitingLog: true, PeerSyncTicks: peerSyncTicks / float64(1+tickCount%3)})
+		}
+		require.True(t, detector.IsStoreStalled())
+		require.False(t, detector.MustStepDown())
+	}
+}
+
+func TestWaitForLogDoesNotCountAgainstStore(t *testing.T) {
+	var detector StallDetector
+	for range stallTicks {
+		detector.Tick(Progress{Commit: 1, Last: 1, IsAwaitingLog: true, PeerSyncTicks: 5})
+	}
+	for range stallTicks + 1 {
+		require.False(t, detector.IsStoreStalled())
+		detector.Tick(Progress{Commit: 1, Last: 1})
+	}
+	require.True(t, detector.IsStoreStalled())
+}

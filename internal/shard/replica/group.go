@@ -28,6 +28,8 @@ type group struct {
 	leaderID ids.ReplicaID
 	// lastIndex also counts proposals made since.
 	lastIndex ids.Index
+	// enqueuedIndex is that of the last entry that the applier was given.
+	enqueuedIndex ids.Index
 
 	pendingSyncCount int
 	refusal          appendRefusal
@@ -80,7 +82,8 @@ func (g *group) processReady() {
 			g.requestSnapshot(target)
 		}
 		g.append(output.Append)
-		if len(output.Committed.Entries) > 0 {
+		if entries := output.Committed.Entries; len(entries) > 0 {
+			g.enqueuedIndex = ids.Index(entries[len(entries)-1].GetIndex())
 			g.replica.applier.enqueue(output.Committed)
 		}
 		if l := g.replica.leader; l != nil && l.term == g.term {

@@ -23,11 +23,35 @@ func (l *leader) checkProgress() {
 			progress.MatchSum += min(l.followers.getProgress(member.ReplicaID()).Match, progress.Commit)
 		}
 	}
+	if l.isAwaitingLog() {
+		progress.IsAwaitingLog, progress.PeerSyncTicks = true, float64(l.getFastestPeerSyncTime())/float64(TickInterval)
+	}
 	l.stall.Tick(progress)
 	if l.stall.MustStepDown() && r.hasWorkingQuorumWithout(r.id) && !l.isRestoringQuorum() {
 		r.logger.Warn("stepping down, as the shard makes no progress", "cause", leadership.StallDescriptions[l.stall.GetCause()])
 		l.group.raft.StepDown()
 	}
+}
+
+// isAwaitingLog reports whether the store is idle although entries have committed.
+// The followers can commit an entry alone, but Raft releases it only after the leader's own sync.
+func (l *leader) isAwaitingLog() bool {
+	applied := l.replica.applied.Entry.Index
+	return l.group.enqueuedIndex <= applied && applied < l.group.commit
+}
+
+// getFastestPeerSyncTime returns the least log sync time of the other live voters, or zero if one is unknown.
+func (l *leader) getFastestPeerSyncTime() time.Duration {
+	var syncTimes []time.Duration
+	for _, member := range l.replica.applied.Shard.Replicas {
+		if member.IsVoter() && member.ReplicaID() != l.replica.id && l.shared.Peers.IsLive(member.NodeID()) {
+			syncTimes = append(syncTimes, l.shared.Health.GetLogSyncTime(member.NodeID()))
+		}
+	}
+	if len(syncTimes) == 0 {
+		return 0
+	}
+	return slices.Min(syncTimes)
 }
 
 // isRestoringQuorum reports whether entries wait for a quorum while a voter receives

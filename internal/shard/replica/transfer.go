@@ -106,9 +106,9 @@ func (t *leaderTransfer) tick() {
 			r.logger.Info("transferring leadership, as the disk is stalled, full or failing", "node", l.group.findNode(t.GetTarget()),
 				"unapplied_count", l.group.commit-r.applied.Entry.Index)
 		}
-	case l.holds.contains(holdEarlierTerms) && l.now-l.start > writepipeline.LagDuration && !l.followers.isCurrent(r.id):
+	case l.holds.contains(holdEarlierTerms) && l.now-l.start > writepipeline.LagDuration && !l.followers.isCurrent(r.id) && !l.isAwaitingLog():
 		// An election compares logs, so its winner may have far more to apply than another member.
-		// One that only waits for its first entry to commit stays, as a successor would wait too.
+		// One that only waits for its first entry to commit or to sync stays, as a successor would wait too.
 		t.handOver()
 	case l.shared.Health.IsSlow(l.shared.NodeID):
 		if successors := t.listSuccessors(); len(successors) > 0 && !successors[0].IsSlow && l.hasVoterWithDiskSpace() {
