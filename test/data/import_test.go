@@ -139,3 +139,13 @@ func TestVersionAssignedAfterExportConflictsAfterImport(t *testing.T) {
 		require.ErrorAs(t, err, new(*client.ConflictError), "version %d", version)
 	}
 }
+
+func TestBadLineIsUsageErrorOnlyIfImportChangedNothing(t *testing.T) {
+	cluster, checkpoint := startCluster(t, 1), filepath.Join(t.TempDir(), "checkpoint")
+	held, released := formatLines("held", "seat"), `{"key":"seat","value":"held","expires_at":"2020-01-01T00:00:00Z"}`+"\n"
+	for _, expectedCode := range []int{exitFailure, exitUsage} {
+		harness.RunOn(t, cluster, "import", writeFile(t, held+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, expectedCode, "line 2")
+	}
+	harness.RunOn(t, cluster, "import", writeFile(t, held+released+"{\n"), "--checkpoint", checkpoint).RequireFailure(t, exitFailure, "line 3")
+	require.Empty(t, harness.RunOn(t, cluster, "export").RequireSuccess(t))
+}

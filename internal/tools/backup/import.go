@@ -15,6 +15,8 @@ type LineError struct {
 	// Number counts from 1.
 	Number int
 	Err    error
+	// HasSentRecords is false if this run has changed no record.
+	HasSentRecords bool
 }
 
 func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Number, e.Err) }
@@ -99,7 +101,7 @@ func importLines(ctx context.Context, loader *lineLoader, input io.Reader, progr
 		progress.add(importedCount, len(next.data))
 		if next.lineErr != nil {
 			loader.deleteMarker(ctx)
-			return cmp.Or[error](state.save(state.checkpointPath), &LineError{Number: state.LineCount + 1, Err: next.lineErr})
+			return cmp.Or[error](state.save(state.checkpointPath), &LineError{Number: state.LineCount + 1, Err: next.lineErr, HasSentRecords: loader.hasSentRecords})
 		}
 	}
 	loader.deleteMarker(ctx)

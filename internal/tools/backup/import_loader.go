@@ -98,6 +98,7 @@ type lineLoader struct {
 	// repeated and resumed imports of one input do not accumulate offsets.
 	offset         epochOffset
 	isEpochStarted bool
+	hasSentRecords bool
 	// lastVersion is the highest counter that a shard has reported.
 	lastVersion uint64
 	// hasOldRelease means that a node refuses conditional loads.
@@ -305,6 +306,7 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 	if err := l.state.journalStates(lines); err != nil {
 		return err
 	}
+	l.hasSentRecords = true
 	results, err := loadAtMostOnce(ctx, l.getSender(), l.state, records, expectedVersions)
 	for index, result := range results {
 		l.lastVersion = max(l.lastVersion, version, result.Version)

@@ -113,9 +113,9 @@ func explainOmissions(omissions backup.Omissions, settings backup.ImportOptions)
 }
 
 func explainImportError(err error, summary importSummary) error {
-	_, isBadLine := errors.AsType[*backup.LineError](err)
+	lineErr, isBadLine := errors.AsType[*backup.LineError](err)
 	switch {
-	case isBadLine && summary.RecordCount == 0:
+	case isBadLine && summary.RecordCount == 0 && !lineErr.HasSentRecords:
 		return withExitCode(exitUsage, err)
 	case isBadLine:
 		return fmt.Errorf("%w (the lines before it were imported)", err)

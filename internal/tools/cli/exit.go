@@ -11,7 +11,7 @@ import (
 
 // Exit codes. Scripts depend on them, so a number never changes its meaning.
 // docs/cli.md has the same table. The Go runtime exits with 2 on a panic.
-// Unlike other commands, import and restore keep their earlier writes at exitUsage and exitConflict.
+// Unlike other commands, import and restore keep their earlier writes at exitConflict.
 const (
 	exitSuccess          = 0
 	exitFailure          = 1   // any failure without a code of its own
