@@ -15,24 +15,41 @@ replica follows a leader of any term from its floor on.
 a leader's messages up to its term floor.
 
 **Safety.** The entry is sent only if the [guard](bug-loss-9-earlier-release-on-old-copy.md) confirmed the process before
-the local cutover, and the entry follows the local recovery floor. A leader that has not applied a committed entry
-treats it as a possible commit entry. After a log comparison, the peer's messages are safe for these reasons:
+the local cutover, and the entry follows the local recovery floor. After a log comparison, the peer's messages are safe for these reasons:
 
 | Message | Reason |
 |---|---|
 | Vote, or request for one | Dropped up to the term floor |
 | Append, heartbeat, transfer of leadership | Dropped up to the term floor. A later term had an election |
 | Pre-vote, or request for one | It records nothing |
-| Response to an append or heartbeat | It describes the peer's present log, whose entries each had one leader |
+| Response to an append or heartbeat | Dropped [below the term floor](bug-loss-49-response-below-term-floor.md). Otherwise it describes the peer's present log, whose entries each had one leader |
 
-**What remains, by reasoning.** A leader of an earlier release still sends the entry. So does an upgraded leader that
-does not know yet that the entry has committed, because it may need that node to commit it. A frozen voter tells it with
-its reply to the pre-vote, so that hint must be lost too. The term floor then protects only replicas that do not recover.
+**A second case.** The first fix withheld only entries that the leader knew to be committed. In the simulation, a voter
+stored the commit entry and was cut off. The old copy later elected it, got the entry, and led the child's first term again.
 
-**Tried, and failed.** The term floor alone passed the script. With a restart of the upgraded voter that held the write,
-the seat was sold twice again.
+A leader now decodes the unapplied entries for such a process, and withholds a commit entry that is committed or of an
+earlier term. An uncommitted one of its own term is new to the process: Raft sends it again only after a response that the
+guard counts, and the guard counts none in a term that a successor had ended before the process started.
 
-**Test.** `TestOldCopyOfEarlierReleaseIsNotAppointedAgain`, with and without that restart.
+An uncommitted entry is sent if every majority includes such a process. With one such process, the shard has two voters,
+and no child commits without the leader's node ([LOSS-48](bug-loss-48-parked-entries-of-previous-process.md)). With several, or with a leader of an earlier release,
+two voters run an earlier release. They can hand each other the entry while no upgraded node runs, which is
+[what remains of LOSS-9](bug-loss-9-earlier-release-on-old-copy.md).
+
+**Not tried.** By reading, two interleavings may still deliver the entry. A repeat of it stays in the leader's send queue while
+the node changes copies. Or, of two voters, the upgraded one gets a child by snapshot while its parent does not learn of the commit.
+
+**Tried, and failed.**
+
+| Attempt | Result |
+|---|---|
+| The term floor alone | It passed the script. With a restart of the upgraded voter that held the write, the seat was sold twice again |
+| Withhold every commit entry | A cutover never ended after two nodes of 7744f2b lost power, with all three running (`TestCutoverCommitsAfterPowerLossOfMajorityOfEarlierRelease`) |
+| Withhold those of the leader's own term too | A new cutover waited for the third voter (`TestCutoverThatFollowsLogComparisonCommitsWithEarlierRelease`) |
+
+**Tests.** `TestOldCopyOfEarlierReleaseIsNotAppointedAgain` and `TestLeaderWithholdsCutoverThatItDoesNotKnowToBeCommitted`, each
+with and without a restart. On real processes, 7744f2b returned to an old copy after each of 40 splits, beside killed or paused
+upgraded nodes. No hold was lost, and the cluster was healthy again within 6 s. That run did not force the second case.
 
 **Cost.** A node of 7744f2b that misses a cutover copies the children over the network, if it or the parent's upgraded
-leader has restarted since.
+leader has restarted since. If the commit entry is then not known to be committed, the shard waits for the third voter.

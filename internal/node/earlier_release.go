@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -142,8 +143,11 @@ func (n *Node) deliverToReplica(r *replica.Replica, from ids.NodeID, message *pe
 // MayHaveForgottenEntry implements replica.Host. A frozen replica does not count as a confirmation
 // here, and a confirmation by recovery covers only the entries after its floor.
 func (h replicaHost) MayHaveForgottenEntry(peer ids.NodeID, shard ids.ShardID, index ids.Index) bool {
+	if !h.guardsEarlierRelease() {
+		return false
+	}
 	rollback := h.peerEpochs.getRollback(peer)
-	return rollback != nil && h.guardsEarlierRelease() &&
+	return rollback != nil &&
 		(!rollback.hasConfirmation(h.shared.Catalog, shard) || uint64(index) <= h.shared.Catalog.Get(shard).GetRecoveredThroughIndex())
 }
 
@@ -194,6 +198,8 @@ func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 	for _, shard := range n.shared.Catalog.Shards() {
 		rollback.isConfirmed[shard] = false
 	}
+	// The new guard would pass the parked messages of the previous process, which this one may have forgotten.
+	n.replicas.discardParked(peer)
 	p.mu.Lock() // Not earlier, because the catalog's lock comes first.
 	defer p.mu.Unlock()
 	if existing := p.rollbacks[peer]; existing == nil || existing.bootID != bootID {
@@ -277,7 +283,7 @@ func (p *peerEpochs) confirmCommit(requester *peerRollback, shard ids.ShardID) {
 func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Replica, view *replica.View) {
 	confirmShard := func() { rollback.confirmShard(r.ShardID()) }
 	switch {
-	case !raftgroup.HasQuorum(view.Shard, func(member *pb.Replica) bool { return member.ReplicaID() != r.ID() }):
+	case n.isInEveryMajority(view.Shard, r.ID()):
 		confirmShard()
 	case view.IsLeader:
 		r.CommitEmptyEntry(func() { n.peerEpochs.confirmCommit(rollback, r.ShardID()) })
@@ -292,6 +298,20 @@ func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Repl
 		n.replicas.sendToMembers(&statepb.Catalog{Shard: shard, ReplicaId: uint64(r.ID())},
 			&peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: rollback.nonce}})
 	}
+}
+
+// isInEveryMajority reports whether no majority lacks the local replica id, in applied or after any later
+// change of members in its log. The other voters may have applied a change whose commit it has not heard of.
+func (n *Node) isInEveryMajority(applied *pb.Shard, id ids.ReplicaID) bool {
+	hasOtherMajority := func(shard *pb.Shard) bool {
+		return shard.GetGeneration() >= applied.Generation &&
+			raftgroup.HasQuorum(shard, func(member *pb.Replica) bool { return member.ReplicaID() != id })
+	}
+	if hasOtherMajority(applied) {
+		return false
+	}
+	logged, err := replica.ListLoggedDescriptors(n.shared.Log.Group(applied.ShardID()), 0, math.MaxUint64)
+	return err == nil && !slices.ContainsFunc(logged, hasOtherMajority)
 }
 
 // observeLeaderConfirmation acts on message, which may be nil, if it answers requestLeaderConfirmation.

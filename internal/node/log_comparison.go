@@ -63,8 +63,10 @@ func (r *peerRollback) getComparison(shard ids.ShardID) logComparison {
 // permitsMessage excludes the terms in which the peer may have forgotten a vote, or entries that it appended as leader.
 func (c logComparison) permitsMessage(message *peerpb.Raft) bool {
 	switch raftpb.MessageType(message.Type) {
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgAppResp, raftpb.MsgHeartbeatResp:
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp:
 		return c.hasPassed
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeatResp: // A vote also forbids following the leader of an earlier term.
+		return c.hasPassed && ids.Term(message.Term) >= c.guard.VoteFloorTerm
 	default:
 		return c.hasPassed && ids.Term(message.Term) > c.guard.VoteFloorTerm
 	}

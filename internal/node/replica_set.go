@@ -168,7 +168,7 @@ func (s *replicaSet) handleUndeliverable(from ids.NodeID, message *peerpb.Replic
 		}
 		reply.Absence = &peerpb.Absence{Reason: peerpb.Absence_REASON_MISSING}
 	}
-	s.shared.Host.Send(from, reply)
+	s.shared.Host.Send(from, reply, reply.RecoveryReply.GetShard().GetReplicas()...)
 	return nil
 }
 
@@ -183,6 +183,12 @@ func (s *replicaSet) expireParked() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.parked.expire(now)
+}
+
+func (s *replicaSet) discardParked(sender ids.NodeID) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.parked.discardFrom(sender)
 }
 
 func (s *replicaSet) notifyPeerChange(node ids.NodeID) {

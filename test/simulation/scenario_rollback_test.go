@@ -1,9 +1,13 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -129,24 +133,43 @@ func TestChildFromSnapshotInheritsGuardAgainstEarlierRelease(t *testing.T) {
 	}, withFirstClusterVersion)
 }
 
-func TestOldCopyOfEarlierReleaseIsNotAppointedAgain(t *testing.T) {
-	runScenarios(t, map[string]bool{"log comparison": false, "recovery": true}, func(s *scenario, restartsFollower bool) {
-		s.installReleases(ids.MaxClusterVersion, s.follower, s.other)
-		returnToOriginal := s.leader.Migrate()
-		s.leader.Start()
-		s.waitForRecovery(s.leader, s.parentID)
-		s.RunFor(time.Second)
-		s.transferLeader(s.parentID, s.leader)
-		s.Network.Isolate(s.other)
-		split := s.completeSplit()
-		s.executeThrough(s.leader, NewPut(leftKey, "1"))
-		s.executeThrough(s.leader, NewPut(rightKey, "1"))
-
+// migrateLeader lets a copy of s.leader's disk lead the parent. startOriginal leaves the original running and isolated.
+func (s *scenario) migrateLeader() (startOriginal func()) {
+	returnToOriginal := s.leader.Migrate()
+	s.leader.Start()
+	s.waitForRecovery(s.leader, s.parentID)
+	s.RunFor(time.Second)
+	s.transferLeader(s.parentID, s.leader)
+	return func() {
 		returnToOriginal()
 		s.Network.Isolate(s.leader)
 		s.leader.Start()
 		s.RunFor(100 * time.Millisecond)
 		s.leader.Call(func(n *node.Node) { n.ConfirmDisk() }) // as the detector of 7744f2b does
+	}
+}
+
+// requireValuesOnEachMachine reads "1" from both children of split, with each machine as their leader.
+func (s *scenario) requireValuesOnEachMachine(split *pb.Split) {
+	for _, m := range s.Machines {
+		for _, child := range split.ListChildIDs() {
+			s.transferLeader(uint64(child), m)
+		}
+		s.requireValue(leftKey, "1")
+		s.requireValue(rightKey, "1")
+	}
+}
+
+func TestOldCopyOfEarlierReleaseIsNotAppointedAgain(t *testing.T) {
+	runScenarios(t, map[string]bool{"log comparison": false, "recovery": true}, func(s *scenario, restartsFollower bool) {
+		s.installReleases(ids.MaxClusterVersion, s.follower, s.other)
+		startOriginal := s.migrateLeader()
+		s.Network.Isolate(s.other)
+		split := s.completeSplit()
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.executeThrough(s.leader, NewPut(rightKey, "1"))
+
+		startOriginal()
 		s.Network.Heal()
 		s.Network.Isolate(s.other)
 		s.RunFor(5 * time.Second)
@@ -155,14 +178,135 @@ func TestOldCopyOfEarlierReleaseIsNotAppointedAgain(t *testing.T) {
 		}
 		s.Network.Heal()
 		s.RunFor(5 * time.Second)
-		for _, m := range s.Machines {
-			for _, child := range split.ListChildIDs() {
-				s.transferLeader(uint64(child), m)
-			}
-			s.requireValue(leftKey, "1")
-			s.requireValue(rightKey, "1")
-		}
+		s.requireValuesOnEachMachine(split)
 	}, withFirstClusterVersion)
+}
+
+func TestLeaderWithholdsCutoverThatItDoesNotKnowToBeCommitted(t *testing.T) {
+	runScenarios(t, map[string]bool{"log comparison": false, "recovery": true}, func(s *scenario, restartsOther bool) {
+		s.installReleases(ids.MaxClusterVersion, s.follower, s.other)
+		startOriginal := s.migrateLeader()
+		split, release := s.prepareSplit()
+		release()
+		s.waitForCommitIndex()
+		s.Network.Isolate(s.other)
+		s.waitForChildren(split)
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.executeThrough(s.leader, NewPut(rightKey, "1"))
+
+		raftMessages := s.Network.Drop(matchShards(s.parentID, split.LeftId, split.RightId).from(s.follower).and(isRaftMessage))
+		startOriginal()
+		s.Network.Heal()
+		if restartsOther {
+			s.other.InstallRelease(ids.MaxClusterVersion)
+		}
+		s.RunFor(5 * time.Second)
+		s.follower.InstallRelease(ids.MaxClusterVersion)
+		raftMessages.Release()
+		s.RunFor(5 * time.Second)
+		s.requireValuesOnEachMachine(split)
+	}, withFirstClusterVersion)
+}
+
+func TestCutoverCommitsAfterPowerLossOfMajorityOfEarlierRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.leader)
+		split, release := s.prepareSplit()
+		release()
+		s.waitForCommitIndex()
+		reboot(s.follower)
+		reboot(s.other)
+		s.RunFor(2 * time.Second)
+		s.startAll()
+		s.waitForChildren(split)
+		s.put(leftKey, "1")
+	}, withFirstClusterVersion)
+}
+
+func TestCutoverThatFollowsLogComparisonCommitsWithEarlierRelease(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
+		split, release := s.prepareSplit()
+		s.Network.Drop(matchShards(s.parentID).from(s.other).and(isRaftMessage))
+		preVotes := s.dropRaftMessages(s.follower, raftpb.MsgPreVote)
+		s.follower.InstallRelease(ids.ClusterVersion1)
+		// The election ends just after a query of the guard, so the cutover precedes the guard's next entry.
+		votes := s.Network.Hold(matchShards(s.parentID).ofType(raftpb.MsgVoteResp))
+		s.WaitUntil("the follower votes", func() bool { return len(votes.Packets) > 0 })
+		s.packets = nil
+		s.waitForPacket("the guard sends a query", matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+			return p.Message.Replica.RecoveryQuery != nil
+		}))
+		s.other.Kill()
+		votes.Release()
+		release()
+		s.waitForFailpoint(s.leader, "cutover.record.after")
+		preVotes.Release()
+		s.other.Start()
+		s.waitForChildren(split)
+	}, withFirstClusterVersion)
+}
+
+func TestParkedEntriesOfNewerCopyDoNotReachChild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower = s.ListFollowers(splitKey)[0]
+		s.other = s.follower
+		s.installReleases(ids.MaxClusterVersion, s.follower)
+		startOriginal := s.migrateLeader()
+		split, release := s.prepareSplit()
+		release()
+		commitIndex := s.waitForCommitIndex()
+		parentMessages := s.Network.Drop(matchShards(s.parentID).to(s.follower))
+		s.Network.Drop(isSnapshot)
+		s.RunFor(20 * time.Millisecond)
+		s.sendOnce(s.leader, NewPut(leftKey, "1"))
+		s.sendOnce(s.leader, NewPut(rightKey, "1"))
+		s.RunFor(20 * time.Millisecond)
+		s.True(slices.ContainsFunc(s.packets, matchChildren(split).and(func(p *Packet) bool {
+			return slices.ContainsFunc(p.Message.Replica.Raft.GetEntries(), func(entry *peerpb.Entry) bool { return entry.Index > commitIndex+1 })
+		})))
+
+		startOriginal()
+		// No replica has stored an entry of the children, so their first term may be led again.
+		delete(s.monitor.shards, ids.ShardID(split.LeftId))
+		delete(s.monitor.shards, ids.ShardID(split.RightId))
+		parentMessages.Release()
+		s.Network.Heal()
+		s.waitForChildren(split)
+		s.put(leftKey, "1")
+		s.put(rightKey, "1")
+		s.requireValuesOnEachMachine(split)
+	}, withFirstClusterVersion, withNodeCount(2), withUniformDisks)
+}
+
+func TestVoterThatMissedEndOfJointConsensusDoesNotCountOldCopy(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.other, s.follower = s.ListFollowers(splitKey)[0], s.AddMachine()
+		s.follower.InstallRelease(ids.MaxClusterVersion)
+		s.follower.Start()
+		s.installReleases(ids.MaxClusterVersion, s.other)
+		startOriginal := s.migrateLeader()
+		// s.other stores the third change, which leaves joint consensus, but does not learn of its commit.
+		changeIndexes := map[uint64]bool{}
+		laterMessages := s.Network.Drop(matchShards(s.parentID).to(s.other).and(func(p *Packet) bool {
+			if len(changeIndexes) == 3 {
+				return true
+			}
+			for _, entry := range p.Message.Replica.Raft.GetEntries() {
+				if isConfigurationChange(entry) {
+					changeIndexes[entry.Index] = true
+				}
+			}
+			return false
+		}))
+		s.moveReplica(s.parentID, &Machine{}, s.follower)
+		s.executeThrough(s.leader, NewPut(leftKey, "1"))
+		s.follower.Kill()
+		startOriginal()
+		laterMessages.Release()
+		s.Network.Heal()
+		s.requireReadWaitsForLeader(s.other)
+	}, withFirstClusterVersion, withNodeCount(2))
 }
 
 func TestRecoveringMajorityCatchesUpFromEarlierRelease(t *testing.T) {

@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3/raftpb"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/shard/raftgroup"
 )
 
 // canAcceptAppointment reports whether the parent applies its commit entry, at
@@ -26,18 +30,32 @@ func (r *Replica) isProvisional() bool {
 // accepts only while the parent has no leader, so heartbeats below the commit entry count too.
 func (g *group) mayRepeatAppointment(message *raftpb.Message) bool {
 	applied, isAppend := &g.replica.applied, message.GetType() == raftpb.MsgApp
-	var index ids.Index // the lowest that the commit entry may have
-	switch {
-	case applied.isFrozen():
-		endIndex := applied.Split.EndIndex
-		if isAppend && message.GetIndex() < endIndex || message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() < endIndex {
-			index = ids.Index(endIndex)
-		}
-	case isAppend: // Any committed entry that is not applied yet may be the commit entry.
-		first := max(applied.Entry.Index, ids.Index(message.GetIndex())) + 1
-		if first <= ids.Index(min(message.GetCommit(), message.GetIndex()+uint64(len(message.Entries)))) {
-			index = first
-		}
+	mayHaveForgotten := func(id ids.ReplicaID, index uint64) bool {
+		return g.replica.shared.Host.MayHaveForgottenEntry(g.findNode(id), g.replica.shardID, ids.Index(index))
 	}
-	return index != 0 && g.replica.shared.Host.MayHaveForgottenEntry(g.findNode(ids.ReplicaID(message.GetTo())), g.replica.shardID, index)
+	to := ids.ReplicaID(message.GetTo())
+	if applied.isFrozen() {
+		index := applied.Split.EndIndex
+		return (isAppend && message.GetIndex() < index || message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() < index) &&
+			mayHaveForgotten(to, index)
+	}
+	if !isAppend || !mayHaveForgotten(to, message.GetIndex()+1) {
+		return false
+	}
+	return slices.ContainsFunc(message.Entries, func(entry *raftpb.Entry) bool {
+		index := entry.GetIndex()
+		if ids.Index(index) <= applied.Entry.Index || !mayBeCommitEntry(entry) || !mayHaveForgotten(to, index) {
+			return false
+		}
+		// The leader of an earlier term may have committed it. If every majority includes such a node, the entry
+		// must be sent: then no child can commit without this node, or several voters run an earlier release (LOSS-9).
+		return index <= message.GetCommit() || entry.GetTerm() < message.GetTerm() &&
+			raftgroup.HasQuorum(applied.Shard, func(member *pb.Replica) bool { return !mayHaveForgotten(member.ReplicaID(), index) })
+	})
+}
+
+// mayBeCommitEntry reports whether entry holds a SplitCommit, which has no effect after an abort, or does not decode.
+func mayBeCommitEntry(entry *raftpb.Entry) bool {
+	_, control, _, err := decodeLoggedEntry(entry)
+	return err != nil || control.GetSplitCommit() != nil
 }

@@ -14,8 +14,22 @@ import (
 // A logged change has no effect if it has lost a race with a split. That cannot happen to one that adds
 // or drops a voter: the mover proposes it only during a move, with every earlier control entry applied.
 func FindCommittedVoters(log *raftlog.Group, applied *pb.Shard, after, commit ids.Index) (*pb.Shard, error) {
+	logged, err := ListLoggedDescriptors(log, after, commit)
+	if err != nil {
+		return nil, err
+	}
 	shard := applied
-	for _, index := range log.ListChanges(after, commit) {
+	for _, next := range logged {
+		if next.GetGeneration() > shard.Generation && !slices.Equal(listVoterIDs(next), listVoterIDs(shard)) {
+			shard = next
+		}
+	}
+	return shard, nil
+}
+
+// ListLoggedDescriptors returns the descriptor, or nil, of each change of members in (after, through]. It may read the disk.
+func ListLoggedDescriptors(log *raftlog.Group, after, through ids.Index) (descriptors []*pb.Shard, _ error) {
+	for _, index := range log.ListChanges(after, through) {
 		entries, err := log.Entries(uint64(index), uint64(index)+1, 0)
 		if err != nil {
 			return nil, err
@@ -24,11 +38,9 @@ func FindCommittedVoters(log *raftlog.Group, applied *pb.Shard, after, commit id
 		if err != nil {
 			return nil, err
 		}
-		if next := control.GetMembership(); next.GetGeneration() > shard.Generation && !slices.Equal(listVoterIDs(next), listVoterIDs(shard)) {
-			shard = next
-		}
+		descriptors = append(descriptors, control.GetMembership())
 	}
-	return shard, nil
+	return descriptors, nil
 }
 
 func listVoterIDs(shard *pb.Shard) (voterIDs []ids.ReplicaID) {
