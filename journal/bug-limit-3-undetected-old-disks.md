@@ -65,6 +65,9 @@ possible.** Its disk, flags and machine name no other node, and it has no messag
 cluster that restarts, which must serve: at once after a process restart, and after some bounded wait otherwise. A
 partition can outlast any such wait. Only giving up unattended restarts of such clusters would exclude it.
 
+That test passed for a while by accident. The simulation delivered packets that were in flight before the partition to the
+copy's new process, so a member did reach it. The test now starts the copy after they have arrived.
+
 ## An old copy beside replicas that never heard from the newer one: fixed
 
 **How it showed.** On real processes, node 2 moved to another machine. While it was stopped, node 4 replaced node 3.
@@ -94,6 +97,13 @@ descriptor G, or all of G's other voters.
    the epoch, and the message carries it. A child has its parent's members, and the epochs belong to the node.
 
 Earlier releases ignore the field and send none, so the argument holds only for moves and elections among upgraded nodes.
+`TestKnownBugReplicaAddedByEarlierReleaseAcceptsOldCopy` shows the rest. **No complete fix is possible.** The other two voters may return to 729ebc2
+after the copy has stopped. The added replica then hears only from nodes that send it no epoch, whether or not a newer copy has
+run, and without a newer copy the two must serve. Recovering at each start beside 729ebc2 would cover only a
+copy that has seen that release, and would make such a restart wait for a third voter. It was not tried.
+
+The recovery reply of a damaged or pending replica carried no epochs at first. A restored node that recovered from it accepted
+an old copy (`TestRecoveryReplyOfDamagedReplicaRelaysEpochs`). It now carries them.
 
 **Rejected, by reasoning.** Sending the epochs only to a new learner misses a copy that starts between the snapshot and
 the promotion. Making recovery wait for learners would let a failed learner stop a shard after a power loss.

@@ -27,7 +27,7 @@ process for a shard after one of five events:
   holds every earlier write, and has forgotten nothing since. It refuses any candidate with a forgotten vote.
 - The voter's own replica is recovering, and gets its floor from replies that follow the notice. Whatever the node forgot,
   another voter recorded, so the floor covers it.
-- No majority exists without the voter, which therefore holds every write.
+- No majority exists without the voter, [in any logged configuration](bug-loss-47-guard-trusts-applied-members.md). It therefore holds every write.
 - The voter's replica is frozen, and so holds the shard's last write. Its children do not inherit this.
 - Every other voter has replied, and [the voter's log or the node's is the longest](bug-hang-34-power-loss-after-first-upgrade.md).
   Children do not inherit this either.
@@ -42,6 +42,9 @@ down, so no code of this release runs. It could act only earlier, by stopping th
 they must form one while the first node of an upgrade restarts, and after a rollback.
 
 Two processes of 7744f2b that run at the same time as one node are not told apart either: one can answer the ping for the other's connection.
+`TestKnownBugEarlierReleaseThatRunsOnTwoCopiesLosesWrite` shows a simpler case, which the proof above does not cover. The first process is paused while its copy
+acknowledges a write, and a voter that never hears from the copy still counts the first. Upgraded voters could count a process only once they
+agree on its boot ID. That needs a new field in their replies, leaves the case of the pings, and has not been tried.
 
 ## Options rejected, by reasoning
 

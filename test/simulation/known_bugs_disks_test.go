@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -43,8 +44,52 @@ func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {
 	s.growFromOneNode()
 	returnToOriginal()
 	s.Network.Isolate(s.leader)
+	s.RunFor(maxLinkDelay) // A packet that is in flight would reach the next process.
 	s.leader.Start()
 	s.expectLostWrite("LIMIT-3", s.leader)
+}
+
+func TestKnownBugReplicaAddedByEarlierReleaseAcceptsOldCopy(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
+	s.Network.Drop(func(p *Packet) bool { // s.leader and s.other relay no epochs, like 729ebc2.
+		if p.From == s.leader || p.From == s.other {
+			message := p.Message.CloneVT()
+			message.MemberEpochs = nil
+			p.data, _ = message.MarshalVT() // cannot fail
+		}
+		return false
+	})
+	returnToOriginal := s.follower.Migrate()
+	s.Network.Block(s.follower, s.spare)
+	s.follower.Start()
+	s.waitForRecovery(s.follower, s.parentID)
+	s.moveReplica(s.parentID, s.other, s.spare)
+	s.waitForParentDeletion(s.other)
+	s.other.Kill()
+	s.loseWriteOfFollower(s.spare, returnToOriginal)
+	s.expectLostWrite("LIMIT-3", s.spare)
+}
+
+func TestKnownBugEarlierReleaseThatRunsOnTwoCopiesLosesWrite(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withFirstClusterVersion})
+	s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
+	s.RunFor(time.Second)
+	resume := s.follower.Pause()
+	// The newer copy takes over the address, and does not reach s.other.
+	newer := s.AddMachine()
+	newer.Name, newer.Disk, newer.MaxClusterVersion = s.follower.Name, s.follower.Disk.Clone(), ids.ClusterVersion1
+	s.follower.ID = 0
+	s.Network.Block(newer, s.other)
+	newer.Start()
+	s.RunFor(time.Second)
+	newer.Call(func(n *node.Node) { n.ConfirmDisk() }) // 7744f2b needs only the leader's reply.
+	s.RunFor(time.Second)
+	s.loseWriteOfFollower(s.other, func() {
+		newer.Kill()
+		s.follower.ID, newer.ID = newer.ID, 0
+		resume()
+	})
+	s.expectLostWrite("LOSS-9", s.other)
 }
 
 func TestKnownBugMajorityOfEarlierReleaseAcceptsOldCopy(t *testing.T) {
