@@ -14,4 +14,14 @@
 
 **Cost.** One catalog record for each replica and disk epoch.
 
-**Still open.** A replica that stops as damaged within 1 s of its recovery or snapshot has not stored the epoch, so its children recover, and wait for a voter that fails meanwhile. `TestKnownBugCrashAndDamageRightAfterRecoveryLeaveChildrenRecovering` shows that, and passes if the crash comes 2 s later. Storing the epoch when a running replica stops was tried and removed: it does not cover a crash, and no test failed without it. A fix must store the epoch with the record that ends the recovery or creates the replica, when the replica may not yet have applied its recovered index.
+## Damage right after a recovery or snapshot
+
+A replica that stopped as damaged within that second had not stored the epoch. Storing it when a running replica stops was tried and removed: it does not cover a crash.
+
+**Fix.** The record that ends a recovery now holds the epoch, unless the unapplied entries up to the recovered index include a split's commit entry. The record of a snapshot's replica holds it if the node has never held the shard. A rebuilt replica keeps that of its old record.
+
+**Why it may vote.** A log that has reached the floor holds every entry that committed before the recovery. An applied commit entry has frozen the record, which clears the epoch, and the search finds an unapplied one. An entry that cannot be read counts as one. So this is the same test, on the log instead of the store. For a snapshot, the ancestor that shows that the disk has forgotten none of its descendants shows it for the shard's descendants too. A rebuild that keeps the Raft state forgets nothing.
+
+**Tests.** `TestChildrenVoteAfterDamageRightAfterRecoveryOrSnapshot`, formerly an expected failure, fails without the fix. `TestRecoverySearchesUnappliedEntriesForCutover` fails without the search.
+
+**Cost.** A recovery ends only after it has read its unapplied entries once, 1 MiB in each batch of the Raft queue. The replica acknowledges and votes meanwhile, but does not campaign.

@@ -157,9 +157,11 @@ func (s *replicaSet) create(installation *replica.Installation, id ids.ReplicaID
 		record := &statepb.Catalog{
 			State: statepb.Catalog_STATE_ACTIVE, Shard: state.Shard, ReplicaId: uint64(id),
 			Directory: installation.Name, Recovering: !s.hasNeverHeldLocked(batch, state.Shard, recorded),
+			MissedCutoverEpoch: batch.GetIdentity().DiskEpoch, // Create clears that of a recovering replica.
 		}
 		if old := batch.Get(shard); s.keepsRaftState(old, id, state.Entry.Index) {
 			record.Recovering, record.VoteFloorTerm, record.RecoveredThroughIndex = old.Recovering, old.VoteFloorTerm, old.RecoveredThroughIndex
+			record.MissedCutoverEpoch = old.MissedCutoverEpoch
 		}
 		batch.Create(record, state.Entry)
 	})

@@ -9,10 +9,11 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
-	"github.com/finchline/splitkv/test/knownbugs"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 func TestReplicaRebuiltFromSnapshotKeepsItsVote(t *testing.T) {
@@ -281,7 +282,7 @@ func TestRecoveryReplyNamesVotersThatAreNotApplied(t *testing.T) {
 }
 
 func (s *scenario) startWithUnreadableParent() {
-	s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
+	s.injectErrors(fmt.Sprintf("^read .*/stores/%d-", s.parentID), syscall.EIO, s.follower)
 	s.follower.Start()
 }
 
@@ -330,18 +331,94 @@ func (s *scenario) rebootAndRecoverFollower() {
 	s.WaitUntil("the parent has recovered", func() bool { return !isRecovering() })
 }
 
-func TestKnownBugCrashAndDamageRightAfterRecoveryLeaveChildrenRecovering(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, nil)
-	rightID := s.installChildrenAfterVoterFails(func(s *scenario) {
-		s.rebootAndRecoverFollower()
-		s.put(leftKey, "1")
-		s.RunFor(100 * time.Millisecond) // the end of the recovery becomes durable
-		s.follower.Kill()
-		s.startWithUnreadableParent()
+func TestChildrenVoteAfterDamageRightAfterRecoveryOrSnapshot(t *testing.T) {
+	runScenarios(t, map[string]func(*scenario){
+		"recovery": (*scenario).rebootAndRecoverFollower,
+		"snapshot": func(s *scenario) {
+			s.RunFor(2 * time.Second)
+			s.makeUnreadable(s.parentID, s.follower)
+			s.waitForFailpoint(s.follower, "snapshot.install.after")
+		},
+	}, func(s *scenario, restoreParent func(*scenario)) {
+		restoreParent(s)
+		rightID := s.installChildrenAfterVoterFails(func(s *scenario) {
+			s.put(leftKey, "1")
+			s.RunFor(100 * time.Millisecond) // the end of the recovery becomes durable
+			s.follower.Kill()
+			s.startWithUnreadableParent()
+		})
+		s.Empty(s.findUnavailableReason(s.follower, rightID))
+		s.put(rightKey, "2")
 	})
-	reason := s.findUnavailableReason(s.follower, rightID)
-	knownbugs.ExpectFailure(t, "HANG-31", reason != "", fmt.Sprintf("the child's unavailable reason is %q", reason))
+}
+
+func TestRecoverySearchesUnappliedEntriesForCutover(t *testing.T) {
+	runScenarios(t, map[string]bool{"writes": false, "writes and cutover": true}, func(s *scenario, hasCutover bool) {
+		reboot(s.follower)
+		for range 3 { // more than one step of the search reads
+			s.put(leftKey, strings.Repeat("x", 600<<10))
+		}
+		if hasCutover {
+			s.completeSplit()
+		}
+		release := s.follower.Stall("apply.before")
+		s.follower.Start()
+		s.waitForRecovery(s.follower, s.parentID)
+		s.RunFor(2 * time.Second)
+		records, err := catalog.Load(s.openLogCopy(s.follower), ids.MaxClusterVersion)
+		s.NoError(err)
+		record := records.Get(ids.ShardID(s.parentID))
+		s.False(record.Recovering || record.IsFrozen())
+		s.Equal(hasCutover, record.MissedCutoverEpoch == 0)
+		release()
+	})
+}
+
+func TestConfirmDiskKeepsWriteOfChildWhoseCutKeepsFailing(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower.Stall("child.mark_active.before")
+		split := s.completeSplit()
+		s.RunFor(time.Second)
+		reboot(s.other)
+		s.put(rightKey, "1")
+		s.leader.Kill()
+		s.follower.Kill()
+		s.Equal(statepb.Catalog_STATE_PENDING, s.readCatalogState(s.follower, split.RightId))
+		s.follower.stalls = nil
+		s.injectErrors(fmt.Sprintf("^mkdir .*/%d-0", split.RightId), syscall.EROFS, s.follower)
+		s.follower.Start()
+		s.other.Start()
+		s.RunFor(time.Second)
+		s.other.Call(func(n *node.Node) { n.ConfirmDisk() })
+		s.RunFor(time.Second)
+		s.Contains(s.findUnavailableReason(s.other, split.RightId), "is catching up")
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+		s.requireValue(rightKey, "1")
+	})
+}
+
+func TestRecoveryReplyOfDamagedReplicaRelaysEpochs(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.RunFor(time.Second)
+		backup := s.other.Disk.Clone()
+		returnToOriginal := s.follower.Migrate()
+		s.follower.Start()
+		s.waitForRecovery(s.follower, s.parentID)
+		s.Network.Drop(isSnapshot)
+		s.makeUnreadable(s.parentID, s.leader)
+
+		// Only that reply can tell s.other the newer copy's epoch again.
+		s.Network.Drop(matchShards(uint64(ids.SystemShard)))
+		s.Network.Block(s.leader, s.follower)
+		returnToOriginal()
+		s.other.RestoreDisk(backup)
+		s.RunFor(maxLinkDelay)
+		s.other.Start()
+		s.RunFor(time.Second)
+		s.follower.Start()
+		s.RunFor(2 * time.Second)
+		s.Contains(s.findUnavailableReason(s.follower, s.parentID), "a newer copy of this data directory has run")
+	})
 }
 
 func TestReplayThatBuildsOneChildDoesNotVerifySplit(t *testing.T) {

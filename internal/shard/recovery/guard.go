@@ -187,14 +187,21 @@ func (g *Guard) setFloor(term ids.Term) (minTerm ids.Term) {
 	return minTerm
 }
 
-// Finish ends the recovery if a log that ends at last has reached the floor.
-// The replica must then store VoteFloorTerm before it votes.
-func (g *Guard) Finish(last ids.EntryID) (floorIndex ids.Index, hasEnded bool) {
+// GetReachedFloor returns the floor's index, if a recovery runs and a log that ends at last has reached the floor.
+func (g *Guard) GetReachedFloor(last ids.EntryID) (floorIndex ids.Index, isReached bool) {
 	if !g.IsActive() || g.floor == nil || last.Less(*g.floor) {
 		return 0, false
 	}
-	g.reason = ""
 	return g.floor.Index, true
+}
+
+// Finish ends the recovery if a log that ends at last has reached the floor.
+// The replica must then store VoteFloorTerm before it votes.
+func (g *Guard) Finish(last ids.EntryID) (floorIndex ids.Index, hasEnded bool) {
+	if floorIndex, hasEnded = g.GetReachedFloor(last); hasEnded {
+		g.reason = ""
+	}
+	return floorIndex, hasEnded
 }
 
 // PermitMessage reports whether Raft may see message, which it may change.

@@ -14,13 +14,19 @@ import (
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
-const recoveryQueryTicks = 4
+const (
+	recoveryQueryTicks = 4
+	// maxCutoverScanBytes bounds the entries that one call of finishIfCaughtUp reads.
+	maxCutoverScanBytes = 1 << 20
+)
 
 // recoveryDriver sends the queries of a recovery.Guard, stores its results, and answers those of other replicas.
 type recoveryDriver struct {
 	replica *Replica
 	guard   recovery.Guard
 	ticks   int
+	// scannedIndex is the index through which this recovery has found no unapplied commit entry of a split.
+	scannedIndex ids.Index
 	// floorCallbacks holds those of RenewRecoveryFloor, by request ID.
 	floorCallbacks map[uint64]func()
 }
@@ -39,6 +45,7 @@ func (c *recoveryDriver) start(record *statepb.Catalog) {
 	r := c.replica
 	c.guard.Self, c.guard.Node, c.guard.VoteFloorTerm = r.id, r.shared.NodeID, ids.Term(record.VoteFloorTerm)
 	if record.Recovering {
+		c.scannedIndex = 0
 		c.guard.Begin(r.shared.Runtime.Uint64(), r.applied.Shard)
 		c.evaluate()
 		c.query()
@@ -191,15 +198,31 @@ func (c *recoveryDriver) finishIfCaughtUp() {
 	if !c.isActive() {
 		return
 	}
-	floorIndex, hasEnded := c.guard.Finish(r.group.log.LastEntry())
-	if !hasEnded {
+	last := r.group.log.LastEntry()
+	floorIndex, isReached := c.guard.GetReachedFloor(last)
+	if !isReached {
 		return
 	}
+	// The log now holds any cutover that preceded the recovery. Without one, the disk has forgotten no descendant.
+	recoveredIndex := max(floorIndex, ids.Index(r.shared.Catalog.Get(r.shardID).RecoveredThroughIndex))
+	through, mayHoldCutover := min(recoveredIndex, last.Index), false
+	if c.scannedIndex = max(c.scannedIndex, r.applied.Entry.Index); c.scannedIndex < through {
+		entries, err := r.group.log.Entries(uint64(c.scannedIndex)+1, uint64(through)+1, maxCutoverScanBytes)
+		mayHoldCutover = err != nil || slices.ContainsFunc(entries, mayBeCommitEntry)
+		if c.scannedIndex += ids.Index(len(entries)); c.scannedIndex < through && !mayHoldCutover {
+			r.post(func() {}) // The next batch continues.
+			return
+		}
+	}
+	c.guard.Finish(last)
 	r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
 		batch.Edit(r.shardID, func(record *statepb.Catalog) {
 			record.Recovering = false
 			record.VoteFloorTerm = uint64(c.guard.VoteFloorTerm)
-			record.RecoveredThroughIndex = max(record.RecoveredThroughIndex, uint64(floorIndex))
+			record.RecoveredThroughIndex = uint64(recoveredIndex)
+			if !mayHoldCutover {
+				record.MissedCutoverEpoch = batch.GetIdentity().DiskEpoch
+			}
 		})
 	})
 }
