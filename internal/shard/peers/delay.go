@@ -1,6 +1,7 @@
 package peers
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -21,9 +22,8 @@ const (
 // roundTrips separates a peer's queueing delay from its distance, as LEDBAT does.
 type roundTrips struct {
 	base, baseExpiry time.Duration
-	// slowSince is when replies began to exceed promptReplyTimeout, or zero. Carried
-	// pings do not count, because they wait behind entries.
-	slowSince time.Duration
+	// The first and the last reply that exceeded promptReplyTimeout since the last prompt one, or zero.
+	slowSince, lastSlowTime time.Duration
 	// queueingDelay is a moving average of the round trips' excess over base.
 	queueingDelay time.Duration
 }
@@ -37,17 +37,18 @@ func (r *roundTrips) addSample(sent, received time.Duration) {
 	r.queueingDelay += (min(roundTrip-r.base, pingInterval) - r.queueingDelay) / 2
 }
 
-func (r *roundTrips) observeUncarried(roundTrip, received time.Duration) {
+// observeReply ignores a late reply if it was carried, because it may have waited behind entries.
+func (r *roundTrips) observeReply(roundTrip, received time.Duration, isCarried bool) {
 	if roundTrip < promptReplyTimeout {
-		r.slowSince = 0
-	} else if r.slowSince == 0 {
-		r.slowSince = received
+		r.slowSince, r.lastSlowTime = 0, 0
+	} else if !isCarried {
+		r.slowSince, r.lastSlowTime = cmp.Or(r.slowSince, received), received
 	}
 }
 
-// isSlow is false during the burst of late replies that ends a stall.
+// isSlow requires recent late replies, and more than the burst that ends a stall.
 func (r *roundTrips) isSlow(now time.Duration) bool {
-	return r.slowSince != 0 && now-r.slowSince >= roundRetryDelay
+	return r.lastSlowTime-r.slowSince >= roundRetryDelay && now-r.lastSlowTime < silenceTimeout
 }
 
 // GetQueueingDelay returns how long this node's pings wait for a core or a

@@ -165,9 +165,7 @@ func (t *Tracker) receive(from ids.NodeID, ping *peerpb.Ping, isCarried bool) {
 func (t *Tracker) receiveReplyLocked(from ids.NodeID, p *peer, ping *peerpb.Ping, isCarried bool) {
 	wall, sent, received := ids.Timestamp(ping.WallMicros), time.Duration(ping.SentNanos), t.Runtime.Elapsed()
 	roundTrip := max(received-sent-time.Duration(ping.HeldNanos), 0)
-	if !isCarried {
-		p.roundTrips.observeUncarried(roundTrip, received)
-	}
+	p.roundTrips.observeReply(roundTrip, received, isCarried)
 	// The averages and medians of round trips count samples. At the rate of confirmations, they would follow every burst.
 	if index, found := t.findRoundLocked(sent); !found || !t.rounds[index].isConfirmation {
 		p.roundTrips.addSample(received-roundTrip, received)

@@ -394,3 +394,32 @@ func TestConfirmationOnQueueingNetworkOutvotesFastClock(t *testing.T) {
 	n.runFor(roundTimeout)
 	require.Equal(t, confirmationCount, confirmedCount)
 }
+
+func TestVoterThatWasSlowEarlierOutvotesFastClock(t *testing.T) {
+	const lateRoundTrip = 900 * time.Millisecond
+	for name, variant := range map[string]struct{ lateDuration, carriedRoundTrip, carriedDuration time.Duration }{
+		"pause":               {0, lateRoundTrip, 500 * time.Millisecond},
+		"link that recovered": {time.Second, networkStep, 100 * time.Millisecond},
+		"queue of entries":    {time.Second, lateRoundTrip, 3 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newDelayedNetwork()
+			receiveReplies := func(isCarried bool, roundTrip, duration time.Duration) {
+				for range 1 + duration/networkStep {
+					n.clock.elapsed += networkStep
+					n.deliverNext()
+					n.receive(3, &peerpb.Ping{
+						IsReply: true, RequesterBootId: 1, SentNanos: int64(n.clock.elapsed - roundTrip), WallMicros: int64(n.getTrueTime()),
+					}, isCarried)
+				}
+			}
+			receiveReplies(true, networkStep, 100*time.Millisecond)
+			receiveReplies(false, lateRoundTrip, variant.lateDuration)
+			receiveReplies(true, variant.carriedRoundTrip, variant.carriedDuration)
+
+			n.skews[2], n.replyDelays[3] = time.Hour, networkStep
+			_, confirmedTime := n.confirmTime(t)
+			require.Less(t, confirmedTime.Sub(n.getTrueTime()).Abs(), ClockTolerance)
+		})
+	}
+}

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
 	"github.com/finchline/splitkv/internal/shard/peers"
@@ -146,13 +148,22 @@ func (g *clockGate) startTimeCheck() {
 	}
 }
 
+// hasOtherVoters reports whether a confirmation for shard must be repeated. Its round
+// may not have waited for a voter that has left, and has set no bounds for the present voters.
+func (g *clockGate) hasOtherVoters(shard *pb.Shard) bool {
+	current := g.leader.replica.applied.Shard
+	return current != shard && !slices.Equal(peers.AppendVoterNodes(nil, current), peers.AppendVoterNodes(nil, shard))
+}
+
 func (g *clockGate) confirmReads() {
-	l := g.leader
+	l, shard := g.leader, g.leader.replica.applied.Shard
 	g.isCheckingDisagreement, g.hasNewDisagreement = true, false
-	l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(confirmedTime ids.Timestamp) {
+	l.shared.Peers.ConfirmTime(shard, func(confirmedTime ids.Timestamp) {
 		l.replica.post(func() {
 			g.isCheckingDisagreement, l.now = false, l.shared.Runtime.Elapsed()
-			if confirmedTime == 0 {
+			if g.hasOtherVoters(shard) {
+				g.hasNewDisagreement = true
+			} else if confirmedTime == 0 {
 				// Only a confirmation ends the disagreement, so the waiting reads cannot be served.
 				g.hasNewDisagreement = true
 				l.reject(stalled, l.reads.removeConfirmed()...)
@@ -163,10 +174,14 @@ func (g *clockGate) confirmReads() {
 
 func (g *clockGate) confirmWrites() {
 	g.checkCount, g.hasNewWrites = g.checkCount+1, false
-	l, checkNumber := g.leader, g.checkCount
+	l, shard, checkNumber := g.leader, g.leader.replica.applied.Shard, g.checkCount
 	var stamp time.Duration
-	stamp = l.shared.Peers.ConfirmTime(l.replica.applied.Shard, func(confirmedTime ids.Timestamp) {
+	stamp = l.shared.Peers.ConfirmTime(shard, func(confirmedTime ids.Timestamp) {
 		l.replica.post(func() {
+			if g.hasOtherVoters(shard) {
+				g.hasNewWrites = true
+				return
+			}
 			calls := removeCheckedCalls(g.waiting, checkNumber)
 			if l.now = l.shared.Runtime.Elapsed(); confirmedTime == 0 {
 				l.reject(stalled, calls...)

@@ -1,0 +1,25 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+func TestFastClockDoesNotExtendTTLAtEndOfMove(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		const ttl = time.Second
+		s.follower.SetClockOffset(time.Hour)
+		s.startObservedMove(leaveJointChange)
+		releaseApply := s.leader.Stall("apply.before")
+		s.Network.Drop(func(p *Packet) bool { return p.From == s.other })
+		write := s.sendOnce(s.leader, newPutIfAbsent(seatKey, "held", ttl))
+		s.RunFor(20 * time.Millisecond)
+		releaseApply()
+
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
+		s.RunFor(ttl + maxExpiryDelay)
+		s.Zero(s.get(seatKey).Version)
+	}, withNodeCount(4), withUniformDisks)
+}
