@@ -8,7 +8,7 @@
 
 **Fix.** At cluster version 1, the command also asks each live node for its replicas that cannot vote, and waits for those that are voters. Doing that in the node was rejected, because the endpoint may itself run 7744f2b.
 
-**What failed.** The first version also waited for a node that it could not ask, and so never returned behind a load balancer (the model tester `links`, `status-wait-needs-every-address.sh`). Such a node is now skipped, so the bug remains where neither the node nor an upgraded endpoint can be dialed. Only that script covers this.
+**What failed.** The first version also waited for a node that it could not ask, and so never returned behind a load balancer (the model tester `links`, `status-wait-needs-every-address.sh`). Such a node is now skipped [after 7 s](bug-tool-21-wait-ignores-hung-node.md), so the bug remains where neither the node nor an upgraded endpoint can be dialed. Only that script covers this.
 
 **Test.** `TestStatusWaitsForDamagedVoterUnderReleasedLeader` fails without the fix. Both scripts pass.
 

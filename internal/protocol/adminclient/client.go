@@ -146,7 +146,7 @@ func (c *Client) getExpectedIdentity() rpc.Identity {
 }
 
 // selectEndpoint returns the index of the first endpoint that connects to the expected node.
-// One that is cut off from the system shard is used only if no other is known to reach it.
+// One that is cut off from the system shard, or in no cluster, is used only if no other is known to reach it.
 func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	if origin := c.origin; c.pin.GetClusterID() == "" {
 		if err := c.pin.Discover(ctx, origin.options.Endpoints, origin.identifyEndpoint); err != nil {
@@ -208,7 +208,7 @@ func (c *Client) connect(ctx context.Context, index int) (isCutOff bool, err err
 	node, err := getNode(ctx, endpoint)
 	err = cmp.Or(err, getIdentity(node).CheckExpected(c.getExpectedIdentity()))
 	endpoint.isIdentified.Store(err == nil)
-	return node.GetCutOff(), err
+	return node != nil && (node.CutOff || node.ClusterId == ""), err
 }
 
 func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity, error) {

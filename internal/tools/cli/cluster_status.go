@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
@@ -61,7 +62,7 @@ func getClusterStatus(
 	}
 	progress := newProgressPrinter(command)
 	defer progress.clear()
-	start := time.Now()
+	start, checker := time.Now(), voterChecker{admin: admin}
 	err = adminclient.Poll(command.Context(), func() (bool, error) {
 		elapsed := time.Since(start)
 		if cluster, err = admin.GetCluster(command.Context(), request); err != nil {
@@ -74,8 +75,8 @@ func getClusterStatus(
 		if reason == "" && float64(cluster.ShardStatusAgeSeconds) > elapsed.Seconds() {
 			reason = "some shards' reports may predate this command"
 		}
-		if reason == "" && ids.DecodeClusterVersion(cluster.ClusterVersion) == 1 {
-			if err := checkOwnReportsOfVoters(command.Context(), admin, cluster); err != nil {
+		if reason == "" {
+			if err := checker.checkOwnReports(command.Context(), cluster, start.Add(elapsed)); err != nil {
 				reason = describeError(err)
 			}
 		}
@@ -87,13 +88,22 @@ func getClusterStatus(
 	return cluster, err
 }
 
-// checkOwnReportsOfVoters asks each live node whether its voters can vote. A leader
-// of cluster version 1 takes a silent follower on a live node for current.
-func checkOwnReportsOfVoters(ctx context.Context, admin *adminclient.Client, cluster *pb.GetClusterResponse) error {
+// failureDetectionDelay exceeds the time for which a leader counts a silent node as live.
+const failureDetectionDelay = 7 * time.Second
+
+type voterChecker struct {
+	admin *adminclient.Client
+	// silenceStarts maps the ID of each node that does not answer to the time.Time of its first failure.
+	silenceStarts sync.Map
+}
+
+// checkOwnReports asks each live node whether its voters can vote. A leader takes a silent follower for current until it
+// suspects the node, and at cluster version 1 for as long as the node is live. cluster was requested at statusTime.
+func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClusterResponse, statusTime time.Time) error {
 	const maxConcurrentQueries = 64
 	checkNode := func(node *pb.GetNodeResponse) error {
 		for _, replica := range node.UnavailableReplicas {
-			shard, err := getShard(ctx, admin, &pb.ListShardsRequest{ShardId: replica.Route.GetShard().GetId()})
+			shard, err := getShard(ctx, c.admin, &pb.ListShardsRequest{ShardId: replica.Route.GetShard().GetId()})
 			if err != nil && status.Code(err) != codes.NotFound {
 				return err
 			}
@@ -110,12 +120,20 @@ func checkOwnReportsOfVoters(ctx context.Context, admin *adminclient.Client, clu
 			continue
 		}
 		queries.Go(func() (err error) {
-			// Behind a load balancer, an earlier release cannot be asked. Its leaders' reports are then all that is known.
-			_ = connectToNode(ctx, admin, node.Node, func(_, _ *adminclient.Client, description *pb.GetNodeResponse) error {
+			connectErr := connectToNode(ctx, c.admin, node.Node, func(_, _ *adminclient.Client, description *pb.GetNodeResponse) error {
 				err = checkNode(description)
 				return nil
 			})
-			return err
+			if connectErr == nil {
+				c.silenceStarts.Delete(node.Node.Id)
+				return err
+			}
+			// Behind a load balancer, an earlier release cannot be asked. A later status tells it from a node that has hung.
+			silenceStart, _ := c.silenceStarts.LoadOrStore(node.Node.Id, time.Now())
+			if statusTime.Sub(silenceStart.(time.Time)).Seconds()-float64(cluster.ShardStatusAgeSeconds) < failureDetectionDelay.Seconds() {
+				return fmt.Errorf("node %d does not answer: %s", node.Node.Id, describeError(connectErr))
+			}
+			return nil
 		})
 	}
 	return queries.Wait()

@@ -1,0 +1,66 @@
+package cli
+
+import (
+	"context"
+	"net"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/protocol/adminclient"
+)
+
+// fakeAdminNode is node 1 of clusterID, or in no cluster if that is empty. It reaches no other node.
+type fakeAdminNode struct {
+	pb.UnimplementedAdminServer
+	clusterID string
+}
+
+func (n fakeAdminNode) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
+	if request.NodeId != 0 {
+		return nil, status.Errorf(codes.Unavailable, "node %d did not describe itself", request.NodeId)
+	}
+	return &pb.GetNodeResponse{ClusterId: n.clusterID, Node: &pb.Node{Id: 1}}, nil
+}
+
+func startFakeAdminNode(t *testing.T, clusterID string) (address string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	server := grpc.NewServer()
+	pb.RegisterAdminServer(server, fakeAdminNode{clusterID: clusterID})
+	go func() { _ = server.Serve(listener) }() // It fails only after Stop.
+	t.Cleanup(server.Stop)
+	return listener.Addr().String()
+}
+
+func newAdminClient(t *testing.T, endpoints ...string) *adminclient.Client {
+	admin, err := adminclient.New(adminclient.Options{Endpoints: endpoints, DialTimeout: time.Minute})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, admin.Close()) })
+	return admin
+}
+
+func TestCommandsLeaveAnEndpointThatIsInNoCluster(t *testing.T) {
+	admin := newAdminClient(t, startFakeAdminNode(t, ""), startFakeAdminNode(t, "cluster"))
+	node, err := admin.GetNode(t.Context(), &pb.GetNodeRequest{})
+	require.NoError(t, err)
+	require.Equal(t, "cluster", node.ClusterId)
+}
+
+// newClusterWithSilentNode reports node 2 as live, at an address that does not reach it.
+func newClusterWithSilentNode(t *testing.T) (*voterChecker, *pb.GetClusterResponse) {
+	address := startFakeAdminNode(t, "cluster")
+	return &voterChecker{admin: newAdminClient(t, address)},
+		&pb.GetClusterResponse{Nodes: []*pb.NodeStatus{{Node: &pb.Node{Id: 2, Address: address}, Live: true}}}
+}
+
+func TestStatusWaitNeedsLaterStatusForSilentNode(t *testing.T) {
+	checker, cluster := newClusterWithSilentNode(t)
+	require.ErrorContains(t, checker.checkOwnReports(t.Context(), cluster, time.Now()), "node 2 does not answer")
+	require.NoError(t, checker.checkOwnReports(t.Context(), cluster, time.Now().Add(failureDetectionDelay)))
+}
