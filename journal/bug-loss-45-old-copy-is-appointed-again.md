@@ -36,8 +36,16 @@ and no child commits without the leader's node ([LOSS-48](bug-loss-48-parked-ent
 two voters run an earlier release. They can hand each other the entry while no upgraded node runs, which is
 [what remains of LOSS-9](bug-loss-9-earlier-release-on-old-copy.md).
 
+**Children from snapshots.** A child can take writes while no upgraded parent is frozen, if a snapshot created its second
+replica. The simulation showed two such cases (`TestOldCopyIsNotAppointedBesideChildrenFromSnapshots`):
+
+| Voters | Cause | Fix |
+|---|---|---|
+| Three | Only a recovering replica's own log still held the commit entry, so its floor did not cover it | A recovery that confirms a peer raises the recovered index to the end of the local log |
+| Two | The parent needed the old copy to commit the entry | Beside 7744f2b, a node refuses a child's snapshot while its running parent is in every majority and is not frozen |
+
 **Not tried.** By reading, two interleavings may still deliver the entry. A repeat of it stays in the leader's send queue while
-the node changes copies. Or, of two voters, the upgraded one gets a child by snapshot while its parent does not learn of the commit.
+the node changes copies. Or, of two voters, the upgraded one gets a child by snapshot while its parent is damaged, and the parent then runs again.
 
 **Tried, and failed.**
 
@@ -53,3 +61,4 @@ upgraded nodes. No hold was lost, and the cluster was healthy again within 6 s. 
 
 **Cost.** A node of 7744f2b that misses a cutover copies the children over the network, if it or the parent's upgraded
 leader has restarted since. If the commit entry is then not known to be committed, the shard waits for the third voter.
+Of two voters, the children wait for the upgrade of 7744f2b if its frozen parent is damaged before the other has cut over.

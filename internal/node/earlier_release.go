@@ -314,6 +314,13 @@ func (n *Node) isInEveryMajority(applied *pb.Shard, id ids.ReplicaID) bool {
 	return err == nil && !slices.ContainsFunc(logged, hasOtherMajority)
 }
 
+// mustCutOverBeforeSnapshots reports whether the local replica id of parent must freeze before this node holds a child.
+// Otherwise the guard would count an old copy of a member at once, and the replica would send it the commit entry.
+func (n *Node) mustCutOverBeforeSnapshots(parent *pb.Shard, id ids.ReplicaID) bool {
+	isMember := func(rollback *peerRollback) bool { return parent.FindReplicaOnNode(rollback.peer) != nil }
+	return slices.ContainsFunc(n.listActiveRollbacks(), isMember) && n.isInEveryMajority(parent, id)
+}
+
 // observeLeaderConfirmation acts on message, which may be nil, if it answers requestLeaderConfirmation.
 func (n *Node) observeLeaderConfirmation(from ids.NodeID, message *peerpb.ReplicaMessage) {
 	reply, shard := message.GetRecoveryReply(), ids.ShardID(message.GetShardId())

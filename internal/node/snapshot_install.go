@@ -76,7 +76,8 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 	for _, r := range s.listLocked() {
 		view := r.View()
 		if shard != ids.SystemShard && r.ShardID() != ids.SystemShard && r.ID() == id && r.ShardID() < shard &&
-			view.Shard.Range().Overlaps(offer.Shard.Range()) && view.Leader != 0 && !view.IsFrozen {
+			view.Shard.Range().Overlaps(offer.Shard.Range()) && !view.IsFrozen &&
+			(view.Leader != 0 || s.node.mustCutOverBeforeSnapshots(view.Shard, id)) {
 			r.Wake()
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -206,6 +207,51 @@ func TestLeaderWithholdsCutoverThatItDoesNotKnowToBeCommitted(t *testing.T) {
 		s.RunFor(5 * time.Second)
 		s.requireValuesOnEachMachine(split)
 	}, withFirstClusterVersion)
+}
+
+func TestOldCopyIsNotAppointedBesideChildrenFromSnapshots(t *testing.T) {
+	t.Parallel()
+	for _, voterCount := range []int{2, 3} {
+		t.Run(fmt.Sprint(voterCount, " voters"), func(t *testing.T) {
+			runScenario(t, func(s *scenario) {
+				followers := s.ListFollowers(splitKey)
+				s.follower, s.other = followers[0], followers[len(followers)-1]
+				s.installReleases(ids.MaxClusterVersion, followers...)
+				startOriginal := s.migrateLeader()
+				split, release := s.prepareSplit()
+				// Only s.other stores the commit entry, and no upgraded node applies it.
+				isDelivered := false
+				parentMessages := s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+					isDropped := isDelivered || isCommitEntry(p) && p.To != s.other
+					isDelivered = isDelivered || isCommitEntry(p) && p.To == s.other
+					return isDropped
+				}))
+				release()
+				s.waitForFailpoint(s.leader, "cutover.record.after")
+				if s.other != s.follower {
+					s.other.Kill()
+				}
+				s.RunFor(4 * time.Second)
+				write := s.sendOnce(s.leader, NewPut(leftKey, "1"))
+				s.RunFor(50 * time.Millisecond)
+
+				startOriginal()
+				if s.countSnapshots(s.follower) == 0 { // No replica has stored an entry of the children.
+					delete(s.monitor.shards, ids.ShardID(split.LeftId))
+					delete(s.monitor.shards, ids.ShardID(split.RightId))
+				}
+				parentMessages.Release()
+				s.Network.Heal()
+				s.other.Start()
+				s.RunFor(5 * time.Second)
+				if !write.IsApplied() {
+					s.put(leftKey, "1")
+				}
+				s.put(rightKey, "1")
+				s.requireValuesOnEachMachine(split)
+			}, withFirstClusterVersion, withNodeCount(voterCount))
+		})
+	}
 }
 
 func TestCutoverCommitsAfterPowerLossOfMajorityOfEarlierRelease(t *testing.T) {

@@ -81,6 +81,13 @@ func (r *Replica) RenewRecoveryFloor(requestID uint64, onFloor func()) {
 				c.floorCallbacks = make(map[uint64]func())
 			}
 			c.floorCallbacks[requestID] = onFloor
+			// A peer may have applied and forgotten a cutover that only the local log still holds.
+			lastIndex := uint64(r.group.lastIndex)
+			r.shared.Catalog.Update(nil, func(batch *catalog.Batch) {
+				batch.Edit(r.shardID, func(record *statepb.Catalog) {
+					record.RecoveredThroughIndex = max(record.RecoveredThroughIndex, lastIndex)
+				})
+			})
 			c.start(r.shared.Catalog.Get(r.shardID))
 		}
 	})
