@@ -28,3 +28,16 @@ That test passed every request that it did not stall through `time.AfterFunc(0, 
 |---|---|---|
 | Before | 11.4 GB | 4,916 MB |
 | After | 5.0 GB | 33 MB |
+
+## Failures that need many threads
+
+Four tests failed now and then. Three of them were reproduced on a few busy cores with `GOMAXPROCS=32`, CI's value, which `taskset` alone lowers. Stopping a test process at random, for 10 to 300 ms, found the two in `transport`.
+
+| Test | Failures | Cause | Change |
+|---|---|---|---|
+| `TestStatusWaitsForDamagedVoterUnderReleasedLeader` | once in CI | [the node omitted a starting replica](bug-tool-2-voter-under-old-leader.md) | the node lists it |
+| `TestCaptureDoesNotSlowWritesOnSaturatedDisk` | 5 of 20 | [too many flushes at once, and a real disk](bug-load-5-capture-overtaken.md) | a lower limit, and a simulated disk |
+| `TestBothEndsShareOneConnectionAndLoseNothing` | 23 of 846 | after simultaneous dials, the ends closed every connection, with no loss and no failure; the test had nothing more to send, and waited for one | it then repeats the exchange, at most 3 times |
+| `TestReportsStoppedPeerAndReconnects` | 2 of 45 | it bound an ephemeral port again, while the old listener may still be open | a reserved port, and a wait until it is free |
+
+**Rejected on paper.** A lane could wait for its pending dial instead of starting another. But that dial may hang for 15 s in a partition, to save one handshake.

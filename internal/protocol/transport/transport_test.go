@@ -3,11 +3,13 @@ package transport
 import (
 	"context"
 	"encoding/binary"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -22,6 +24,7 @@ import (
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
 	"github.com/finchline/splitkv/internal/protocol/security/securitytest"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -43,7 +46,12 @@ type testNode struct {
 }
 
 func newTestNode(t testing.TB, address string, credentials *security.NodeCredentials) *testNode {
-	listener, err := net.Listen("tcp", address)
+	var listener net.Listener
+	var err error
+	waitUntil(t, func() bool { // An earlier server may close its listener after its Shutdown has returned.
+		listener, err = net.Listen("tcp", address)
+		return !errors.Is(err, syscall.EADDRINUSE)
+	})
 	require.NoError(t, err)
 	logger := slog.New(slog.DiscardHandler)
 	n := &testNode{address: listener.Addr().String(), received: make(chan *peerpb.Message, 1<<16)}
@@ -172,7 +180,12 @@ func TestRefusesUnknownPeerAndOversizedMessage(t *testing.T) {
 }
 
 func TestReportsStoppedPeerAndReconnects(t *testing.T) {
-	first, second := startPair(t, nil)
+	address, err := localcluster.FindFreeAddress() // Any connection could take an ephemeral port while the node is down.
+	require.NoError(t, err)
+	first, second := newTestNode(t, "127.0.0.1:0", nil), newTestNode(t, address, nil)
+	first.LearnAddress(2, address)
+	first.start(1)
+	second.start(2)
 	require.True(t, first.Send(2, newPing(1)))
 	second.receiveMessage(t)
 
@@ -375,19 +388,32 @@ func TestBothEndsShareOneConnectionAndLoseNothing(t *testing.T) {
 		second.LearnAddress(1, first.address)
 		first.start(1)
 		second.start(2)
-		const messageCount = 50
-		for sequence := range int64(messageCount) { // Both dial at once.
-			require.True(t, first.Send(2, newPing(sequence)) && second.Send(1, newPing(sequence)))
-			time.Sleep(20 * time.Microsecond)
-		}
-		for _, n := range []*testNode{first, second} {
-			for range messageCount {
-				n.receiveMessage(t)
-			}
-			waitUntil(t, func() bool { return n.Stats()[controlLane].ConnectionCount == 1 })
+		// A node that dials again before its first dial has returned may order the two connections
+		// unlike its peer. Each end then closes another one, without a loss, and the next message dials.
+		const maxExchangeCount = 4
+		for exchangeCount := 1; exchangePings(t, first, second) == 0; exchangeCount++ {
+			require.Less(t, exchangeCount, maxExchangeCount, "the ends keep closing all connections")
 		}
 		require.Zero(t, first.downCount.Load()+second.downCount.Load())
 	}
+}
+
+// exchangePings makes both nodes dial at once. It returns their number of connections once that is at most 1.
+func exchangePings(t *testing.T, first, second *testNode) (connectionCount int64) {
+	const messageCount = 50
+	for sequence := range int64(messageCount) {
+		require.True(t, first.Send(2, newPing(sequence)) && second.Send(1, newPing(sequence)))
+		time.Sleep(20 * time.Microsecond)
+	}
+	for range messageCount {
+		first.receiveMessage(t)
+		second.receiveMessage(t)
+	}
+	waitUntil(t, func() bool {
+		connectionCount = first.Stats()[controlLane].ConnectionCount
+		return connectionCount <= 1 && second.Stats()[controlLane].ConnectionCount == connectionCount
+	})
+	return connectionCount
 }
 
 func TestUnansweredMessagesAreAcknowledged(t *testing.T) {
