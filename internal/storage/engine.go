@@ -108,7 +108,7 @@ func NewEngine(options Options) *Engine {
 		},
 		rowCache:     rowcache.New(cmp.Or(options.RowCacheBytes, defaultRowCacheBytes)),
 		memory:       &writebuffer.Budget{TableBytes: options.TableBytes, MemoryBytes: options.MemoryBytes},
-		smallFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/2, 4)},
+		smallFlushes: flushLimiter{runtime: options.Runtime, freeCount: getSmallFlushLimit(coreCount, options.MemoryBytes)},
 		largeFlushes: flushLimiter{runtime: options.Runtime, freeCount: max(coreCount/4, 1)},
 		cuts:         cutLimiter{runtime: options.Runtime},
 		scanYielder:  options.Runtime.NewYielder(),

@@ -9,6 +9,13 @@ import (
 // maxSmallFlushBytes is the size up to which a flush mostly waits for its syncs.
 const maxSmallFlushBytes = 8 << 20
 
+// getSmallFlushLimit returns how many small flushes may run at once. On a saturated disk, concurrent flushes
+// all end late, and none frees memory before its end, so together they hold only a part of memoryBytes.
+func getSmallFlushLimit(coreCount int, memoryBytes int64) int {
+	const minCount, memoryDivisor = 4, 8
+	return max(min(coreCount/2, int(memoryBytes/memoryDivisor/maxSmallFlushBytes)), minCount)
+}
+
 // flushLimiter bounds the flushes that write their files at once. Shards that
 // share a log tend to flush together, and each large flush takes a core.
 type flushLimiter struct {

@@ -42,7 +42,7 @@ func measureLongestWrite(ctx context.Context, kv *client.Client, shardCount int,
 	return slices.Max(latencies)
 }
 
-// The simulation cannot measure this, because it has no disk scheduler.
+// This uses the real disk scheduler, and so needs an idle disk. test/simulation has a deterministic version.
 func TestCaptureDoesNotSlowWritesOnSaturatedDisk(t *testing.T) {
 	if !*assertsDurations {
 		t.Skip("it asserts a duration, so it runs only with -assert-durations")
