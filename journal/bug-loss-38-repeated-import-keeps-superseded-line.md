@@ -12,15 +12,13 @@
 
 **Fix.** The cases do differ in whether the first import finished. Before it loads a chunk, each run now appends the chunk's random version tag to a locked file in the temporary directory, with a SHA-256 of the cluster's ID and the input so far. A later run owns a record if an unlocked file has an entry whose digest matches its own input, and the record has that tag and equals one of the chunk's lines for its key. A run that reaches the end of its input deletes its file and those that it matched. The evidence is what a checkpoint demands: an unfinished run, the same cluster and the same prefix. No line is skipped, so a repeated import still writes absent keys.
 
-Leaders of earlier releases know no tags, but assign the version after the given one. The import now gives them the version before a tagged one.
-
-**Test.** `TestImportRepeatedWithoutCheckpointWritesLastLine` is the former expected failure. `TestImportRepeatedAfterBadLinesReplacesOnlyRecordsOfItsRuns` and `TestImportRepeatedAfterUnknownOutcomeWritesLastLine` fail without the fix, and `TestImportOwnsNoRecordOfFinishedImport` guards against LOSS-44. On three real nodes, 150,000 lines for 40,000 keys stopped at three bad lines and three kills before a whole run. That run used to keep 20,493 records and exit with 5; it now exits with 0, and every key is right. So it does on nodes of 729ebc2, with one kill.
+**Test.** `TestImportRepeatedWithoutCheckpointWritesLastLine` is the former expected failure. `TestImportRepeatedAfterBadLinesReplacesOnlyRecordsOfItsRuns` and `TestImportRepeatedAfterUnknownOutcomeWritesLastLine` fail without the fix, and `TestImportOwnsNoRecordOfFinishedImport` guards against LOSS-44. On three real nodes, 150,000 lines for 40,000 keys stopped at three bad lines and three kills before a whole run. That run used to keep 20,493 records and exit with 5; it now exits with 0, and every key is right.
 
 **Cost.** The input is hashed. That last run took 2.5 s before and after, in one run each. An import that is never repeated leaves 42 bytes for each MiB in the temporary directory.
 
 **Limit.** Another import's record of equal content has the same tag with probability 2^-16. Under a leader of an earlier release, a client's write of equal content has it with probability 2^-20.
 
-**Still open.** Without the file, as on another host, the command keeps the record and exits with 5 (`TestKnownBugImportRepeatedOnAnotherHostKeepsSupersededLine`). It does the same for records that a leader of this release wrote after an earlier node had refused the session, because those have no tag.
+**Still open.** Without the file, as on another host, the command keeps the record and exits with 5 (`TestKnownBugImportRepeatedOnAnotherHostKeepsSupersededLine`). It does the same once a node of an earlier release has refused the session, because the records then have no tag (`TestKnownBugImportRepeatedOnEarlierReleaseKeepsSupersededLine`). Giving them one caused [LOSS-53](bug-loss-53-import-owns-client-write-on-earlier-release.md).
 
 **Rejected, and not built.**
 

@@ -46,10 +46,8 @@ func (r *roundTrips) observeReply(roundTrip, received time.Duration, isCarried b
 	}
 }
 
-// isSlow requires recent late replies, and more than the burst that ends a stall.
-func (r *roundTrips) isSlow(now time.Duration) bool {
-	return r.lastSlowTime-r.slowSince >= roundRetryDelay && now-r.lastSlowTime < silenceTimeout
-}
+// isSlow requires more late replies than the burst that ends a stall. needsPing keeps the verdict current.
+func (r *roundTrips) isSlow() bool { return r.lastSlowTime-r.slowSince >= roundRetryDelay }
 
 // GetQueueingDelay returns how long this node's pings wait for a core or a
 // link. Unlike CPU utilization, it rises with the load of other processes on the

@@ -71,6 +71,9 @@ func (t *Tracker) MarkDown(node ids.NodeID) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if p := t.peers[node]; p != nil {
+		if p.isLive() {
+			p.reconnectDeadline = t.Runtime.Elapsed() + promptReplyTimeout
+		}
 		p.isSuspected, p.isPingDue = true, true
 	}
 }
@@ -94,9 +97,11 @@ func (p *peer) advanceTimers(interval time.Duration) {
 }
 
 // needsPing waits longer for a peer that is known to be slow, so that slowness causes no packets.
+// After a late reply, carried pings postpone none: they cannot show that only entries still queue.
 func (p *peer) needsPing(extension time.Duration) bool {
+	interval := pingInterval + p.pingDelay + extension/2
 	return p.remainingWatch > 0 && min(p.watchedSilence, p.sincePing) >= WatchedPingInterval+extension/2 ||
-		p.referenceCount > 0 && (p.isPingDue || min(p.silence, p.sincePing) >= pingInterval+p.pingDelay+extension/2)
+		p.referenceCount > 0 && (p.isPingDue || p.sincePing >= interval && (p.silence >= interval || p.roundTrips.slowSince != 0))
 }
 
 // Tick sends the pings that are due. The caller runs it once each interval.

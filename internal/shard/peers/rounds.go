@@ -206,8 +206,11 @@ func (t *Tracker) advanceRoundLocked(r *round, hasNewReading bool) {
 // expectsReadingLocked reports whether a voter that has not answered r is likely to do so soon.
 func (t *Tracker) expectsReadingLocked(r *round, elapsed time.Duration) bool {
 	return elapsed-r.start < silenceTimeout && slices.ContainsFunc(r.set.nodes, func(node ids.NodeID) bool {
+		if p := t.peers[node]; p != nil && !p.isLive() {
+			return elapsed < p.reconnectDeadline && r.hasContradiction(elapsed)
+		}
 		p := t.findPendingVoterLocked(r, node)
-		return p != nil && !p.roundTrips.isSlow(elapsed) &&
+		return p != nil && !p.roundTrips.isSlow() &&
 			elapsed-max(r.start, time.Duration(p.lastMessageTime.Load())) < promptReplyTimeout
 	})
 }

@@ -408,6 +408,9 @@ func TestVoterThatWasSlowEarlierOutvotesFastClock(t *testing.T) {
 				for range 1 + duration/networkStep {
 					n.clock.elapsed += networkStep
 					n.deliverNext()
+					if isCarried {
+						n.Tick(networkStep)
+					}
 					n.receive(3, &peerpb.Ping{
 						IsReply: true, RequesterBootId: 1, SentNanos: int64(n.clock.elapsed - roundTrip), WallMicros: int64(n.getTrueTime()),
 					}, isCarried)
@@ -422,4 +425,33 @@ func TestVoterThatWasSlowEarlierOutvotesFastClock(t *testing.T) {
 			require.Less(t, confirmedTime.Sub(n.getTrueTime()).Abs(), ClockTolerance)
 		})
 	}
+}
+
+func TestSporadicConfirmationDoesNotWaitForVoterThatStaysSlow(t *testing.T) {
+	const roundTrip = 1600 * time.Millisecond
+	n := newDelayedNetwork()
+	n.skews[2], n.replyDelays[3] = -time.Hour, roundTrip
+	n.runFor(4 * time.Second)
+	for range 6 * time.Second / networkStep { // Only another shard has traffic.
+		n.clock.elapsed += networkStep
+		n.deliverNext()
+		n.Tick(networkStep)
+		n.ReceiveCarried(3, &peerpb.Ping{IsReply: true, BootId: 1, RequesterBootId: 1, SentNanos: int64(n.clock.elapsed - roundTrip - 7)})
+	}
+	duration, _ := n.confirmTime(t)
+	require.Equal(t, 2*networkStep, duration)
+}
+
+func TestVoterThatReconnectsOutvotesFastClock(t *testing.T) {
+	n := newDelayedNetwork()
+	n.skews[2], n.requestDelays[3] = time.Hour, time.Hour
+	n.MarkDown(3)
+	n.schedule(250*time.Millisecond, func() { n.requestDelays[3] = 0 })
+	_, confirmedTime := n.confirmTime(t)
+	require.Less(t, confirmedTime.Sub(n.getTrueTime()).Abs(), ClockTolerance)
+
+	n.requestDelays[3] = time.Hour
+	n.MarkDown(3)
+	duration, _ := n.confirmTime(t)
+	require.LessOrEqual(t, duration, promptReplyTimeout+networkStep, "the wait for a voter that stays down")
 }

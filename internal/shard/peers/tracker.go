@@ -78,6 +78,8 @@ type peer struct {
 	restoresConflictValues bool
 	// startTime is Runtime.Elapsed when the tracking began.
 	startTime time.Duration
+	// Until reconnectDeadline, a peer that is suspected for a broken connection may still answer promptly.
+	reconnectDeadline time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
 	lastMessageTime atomic.Int64
 }

@@ -32,18 +32,26 @@ func stopAtBadLine(t *testing.T, store LineStore, directory, prefix string) {
 func TestImportRepeatedAfterBadLinesReplacesOnlyRecordsOfItsRuns(t *testing.T) {
 	const releasedLine = `{"key":"released","value":"held","expires_at":"2000-01-01T00:00:00Z"}` + "\n"
 	prefix := heldSeat + formatLine("released", "held") + formatLine("rewritten", "held")
-	for _, hasSessions := range []bool{false, true} {
-		cluster, directory := newFakeCluster(), t.TempDir()
-		cluster.assignsEveryVersion = !hasSessions
-		store := map[bool]LineStore{false: sessionlessStore{cluster}, true: cluster}[hasSessions]
-		stopAtBadLine(t, store, directory, prefix)
-		cluster.putValue("rewritten", "held")
-		stopAtBadLine(t, store, directory, prefix+formatLine("seat", "paid"))
-		omissions := importWithHistory(t, store, directory, prefix+formatLine("seat", "paid")+soldSeat+releasedLine+formatLine("rewritten", "sold"))
-		require.Equal(t, Omissions{ExpiredCount: 1, ConflictCount: 1, ConflictingKey: []byte("rewritten")}, omissions)
-		require.Equal(t, map[string]string{"rewritten": "held", "seat": "sold"}, cluster.getValues())
-		require.NoError(t, os.Remove(directory), "a file remains")
-	}
+	cluster, directory := newFakeCluster(), t.TempDir()
+	stopAtBadLine(t, cluster, directory, prefix)
+	cluster.putValue("rewritten", "held")
+	stopAtBadLine(t, cluster, directory, prefix+formatLine("seat", "paid"))
+	omissions := importWithHistory(t, cluster, directory, prefix+formatLine("seat", "paid")+soldSeat+releasedLine+formatLine("rewritten", "sold"))
+	require.Equal(t, Omissions{ExpiredCount: 1, ConflictCount: 1, ConflictingKey: []byte("rewritten")}, omissions)
+	require.Equal(t, map[string]string{"rewritten": "held", "seat": "sold"}, cluster.getValues())
+	require.NoError(t, os.Remove(directory), "a file remains")
+}
+
+func TestResumedImportKeepsNextWriteOfEqualValueOnEarlierRelease(t *testing.T) {
+	cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
+	cluster.assignsEveryVersion = true
+	input := heldSeat + chunkSeparator + soldSeat
+	_, err := Import(interruptAt(t, cluster, "held", true), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
+	require.Error(t, err)
+	cluster.putValue("seat", "held")
+	omissions, err := Import(t.Context(), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
+	require.NoError(t, err)
+	require.Equal(t, seatConflict, omissions)
 }
 
 func TestImportRepeatedAfterUnknownOutcomeWritesLastLine(t *testing.T) {

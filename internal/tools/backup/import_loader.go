@@ -288,10 +288,9 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 	for _, line := range lines {
 		version = max(version, l.offset.raiseVersion(line.Version, now))
 	}
-	step := epochOffset(importVersionStep / 2) // Rounding up to the next version with the tag adds the other half.
-	if l.state.IsSessionRefused {
-		// A leader of an earlier release does not round, but assigns the version after the given one.
-		step = epochOffset(pb.GetNextTaggedVersion(version+uint64(step), l.versionTag) - 1 - version)
+	step := epochOffset(importVersionStep)
+	if !l.state.IsSessionRefused {
+		step /= 2 // The shard rounds up to the next version with the tag, which adds the other half.
 	}
 	version = step.raiseVersion(version, now)
 	records := make([]client.Record, len(lines))

@@ -29,3 +29,10 @@ func TestKnownBugImportRepeatedOnAnotherHostKeepsSupersededLine(t *testing.T) {
 	importWithHistory(t, cluster, t.TempDir(), heldSeat+soldSeat)
 	knownbugs.ExpectFailure(t, "LOSS-38", cluster.getValues()["seat"] != "sold", "the repeated import kept its earlier run's record in place of the key's last line")
 }
+
+func TestKnownBugImportRepeatedOnEarlierReleaseKeepsSupersededLine(t *testing.T) {
+	cluster, directory := newFakeCluster(), t.TempDir()
+	stopAtBadLine(t, sessionlessStore{cluster}, directory, heldSeat)
+	importWithHistory(t, sessionlessStore{cluster}, directory, heldSeat+soldSeat)
+	knownbugs.ExpectFailure(t, "LOSS-38", cluster.getValues()["seat"] != "sold", "the repeated import kept its earlier run's record on an earlier release")
+}
