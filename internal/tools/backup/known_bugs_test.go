@@ -26,13 +26,15 @@ func TestKnownBugAnotherImportMakesResumedImportOmitLinesOnEarlierRelease(t *tes
 func TestKnownBugImportRepeatedOnAnotherHostKeepsSupersededLine(t *testing.T) {
 	cluster := newFakeCluster()
 	stopAtBadLine(t, cluster, t.TempDir(), heldSeat)
-	importWithHistory(t, cluster, t.TempDir(), heldSeat+soldSeat)
+	omissions := importWithHistory(t, cluster, t.TempDir(), heldSeat+soldSeat)
+	require.Equal(t, cluster.getValues()["seat"] != "sold", omissions.ConflictCount == 1)
 	knownbugs.ExpectFailure(t, "LOSS-38", cluster.getValues()["seat"] != "sold", "the repeated import kept its earlier run's record in place of the key's last line")
 }
 
 func TestKnownBugImportRepeatedOnEarlierReleaseKeepsSupersededLine(t *testing.T) {
 	cluster, directory := newFakeCluster(), t.TempDir()
 	stopAtBadLine(t, sessionlessStore{cluster}, directory, heldSeat)
-	importWithHistory(t, sessionlessStore{cluster}, directory, heldSeat+soldSeat)
+	omissions := importWithHistory(t, sessionlessStore{cluster}, directory, heldSeat+soldSeat)
+	require.Equal(t, cluster.getValues()["seat"] != "sold", omissions.ConflictCount == 1)
 	knownbugs.ExpectFailure(t, "LOSS-38", cluster.getValues()["seat"] != "sold", "the repeated import kept its earlier run's record on an earlier release")
 }
