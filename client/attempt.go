@@ -33,6 +33,8 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.stats.AttemptCount++
 	connection := c.connections[node.Index]
 	call.connection, call.attemptID = connection, connection.attempts.addAttempt(call)
+	call.sendOffset = connection.enqueuedBytes
+	connection.enqueuedBytes += int64(call.byteCount)
 	if call.Request.Id = call.attemptID; call.Request.IsRelayed() {
 		c.stats.RelayedAttemptCount++
 	}
@@ -96,7 +98,9 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 	connection.unansweredSince = cmp.Or(connection.unansweredSince, now)
 	c.schedule.wakeCallAt(call, now+c.selector.GetCheckInterval())
 	if c.isReceiverLate(connection, now) || c.isTransferring(call, now) {
-		connection.pingedAt, connection.checkedAt = 0, now
+		if connection.pingedAt, connection.checkedAt = 0, now; now < call.deadline {
+			c.applyAction(call, c.selector.CheckLink(&call.Call, now), now)
+		}
 		return
 	}
 	switch c.checkLiveness(connection, now); {
@@ -112,9 +116,13 @@ func (c *Client) applyAction(call *call, action nodeselect.Action, now time.Dura
 	switch action {
 	case nodeselect.Abandon:
 		call.rememberAttempt()
+		c.countAbandonedAttempt(call)
 		c.endAttempt(call, retry.NewLostResponse("no response from "+call.Node.Address), now)
 	case nodeselect.Probe:
 		probe, timeout := c.selector.NewProbe(&call.Call)
+		c.startInternalCall(probe, timeout, now)
+	case nodeselect.ProbeLink:
+		probe, timeout := c.selector.NewLinkProbe(&call.Call)
 		c.startInternalCall(probe, timeout, now)
 	}
 }

@@ -40,6 +40,7 @@ type call struct {
 	connection *connection
 	limit      *retry.InFlightLimit
 	attemptID  uint64
+	sendOffset int64 // connection.enqueuedBytes before the attempt
 	// abandonedAttempts are the call's entries in each connection's abandonedCalls.
 	abandonedAttempts []abandonedAttempt
 
@@ -170,6 +171,7 @@ func (c *Client) abortCall(call *call, cause string) {
 	} else if call.waitElement != nil && c.lastDialError != nil {
 		cause = fmt.Sprintf("%s without a connection (%v)", cause, c.lastDialError)
 	}
+	c.countAbandonedAttempt(call)
 	c.finishCall(call, call.retry.Abort(cause))
 }
 

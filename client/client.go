@@ -98,22 +98,23 @@ type Client struct {
 
 	// mutex guards the rest, and every call and connection. It covers decisions
 	// only, and is released with unlock, which then runs their effects.
-	mutex         sync.Mutex
-	effects       effects
-	closed        bool
-	selector      *nodeselect.Selector
-	connections   []*connection // by Node.Index
-	schedule      schedule      // every unfinished call
-	waiting       waitQueues
-	recheck       recheckPacer
-	pendingBytes  int
-	windows       map[ids.ShardID]*retry.Window
-	budget        retry.Budget
-	limits        retry.InFlightLimits
-	clusterTime   timeReading
-	wallEpoch     ids.Timestamp // the local wall clock when readClock returned zero, which no node can mislead
-	lastDialError error
-	stats         Stats
+	mutex            sync.Mutex
+	effects          effects
+	closed           bool
+	selector         *nodeselect.Selector
+	connections      []*connection // by Node.Index
+	schedule         schedule      // every unfinished call
+	waiting          waitQueues
+	recheck          recheckPacer
+	discardCheckTime time.Duration // when to sample the connections that have abandonedBytes
+	pendingBytes     int
+	windows          map[ids.ShardID]*retry.Window
+	budget           retry.Budget
+	limits           retry.InFlightLimits
+	clusterTime      timeReading
+	wallEpoch        ids.Timestamp // the local wall clock when readClock returned zero, which no node can mislead
+	lastDialError    error
+	stats            Stats
 }
 
 // New returns a Client once it has reached one of config.Endpoints. ctx bounds
@@ -130,12 +131,13 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	var id [16]byte
 	rand.Read(id[:])
 	c := &Client{
-		config:    config,
-		windows:   map[ids.ShardID]*retry.Window{},
-		idHigh:    binary.BigEndian.Uint64(id[:8]),
-		idLow:     binary.BigEndian.Uint64(id[8:]),
-		wallEpoch: readWallEpoch(),
-		pin:       rpc.NewClusterPin(config.ClusterID),
+		config:           config,
+		windows:          map[ids.ShardID]*retry.Window{},
+		idHigh:           binary.BigEndian.Uint64(id[:8]),
+		idLow:            binary.BigEndian.Uint64(id[8:]),
+		wallEpoch:        readWallEpoch(),
+		discardCheckTime: nodeselect.Never,
+		pin:              rpc.NewClusterPin(config.ClusterID),
 	}
 	c.lifetime, c.cancel = context.WithCancel(context.Background())
 	c.selector = nodeselect.New(nodeselect.Options{

@@ -17,6 +17,8 @@ type connection struct {
 	attempts attemptTable
 	// abandonedCalls maps the ID of each abandoned attempt of an unfinished transaction to its call.
 	abandonedCalls map[uint64]*call
+	// enqueuedBytes sums the sizes of all attempts. At most abandonedBytes of the unacknowledged ones are no longer current.
+	enqueuedBytes, abandonedBytes int64
 
 	// The connection keeps these itself, because its calls may all have timeouts
 	// too short to see them pass. Each instant is zero until it applies.

@@ -135,7 +135,13 @@ func (c *Client) openSocket(ctx context.Context, address string) (*greetedSocket
 // addConnection takes ownership of socket, and uses it if it has reached the client's cluster.
 func (c *Client) addConnection(address string, socket *greetedSocket) error {
 	ctx, cancel := c.newConnectionContext(socket.Conn)
-	context.AfterFunc(ctx, func() { socket.Close() })
+	context.AfterFunc(ctx, func() {
+		// No call awaits these bytes, which would take a slow link's bandwidth from the next connection.
+		if state := socket.Socket.GetSendState(); state.WrittenBytes > state.AcknowledgedBytes+minTransferBytes {
+			_ = socket.Socket.Abort() // Fails only on a closed socket.
+		}
+		socket.Close()
+	})
 	added := &connection{sender: sender{socket: socket.Conn, close: cancel}}
 	err := c.pin.Admit(socket.Reached)
 	if err == nil {

@@ -33,6 +33,7 @@ func (c *call) forgetAttempts() {
 // handleLateResponse ignores every outcome but OUTCOME_APPLIED, which no other attempt can change.
 func (c *Client) handleLateResponse(connection *connection, response *pb.Response) {
 	if call := connection.abandonedCalls[response.Id]; call != nil && response.Outcome == pb.Outcome_OUTCOME_APPLIED {
+		c.countAbandonedAttempt(call)
 		c.finishCall(call, response)
 	}
 }

@@ -32,6 +32,8 @@ const (
 	// maxInlineBytes fits the smallest send buffer of a socket. That buffer is
 	// empty once every request is answered, so the next maxInlineBytes cannot block.
 	maxInlineBytes = 2 << 10
+	// From minLargeFrameBytes on, the kernel may hold only a part of a frame.
+	minLargeFrameBytes = 128 << 10
 )
 
 // encodedBatch is a RequestBatch in wire format. One without requests is a ping.
@@ -60,6 +62,8 @@ type sender struct {
 	// has begun to run, so that whatever is still queued waits for the socket.
 	isFull, isWriting atomic.Bool
 	pingWrittenAt     atomic.Int64
+	// largeFrameEnd is about the socket's WrittenBytes at the end of the latest frame of minLargeFrameBytes or more.
+	largeFrameEnd atomic.Uint64
 
 	mutex sync.Mutex
 	queue []*encodedBatch
@@ -78,6 +82,8 @@ type sender struct {
 	sentAt, enqueuedAt time.Duration
 	// meanInterval is a moving average of the time between two requests.
 	meanInterval time.Duration
+	// windowLimitedTime is the socket's at the last sampleBacklog.
+	windowLimitedTime time.Duration
 }
 
 // enqueueRequest encodes request, of about byteCount bytes, and does not retain it.
@@ -217,6 +223,9 @@ func (s *sender) sendBatch() {
 	}
 	s.mutex.Unlock()
 	defer s.mutex.Lock()
+	if len(batch.data) >= minLargeFrameBytes {
+		s.largeFrameEnd.Store(s.socket.Socket.GetSendState().WrittenBytes + uint64(len(batch.data)))
+	}
 	if s.socket.Send(batch) != nil {
 		s.close() // The receiver then fails and cleans up.
 	}

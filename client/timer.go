@@ -11,7 +11,7 @@ import (
 // maxStepsPerLock bounds how long the calls of a backlog hold the client's mutex at a time.
 const maxStepsPerLock = 256
 
-// wakeTimer is a Client's only timer. It serves the schedule, the dials and the rechecks.
+// wakeTimer is a Client's only timer. It serves the schedule, the dials, the rechecks and discardCheckTime.
 type wakeTimer struct {
 	// wakeTime is written under Client.mutex. It is zero while handleTimer runs, and after Close.
 	wakeTime atomic.Int64
@@ -34,7 +34,7 @@ func (t *wakeTimer) reset() {
 // in large steps, so a stream of prompt responses rarely resets it, and never fires it.
 func (c *Client) updateWakeTime() bool {
 	current := time.Duration(c.timer.wakeTime.Load())
-	next := min(c.schedule.getNextWakeTime(), c.selector.GetNextDialTime(), c.recheck.getDueTime())
+	next := min(c.schedule.getNextWakeTime(), c.selector.GetNextDialTime(), c.recheck.getDueTime(), c.discardCheckTime)
 	if current == 0 || next == nodeselect.Never || next >= current && next-current < c.selector.GetCheckInterval()/4 {
 		return false
 	}
@@ -48,6 +48,7 @@ func (c *Client) handleTimer() {
 		connection.receiveUnreadBytes()
 		connection.transfer.sampleSocket(connection.sender.socket, silenceStart, c.selector.GetCheckInterval(), dueTime)
 	}
+	c.sampleSendQueues(dueTime)
 	for isDone := false; !isDone; {
 		isDone = c.runDueSteps(dueTime)
 	}

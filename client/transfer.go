@@ -48,7 +48,8 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 		return
 	}
 	// The kernel of a paused node acknowledges too, but it leaves no byte waiting for a whole interval until it stops.
-	acknowledgedBytes, writtenBytes := socket.Socket.GetSendCounts()
+	state := socket.Socket.GetSendState()
+	acknowledgedBytes, writtenBytes := state.AcknowledgedBytes, state.WrittenBytes
 	if m.acknowledgedBytes+minTransferBytes <= acknowledgedBytes && acknowledgedBytes < m.writtenBytes {
 		m.recordProgress(int(acknowledgedBytes-m.acknowledgedBytes), int(writtenBytes-acknowledgedBytes), m.sendSampleTime, now)
 	}

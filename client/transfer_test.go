@@ -50,7 +50,7 @@ func TestLargeFrameOnSlowLinkOutlastsAttemptTimeout(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.requestValue != nil && !eventloop.IsSupported {
-				t.Skip("Socket.GetSendCounts needs Linux")
+				t.Skip("Socket.GetSendState needs Linux")
 			}
 			cluster := startMock(t, func(exchange) *pb.Response {
 				return &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED, Records: []*pb.Record{{Value: test.responseValue}}}

@@ -1,11 +1,33 @@
-# LOAD-28: writes stay on a degraded link from the client to the leader (open)
+# LOAD-28: writes stayed on a degraded link from the client to the leader
 
 **Found by** the model tester `links`, with `links/degraded-client-link-at-cutover.sh`.
 
 **How it showed.** As a split started, the Go client's link to the leader fell to 1 Mbit/s, under 20 puts of 20 KB a second. Its links to the followers stayed fast. The slowest write took 3.3 to 4.1 s in 4 of 4 runs, against a limit of 2 s at a cutover, and 21 ms without the fault. No write failed. With the client of 729ebc2 it took 4.5 to 7.7 s. One run without a split took 5.9 s.
 
-**Cause, by reading.** The client cannot tell a queue on its own link from one in the leader. Earlier responses keep arriving, so `CheckAttempt` takes the leader for busy, and waits four attempt timeouts (`busyTimeoutFactor`) before it tries another node.
+**Cause.** The client could not tell a queue on its own link from one in the leader. Earlier responses kept arriving, so `CheckAttempt` took the leader for busy, and waited four attempt timeouts (`busyTimeoutFactor`).
 
-**Fix.** None was tried. A shorter wait would repeat requests on an overloaded leader. The socket's unacknowledged bytes, which `transferMeter` already samples, could distinguish the two.
+**Fix.** The client needs two pieces of evidence (`nodeselect/links.go`).
 
-**Test.** `TestKnownBugDegradedClientLinkPausesCutover` simulates the same load and link, with the Go client's choice of nodes. Its slowest write takes 4.0 s.
+1. The link is the limit: bytes stay unacknowledged for 250 ms, and `TCP_INFO` does not blame the node's receive window. An overloaded node that stops reading closes that window, so it causes no probe.
+2. Another path is faster: a read through another node, padded to what the link carries in 250 ms, is served within 125 ms, and so is one of four times that size. A small probe would also pass where every node is behind the same link.
+
+The client then bypasses the node for 10 s, also across connections. Each repeat spends the failover budget, and is in doubt like any other. The protocol is unchanged.
+
+**What failed.** The first version trusted one probe, sized by the cumulative acknowledgement. That stands still while TCP repairs a loss, so the probe was too small. On a shared link of 1.3 Mbit/s, one of nine puts of 1 MB moved twice, and timed out. Selective acknowledgements now count, and the second probe confirms the first; none of 18 failed.
+
+**Results.** Three real nodes on three cores of a busy machine, with `tbf` on the client's link:
+
+| Link and load | Slowest write before, ms | After, ms |
+|---|---|---|
+| 1 Mbit/s to the leader during a split, 20 puts of 20 KB a second | 2,299 to 3,306 in 4 runs | 458 to 512 in 4 |
+| The same link, one put of 500 KB at a time | 4,060 and 4,062 | 511 and 513 |
+| 1.3 Mbit/s to all nodes, one put of 1 MB at a time | 6,346 to 6,369 in 3 | 6,821 to 6,842 in 6 |
+| 300 kbit/s to all nodes, one put of 200 KB at a time | 5,384 to 5,395 in 3 | 5,627 to 5,857 in 3 |
+
+With four callers on eight clients that put 1 MB over one link of 6 Mbit/s, 19 puts failed in six runs before, and 16 after. One overload of 100 KB puts made 1.24 attempts a request before, and 1.19 after.
+
+**Tests.** `TestDegradedClientLinkPausesCutoverBriefly` took 4.0 s without the fix. `TestCongestedLinkIsLeftWithinBudget`, `TestSharedLinkAndBusyNodeAreNotLeft` and `TestBacklogOfNodeThatDoesNotReadIsNotLinkLimited` guard the other side.
+
+**Cost.** On a saturated link that all nodes share, the probes take 0.5 s of every 10 s, so a put that had less slack than that now fails. A link that stays slow is tried again every 10 s, which delays writes for about 0.5 s.
+
+**Still open.** The evidence needs Linux, and a TCP proxy hides it. Nor does it cover a link that is slow only from the node to the client: at 200 kbit/s and 2,000 small writes a second, the slowest took 2.02 to 2.07 s in 3 of 3 runs, and it takes 4.0 s in `TestKnownBugSlowResponseLinkPausesCutover`. No fix was tried for that direction. The node's time in each response would show the delay, but a client that is short of CPU sees the same, and a client cannot pad a response to rule out a shared link.

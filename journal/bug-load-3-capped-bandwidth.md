@@ -36,8 +36,22 @@ On four cores of a machine with a load average of 55 to 85:
 
 In the 28 trials of the last row that had logs, the verdict or the first election came within 1 s. In the two worst, a tracing client showed bytes unread in its sockets for seconds, to healthy nodes too: the process of the 400 clients was short of CPU. The other four are not explained. One lead is that clients return to the capped node as their relay, because any late answer ends its bypass. Eight later trials, on a busier machine, had three more: 2,328, 4,730 and 6,522 ms.
 
-The simulation does not show this, so it has no test. In 82 cutovers behind relays, into 2 or 8 children, with 40 or 200 clients and the leader capped at 0.05 to 4 Mbit/s, the longest write took 0.89 s. In 77 of them, the leader's responses to clients queued too. Those runs model neither a shortage of CPU in clients nor TCP's retransmissions.
+The simulation did not show this at first. In 82 cutovers behind relays, into 2 or 8 children, with 40 or 200 clients and the leader capped at 0.05 to 4 Mbit/s, the longest write took 0.89 s. In 77 of them, the leader's responses to clients queued too. Those runs model neither a shortage of CPU in clients nor TCP's retransmissions.
 
 **Tests.** `TestLeaderWithCappedBandwidthPausesCutoverBriefly` fails without the fix. `TestPeerIsCongestedOnlyIfAMajorityWithFastLinksReceivesItLate`, `TestSilenceIsCongestionOnlyAfterALateMessage` and `TestCongestionThatFollowsLeadershipGetsOneVerdict` guard the other side.
 
 **Cost.** About 7 bytes and one lock for each replica message. A node that sees a peer late pings the other voters up to four times a second. With every link capped at 0.3 to 1 Mbit/s, below the load, six simulations of two minutes had 7 to 14 elections. They had 6 to 12 before the fix, and the cause of those is not traced.
+
+## Behind relays (open)
+
+A client that recorded every attempt ran the same workload on three cores, with the leader capped at 1 Mbit/s. Five of 14 cutovers had a write of over 2 s, up to 2,682 ms. The traces showed three causes.
+
+| Cause | State |
+|---|---|
+| A probe overtook the capped relay, but a late response ended the bypass before the retry. That went to the same relay, for 2 s | Fixed: an overtaken attempt avoids its relay (`TestOvertakenAttemptAvoidsItsRelayAfterLateResponse`) |
+| Attempts stayed on the capped node for 1 to 1.8 s. Its responses trickle in, and a probe that takes over 125 ms proves nothing | [LOAD-28's evidence](bug-load-28-degraded-client-link.md) covers only a node whose acknowledgements are lost too |
+| The machine was short of CPU: retries began up to 0.8 s late, and healthy nodes took 0.2 to 0.7 s to answer | A second fault |
+
+With both changes, 3 of 14 exceeded 2 s, up to 2,402 ms, which is too few runs to show a gain. In the worst, a second node had called itself slow. With 200 clients, 5,000 writes a second and 500 kbit/s, none of 12 exceeded 2 s, before or after.
+
+`TestKnownBugLateClientsStayOnCappedRelay` models the second cause, with a relay whose responses queue and clients that read 300 ms late. Its longest write takes 2.07 s, and 2.01 s without that lateness.

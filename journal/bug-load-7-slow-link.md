@@ -14,4 +14,18 @@
 
 **Cost.** A node that fails in the middle of a large frame is left up to 0.75 s later. Only Linux reports the progress of a request.
 
-**Still open.** An abandoned transfer continues, and takes the bandwidth of its repeats (`TestKnownBugAbandonedRequestKeepsSlowLinkBusy`). So one wrong verdict fails several calls: 5 of 16 puts of 1 MB by four callers at 6 Mbit/s. Closing the connection of an abandoned transfer was tried. That case still failed, and it would repeat every other call of a congested connection outside the retry budget, so it was removed. In `slow-link-put-fails.sh`, a put takes 7.7 s of its 10 s to arrive, so the node refuses it, as docs/overload.md says.
+## An abandoned request kept crossing the link
+
+**Cause.** The rest of a request stayed in the sender and the kernel after its call had ended, even once the socket was closed. It took the bandwidth of repeats and later calls.
+
+**What failed.** Closing the connection of every abandoned transfer did not help, and would repeat all its other calls outside the retry budget.
+
+**Fix.** The client resets a connection (`SO_LINGER` of zero) whose backlog begins with abandoned requests of at least 64 KiB and 250 ms. The budget must cover every attempt behind them, and those stay in doubt. A node that is slow to read keeps a connection that has an unfinished call. Any other connection that closes with over 2 KiB unacknowledged is reset too. A request that is crossing a congested link to a forwarder no longer restarts on the leader.
+
+**Results.** At 1 Mbit/s, a put of 100 KB that followed a canceled one of 1 MB took up to 9.6 to 10 s in three runs, and one failed. It now takes up to 1.3 to 2.4 s in six.
+
+**Tests.** `TestAbandonedRequestStopsCrossingSlowLink` fails without the fix. `TestAbandonedRequestIsDiscardedOnlyAheadOfEveryAttempt` guards the other side.
+
+**Cost.** One dial for each reset, and two system calls for each frame of 128 KiB or more.
+
+**Limits.** The response to an abandoned read still crosses the link. Several clients that put 1 MB each over one slow link [still time out at times](bug-load-28-degraded-client-link.md). In `slow-link-put-fails.sh`, a put takes 7.7 s of its 10 s to arrive, so the node refuses it, as docs/overload.md says.

@@ -46,6 +46,8 @@ type Client struct {
 	HasCost bool
 	// GetRequestDelay, if set, returns the extra time that an attempt takes to reach target.
 	GetRequestDelay func(target *Machine, request *pb.Request) time.Duration
+	// GetResponseDelay, if set, returns the extra time until the client reads a response from source.
+	GetResponseDelay func(source *Machine) time.Duration
 	// DialCount counts the dials of a NewSelectingClient.
 	DialCount int
 
@@ -161,12 +163,20 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 	}
 	delay := c.Network.drawClientDelay()
 	if k.client.GetRequestDelay != nil {
-		delay += k.client.GetRequestDelay(target, request)
+		linkDelay := k.client.GetRequestDelay(target, request)
+		if delay += linkDelay; k.client.connections != nil {
+			k.client.connections.countBacklog(k.selection.Node, uint64(request.SizeVT()), linkDelay)
+		}
 	}
 	c.After(delay, func() {
 		send(request, func(response *pb.Response) {
-			if !c.drawChance(c.Network.LossRate) {
-				receive(response, k.attemptNumber == attemptNumber)
+			deliver := func() { receive(response, k.attemptNumber == attemptNumber) }
+			switch {
+			case c.drawChance(c.Network.LossRate):
+			case k.client.GetResponseDelay == nil:
+				deliver()
+			default:
+				c.After(k.client.GetResponseDelay(target), deliver)
 			}
 		})
 	})

@@ -24,6 +24,8 @@ type connectionSet struct {
 	// peers has the process at the other end of each connection.
 	peers    map[*nodeselect.Node]*incarnation
 	inFlight []*call
+	// sendSamples counts the requests that Client.GetRequestDelay delays.
+	sendSamples map[*nodeselect.Node]*nodeselect.SendSample
 	// dialTime is when the next dials are due.
 	dialTime time.Duration
 }
@@ -38,6 +40,7 @@ func (c *Cluster) NewSelectingClient() *Client {
 	}
 	s := &connectionSet{
 		client: client, peers: map[*nodeselect.Node]*incarnation{}, dialTime: nodeselect.Never,
+		sendSamples: map[*nodeselect.Node]*nodeselect.SendSample{},
 		Selector: nodeselect.New(nodeselect.Options{
 			Endpoints: endpoints, AttemptTimeout: firstAttemptTimeout, Budget: &client.budget, Seed: client.id,
 		}),
@@ -77,7 +80,7 @@ func (s *connectionSet) scheduleDials() {
 
 func (s *connectionSet) finishDial(node *nodeselect.Node) {
 	if m, now := s.findMachine(node), s.client.cluster.Elapsed(); m.IsRunning() {
-		s.peers[node] = m.running
+		s.peers[node], s.sendSamples[node] = m.running, &nodeselect.SendSample{IsLinkLimited: true}
 		s.MarkReady(node, m.ID, now)
 	} else {
 		s.MarkFailed(node, now)
@@ -134,11 +137,24 @@ func (s *connectionSet) sendAttempt(k *call) {
 	s.scheduleCheck(k, k.attemptNumber)
 }
 
+// countBacklog leaves byteCount bytes unacknowledged by node for delay.
+func (s *connectionSet) countBacklog(node *nodeselect.Node, byteCount uint64, delay time.Duration) {
+	sample := s.sendSamples[node]
+	sample.BacklogBytes += byteCount
+	s.client.cluster.After(delay, func() {
+		sample.BacklogBytes -= byteCount
+		sample.AcknowledgedBytes += byteCount
+	})
+}
+
 func (s *connectionSet) scheduleCheck(k *call, attemptNumber int) {
 	c := s.client.cluster
 	c.After(s.GetCheckInterval(), func() {
 		if k.attemptNumber == attemptNumber && !s.dropIfBroken(k.selection.Node, c.Elapsed()-k.selection.SentAt) {
 			s.scheduleCheck(k, attemptNumber)
+			if node := k.selection.Node; s.NeedsSendSample(node, c.Elapsed()) {
+				s.RecordSendSample(node, *s.sendSamples[node], c.Elapsed())
+			}
 			s.applyAction(k, s.CheckAttempt(&k.selection, k.state.GetAttemptTimeout(firstAttemptTimeout), c.Elapsed()))
 		}
 	})
@@ -150,6 +166,9 @@ func (s *connectionSet) applyAction(k *call, action nodeselect.Action) {
 		k.endAttempt(retry.NewLostResponse("no response"))
 	case nodeselect.Probe:
 		probe, timeout := s.NewProbe(&k.selection)
+		s.client.startCall(probe, timeout, func(*pb.Response) {})
+	case nodeselect.ProbeLink:
+		probe, timeout := s.NewLinkProbe(&k.selection)
 		s.client.startCall(probe, timeout, func(*pb.Response) {})
 	}
 }

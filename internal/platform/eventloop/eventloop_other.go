@@ -30,7 +30,8 @@ func (*Socket) Yield()                               {}
 func (*Socket) TryTurn()                             {}
 func (*Socket) HasBacklog() bool                     { return false }
 func (*Socket) HasUnreadBytes() bool                 { return false }
-func (*Socket) GetSendCounts() (uint64, uint64)      { return 0, 0 }
+func (*Socket) GetSendState() SendState              { return SendState{} }
+func (s *Socket) Abort() error                       { return s.Close() }
 func (*Socket) IsDrained() bool                      { return true }
 func (*Socket) WaitForBacklog()                      {}
 func NewGroup(int, func(loopIndex int)) *Group       { return &Group{} }

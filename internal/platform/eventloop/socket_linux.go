@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -150,15 +151,27 @@ func (s *Socket) HasUnreadBytes() bool {
 	return count > 0
 }
 
-// GetSendCounts returns how many bytes the other end has acknowledged, and how many the kernel has accepted. Any goroutine may call it.
-func (s *Socket) GetSendCounts() (acknowledgedBytes, writtenBytes uint64) {
+// GetSendState returns the zero SendState for a closed socket. Any goroutine may call it.
+func (s *Socket) GetSendState() (state SendState) {
 	s.queryKernel(func(descriptor int) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			queuedBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
-			acknowledgedBytes, writtenBytes = info.Bytes_acked, info.Bytes_acked+uint64(queuedBytes)
+			state = SendState{
+				AcknowledgedBytes: info.Bytes_acked, WrittenBytes: info.Bytes_acked + uint64(queuedBytes),
+				OutOfOrderBytes:   min(uint64(info.Sacked)*uint64(info.Snd_mss), uint64(queuedBytes)),
+				WindowLimitedTime: time.Duration(info.Rwnd_limited) * time.Microsecond, RoundTripTime: time.Duration(info.Rtt) * time.Microsecond,
+			}
 		}
 	})
-	return acknowledgedBytes, writtenBytes
+	return state
+}
+
+// Abort is Close, but resets the connection, so that the kernel discards what it has not sent.
+func (s *Socket) Abort() error {
+	s.queryKernel(func(descriptor int) {
+		_ = unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // Fails only on a closed socket.
+	})
+	return s.Close()
 }
 
 // queryKernel keeps the descriptor open during query. On a closed socket, query fails or does not run.

@@ -32,6 +32,8 @@ type Call struct {
 	Suspect *Node
 	// stalledLeader is the leader for which a probe's stalled attempt was meant, or nil.
 	stalledLeader *Node
+	// isConfirmation marks the second, larger probe of a link.
+	isLinkProbe, isConfirmation bool
 
 	// Node and SentAt describe the latest attempt.
 	Node   *Node

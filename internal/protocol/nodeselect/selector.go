@@ -52,6 +52,7 @@ type Node struct {
 	// silenceCount connections have fallen silent in a row, the last at silenceTime.
 	silenceCount int
 	silenceTime  time.Duration
+	link         linkState
 	nodeState
 }
 
@@ -62,6 +63,7 @@ type nodeState struct {
 	// id is the node that the connection reached, or zero if its release does not say.
 	id ids.NodeID
 	pathState
+	send sendState
 	// isInitial is set for a connection that no request asked for.
 	isInitial bool
 	lastUsed  time.Duration

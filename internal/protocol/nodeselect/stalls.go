@@ -129,7 +129,7 @@ func (s *Selector) inheritAvoidance(predecessor, successor ids.ShardID, isSupers
 }
 
 func (n *Node) isUsable(shard ids.ShardID, now time.Duration) bool {
-	if !n.IsReady() || max(n.bypassedUntil, n.shardsBypassedUntil[shard]) > now {
+	if !n.IsReady() || max(n.bypassedUntil, n.shardsBypassedUntil[shard], n.link.bypassedUntil) > now {
 		return false
 	}
 	path := n.shardPaths[shard]
@@ -176,6 +176,8 @@ const (
 	Abandon
 	// Probe leaves the attempt, and sends NewProbe.
 	Probe
+	// ProbeLink leaves the attempt, and sends NewLinkProbe.
+	ProbeLink
 )
 
 // GetCheckInterval returns the time between two calls of CheckAttempt.
@@ -190,7 +192,7 @@ func (s *Selector) NewProbe(stalled *Call) (Call, time.Duration) {
 	}
 	request := &pb.Request{Get: &pb.BatchGetRequest{Keys: [][]byte{key}}}
 	probe := Call{Request: request, Suspect: stalled.Node, stalledLeader: s.getLeader(stalled.route), relayStallStart: stalled.relayStallStart}
-	return probe, s.options.AttemptTimeout - s.GetCheckInterval()
+	return probe, s.getProbeTimeout()
 }
 
 // CheckAttempt tells a failed node from a busy one. Moving requests off a deposed
@@ -207,8 +209,10 @@ func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
 	}
 	switch {
 	case (age >= s.options.AttemptTimeout || call.failedNode != nil || isStalled) && s.hasLeaderChanged(call) && !call.isOnRelay(),
-		s.isOvertaken(call, isStalled), age >= timeout && s.chargeFailover(call):
+		s.isOvertaken(call, isStalled), s.claimLinkFailover(call, now), age >= timeout && s.chargeFailover(call):
 		return Abandon
+	case s.claimLinkProbe(call, now) == ProbeLink:
+		return ProbeLink
 	case isStalled, now-max(call.SentAt, s.findPath(call).servedAt) >= s.options.AttemptTimeout:
 		// A node that serves its other shards may have lost this one.
 		return s.claimProbe(call, now)
@@ -222,8 +226,10 @@ func (s *Selector) RecheckAttempt(call *Call, now time.Duration) Action {
 	switch isStalled := s.getStallDuration(call, now) >= s.GetCheckInterval(); {
 	case call.Suspect != nil:
 		return Wait
-	case s.isOvertaken(call, isStalled):
+	case s.isOvertaken(call, isStalled), s.isCheapToRepeat(call, now) && s.claimLinkFailover(call, now):
 		return Abandon
+	case call.Node.send.isConfirming && s.claimLinkProbe(call, now) == ProbeLink:
+		return ProbeLink
 	case !isStalled:
 		return Wait
 	case s.claimFailover(call, now):
@@ -238,7 +244,7 @@ func (s *Selector) claimProbe(call *Call, now time.Duration) Action {
 	if call.relayed == nil {
 		nextTime = &s.findPath(call).nextProbeTime
 	}
-	if call.Suspect != nil || call.Request.GetRoutes != nil || now < *nextTime || !s.options.Budget.Withdraw(retry.CauseProbe) {
+	if now < *nextTime || !s.chargeProbe(call) {
 		return Wait
 	}
 	if *nextTime, call.relayStallStart = now+s.options.AttemptTimeout, 0; call.relayed != nil {
@@ -264,6 +270,9 @@ func (s *Selector) claimFailover(call *Call, now time.Duration) bool {
 		return false
 	case s.hasLeaderChanged(call):
 		return true
+	case call.Node.send.isCongested && call.Node.send.peakBytes > 0:
+		// The leader may be behind the same link, which only a probe of that link can tell.
+		return false
 	default:
 		hasBetterPath := call.route == nil ||
 			call.relayed == nil && leader.isUsable(route.Shard.ShardID(), now) && leader.progress.getStallDuration(now) < s.GetCheckInterval()
@@ -346,7 +355,7 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	if call.Suspect == nil {
 		return needsRecheck
 	}
-	if s.judgeRelay(call, now) || s.hasLeaderChanged(call) {
+	if s.judgeLink(call, now) || s.judgeRelay(call, now) || s.hasLeaderChanged(call) {
 		// The probe has found a failure, which may affect any number of the suspect's shards.
 		s.options.Budget.Refund(retry.CauseProbe)
 		call.Suspect.nextRelayProbeTime = 0
@@ -390,8 +399,9 @@ func (s *Selector) RecordRetry(call *Call, isUnavailable bool, now time.Duration
 		return
 	}
 	// A leader that crashes fails one attempt on every relay at once, which is no reason to leave one.
+	// An overtaken attempt cannot rely on the bypass, which a late response may end before the retry.
 	isLate := now-call.SentAt >= s.GetCheckInterval()
-	if call.failureCount++; call.relayed == nil || call.failureCount > 1 || isLate {
+	if call.failureCount++; call.relayed == nil || call.failureCount > 1 || isLate || s.isOvertaken(call, true) {
 		call.failedNode = call.Node
 		call.Node.avoidForShard(call.GetShardID(), now)
 	}

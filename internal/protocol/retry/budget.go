@@ -48,11 +48,14 @@ func (b *Budget) Deposit(now time.Duration) {
 }
 
 // Withdraw spends one retry, and reports whether the budget held one for cause.
-func (b *Budget) Withdraw(cause Cause) bool {
-	if b.surpluses[cause]+idleBudget < 1 {
+func (b *Budget) Withdraw(cause Cause) bool { return b.WithdrawAll(cause, 1) }
+
+// WithdrawAll spends retryCount retries, or none if the budget holds fewer for cause.
+func (b *Budget) WithdrawAll(cause Cause, retryCount int) bool {
+	if b.surpluses[cause]+idleBudget < float64(retryCount) {
 		return false
 	}
-	b.surpluses[cause]--
+	b.surpluses[cause] -= float64(retryCount)
 	return true
 }
 

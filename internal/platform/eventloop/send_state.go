@@ -1,0 +1,14 @@
+package eventloop
+
+import "time"
+
+// SendState is the kernel's view of a socket's outgoing direction.
+type SendState struct {
+	// AcknowledgedBytes counts what the other end has acknowledged, and WrittenBytes what the kernel has accepted.
+	AcknowledgedBytes, WrittenBytes uint64
+	// OutOfOrderBytes is an upper bound on the bytes that are acknowledged only selectively.
+	OutOfOrderBytes uint64
+	// WindowLimitedTime is the total time for which the other end's receive window has delayed sending.
+	WindowLimitedTime time.Duration
+	RoundTripTime     time.Duration
+}

@@ -1,0 +1,95 @@
+package nodeselect
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+const linkIntervalBytes = 32 << 10
+
+func newDirectFixture() *fixture {
+	f := newFixture(1, 1, 2, 3)
+	f.LearnRoute(newRoute(2, 1, "", "", 1, 2, 3))
+	return f
+}
+
+// checkBacklogLater lets call's link carry linkIntervalBytes of a lasting backlog in one check interval.
+func (f *fixture) checkBacklogLater(call *Call, isLinkLimited bool) Action {
+	f.now += f.GetCheckInterval()
+	f.RecordSendSample(call.Node, SendSample{call.Node.send.sample.AcknowledgedBytes + linkIntervalBytes, 1 << 20, 0, isLinkLimited}, f.now)
+	return f.CheckLink(call, f.now)
+}
+
+func (f *fixture) serveLinkProbe(t *testing.T, stalled *Call, expectedBytes int, latency time.Duration) {
+	probe, _ := f.NewLinkProbe(stalled)
+	require.NoError(t, probe.Request.Validate())
+	require.InEpsilon(t, expectedBytes, probe.Request.SizeVT(), 0.01)
+	require.NotSame(t, stalled.Node, f.attempt(&probe).Node)
+	f.now += latency
+	f.serve(&probe, nil)
+}
+
+func TestCongestedLinkIsLeftWithinBudget(t *testing.T) {
+	f := newDirectFixture()
+	var calls []*Call
+	for range 30 {
+		calls = append(calls, f.send(strings.Repeat("k", pb.MaxKeyBytes)))
+	}
+	leader := calls[0].Node
+	require.Equal(t, Wait, f.checkBacklogLater(calls[0], true))
+	require.Equal(t, ProbeLink, f.checkBacklogLater(calls[0], true))
+	f.serveLinkProbe(t, calls[0], linkIntervalBytes, time.Millisecond)
+	require.Same(t, leader, f.send("a").Node, "one probe is no verdict")
+	require.Equal(t, ProbeLink, f.RecheckAttempt(calls[0], f.now))
+	f.serveLinkProbe(t, calls[0], confirmationFactor*linkIntervalBytes, time.Millisecond)
+	f.serve(calls[0], nil)
+	require.NotSame(t, leader, f.send("a").Node, "an answer does not end the bypass")
+
+	repeatCount := 0
+	for _, call := range calls[1:] {
+		if f.RecheckAttempt(call, f.now) == Abandon {
+			repeatCount++
+		}
+	}
+	require.Equal(t, 10, repeatCount)
+
+	f.MarkFailed(leader, f.now)
+	f.MarkReady(leader, 1, f.now)
+	require.NotSame(t, leader, f.send("a").Node, "nor does a new connection")
+	f.now += bypassDuration
+	require.Same(t, leader, f.send("a").Node)
+}
+
+func TestSharedLinkAndBusyNodeAreNotLeft(t *testing.T) {
+	for isLinkLimited, expectedCount := range map[bool]int{true: maxLinkProbeCount, false: 0} {
+		f, probeCount := newDirectFixture(), 0
+		call := f.send("a")
+		for f.now-call.SentAt < bypassDuration {
+			action := f.checkBacklogLater(call, isLinkLimited)
+			if require.NotEqual(t, Abandon, action); action == ProbeLink {
+				probeCount++
+				f.serveLinkProbe(t, call, linkIntervalBytes, f.GetCheckInterval())
+			}
+		}
+		require.Equal(t, expectedCount, probeCount)
+		require.Same(t, call.Node, f.send("a").Node)
+	}
+}
+
+func TestOvertakenAttemptAvoidsItsRelayAfterLateResponse(t *testing.T) {
+	f, relay := newRelayedFixture(1)
+	stalled := f.send("a")
+	require.Equal(t, Probe, f.checkLater(stalled))
+	recent := f.send("a")
+	f.now += time.Millisecond
+	f.serveProbe(stalled)
+	require.Equal(t, Abandon, f.RecheckAttempt(recent, f.now))
+	f.RecordRetry(recent, true, f.now)
+	f.RecordResponse(relay, nil, &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}, f.now)
+	require.NotSame(t, relay, f.attempt(recent).Node)
+}
