@@ -43,6 +43,8 @@ type mockNode struct {
 	// paused makes the node discard what it reads, pings included.
 	paused  atomic.Bool
 	sockets sync.Map
+	// While handshakeGate is locked, new connections wait.
+	handshakeGate sync.RWMutex
 	// routes, if set, answers queries for routes. Otherwise the node is of a release that knows none.
 	routes atomic.Pointer[routing.Table]
 	// clockError is added to the node's time, which is confirmed unless isTimeUnconfirmed.
@@ -113,6 +115,8 @@ func (n *mockNode) serve(socket net.Conn, nodeIndex int, handle func(exchange) *
 		return
 	}
 	conn, _, err := rpc.AcceptFrames(socket, protocol, func(*peerpb.Hello) (rpc.Welcome, error) {
+		n.handshakeGate.RLock()
+		defer n.handshakeGate.RUnlock()
 		return rpc.Welcome{Identity: rpc.Identity{ClusterID: "mock", NodeID: ids.NodeID(nodeIndex + 1)}}, nil
 	})
 	if err != nil {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -25,7 +26,15 @@ func waitUntilLocked(t *testing.T, c *Client, condition func() bool) {
 func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 	cluster, receive := startManualMock(t)
 	c, node := cluster.connect(Config{}), cluster.nodes[0]
-	node.paused.Store(true)
+	// Calls keep their order only within one queue, so none may wait for a route.
+	route := cluster.newRoute(2, 1, "", "", 0)
+	route.Shard.Replicas, route.Addresses = route.Shard.Replicas[:1], route.Addresses[:1]
+	routed := submitPut(c, "routed")
+	receive().respond(newApplied(route))
+	waitForValue(t, routed)
+	node.handshakeGate.Lock()
+	resumeHandshakes := sync.OnceFunc(node.handshakeGate.Unlock)
+	defer resumeHandshakes()
 	node.closeConnections()
 	waitUntilLocked(t, c, func() bool {
 		return !slices.ContainsFunc(c.connections, func(open *connection) bool { return open != nil })
@@ -48,8 +57,7 @@ func TestOnlyOneWaitingCallPollsForConnection(t *testing.T) {
 	c.unlock()
 	require.Equal(t, 1, pollingCount)
 
-	node.paused.Store(false)
-	node.closeConnections()
+	resumeHandshakes()
 	for index := range writeCount {
 		require.Equal(t, fmt.Sprint(index), string(receive().FirstKey()))
 	}

@@ -31,7 +31,7 @@ That test passed every request that it did not stall through `time.AfterFunc(0, 
 
 ## Failures that need many threads
 
-Four tests failed now and then. Three of them were reproduced on a few busy cores with `GOMAXPROCS=32`, CI's value, which `taskset` alone lowers. Stopping a test process at random, for 10 to 300 ms, found the two in `transport`.
+These tests failed now and then. All but the first were reproduced on a few busy cores with `GOMAXPROCS=32`, CI's value, which `taskset` alone lowers. Stopping a test process at random, for 10 to 300 ms, found all but the first two.
 
 | Test | Failures | Cause | Change |
 |---|---|---|---|
@@ -39,5 +39,6 @@ Four tests failed now and then. Three of them were reproduced on a few busy core
 | `TestCaptureDoesNotSlowWritesOnSaturatedDisk` | 5 of 20 | [too many flushes at once, and a real disk](bug-load-5-capture-overtaken.md) | a lower limit, and a simulated disk |
 | `TestBothEndsShareOneConnectionAndLoseNothing` | 23 of 846 | after simultaneous dials, the ends closed every connection, with no loss and no failure; the test had nothing more to send, and waited for one | it then repeats the exchange, at most 3 times |
 | `TestReportsStoppedPeerAndReconnects` | 2 of 45 | it bound an ephemeral port again, while the old listener may still be open | a reserved port, and a wait until it is free |
+| `TestOnlyOneWaitingCallPollsForConnection` | 13 of 5,440 | it expected 100 writes in order, but all but four passed through a second queue, to wait for a route | the client has a route, and the mock delays the handshake instead of closing it |
 
 **Rejected on paper.** A lane could wait for its pending dial instead of starting another. But that dial may hang for 15 s in a partition, to save one handshake.
