@@ -80,7 +80,7 @@ func (s *replicaSet) announceCorruption(record *statepb.Catalog) {
 // The nonce is the log's last index, which ties the reply to this log.
 func (s *replicaSet) requestLogRelease(record *statepb.Catalog) {
 	lastIndex := s.shared.Log.Group(record.Shard.ShardID()).LastEntry().Index
-	s.sendToMembers(record, &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: uint64(lastIndex)}})
+	s.sendToMembers(s.findNewestMembers(record), &peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: uint64(lastIndex)}})
 }
 
 // releaseCorruptReplicaLog handles a reply to requestLogRelease. An entry that committed
@@ -117,6 +117,15 @@ func (s *replicaSet) releaseCorruptReplicaLog(shard ids.ShardID, reply *peerpb.R
 			}
 		}
 	})
+}
+
+// findNewestMembers returns record's replica ID with the newest known descriptor.
+// The replica may have applied none of the recent changes of membership.
+func (s *replicaSet) findNewestMembers(record *statepb.Catalog) *statepb.Catalog {
+	if newest := s.node.routes.Get(record.Shard.ShardID()).GetShard(); newest.GetGeneration() > record.Shard.Generation {
+		return &statepb.Catalog{Shard: newest, ReplicaId: record.ReplicaId}
+	}
+	return record
 }
 
 // sendToMembers sends a copy of body from record's replica to each other member.

@@ -54,6 +54,17 @@ func (s *replicaSet) isResourceShortage(err error) bool {
 
 // stopFailingReplicas evaluates each failing replica's survey, and starts the next.
 func (s *replicaSet) stopFailingReplicas() {
+	// A child that has no space for its first flush keeps its parent, whose deletion may be the only source of that space.
+	needsSpaceByParent := map[uint64]bool{}
+	retainsNeededSpace := func(record *statepb.Catalog, err error) bool {
+		if !record.IsPending() || !errors.Is(err, syscall.ENOSPC) || s.get(record.Shard.ShardID()) == nil {
+			return false
+		}
+		if _, isKnown := needsSpaceByParent[record.ParentId]; !isKnown {
+			needsSpaceByParent[record.ParentId] = s.needsSpaceOfAncestors(record)
+		}
+		return needsSpaceByParent[record.ParentId]
+	}
 	for _, shard := range s.shared.Catalog.Shards() {
 		record := s.shared.Catalog.Get(shard)
 		err := s.getStoreFailure(record)
@@ -61,13 +72,10 @@ func (s *replicaSet) stopFailingReplicas() {
 		survey := s.failureSurveys[shard]
 		delete(s.failureSurveys, shard)
 		s.mu.Unlock()
-		if err == nil || s.isResourceShortage(err) {
+		if err == nil || s.isResourceShortage(err) && !retainsNeededSpace(record, err) {
 			continue
 		}
-		// The replica may have applied none of the recent changes of membership.
-		if newest := s.node.routes.Get(shard).GetShard(); newest.GetGeneration() > record.Shard.Generation {
-			record = &statepb.Catalog{Shard: newest, ReplicaId: record.ReplicaId}
-		}
+		record = s.findNewestMembers(record)
 		switch {
 		case survey == nil:
 			s.startSurvey(record, &failureSurvey{failureStartTime: s.shared.Runtime.Elapsed()})

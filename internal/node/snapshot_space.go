@@ -2,6 +2,7 @@ package node
 
 import (
 	"fmt"
+	"maps"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -50,10 +51,15 @@ func (s *replicaSet) planReplacement(record *statepb.Catalog, offer *peerpb.Snap
 	if freeBytes >= newBytes+appendBytes {
 		return minBytes
 	}
-	oldBytes, marginBytes := s.measureStoreDirectory(record), int64(0)
+	if freeBytes < minBytes && record != nil && mayNeedParent(record) && s.findRetainedParent(record) != nil {
+		// The space is the parent's, and returns only once every child has released it, whether or not its own snapshot then fits.
+		s.requestDiscard(record, offer)
+		return minBytes
+	}
+	oldBytes, marginBytes := sumFileSizes(s.listStoreFiles(record)), int64(0)
 	if record.GetState() != statepb.Catalog_STATE_DAMAGED {
 		// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
-		isSmaller := oldBytes-newBytes >= max(oldBytes/estimateErrorDivisor, compaction.MinGarbageBytes)
+		isSmaller := isWorthReclaiming(oldBytes-newBytes, oldBytes)
 		if usefulBytes := appendBytes + max(newBytes-oldBytes, 0); !isSmaller && freeBytes < usefulBytes {
 			return usefulBytes
 		}
@@ -65,30 +71,80 @@ func (s *replicaSet) planReplacement(record *statepb.Catalog, offer *peerpb.Snap
 	return minBytes
 }
 
-// measureStoreDirectory returns the size of the files of record, which may be nil.
-func (s *replicaSet) measureStoreDirectory(record *statepb.Catalog) (byteCount int64) {
+// storeFile is equal for the hard links of a cut, which keeps the names of the parent's files.
+type storeFile struct {
+	name      string
+	byteCount int64
+}
+
+// listStoreFiles returns the set of the files of record, which may be nil.
+func (s *replicaSet) listStoreFiles(record *statepb.Catalog) map[storeFile]bool {
 	if record == nil || isTombstone(record) {
-		return 0
+		return nil
 	}
+	files := map[storeFile]bool{}
 	directory := s.shared.Layout.Store(record.Directory)
 	names, _ := s.shared.FS.List(directory) // files that cannot be found free no space
 	for _, name := range names {
 		if info, err := s.shared.FS.Stat(s.shared.FS.PathJoin(directory, name)); err == nil {
-			byteCount += info.Size()
+			files[storeFile{name, info.Size()}] = true
 		}
 	}
+	return files
+}
+
+func sumFileSizes(files map[storeFile]bool) (byteCount int64) {
+	for file := range files {
+		byteCount += file.byteCount
+	}
 	return byteCount
+}
+
+// findRetainedParent returns the record of child's parent, or nil if the node has no store of it.
+func (s *replicaSet) findRetainedParent(child *statepb.Catalog) *statepb.Catalog {
+	if parent := s.shared.Catalog.Get(ids.ShardID(child.ParentId)); parent != nil && !isTombstone(parent) {
+		return parent
+	}
+	return nil
+}
+
+// needsSpaceOfAncestors reports whether the deletion of child's ancestors is worth a snapshot of each pending
+// descendant: much of their space is in files that no descendant links, or only a snapshot can rebuild one descendant.
+func (s *replicaSet) needsSpaceOfAncestors(child *statepb.Catalog) bool {
+	files, oldest := map[storeFile]bool{}, child
+	for parent := s.findRetainedParent(child); parent != nil; parent = s.findRetainedParent(parent) {
+		maps.Copy(files, s.listStoreFiles(parent))
+		oldest = parent
+	}
+	totalBytes := sumFileSizes(files)
+	for _, shard := range s.shared.Catalog.Shards() {
+		record := s.shared.Catalog.Get(shard)
+		if !isAncestor(oldest.Shard, record.Shard) || record.IsFrozen() {
+			continue
+		}
+		if record.State == statepb.Catalog_STATE_DAMAGED && record.Damage == statepb.Catalog_DAMAGE_ROWS {
+			return true
+		}
+		for file := range s.listStoreFiles(record) {
+			delete(files, file)
+		}
+	}
+	return isWorthReclaiming(sumFileSizes(files), totalBytes)
+}
+
+func isWorthReclaiming(garbageBytes, totalBytes int64) bool {
+	return garbageBytes >= max(totalBytes/estimateErrorDivisor, compaction.MinGarbageBytes)
 }
 
 // requestDiscard starts to delete a store whose snapshot fits only in its place. The replica first stops
 // as damaged, which is reversible. Its files stay until releaseCorruptReplicaLog has proof that others hold all of their rows.
 func (s *replicaSet) requestDiscard(record *statepb.Catalog, offer *peerpb.SnapshotOffer) {
 	shard := record.Shard.ShardID()
+	r := s.get(shard)
 	if record.ReplicaId != offer.ToReplicaId || ids.Term(offer.LeaderTerm) < s.shared.Log.Group(shard).HardState().Term ||
-		record.State != statepb.Catalog_STATE_ACTIVE && record.State != statepb.Catalog_STATE_DAMAGED {
+		record.IsFrozen() || r == nil && record.State != statepb.Catalog_STATE_DAMAGED {
 		return
 	}
-	r := s.get(shard)
 	// The leader may still need this replica's responses to serve reads.
 	if r != nil && !raftgroup.HasQuorum(offer.Shard, func(member *pb.Replica) bool {
 		return member.ReplicaId != record.ReplicaId && !s.shared.Peers.IsDown(member.NodeID())

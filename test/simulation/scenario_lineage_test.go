@@ -15,10 +15,12 @@ import (
 var withLongRetireTimeout = withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = time.Hour })
 
 // stallFlushes keeps the flushes of every machine from writing their files, as an overloaded disk does.
-func (s *scenario) stallFlushes() (release func()) {
+func (s *scenario) stallFlushes() (release func()) { return s.stallEachMachine("flush.write.before") }
+
+func (s *scenario) stallEachMachine(failpoint string) (release func()) {
 	var releases []func()
 	for _, m := range s.Machines {
-		releases = append(releases, m.Stall("flush.write.before"))
+		releases = append(releases, m.Stall(failpoint))
 	}
 	return func() {
 		for _, release := range releases {
