@@ -11,3 +11,5 @@
 **Cost.** Such a conflict reads one more row. A value row lasts up to 20 minutes. After a rollback from a finished upgrade, a leader of 729ebc2 answers *unknown* to the keys of the last 10 minutes whose rows omit the value. They do not apply. Conflicts that each report another version still log each value.
 
 **Tried, and removed.** Moving a write to the queue of large writes once its fetch shows that it copies a large value. The script still failed in four of five runs. The same change was meant for `SetTTL`, which logs the value that it keeps: in a simulation with 1,000 or about 670 such writes a second, small puts still waited over 2 s with some seeds.
+
+**Still open.** While a node that shares no shard is down, sharing starts 2.5 s late: `TestKnownBugSilentNodeDelaysSharingOfValues`. Since [LOAD-30](bug-load-30-small-request-logs-large-value.md), the conflicts of that time are large writes. On real processes with disks of 5 MiB/s, that shortened the slowest small put from 2.2 to 0.8 s beside 1,000 conflicts a second on 32 KiB, and from 2.5 to 1.4 s beside 500 on 100 KB. None failed, before or after, with timeouts of 10 s. Removing the delay needs permanent pings between all nodes, which was not tried.

@@ -24,4 +24,4 @@ In the script, the slowest hold took 0.48 s and the put 1.3 s. Without the fix, 
 
 **Cost.** A shard that is busy with both classes gets two shares. A small write that precedes a large one no longer shares its entry; the effect on throughput was not measured.
 
-**A limit.** Shares are still equal. After 1 MB, a shard's next write of 16 KiB or more waits until each busy leader has written as much, and is refused if it expires first. A small request that logs a large row within that time is charged to the small writes, which then wait as long.
+**A limit.** Shares are still equal. After 1 MB, a shard's next write of 16 KiB or more waits until each busy leader has written as much, and is refused if it expires first. A small request that logged a large row within that time stopped the small writes as long: [LOAD-30](bug-load-30-small-request-logs-large-value.md).

@@ -51,30 +51,37 @@ func TestChildrenOfSaturatedShardQueueNoMoreThanTheirParent(t *testing.T) {
 	}, withLargeFiles)
 }
 
-// sendLargePutsToQuietChild sends two puts of 1 MB among small writes, while the other children saturate the log.
-func (s *scenario) sendLargePutsToQuietChild() (hasLeaderChanged bool) {
-	const childCount, quietShardID = 64, 3
-	s.waitForChildren(s.beginSplitInto(childCount, pb.Cut_CUT_LINK))
-	defer s.throttleLogs(4 << 20)()
-	s.startChildWrites(childCount, 12<<10, 3*time.Millisecond, &s.isQuiescing)
-	s.RunFor(2 * time.Second)
-	// The first put is within the share of the first child, which has no other load. The second exceeds it.
-	var outcomes [2]pb.Outcome
-	for index := range outcomes {
-		s.leader.Send(NewPut("a#large", strings.Repeat("x", 1_000_000)), func(response *pb.Response) { outcomes[index] = response.Outcome })
-		for end := s.Elapsed() + 2500*time.Millisecond; s.Elapsed() < end; {
-			s.executeThrough(s.leader, NewPut("a#", "1"))
-		}
-	}
-	s.Equal(pb.Outcome_OUTCOME_APPLIED, outcomes[0])
-	return len(s.monitor.shards[quietShardID].leaders) > 1
-}
-
 func TestLargeWriteDoesNotStopSmallWritesOfQuietShard(t *testing.T) {
-	t.Parallel()
-	s := newScenario(t, 1, []scenarioOption{withLargeFiles})
-	s.False(s.sendLargePutsToQuietChild(), "the quiet shard's leader changed")
-	s.requireWritePause(promisedWritePause)
+	runScenario(t, func(s *scenario) {
+		const childCount, quietShardID, largeKey = 64, 3, "b#"
+		s.waitForChildren(s.beginSplitInto(childCount, pb.Cut_CUT_LINK))
+		defer s.throttleLogs(4 << 20)()
+		s.startChildWrites(childCount, 12<<10, 3*time.Millisecond, &s.isQuiescing)
+		s.RunFor(2 * time.Second)
+		var responses []*pb.Response
+		sendAmongSmallWrites := func(requests ...*pb.Request) {
+			for _, request := range requests {
+				s.leader.Send(request, func(response *pb.Response) { responses = append(responses, response) })
+			}
+			for end := s.Elapsed() + 2500*time.Millisecond; s.Elapsed() < end; {
+				s.executeThrough(s.leader, NewPut("a#", "1"))
+			}
+		}
+		// The first put is within the share of the first child, which has no other load. The later writes exceed it.
+		value := strings.Repeat("x", 1_000_000)
+		sendAmongSmallWrites(NewPut(largeKey, value))
+		setTTL := newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL, Key: []byte(largeKey), TtlMs: 600_000})
+		sendAmongSmallWrites(NewPut(largeKey, value), setTTL, newIdempotentPutIfAbsent(largeKey, 0))
+		sendAmongSmallWrites()
+		s.Len(s.monitor.shards[quietShardID].leaders, 1, "the quiet shard's leader changed")
+		s.requireWritePause(promisedWritePause)
+		s.Len(responses, 4)
+		s.Equal(pb.Outcome_OUTCOME_APPLIED, responses[0].Outcome)
+		for _, response := range responses[1:] {
+			s.Equal(pb.Outcome_OUTCOME_REJECTED, response.Outcome)
+			s.Equal(pb.Failure_REASON_OVERLOADED, response.Failure.GetReason())
+		}
+	}, withLargeFiles)
 }
 
 // delayLogSyncs returns once the nodes have reported the delay to each other.

@@ -116,17 +116,31 @@ func (w *WriteQueue[T]) Push(item T) *pb.Failure {
 	if deadline, size := item.GetDeadline(), item.GetSize(); deadline.Timeout == 0 || !w.policy.execution.refusesDeadline(deadline) {
 		failure = w.queues[getWriteClass(size)].push(item, deadline, size)
 	}
+	return w.recordFailure(failure)
+}
+
+// PushLarge is Push for an admitted item whose size is small, but which would log large stored values.
+func (w *WriteQueue[T]) PushLarge(item T) *pb.Failure {
+	return w.recordFailure(w.queues[largeWrites].Push(item))
+}
+
+func (w *WriteQueue[T]) recordFailure(failure *pb.Failure) *pb.Failure {
 	if failure != nil {
 		w.refusingUntil = w.updateTime + refusalMemory
 	}
 	return failure
 }
 
+// IsLargeNext reports whether Pop would return large writes.
+func (w *WriteQueue[T]) IsLargeNext() bool {
+	return w.queues[largeWrites].Len() > 0 && (w.queues[smallWrites].Len() == 0 || w.smallLead > 0)
+}
+
 // Pop is Queue.Pop on the class whose turn it is.
 func (w *WriteQueue[T]) Pop(maxCount, maxSize int, now time.Duration) (items []T, size int, expired []T) {
 	queue, sign := w.queues[smallWrites], 1
 	isContended := queue.Len() > 0 && w.queues[largeWrites].Len() > 0
-	if queue.Len() == 0 || isContended && w.smallLead > 0 {
+	if w.IsLargeNext() {
 		queue, sign = w.queues[largeWrites], -1
 	}
 	if items, size, expired = queue.Pop(maxCount, maxSize, now); isContended {
@@ -153,6 +167,9 @@ func (w *WriteQueue[T]) Requeue(items []T) {
 		w.queues[class].Requeue(classItems)
 	}
 }
+
+// RequeueLarge is Queue.Requeue on the large writes.
+func (w *WriteQueue[T]) RequeueLarge(items []T) { w.queues[largeWrites].Requeue(items) }
 
 // RemoveExpired is Queue.RemoveExpired.
 func (w *WriteQueue[T]) RemoveExpired(now time.Duration) []T {

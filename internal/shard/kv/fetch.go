@@ -34,6 +34,8 @@ type Write struct {
 	droppedBytes map[int]int
 	// idempotency is the row of an idempotency key, the receipt of a load session, or nil.
 	idempotency *idempotencyRow
+	// changesTTL spares EstimateCopiedBytes the cache misses of a look at the mutations.
+	changesTTL bool
 }
 
 // idempotencyRow holds a transaction's result, after the fingerprint of its request.
@@ -53,7 +55,7 @@ func Fetch(source RowSource, cached CachedVersions, writes []Write) (writeCount,
 	f := fetchers.Get().(*fetcher)
 	defer f.release()
 	for index := range writes {
-		f.addTargets(writes[index].PreparedWrite)
+		f.addTargets(&writes[index])
 	}
 	operands := make([]record, len(f.targets))
 	cached.resolveTargets(f.targets, operands)
@@ -103,7 +105,7 @@ func (f *fetcher) release() {
 	fetchers.Put(f)
 }
 
-func (f *fetcher) addTargets(write *PreparedWrite) {
+func (f *fetcher) addTargets(write *Write) {
 	for _, loaded := range write.request.GetLoad().GetConditionalRecords() {
 		f.addTarget(loaded.Key, nil)
 	}
@@ -113,6 +115,7 @@ func (f *fetcher) addTargets(write *PreparedWrite) {
 	for index := range write.mutations {
 		if m := &write.mutations[index]; m.readsRecord() {
 			f.addTarget(m.key, nil)
+			write.changesTTL = write.changesTTL || m.kind == pb.Mutation_KIND_SET_TTL
 		}
 	}
 	f.targetEnds = append(f.targetEnds, len(f.targets))

@@ -32,9 +32,7 @@ func getValueRowKey(conflict *pb.Record, checksum uint64) hashedKey {
 // newIdempotencyResult returns the result for a row that lasts until expiry, and writes its value row if it needs one.
 func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, expiry ids.Timestamp) result {
 	valueBytes := len(response.Current.GetValue())
-	if valueBytes <= smallConflictBytes || e.hasEarlierRelease || e.entry.Format < ids.ClusterVersion2 ||
-		e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) ||
-		e.isClusterUpgraded != nil && !e.isClusterUpgraded() { // The shard may move to any node before expiry.
+	if valueBytes <= smallConflictBytes || e.inlineValueLimiter.AllowN(e.entry.LogTime.Time(), valueBytes) || !e.canShareValues() {
 		return newResult(response)
 	}
 	checksum := checksumValue(response.Current.Value)
@@ -46,6 +44,11 @@ func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, ex
 		})
 	}
 	return newResultWithoutValue(response, valueRowUnread, checksum)
+}
+
+// canShareValues depends on every node, because the shard may move to any of them before a row expires.
+func (e *Evaluator) canShareValues() bool {
+	return !e.hasEarlierRelease && e.entry.Format >= ids.ClusterVersion2 && (e.isClusterUpgraded == nil || e.isClusterUpgraded())
 }
 
 // valueRowUnread lacks conflict_value_lost, because a new sequence would get the same answer.

@@ -40,6 +40,14 @@ func (w *writePipeline) admit(call Call) {
 	}
 }
 
+func (w *writePipeline) admitReclassified() {
+	for _, call := range w.TakeReclassified() {
+		if failure := w.queue.PushLarge(call); failure != nil {
+			w.leader.rejectExcess(failure, call)
+		}
+	}
+}
+
 func (w *writePipeline) proposeAndFetch() {
 	l := w.leader
 	if !l.canPropose() {
@@ -78,9 +86,9 @@ func (w *writePipeline) hasRoom() bool {
 func (w *writePipeline) startFetches() {
 	l := w.leader
 	for w.queue.Len() > 0 && w.ShouldStartFetch(w.queue.Len(), w.queue.GetDelay(l.now)) && w.hasRoom() {
-		popWrites := w.queue.Pop
+		popWrites, isLarge := w.queue.Pop, w.queue.IsLargeNext()
 		if w.HasLargeBacklog() {
-			popWrites = w.queue.PopSmall
+			popWrites, isLarge = w.queue.PopSmall, false
 		}
 		calls, size, expired := popWrites(writepipeline.MaxFetchCalls, writepipeline.MaxFetchBytes, l.now)
 		if len(calls)+len(expired) == 0 {
@@ -89,7 +97,7 @@ func (w *writePipeline) startFetches() {
 		if l.rejectExcess(admission.ExpiredFailure, expired...); len(calls) == 0 {
 			continue
 		}
-		f := &fetch{Calls: calls, Arrival: calls[0].GetDeadline().Arrival}
+		f := &fetch{Calls: calls, IsLarge: isLarge, Arrival: calls[0].GetDeadline().Arrival}
 		w.startFetch(f, size, func(source kv.RowSource, logTime ids.Timestamp) error {
 			writes := make([]kv.Write, len(calls))
 			for index, call := range calls {
@@ -121,8 +129,11 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 				l.reject(stalled, w.CancelFetch(f)...)
 			case l.closed:
 				reroute(w.CancelFetch(f))
+			case f.IsLarge:
+				w.queue.RequeueLarge(w.FinishFetch(f))
 			default:
 				w.queue.Requeue(w.FinishFetch(f))
+				w.admitReclassified()
 			}
 		})
 	}
@@ -156,6 +167,7 @@ func (w *writePipeline) proposeEntry() bool {
 		return false
 	}
 	next, err := w.EvaluateFetched(l.now)
+	defer w.admitReclassified()
 	var index ids.Index
 	if err != nil {
 		l.replica.handleStoreError(err)

@@ -31,6 +31,8 @@ const (
 // Fetch is one task's reading of rows.
 type Fetch[C any] struct {
 	Calls []C
+	// IsLarge is the calls' class in admission.WriteQueue.
+	IsLarge bool
 	// Arrival is when the oldest call was admitted.
 	Arrival time.Duration
 	// Expiry is when the first call is too late to be evaluated. The task may lower it.
@@ -48,42 +50,50 @@ type Fetch[C any] struct {
 	// size estimates the calls' share of an entry.
 	size   int
 	isDone bool
-	// isLarge is the calls' class in admission.WriteQueue.
-	isLarge bool
 }
 
 // ShouldStartFetch reports whether to fetch for the waitingCount admitted
 // writes, the oldest of which has waited for waitDuration.
 func (p *Pipeline[C]) ShouldStartFetch(waitingCount int, waitDuration time.Duration) bool {
-	unevaluatedBytes := p.unevaluatedBytes - p.getLargeBacklogBytes()
-	if p.unevaluatedCalls >= maxUnevaluatedCalls || unevaluatedBytes >= min(maxUnevaluatedBytes, 1+int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds())) {
+	largeBacklogBytes := p.getLargeBacklogBytes()
+	unevaluatedBytes := p.unevaluatedBytes - largeBacklogBytes
+	if p.unevaluatedCalls >= maxUnevaluatedCalls || unevaluatedBytes >= p.getUnevaluatedLimit() {
 		return false
 	}
-	if p.member != nil && p.member.isWaiting && unevaluatedBytes >= MaxFetchBytes {
+	if (largeBacklogBytes > 0 || p.member != nil && p.member.isWaiting) && unevaluatedBytes >= MaxFetchBytes {
 		return false
 	}
 	return p.runningCount == 0 ||
 		p.runningCount < maxRunningFetches && (waitingCount >= minParallelFetchCalls || waitDuration > slowFetchDuration)
 }
 
+func (p *Pipeline[C]) getUnevaluatedLimit() int {
+	return min(maxUnevaluatedBytes, 1+int(p.pacer.getLimit()*maxUnevaluatedDuration.Seconds()))
+}
+
 // HasLargeBacklog reports whether enough large writes wait for a turn, so that only small ones may be fetched.
 func (p *Pipeline[C]) HasLargeBacklog() bool { return p.getLargeBacklogBytes() > 0 }
 
+// isLargeWriteWaiting reports whether fetched large writes wait for the Scheduler, or for the shard's own window.
 func (p *Pipeline[C]) isLargeWriteWaiting() bool {
-	return p.largeMember != nil && p.largeMember.hasDueTime
+	return p.largeMember != nil && p.largeMember.hasDueTime || p.window.getFreeBytes() <= 0
 }
 
-// getLargeBacklogBytes returns the size of the large writes that wait for a turn, or zero below MaxFetchBytes.
+// getLargeBacklogBytes returns the size of the unevaluated large writes, or zero while more may be fetched.
 func (p *Pipeline[C]) getLargeBacklogBytes() (byteCount int) {
-	if !p.isLargeWriteWaiting() {
+	limitBytes := p.getUnevaluatedLimit()
+	if p.isLargeWriteWaiting() {
+		limitBytes = min(limitBytes, MaxFetchBytes)
+	}
+	if p.unevaluatedBytes < limitBytes {
 		return 0
 	}
 	for _, f := range p.fetches {
-		if f.isLarge {
+		if f.IsLarge {
 			byteCount += f.size + f.RowBytes
 		}
 	}
-	if byteCount < MaxFetchBytes {
+	if byteCount < limitBytes {
 		return 0
 	}
 	return byteCount
@@ -93,7 +103,6 @@ func (p *Pipeline[C]) getLargeBacklogBytes() (byteCount int) {
 // size estimates what the calls add to an entry. FinishFetch or CancelFetch must follow.
 func (p *Pipeline[C]) BeginFetch(f *Fetch[C], size int, applied ids.Index, now time.Duration) {
 	f.size, f.startIndex, f.Expiry = size, applied, now+admission.MaxWait
-	f.isLarge = size/max(len(f.Calls), 1) >= admission.MinLargeWriteBytes
 	p.fetches = append(p.fetches, f)
 	p.runningCount++
 	p.unevaluatedCalls += len(f.Calls)
@@ -106,13 +115,23 @@ func (p *Pipeline[C]) FinishFetch(f *Fetch[C]) (unfetched []C) {
 		return p.CancelFetch(f)
 	}
 	p.markDone(f)
-	if unfetched = f.Calls[len(f.Writes):]; len(unfetched) > 0 {
-		size := f.size * len(unfetched) / len(f.Calls)
-		f.Calls, f.size = f.Calls[:len(f.Writes):len(f.Writes)], f.size-size
-		p.unevaluatedCalls -= len(unfetched)
-		p.unevaluatedBytes -= size
+	unfetched = f.Calls[len(f.Writes):]
+	p.truncateFetch(f, len(f.Writes))
+	copiedBytes := p.reclassifyWrites(f)
+	f.size, p.unevaluatedBytes = f.size+copiedBytes, p.unevaluatedBytes+copiedBytes
+	if len(f.Writes)+len(f.Expired) == 0 {
+		p.removeFetch(f)
 	}
 	return unfetched
+}
+
+func (p *Pipeline[C]) truncateFetch(f *Fetch[C], callCount int) {
+	if removedCount := len(f.Calls) - callCount; removedCount > 0 {
+		size := f.size * removedCount / len(f.Calls)
+		f.Calls, f.Writes, f.size = f.Calls[:callCount:callCount], f.Writes[:callCount], f.size-size
+		p.unevaluatedCalls -= removedCount
+		p.unevaluatedBytes -= size
+	}
 }
 
 // CancelFetch removes f, whose task has ended, and returns its calls.
@@ -138,7 +157,7 @@ func (p *Pipeline[C]) RemoveFetched(cutoff time.Duration) (calls []C) {
 func (p *Pipeline[C]) GetExecuting(now time.Duration) (callCount int, arrival time.Duration) {
 	callCount, arrival = p.unevaluatedCalls, now
 	for _, f := range p.fetches {
-		if f.isLarge && p.isLargeWriteWaiting() {
+		if f.IsLarge && p.isLargeWriteWaiting() {
 			callCount -= len(f.Calls)
 		} else if len(f.Calls) > 0 {
 			arrival = min(arrival, f.Arrival)
@@ -166,25 +185,36 @@ func (p *Pipeline[C]) removeFetch(f *Fetch[C]) []C {
 }
 
 func (p *Pipeline[C]) hasFetched(isLarge bool) bool {
-	return slices.ContainsFunc(p.fetches, func(f *Fetch[C]) bool { return f.isDone && f.isLarge == isLarge })
+	return slices.ContainsFunc(p.fetches, func(f *Fetch[C]) bool { return f.isDone && f.IsLarge == isLarge })
 }
 
 // measureFetched estimates the fetched writes of one class, and the first of them.
 func (p *Pipeline[C]) measureFetched(isLarge bool) (size, writeBytes int) {
 	for _, f := range p.fetches {
-		if f.isDone && f.isLarge == isLarge {
+		if f.isDone && f.IsLarge == isLarge {
 			size, writeBytes = size+f.size, cmp.Or(writeBytes, f.size/max(len(f.Calls), 1))
 		}
 	}
 	return size, writeBytes
 }
 
-func (p *Pipeline[C]) listFetched(maxBytes int) (fetched []*Fetch[C], callCount int) {
-	size, admitsLarge := 0, p.member == nil || p.grantee == p.largeMember
+// listFetched returns the fetches of the next entry: the oldest, until they reach maxBytes. If those
+// include large writes, up to maxPassingBytes of small ones precede them, however long the backlog is.
+func (p *Pipeline[C]) listFetched(maxBytes, maxPassingBytes int) (fetched []*Fetch[C]) {
+	size, hasLarge, admitsLarge := 0, false, p.member == nil || p.grantee == p.largeMember
 	for _, f := range p.fetches {
-		if f.isDone && size < maxBytes && (admitsLarge || !f.isLarge) {
-			fetched, callCount, size = append(fetched, f), callCount+len(f.Calls), size+f.size
+		if f.isDone && size < maxBytes && (admitsLarge || !f.IsLarge) {
+			fetched, size, hasLarge = append(fetched, f), size+f.size, hasLarge || f.IsLarge
 		}
 	}
-	return fetched, callCount
+	if !hasLarge {
+		return fetched
+	}
+	var passing []*Fetch[C]
+	for _, f := range p.fetches {
+		if f.isDone && !f.IsLarge && f.size <= maxPassingBytes {
+			passing, maxPassingBytes = append(passing, f), maxPassingBytes-f.size
+		}
+	}
+	return append(passing, slices.DeleteFunc(fetched, func(f *Fetch[C]) bool { return slices.Contains(passing, f) })...)
 }

@@ -43,6 +43,7 @@ type Pipeline[C any] struct {
 	runningCount     int
 	unevaluatedCalls int
 	unevaluatedBytes int
+	reclassified     []C
 	proposals        []*Proposal[C] // in log order
 	conflictBytes    int            // the sum over proposals
 	needsEntry       bool
@@ -176,7 +177,13 @@ func (p *Pipeline[C]) EvaluateFetched(now time.Duration) (next *Proposal[C], err
 	hasRoom := func(writeCount int) bool {
 		return p.evaluator.EntryBytes() < limitBytes && p.conflictBytes+next.conflictBytes < maxConflictBytes || writeCount == 0 && limitBytes > 0
 	}
-	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes))
+	fetched, callCount := p.listFetched(min(p.pacer.getEntryLimit(), limitBytes), limitBytes/2), 0
+	for _, f := range fetched {
+		if !f.IsLarge { // A value may have grown since FinishFetch.
+			p.reclassifyWrites(f)
+		}
+		callCount += len(f.Calls)
+	}
 	next = &Proposal[C]{Time: now, Arrival: now, Calls: make([]C, 0, callCount), Outcomes: make([]Outcome, callCount)}
 	for _, f := range fetched {
 		next.Arrival = min(next.Arrival, f.Arrival)

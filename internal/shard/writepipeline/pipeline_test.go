@@ -154,6 +154,7 @@ func TestLargeStoredValuesEndFetchesAndEntriesEarly(t *testing.T) {
 	l.proposeIfDue()
 	l.applyNext()
 	f := l.runFetch(slices.Repeat([]*pb.Request{newWrite(&pb.Mutation{Kind: pb.Mutation_KIND_SET_TTL})}, 10)...)
+	f.IsLarge = true
 	require.Len(t, l.FinishFetch(f), 6)
 	require.Len(t, l.proposeIfDue().Calls, 2)
 

@@ -126,7 +126,7 @@ func (m *member) yieldTurn(hasWrites bool, now time.Duration) {
 // sets grantee. size estimates all fetched writes. Its results are those of IsEntryDue.
 func (p *Pipeline[C]) requestTurns(size int, now time.Duration) (isDue bool, delay time.Duration) {
 	oldest := slices.IndexFunc(p.fetches, func(f *Fetch[C]) bool { return f.isDone })
-	isOldestLarge := oldest >= 0 && p.fetches[oldest].isLarge
+	isOldestLarge := oldest >= 0 && p.fetches[oldest].IsLarge
 	for _, isLarge := range [...]bool{isOldestLarge, !isOldestLarge} {
 		m, request := p.member, turnRequest{uncommittedBytes: p.window.usedBytes, hasProposals: p.HasProposals(), needsEntry: p.needsEntry}
 		if request.fetchedBytes, request.writeBytes = p.measureFetched(isLarge); isLarge {
@@ -295,14 +295,14 @@ func (m *member) addEntry(byteCount int, now time.Duration) windowEntry {
 	return m.window.addEntry(byteCount)
 }
 
-// addSharedEntry charges an entry to grantee. A small write can log a large row, as a change of its TTL does.
-// That excess is charged to the large writes, unless they have used their share.
+// addSharedEntry charges an entry to grantee. An entry of small writes can also log large values of conflicts,
+// which the evaluator's rate limits bound. That excess delays the next large write instead, and does not accumulate.
 func (p *Pipeline[C]) addSharedEntry(byteCount int, now time.Duration) windowEntry {
 	m, large, s := p.grantee, p.largeMember, p.member.scheduler
 	if excessBytes := byteCount - m.grantedBytes; m != large && m.grantedBytes > 0 && excessBytes >= admission.MinLargeWriteBytes {
 		s.mu.Lock()
-		if large.finishTime <= s.virtualTime && !large.hasDueTime {
-			m.finishTime, large.finishTime = m.finishTime-excessBytes, s.virtualTime+excessBytes
+		if m.finishTime -= excessBytes; !large.hasDueTime {
+			large.finishTime = max(large.finishTime, s.virtualTime+excessBytes)
 		}
 		s.mu.Unlock()
 	}

@@ -1,0 +1,65 @@
+package kv
+
+import (
+	"slices"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
+)
+
+// EstimateCopiedBytes returns the size of the stored values that write would log if it were evaluated next: those
+// whose TTL it changes, or that of its idempotency key's conflict. It omits the copies that a rate limit bounds.
+func (e *Evaluator) EstimateCopiedBytes(write *Write) (byteCount int) {
+	if !write.changesTTL && (write.idempotency == nil || write.request.Txn == nil) || e.isReplay(write) {
+		return 0
+	}
+	current := Write{PreparedWrite: write.PreparedWrite, operands: slices.Grow(e.staged[:0], len(write.operands))[:len(write.operands)]}
+	e.staged = current.operands
+	defer clear(e.staged) // The values alias the request's frame.
+	operandCount, operandBytes := 0, 0
+	readOperand := func(key hashedKey) (valueBytes int) {
+		if operandCount < len(write.operands) {
+			current.operands[operandCount] = e.getRecord(key, &write.operands[operandCount])
+			valueBytes = len(current.operands[operandCount].value)
+		}
+		operandCount, operandBytes = operandCount+1, operandBytes+valueBytes
+		return valueBytes
+	}
+	for index := range write.conditions {
+		readOperand(write.conditions[index].hashedKey)
+	}
+	for index := range write.mutations {
+		if m := &write.mutations[index]; m.kind == pb.Mutation_KIND_SET_TTL {
+			byteCount += readOperand(m.hashedKey)
+		} else if m.readsRecord() {
+			readOperand(m.hashedKey)
+		}
+	}
+	if operandBytes <= smallConflictBytes {
+		return byteCount
+	}
+	if conflict := current.predictConflict(e.entry.LogTime); conflict != nil {
+		return e.estimateConflictBytes(write, conflict)
+	}
+	return byteCount
+}
+
+func (e *Evaluator) isReplay(write *Write) bool {
+	if write.id.sequence != 0 {
+		if stored, _ := e.retries.find(&write.id); stored != nil {
+			return true
+		}
+	}
+	row := write.idempotency
+	return row != nil && e.idempotency.get(row.hashedKey, &row.stored).asOf(e.entry.LogTime).isPresent()
+}
+
+func (e *Evaluator) estimateConflictBytes(write *Write, conflict *pb.Record) int {
+	if write.idempotency == nil {
+		return 0
+	}
+	valueRow := e.getValueRow(write, getValueRowKey(conflict, checksumValue(conflict.Value)))
+	if valueRow.expiry >= e.getTTLBase(write).Add(pb.IdempotencyWindow) && e.canShareValues() {
+		return 0
+	}
+	return len(conflict.Value)
+}
