@@ -43,15 +43,18 @@ func TestImportRepeatedAfterBadLinesReplacesOnlyRecordsOfItsRuns(t *testing.T) {
 }
 
 func TestResumedImportKeepsNextWriteOfEqualValueOnEarlierRelease(t *testing.T) {
-	cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
-	cluster.assignsEveryVersion = true
-	input := heldSeat + chunkSeparator + soldSeat
-	_, err := Import(interruptAt(t, cluster, "held", true), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
-	require.Error(t, err)
-	cluster.putValue("seat", "held")
-	omissions, err := Import(t.Context(), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
-	require.NoError(t, err)
-	require.Equal(t, seatConflict, omissions)
+	// A load keeps the distance of the counter from the next tagged version.
+	for distance := range uint64(4) {
+		cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint")}
+		cluster.assignsEveryVersion, cluster.lastVersions[""] = true, pb.GetNextTaggedVersion(1<<61, 1)-distance
+		input := heldSeat + chunkSeparator + soldSeat
+		_, err := Import(interruptAt(t, cluster, "held", true), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
+		require.Error(t, err)
+		cluster.putValue("seat", "held")
+		omissions, err := Import(t.Context(), sessionlessStore{cluster}, strings.NewReader(input), options, new(Progress))
+		require.NoError(t, err)
+		require.Equal(t, seatConflict, omissions)
+	}
 }
 
 func TestImportRepeatedAfterUnknownOutcomeWritesLastLine(t *testing.T) {

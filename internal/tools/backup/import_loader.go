@@ -293,6 +293,10 @@ func (l *lineLoader) sendLines(ctx context.Context, lines []*importLine, isUncon
 		step /= 2 // The shard rounds up to the next version with the tag, which adds the other half.
 	}
 	version = step.raiseVersion(version, now)
+	if l.state.IsSessionRefused && pb.GetNextVersion(version) != version+1 {
+		// An earlier release skips no tagged version, and would give the load's expected version to the next write.
+		version = epochOffset(1).raiseVersion(version, now)
+	}
 	records := make([]client.Record, len(lines))
 	var expectedVersions []uint64
 	for index, line := range lines {
