@@ -36,8 +36,8 @@ func (c *Client) connectEndpoints(ctx context.Context) error {
 		if err == nil {
 			return nil
 		}
-		// An earlier refusal explains more than the timeout does.
-		if cause == nil || !errors.Is(err, ctx.Err()) {
+		// An earlier refusal explains more than the timeout does. A dial sees the deadline before ctx has ended.
+		if deadline, _ := ctx.Deadline(); cause == nil || ctx.Err() == nil && time.Now().Before(deadline) {
 			cause = err
 		}
 		select {

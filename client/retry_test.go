@@ -12,6 +12,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/retry"
+	"github.com/finchline/splitkv/internal/tools/localcluster"
 )
 
 func TestRetryKeepsWriteIDAndReportsDoubt(t *testing.T) {
@@ -241,10 +242,23 @@ func TestPendingRequestsAreBounded(t *testing.T) {
 	require.Equal(t, "c", string(receive().FirstKey()))
 }
 
+// lateContext ends some time after its deadline, as any context does in a busy process.
+type lateContext struct {
+	context.Context
+	deadline time.Time
+}
+
+func (c lateContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
 func TestNewNamesWhyItCannotConnect(t *testing.T) {
-	cluster, _ := startManualMock(t)
-	cluster.nodes[0].kill()
-	_, err := New(t.Context(), Config{Endpoints: []string{cluster.nodes[0].listener.Addr().String()}, Timeout: time.Second})
+	address, err := localcluster.FindFreeAddress() // Another test could take a closed listener's ephemeral port.
+	require.NoError(t, err)
+	_, err = New(t.Context(), Config{Endpoints: []string{address}, Timeout: time.Second})
+	require.ErrorContains(t, err, "connection refused")
+
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	_, err = New(lateContext{ctx, time.Now().Add(time.Second)}, Config{Endpoints: []string{address}})
 	require.ErrorContains(t, err, "connection refused")
 
 	_, err = New(t.Context(), Config{Endpoints: []string{"no-port"}})
