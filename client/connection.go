@@ -15,8 +15,10 @@ type connection struct {
 	node     *nodeselect.Node
 	failure  error
 	attempts attemptTable
-	// abandonedCalls maps the ID of each abandoned attempt of an unfinished transaction to its call.
+	// abandonedCalls maps the ID of each abandoned attempt of an unfinished transaction or read to its call.
 	abandonedCalls map[uint64]*call
+	// responseCount includes the responses to attempts that have ended.
+	responseCount uint64
 	// enqueuedBytes sums the sizes of all attempts. At most abandonedBytes of the unacknowledged ones are no longer current.
 	enqueuedBytes, abandonedBytes int64
 
@@ -36,6 +38,15 @@ func (c *connection) isSilentFor(duration, now time.Duration) bool {
 	return c.unansweredSince != 0 && now-c.unansweredSince >= duration
 }
 
+// countAwaitedResponses estimates how many more responses arrive up to that for attemptID.
+// They come roughly in order, but one that has been overtaken may be the last.
+func (c *connection) countAwaitedResponses(attemptID uint64) int {
+	if attemptID <= c.responseCount {
+		attemptID = c.attempts.lastID
+	}
+	return int(attemptID - c.responseCount)
+}
+
 // hasPingTimedOut does not count the time that the ping waits for this process to write it.
 func (c *connection) hasPingTimedOut(timeout, now time.Duration) bool {
 	writtenAt := time.Duration(c.sender.pingWrittenAt.Load())
@@ -53,7 +64,7 @@ func (c *Client) isReceiverLate(connection *connection, now time.Duration) bool 
 // isTransferring reports whether call's attempt, and any ping, waits behind a frame that will arrive in time.
 // Other nodes are likely behind the same link, so a repeat or a probe would only take its bandwidth.
 func (c *Client) isTransferring(call *call, now time.Duration) bool {
-	return call.connection.transfer.canFinish(call, c.config.AttemptTimeout-c.selector.GetCheckInterval(), now)
+	return call.connection.transfer.canFinish(call, call.connection.countAwaitedResponses(call.attemptID), c.config.AttemptTimeout-c.selector.GetCheckInterval(), now)
 }
 
 // checkLiveness pings a node that has answered nothing for half of its silence

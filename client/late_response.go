@@ -11,9 +11,10 @@ type abandonedAttempt struct {
 	id         uint64
 }
 
-// rememberAttempt lets the current attempt finish a transaction even after it has been abandoned.
+// rememberAttempt lets the current attempt finish a transaction or a read even after it has been abandoned.
+// Each attempt of a read runs within its call, so any of their results is linearizable.
 func (c *call) rememberAttempt() {
-	if c.Request.Txn == nil {
+	if c.Request.Load != nil || c.isInternal() {
 		return
 	}
 	if c.connection.abandonedCalls == nil {

@@ -25,8 +25,8 @@ type transferMeter struct {
 	// transferredBytes is all progress since transferStart. One sample's rate would drop with each retransmission.
 	transferredBytes int
 	transferStart    time.Duration
-	// receivedBytes is the part of the incoming frame that has counted as progress.
-	receivedBytes int
+	// receivedBytes is the part of the incoming frame that has counted as progress, and frameBytes its size.
+	receivedBytes, frameBytes int
 	// The socket's cumulative counts at sendSampleTime.
 	acknowledgedBytes, writtenBytes uint64
 	sendSampleTime                  time.Duration
@@ -42,7 +42,7 @@ func (m *transferMeter) sampleSocket(socket *rpc.Conn, silenceStart, interval, n
 	}
 	if receivedBytes, frameBytes := socket.GetPartialFrameBytes(); receivedBytes >= m.receivedBytes+minTransferBytes {
 		m.recordProgress(receivedBytes-m.receivedBytes, frameBytes-receivedBytes, max(silenceStart, now-interval), now)
-		m.receivedBytes = receivedBytes
+		m.receivedBytes, m.frameBytes = receivedBytes, frameBytes
 	}
 	if now-m.sendSampleTime < interval {
 		return
@@ -66,19 +66,22 @@ func (m *transferMeter) recordProgress(byteCount, remainingBytes int, since, now
 }
 
 // canFinish reports whether the transfer has progressed within maxSilence, at a rate that can still serve call.
-func (m *transferMeter) canFinish(call *call, maxSilence, now time.Duration) bool {
+// responseCount is from countAwaitedResponses.
+func (m *transferMeter) canFinish(call *call, responseCount int, maxSilence, now time.Duration) bool {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	if m.progressTime == 0 || now-m.progressTime >= maxSilence || now >= call.deadline {
 		return false
 	}
-	// A read that has waited for an earlier frame may be behind any number of them. It keeps half of its time for another node.
-	if !call.retry.IsWrite && m.transferStart-call.SentAt > maxSilence && now-call.SentAt > call.deadline-now {
-		return false
-	}
 	// Slow start and lost segments understate the rate at first, and a repeat over the same link could not finish.
 	// The margin only delays the verdict, because the remaining time shrinks faster than the remaining bytes.
 	maxRate := rateMargin * m.bytesPerSecond
+	// A read keeps half of its time for another node, if frames like this one would delay it past its deadline.
+	queuedBytes := m.remainingBytes + float64((responseCount-1)*m.frameBytes)
+	if !call.retry.IsWrite && m.transferStart-call.SentAt > maxSilence && now-call.SentAt > call.deadline-now &&
+		queuedBytes > maxRate*(call.deadline-now).Seconds() {
+		return false
+	}
 	return now-call.SentAt < 2*maxSilence ||
 		m.remainingBytes <= maxRate*(call.deadline-now).Seconds() &&
 			float64(call.byteCount) <= maxRate*call.getTimeout().Seconds() // The kernel may hold only a part of the request.

@@ -11,7 +11,7 @@ func TestTransferThatCannotFinishInTimeIsLeft(t *testing.T) {
 	canFinish := func(bytesPerSecond, remainingBytes, requestBytes int) bool {
 		var meter transferMeter
 		meter.recordProgress(2*bytesPerSecond, remainingBytes, 0, 2*time.Second)
-		return meter.canFinish(&call{deadline: 10 * time.Second, byteCount: requestBytes}, time.Second, 2*time.Second)
+		return meter.canFinish(&call{deadline: 10 * time.Second, byteCount: requestBytes}, 1, time.Second, 2*time.Second)
 	}
 	require.True(t, canFinish(500_000, 1_500_000, 100))
 	require.False(t, canFinish(37_500, 1_500_000, 100), "a response")
@@ -25,16 +25,17 @@ func TestTransferIsNotJudgedByItsSlowStart(t *testing.T) {
 		byteCount := min(bytesPerInterval, 2_000<<(now/interval))
 		remainingBytes -= byteCount
 		meter.recordProgress(byteCount, remainingBytes, now-interval, now)
-		require.True(t, meter.canFinish(&call{deadline: 10 * time.Second}, 3*interval, now), "at %v", now)
+		require.True(t, meter.canFinish(&call{deadline: 10 * time.Second}, 1, 3*interval, now), "at %v", now)
 	}
 }
 
 func TestReadLeavesQueueOfSlowFrames(t *testing.T) {
-	canFinish := func(now time.Duration) bool {
-		var meter transferMeter
+	canFinish := func(responseCount int, now time.Duration) bool {
+		meter := transferMeter{frameBytes: 500_000}
 		meter.recordProgress(375_000, 125_000, now-time.Second, now)
-		return meter.canFinish(&call{deadline: 10 * time.Second}, time.Second, now)
+		return meter.canFinish(&call{deadline: 10 * time.Second}, responseCount, time.Second, now)
 	}
-	require.True(t, canFinish(4*time.Second))
-	require.False(t, canFinish(6*time.Second))
+	require.True(t, canFinish(5, 4*time.Second))
+	require.False(t, canFinish(5, 6*time.Second))
+	require.True(t, canFinish(3, 6*time.Second), "the queue ends after 9 s")
 }
