@@ -26,6 +26,8 @@ type replicaSet struct {
 	storeFailure atomic.Pointer[string]
 	// confirmedRemovals maps an ids.ShardID to the ids.ReplicaID whose removal a leader has confirmed.
 	confirmedRemovals sync.Map
+	// spaceRefusals maps an ids.ShardID to its spaceRefusal.
+	spaceRefusals sync.Map
 	// damagedCount is the number of damaged replicas at the last removeStaleReplicas.
 	damagedCount atomic.Uint32
 

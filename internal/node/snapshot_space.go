@@ -1,8 +1,10 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"maps"
+	"strings"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
@@ -38,10 +40,37 @@ func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
 			neededBytes = s.planReplacement(record, offer, neededBytes, freeBytes)
 		}
 	}
+	shard := offer.Shard.ShardID()
 	if freeBytes < neededBytes {
-		return fmt.Errorf("the snapshot needs %d bytes of disk, and node %d has %d", neededBytes, s.shared.NodeID, freeBytes)
+		if record != nil {
+			s.spaceRefusals.Store(shard, spaceRefusal{neededBytes, s.shared.Log.Group(shard).LastEntry()})
+		}
+		return errors.New(s.describeSpaceShortage(neededBytes, freeBytes))
 	}
+	s.spaceRefusals.Delete(shard)
 	return nil
+}
+
+// spaceRefusal describes the last offer for a replica, whose log ended at lastEntry.
+type spaceRefusal struct {
+	neededBytes int64
+	lastEntry   ids.EntryID
+}
+
+func (s *replicaSet) describeSpaceShortage(neededBytes, freeBytes int64) string {
+	return fmt.Sprintf("the snapshot needs %d bytes of disk, and node %d has %d", neededBytes, s.shared.NodeID, freeBytes)
+}
+
+// appendSpaceRefusal extends reason, which may be empty, if the replica has refused
+// a snapshot, and has since got neither the space for it nor an entry.
+func (s *replicaSet) appendSpaceRefusal(reason string, record *statepb.Catalog) string {
+	stored, _ := s.spaceRefusals.Load(record.Shard.ShardID())
+	refusal, hasRefused := stored.(spaceRefusal)
+	freeBytes := s.node.diskFreeBytes.Load()
+	if !hasRefused || isTombstone(record) || freeBytes >= refusal.neededBytes || s.shared.Log.Group(record.Shard.ShardID()).LastEntry() != refusal.lastEntry {
+		return reason
+	}
+	return strings.TrimPrefix(reason+"; "+s.describeSpaceShortage(refusal.neededBytes, freeBytes), "; ")
 }
 
 // planReplacement returns the free space that a voter's snapshot needs, which is at
@@ -56,16 +85,17 @@ func (s *replicaSet) planReplacement(record *statepb.Catalog, offer *peerpb.Snap
 		s.requestDiscard(record, offer)
 		return minBytes
 	}
-	oldBytes, marginBytes := sumFileSizes(s.listStoreFiles(record)), int64(0)
+	oldBytes := sumFileSizes(s.listStoreFiles(record))
 	if record.GetState() != statepb.Catalog_STATE_DAMAGED {
 		// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
 		isSmaller := isWorthReclaiming(oldBytes-newBytes, oldBytes)
 		if usefulBytes := appendBytes + max(newBytes-oldBytes, 0); !isSmaller && freeBytes < usefulBytes {
 			return usefulBytes
 		}
-		marginBytes = newBytes / estimateErrorDivisor
 	}
-	if freeBytes < minBytes && freeBytes+oldBytes >= minBytes+marginBytes {
+	// The estimate needs no margin. Either the snapshot is clearly smaller than the store, or
+	// the disk is not exhausted, and the offer means that the log cannot make the store current.
+	if freeBytes < minBytes && freeBytes+oldBytes >= minBytes {
 		s.requestDiscard(record, offer)
 	}
 	return minBytes

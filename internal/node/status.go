@@ -96,7 +96,7 @@ func (n *Node) GetLoad() *pb.NodeLoad {
 	return load
 }
 
-// ListUnavailable returns the local replicas that cannot vote or do not count a live voter, each with the reason.
+// ListUnavailable returns the local replicas that cannot vote, do not count a live voter or lack space for a snapshot, each with the reason.
 func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 	for _, shard := range n.shared.Catalog.Shards() {
 		record := n.shared.Catalog.Get(shard)
@@ -113,7 +113,7 @@ func (n *Node) ListUnavailable() (statuses []*pb.ShardStatus) {
 			// Only a leader of an earlier release takes a child that has not started for current.
 			reason = n.replicas.describeStoppedReplica(record)
 		}
-		if reason != "" {
+		if reason = n.replicas.appendSpaceRefusal(reason, record); reason != "" {
 			statuses = append(statuses, &pb.ShardStatus{Route: route, UnavailableReason: n.diskCheck.correctAdvice(reason)})
 		}
 	}
