@@ -1,4 +1,4 @@
-# HANG-15: a rollback lowered a disk's epoch
+# HANG-15: a rollback lowered a disk's epoch (partly fixed)
 
 **Found by** the model tester of `upgrade/`, with `upgrade/rollback-lowers-disk-epoch.sh`.
 
@@ -21,7 +21,12 @@ not be: a shard's members now [relay their epochs](bug-limit-3-undetected-old-di
 resets, at its start, each epoch that 729ebc2 stored for a node with which it shares no shard. Entries of this release have `is_monotonic`, and stay.
 
 **Tests.** `TestRollbackDoesNotLowerDiskEpoch`, `TestUpgradeDropsEpochsOfNodesThatShareNoShard`,
-`TestEpochFromBeforeRollbackDoesNotStopRepair`. As a known bug, the last gave the wrong epoch to a node that shared the system shard with
-its peer. Pings correct that before the version can rise, so the test now moves that replica away first.
+`TestEpochFromBeforeRollbackDoesNotStopRepair`. In the last, the node with the wrong epoch either shares no shard with
+its peer, or hears from it before the third voter fails.
+
+**What remains.** `TestKnownBugUncorrectedEpochOfShardMemberStopsRepair`: the two share a shard, but exchange no message from
+the move that joined them until the third voter has failed. The shards then wait for that voter. This was the original
+expected failure. The fix had dropped it, and [a model's review](review-of-changed-tests.md) restored it. It has not been shown on real processes.
+Resetting a member's epoch too was not tried: it may be the only evidence against an old copy.
 
 **Cost.** Nine bytes in the identity, and two for each peer.

@@ -21,5 +21,6 @@ We did not measure whether that node's disk had any bandwidth to spare.
 An earlier run without a throttle, at 20,000/s on three shared cores, failed no request either.
 
 **Tests.** `TestRollingRestartOnBusyDisksFailsNoWrite` is the simulated case at 70%, with 5 s of downtime.
+Retries also outlast a kill, so it requires that another node leads before each process exits.
 `TestMildOverloadFailsOnlyItsExcessAndEnds` offers a frozen cluster 1.2 times its capacity: it serves over 90% of that capacity, and
 no write fails or is slow from 3 s after the overload. The simulated client has no limit on requests in flight, so some of its writes can end unknown.

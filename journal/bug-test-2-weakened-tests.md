@@ -11,9 +11,9 @@
 | The directory's packet model, 75b8cae | Random delay and reordering | Both are back, and its three tests pass |
 | The client's throttle, 5ab2235 | That one flow's refusals spare other shards and timeouts | `TestRefusalsLimitNoOtherShardOrTimeoutClass` checks it. Otherwise the replacement is stricter: refusals below 10% instead of 25%, at up to ten times the capacity instead of two |
 
-## Open
+## Hid a bug, since fixed
 
-`TestCapOfOperationsIsFound` (efd7f15) exempts urgent flushes. With them, the log stalls for 76% of the time, against a limit of 2%. That is [LOAD-14](bug-load-14-operation-cap.md).
+`TestCapOfOperationsIsFound` (efd7f15) exempts urgent flushes. With them, the log stalled for 76% of the time, against a limit of 2%. That was [LOAD-14](bug-load-14-operation-cap.md).
 
 ## Confirmed
 

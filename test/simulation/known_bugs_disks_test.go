@@ -98,3 +98,15 @@ func TestKnownBugMajorityOfEarlierReleaseAcceptsOldCopy(t *testing.T) {
 	s.changeCopiesOfEarlierRelease()
 	s.expectLostWrite("LOSS-9", s.other)
 }
+
+func TestKnownBugUncorrectedEpochOfShardMemberStopsRepair(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeCount(4)})
+	s.shareSystemShard()
+	s.storeEpochFromBeforeRollback()
+	isApplied := s.writeDuringRepair()
+	reason := s.findUnavailableReason(s.leader, s.parentID)
+	s.other.Start()
+	s.put(leftKey, "2")
+	s.Check()
+	knownbugs.ExpectFailure(t, "HANG-15", !isApplied, fmt.Sprintf("with two intact voters, the shard reports %q", reason))
+}

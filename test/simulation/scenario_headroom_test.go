@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -58,8 +59,15 @@ func TestRollingRestartOnBusyDisksFailsNoWrite(t *testing.T) {
 		s.RunFor(time.Second)
 		for range 3 {
 			m := s.FindLeader(leftKey)
-			m.Stop(func() {})
+			// Retries would also outlast an election, so applied writes alone do not show a handover.
+			hasSuccessor := false
+			m.Stop(func() {
+				hasSuccessor = slices.ContainsFunc(s.Machines, func(peer *Machine) bool {
+					return peer != m && s.getLeaderStatus(peer, s.parentID) != nil
+				})
+			})
 			s.RunFor(5 * time.Second)
+			s.True(hasSuccessor, "%s exited before another node led shard %d", m.Name, s.parentID)
 			unthrottle() // A new process counts its log's bytes from zero.
 			m.Start()
 			s.WaitUntil("the node starts", m.IsRunning)

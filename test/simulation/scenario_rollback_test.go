@@ -561,20 +561,49 @@ func (s *scenario) emptySpareNode() {
 	s.WaitUntil("the spare node holds no replica", func() bool { return len(s.listStores(s.spare, systemID)) == 0 })
 }
 
+// shareSystemShard puts replicas of the system shard on s.leader and s.spare. Of four nodes, only one lacks it.
+func (s *scenario) shareSystemShard() {
+	systemID := uint64(ids.SystemShard)
+	for _, m := range []*Machine{s.leader, s.spare} {
+		if len(s.listStores(m, systemID)) == 0 {
+			s.moveReplica(systemID, s.other, m)
+		}
+	}
+}
+
+// storeEpochFromBeforeRollback gives s.spare an epoch of s.leader that 729ebc2 kept when it
+// raised the version, although a rollback had lowered the leader's. It leaves s.spare stopped.
+func (s *scenario) storeEpochFromBeforeRollback() {
+	reboot(s.spare)
+	s.editIdentity(s.spare, ids.MaxClusterVersion, func(identity *statepb.Identity) {
+		identity.PeerEpochs = []*statepb.PeerEpoch{{NodeId: uint64(s.leader.ID), DiskEpoch: 1 << 63}}
+	})
+}
+
+// writeDuringRepair kills s.other, begins to replace it with s.spare, and reports whether a write then applies.
+func (s *scenario) writeDuringRepair() (isApplied bool) {
+	s.other.Kill()
+	s.spare.Start()
+	s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
+	s.RunFor(5 * time.Second)
+	write := s.NewClient().Submit(NewPut(leftKey, "1"))
+	return s.RunUntil(write.IsApplied, 8*time.Second)
+}
+
 func TestEpochFromBeforeRollbackDoesNotStopRepair(t *testing.T) {
-	runScenario(t, func(s *scenario) {
-		// Between nodes that share a shard, the first ping corrects a wrong epoch.
-		s.emptySpareNode()
-		// 729ebc2 kept this epoch when it raised the version, although a rollback had lowered the leader's.
-		reboot(s.spare)
-		s.editIdentity(s.spare, ids.MaxClusterVersion, func(identity *statepb.Identity) {
-			identity.PeerEpochs = []*statepb.PeerEpoch{{NodeId: uint64(s.leader.ID), DiskEpoch: 1 << 63}}
-		})
-		s.other.Kill()
-		s.spare.Start()
-		s.leader.SendCommand(s.newMove(s.parentID, s.other, s.spare), func(*peerpb.CommandResult) {})
-		s.RunFor(5 * time.Second)
-		write := s.NewClient().Submit(NewPut(leftKey, "1"))
-		s.True(s.RunUntil(write.IsApplied, 8*time.Second), s.findUnavailableReason(s.leader, s.parentID))
+	runScenarios(t, map[string]func(*scenario){
+		"no shared shard": func(s *scenario) {
+			s.emptySpareNode()
+			s.storeEpochFromBeforeRollback()
+		},
+		"shared shard and a ping before the failure": func(s *scenario) {
+			s.shareSystemShard()
+			s.storeEpochFromBeforeRollback()
+			s.spare.Start()
+			s.RunFor(2 * time.Second)
+		},
+	}, func(s *scenario, prepare func(*scenario)) {
+		prepare(s)
+		s.True(s.writeDuringRepair(), s.findUnavailableReason(s.leader, s.parentID))
 	}, withNodeCount(4))
 }
