@@ -42,6 +42,8 @@ func (m *Message) CloneVT() *Message {
 	r.DescriptorQuery = m.DescriptorQuery.CloneVT()
 	r.DescriptorReply = m.DescriptorReply.CloneVT()
 	r.Capture = m.Capture.CloneVT()
+	r.FrameProgressBytesPerSecond = m.FrameProgressBytesPerSecond
+	r.IsBacklogged = m.IsBacklogged
 	r.Forward = m.Forward.CloneVT()
 	r.ForwardReply = m.ForwardReply.CloneVT()
 	r.Snapshot = m.Snapshot.CloneVT()
@@ -969,6 +971,12 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.EchoMicros != that.EchoMicros {
+		return false
+	}
+	if this.FrameProgressBytesPerSecond != that.FrameProgressBytesPerSecond {
+		return false
+	}
+	if this.IsBacklogged != that.IsBacklogged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2275,6 +2283,25 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsBacklogged {
+		i--
+		if m.IsBacklogged {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.FrameProgressBytesPerSecond != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameProgressBytesPerSecond))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.EchoMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMicros))
@@ -4888,6 +4915,12 @@ func (m *Message) SizeVT() (n int) {
 	if m.EchoMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMicros))
 	}
+	if m.FrameProgressBytesPerSecond != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameProgressBytesPerSecond))
+	}
+	if m.IsBacklogged {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6395,6 +6428,45 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameProgressBytesPerSecond", wireType)
+			}
+			m.FrameProgressBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameProgressBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBacklogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBacklogged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12341,6 +12413,45 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrameProgressBytesPerSecond", wireType)
+			}
+			m.FrameProgressBytesPerSecond = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrameProgressBytesPerSecond |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsBacklogged", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsBacklogged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
