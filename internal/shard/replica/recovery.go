@@ -226,7 +226,7 @@ func (c *recoveryDriver) finishIfCaughtUp() {
 		batch.Edit(r.shardID, func(record *statepb.Catalog) {
 			record.Recovering = false
 			record.VoteFloorTerm = uint64(c.guard.VoteFloorTerm)
-			record.RecoveredThroughIndex = uint64(recoveredIndex)
+			record.RecoveredThroughIndex = uint64(through) // Later entries of the floor never committed.
 			if !mayHoldCutover {
 				record.MissedCutoverEpoch = batch.GetIdentity().DiskEpoch
 			}
