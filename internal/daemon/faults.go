@@ -10,6 +10,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
+	"github.com/finchline/splitkv/internal/platform/packetloss"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/transport"
 )
@@ -43,7 +44,7 @@ func (d *daemon) injectFault(line string) error {
 	if _, err := fmt.Sscanf(line, "slow %d %d %g", &sendDelay, &logSyncDelay, &lossRate); err == nil {
 		d.faults.sendDelay.Store(sendDelay)
 		d.faults.logSyncDelay.Store(logSyncDelay)
-		return dropInboundPackets(lossRate)
+		return packetloss.SetRate(lossRate)
 	}
 	var inbound, outbound bool
 	_, err := fmt.Sscan(line, &inbound, &outbound) // reads most other words as false, so it comes last

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/finchline/splitkv/internal/platform/packetloss"
 	"github.com/finchline/splitkv/internal/tools/bench"
 	"github.com/finchline/splitkv/internal/tools/localcluster"
 	"github.com/finchline/splitkv/test/harness"
@@ -64,8 +65,14 @@ func TestSlowLeaderIsReplaced(t *testing.T) {
 	for _, fault := range []string{"slow-network", "packet-loss", "slow-disk", "slow-cpu"} {
 		t.Run(fault, func(t *testing.T) {
 			directory := t.TempDir()
-			output := harness.Run(t, strings.Fields("bench onsale --rate 1000 --connections 8 --shard-size 4MiB --duration 3s --local-nodes 3 "+
-				"--no-split --freeze-automation --fault-duration 6s --keep-data --faults "+fault+" --data-dir "+directory)...).RequireSuccess(t)
+			result := harness.Run(t, strings.Fields("bench onsale --rate 1000 --connections 8 --shard-size 4MiB --duration 3s --local-nodes 3 "+
+				"--no-split --freeze-automation --fault-duration 6s --keep-data --faults "+fault+" --data-dir "+directory)...)
+			if err := packetloss.CheckSupport(); err != nil && fault == "packet-loss" {
+				require.NotZero(t, result.ExitCode)
+				require.Contains(t, result.Stderr, err.Error())
+				t.Skip(err)
+			}
+			output := result.RequireSuccess(t)
 			require.Contains(t, output, " 0 failed, 0 unknown")
 			paths, err := filepath.Glob(filepath.Join(directory, "*", "*.log"))
 			require.NoError(t, err)

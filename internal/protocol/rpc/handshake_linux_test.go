@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
+	"github.com/finchline/splitkv/internal/platform/packetloss"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
 
@@ -59,6 +59,9 @@ func TestDialProbesEachSecondOnlyDuringHandshake(t *testing.T) {
 }
 
 func TestPeerDialOutlastsTheUserTimeout(t *testing.T) {
+	if err := packetloss.CheckSupport(); err != nil {
+		t.Skip(err)
+	}
 	t.Parallel()
 	var config net.ListenConfig
 	config.SetMultipathTCP(false) // which takes no filter
@@ -68,8 +71,7 @@ func TestPeerDialOutlastsTheUserTimeout(t *testing.T) {
 	socket, err := listener.(*net.TCPListener).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, socket.Control(func(descriptor uintptr) {
-		dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		require.NoError(t, packetloss.SetSocketRate(int(descriptor), 1))
 	}))
 	ctx, cancel := context.WithTimeout(t.Context(), peerUserTimeout+time.Second/2)
 	defer cancel()

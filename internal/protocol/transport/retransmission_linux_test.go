@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sys/unix"
 
 	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/frontend/server"
+	"github.com/finchline/splitkv/internal/platform/packetloss"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 )
 
@@ -32,14 +32,16 @@ func (l recordingListener) Accept() (net.Conn, error) {
 func dropInboundPackets(t *testing.T, connection *net.TCPConn) {
 	socket, err := connection.SyscallConn()
 	require.NoError(t, err)
-	dropAll := unix.SockFprog{Len: 1, Filter: &unix.SockFilter{Code: unix.BPF_RET | unix.BPF_K}}
 	require.NoError(t, socket.Control(func(descriptor uintptr) {
-		require.NoError(t, unix.SetsockoptSockFprog(int(descriptor), unix.SOL_SOCKET, unix.SO_ATTACH_FILTER, &dropAll))
+		require.NoError(t, packetloss.SetSocketRate(int(descriptor), 1))
 	}))
 }
 
 // Heartbeats cross a one-way partition, so their timeout must not be what ends the connection.
 func TestReplacesConnectionWhoseFramesAreNotAcknowledged(t *testing.T) {
+	if err := packetloss.CheckSupport(); err != nil {
+		t.Skip(err)
+	}
 	first, second := newPair(t, nil)
 	first.timing.acknowledgementTimeout = time.Hour
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"syscall"
 	"time"
+
+	"github.com/finchline/splitkv/internal/platform/packetloss"
 )
 
 // throttlePeriod is the default period of a cgroup's CPU quota.
@@ -21,6 +23,11 @@ type Slowdown struct {
 
 // SlowDown slows the node's process until undo is called.
 func (c *Cluster) SlowDown(index int, slowdown Slowdown) (undo func() error, err error) {
+	if slowdown.LossRate > 0 {
+		if err := packetloss.CheckSupport(); err != nil {
+			return nil, err
+		}
+	}
 	process := c.getMember(index).process
 	if err := process.setSlowdown(slowdown); err != nil {
 		return nil, err

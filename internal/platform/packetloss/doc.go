@@ -1,0 +1,2 @@
+// Package packetloss injects the loss of inbound packets.
+package packetloss
