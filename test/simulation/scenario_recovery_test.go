@@ -119,18 +119,26 @@ func TestChildrenOfRestoredDiskInheritRecovery(t *testing.T) {
 }
 
 func TestStaleMatchIndexDoesNotCrashRestoredFollower(t *testing.T) {
-	runScenario(t, func(s *scenario) {
+	// No replica takes a heartbeat's commit index while its log ends in another term, so only the second variant needs the recovery.
+	runScenarios(t, map[string]bool{"backup at the start": false, "backup in the leader's term": true}, func(s *scenario, isTermCurrent bool) {
+		if isTermCurrent {
+			s.put(leftKey, "1")
+			s.RunFor(time.Second)
+		}
 		backup := s.follower.Disk.Clone()
 		s.StartWorkload()
 		s.RunFor(time.Second)
 		s.follower.RestoreDisk(backup)
-		lastIndex := uint64(s.openLogCopy(s.follower).Group(ids.ShardID(s.parentID)).LastEntry().Index)
+		last := s.openLogCopy(s.follower).Group(ids.ShardID(s.parentID)).LastEntry()
 		// The heartbeats arrive both before and after the replica has learned the others' logs.
 		replies := s.Network.Hold(func(p *Packet) bool { return p.Message.Replica.GetRecoveryReply() != nil })
 		s.forgetPackets()
 		s.follower.Start()
 		heartbeat := s.waitForPacket("a heartbeat is sent", matchShards(s.parentID).ofType(raftpb.MsgHeartbeat).to(s.follower))
-		s.Greater(heartbeat.Message.Replica.Raft.Commit, lastIndex)
+		s.Greater(heartbeat.Message.Replica.Raft.Commit, uint64(last.Index))
+		if isTermCurrent {
+			s.EqualValues(last.Term, heartbeat.Message.Replica.Raft.Term)
+		}
 		s.RunFor(100 * time.Millisecond)
 		replies.Release()
 		s.Network.Deliver(heartbeat)

@@ -1,0 +1,47 @@
+# A model's review of the tests changed since 729ebc2
+
+A model that wrote none of the changes read each line removed or changed in the tests, checkers, harnesses and seeded bugs of
+729ebc2, and the lines inserted into their functions, as of 156fcf7. The Spin model is unchanged. Changes that only follow a signature,
+extract a helper or add a check are not listed, nor are those [judged earlier](bug-test-2-weakened-tests.md).
+The repairs below are the reviewer's own, and no second model has checked them.
+
+## Repaired
+
+| Test | What was wrong | Now |
+|---|---|---|
+| `TestEpochFromBeforeRollbackDoesNotStopRepair` | Its fix narrowed the set-up, and the original still fails | The original is an expected failure again, so [HANG-15](bug-hang-15-rollback-lowers-epoch.md) is partly open. A new variant shows that pings correct the epoch, which had only been claimed |
+| `TestRollingRestartOnBusyDisksFailsNoWrite` | It passed with kills | Another node must lead before each process exits. It catches the new seeded bug `stop-precedes-handover` |
+
+Of the 55 [seeded bugs](seeded-bugs.md), 53 were caught. Newer safeguards hid the other two, and both are caught again:
+
+| Patch | Hidden by | Repair |
+|---|---|---|
+| `stale-commit-index-trusted` | HANG-21's rule, in 2 of 10 seeds, including the default | In a new variant, the restored log ends in the heartbeat's term. It catches the bug in 10 of 10 |
+| `restored-disk-votes-at-once` | By reading, the peers' record of log positions: the patched node announced its detector's position | The patch makes it announce its log's, as a node that trusts its disk would. The test is unchanged |
+
+## Forced by a change of behavior
+
+| Test | Change, and why it stands |
+|---|---|
+| `TestTTLWriteWaitsForNoPingIfWritersClockAgrees`, `TestLoneWriteNeedsLittleMoreThanItsAppends` | They required the shortcut that caused LIMIT-4. The first is inverted. The second allows 8.5 messages with a TTL, and still 4.5 without |
+| `TestSplitRebuildsReplicaWithReplacedManifest`, `TestReplicaWithReplacedManifestSendsEveryRow` | A store that verifies now returns without a snapshot (LOSS-3). The originals time out waiting for one, in 5 of 6 and 1 of 16 runs. The checks of rows remain, and catch `checkpoint-index-not-proven` |
+| `TestCutThatKeepsFailingEndsInRebuild` | The child is rebuilt, not the parent (HANG-25). Without its wait for a corrupt parent, the original passes 16 of 16 seeds, even if its fault stays |
+| `TestOnlyRepeatedFailuresAreReportedAsCorruption` | It required the cause of LOSS-3, and is inverted. The hook's single report is still checked |
+| `TestCutoverDoesNotRecreateChildThatCameBySnapshot` | It required TOOL-15's false success |
+| `TestBusyLeaderLeavesTheSnapshotToAFollower`, `TestLearnerNamesItsSource` | A replaced replica is no longer the source (LOSS-17), so they make another follower the source |
+| `TestReplicaEndsOnlyOnLastingEvidence` | Removal now needs a confirmation (HANG-5). The delays are the same, and a new test covers its absence |
+| `TestWindowBoundsQueuedResponses` | A conflict without memory is rejected (LOAD-23). An applied write must still end as unknown |
+| `FuzzResumeExport` | The last partition is read again (LIMIT-2). The appended bytes are now compared exactly |
+| `TestRepeatedImportsDoNotAccumulateOffsets` | The limit grew by ten steps of 2^20 between loads. One accumulated offset is at least 2^36 |
+| `TestBackupIsConsistentWhileShardsSplitAndLeadersFail` | Its last step required a resumed restore to undo a delete (LOSS-13). `TestResumedRestoreWritesOnlyUnwrittenRecords` interrupts a real restore instead, and compares every record |
+| `TestRequestOfEmptyMutationsIsRefusedUndecoded` | The refusal moved to the server, and its limit is now that of a load. `TestRefusalAllocatesNoElements` checks it on each transport |
+
+## The test was wrong
+
+| Test | Verdict |
+|---|---|
+| `TestPacketLimitCausesNoCollapse` | As strict: 85% of the offered writes, instead of their nominal rate |
+| `TestOfferOlderThanLogIsRefusedBeforeTransfer` | The original counts 43 chunks of the intact system shard. As strict for the damaged shard, whose offer must now be seen |
+| `TestOnlyOneWaitingCallPollsForConnection`, `TestReportsStoppedPeerAndReconnects` | The same assertions, with races removed from the set-up |
+| `TestBothEndsShareOneConnectionAndLoseNothing` | Weaker in one respect: simultaneous dials may close both connections, up to three times, which breaks no promise. No loss, no reported failure and one final connection are still required |
+| `TestSeedReplaysExactly` | The trace omits one table's name in an error, which Pebble takes from the iteration of a map |
