@@ -16,6 +16,7 @@
 | Compactions ran to ENOSPC, where a manifest write ends the process | Tables over 1 MiB leave 32 MiB. A short disk runs one compaction at a time, cuts flushes at the base level's bounds, and reclaims one table at a time |
 | Pebble compacts all tables that overlap, transitively. One wide table, flushed before the disk became short, made a compaction need space for the whole store | Every flush is cut into ranges of at most an eighth of the tables below level 0, a limit that stays between 16 and 256 MiB. It prefers keys that no table of level 0 crosses, so the bounds survive compactions and restarts |
 | A compaction that does not fit kept the pressure at 1, which also stops purges | After ENOSPC, the disk backlog causes no pressure |
+| Reclaiming went in key order and ended at the first error, so a range of live rows that did not fit blocked all garbage after it | On a short disk, each attempt starts at a random sample of the garbage and wraps around. An attempt after an error draws new samples |
 
 ## Why deleting a store before its snapshot is safe
 
@@ -25,7 +26,7 @@ A first version refused the snapshot after it had deleted the store, because the
 
 ## Tests
 
-`scenario_space_test.go` has the simulations, `policy_test.go` the bounds, and `headroom_test.go` the last 32 MiB. `TestDeletionsFlushedBeforeTheDiskFilledAreReclaimed` fails without the flush bounds, and `flush_bounds_test.go` checks their stability in a model.
+`scenario_space_test.go` has the simulations, `policy_test.go` the bounds, and `headroom_test.go` the last 32 MiB. `TestDeletionsFlushedBeforeTheDiskFilledAreReclaimed` fails without the flush bounds, and `flush_bounds_test.go` checks their stability in a model. `TestRangeThatDoesNotFitDoesNotBlockReclaimOfLaterRanges` reclaims nothing in 60 s in key order. Two runs on real processes, with 150 MiB of expired rows after 60 MiB of live ones, did not show that hang: key order only failed with ENOSPC four times and then recovered, and the new order never failed.
 
 ## Cost and limits
 
@@ -36,3 +37,7 @@ A flush that spans its store writes more files: in the model, about 12 for a sto
 A store still keeps its garbage if the live rows of one range do not fit: after another program has taken most of the reserve, or if a wide table dates from an earlier release or from when the store was much smaller. The ranges are approximate. With a new random layout of the lower tables before each of 48 flushes, those of a 256 MiB store exceeded 96 MiB with 8 of 60 seeds, and reached 134 MiB. `TestKnownBugGarbageStaysIfLiveRowsOfOneRangeDoNotFit` shows the limit.
 
 A first version preferred a bound near the middle to one that no table crosses, and the model's ranges of 256 MiB grew to 396 MiB. Rewriting a range by ingestion with an excise would bound the space, but an excise removes rows from open Pebble snapshots, so it was not tried. Excising a range without keys would split the wide table and spare the snapshots, but after a failed read an excise silently drops rows, which a store in service cannot risk.
+
+No order or size of compactions can fix the test's case. A table is immutable, and may be linked by a sibling or a backup, so its space returns only once all its live rows are durable elsewhere. If each table with garbage has more live rows than the disk has usable space (8 MiB against 2 MiB in the test), there is no first step. Punching holes would damage the other links, and frees no block that holds a live row. A ballast file is one more reserve, which the program that took the first can take when it is released. Deleting a current replica's store for a snapshot gives up a copy of acknowledged writes for space. This argument does not cover the gap between one table and one range, which needs a safe excise.
+
+Pebble picks score-based compactions before manual ones. One range of depth 8 that did not fit still did not block reclaiming, in 3 runs, apparently because the next pick is cached while the failing one runs. Two such ranges were not tried.

@@ -4,10 +4,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/storage/compaction"
 	"github.com/finchline/splitkv/internal/storage/memtable"
 )
@@ -23,6 +25,8 @@ type garbageCollector struct {
 	cancel func()
 
 	measurement atomic.Pointer[garbageMeasurement] // the latest, or nil
+	// hasFailed makes the next run draw new samples. Only the running task uses it.
+	hasFailed bool
 }
 
 // garbageMeasurement holds while the size of the files and the number of the active table's deletions are unchanged.
@@ -30,6 +34,8 @@ type garbageMeasurement struct {
 	fileBytes, deletionCount int64
 	// flushed is what the files hide by themselves, and unflushed what only the memory tables hide.
 	flushed, unflushed compaction.Garbage
+	// flushedKeys are the keys of the samples that count as flushed.
+	flushedKeys [][]byte
 }
 
 // CollectGarbage starts to reclaim the space of deleted and replaced rows, which
@@ -57,7 +63,7 @@ func (s *Store) collectGarbage(flush func()) error {
 	hadDeletions := measured != nil && measured.flushed.DeletedBytes+measured.unflushed.DeletedBytes > 0
 	if deletions.Count == 0 && !hadDeletions && !s.db.Compactions.HasDeletions() && !isDiskShort {
 		measured = &garbageMeasurement{}
-	} else if measured == nil || measured.fileBytes != s.FileBytes() || measured.deletionCount != deletions.Count {
+	} else if measured == nil || s.garbage.hasFailed || measured.fileBytes != s.FileBytes() || measured.deletionCount != deletions.Count {
 		measured = s.measureGarbage(deletions.Count)
 	}
 	s.garbage.measurement.Store(measured)
@@ -70,9 +76,13 @@ func (s *Store) collectGarbage(flush func()) error {
 	if err != nil {
 		return err
 	}
-	garbage := measured.flushed
-	garbage.DeletedBytes += stateBytes
-	return s.db.CompactGarbage(s.garbage.ctx, garbage)
+	garbage, garbageKeys := measured.flushed, measured.flushedKeys
+	if garbage.DeletedBytes += stateBytes; stateBytes >= compaction.MinGarbageBytes {
+		garbageKeys = append(slices.Clip(garbageKeys), keys.StateKey())
+	}
+	err = s.db.CompactGarbage(s.garbage.ctx, garbage, garbageKeys)
+	s.garbage.hasFailed = err != nil
+	return err
 }
 
 // measureGarbage looks up rows that it picks from the files in proportion to their
@@ -89,12 +99,14 @@ func (s *Store) measureGarbage(deletionCount int64) *garbageMeasurement {
 		if err != nil {
 			if errors.Is(err, pebble.ErrNotFound) {
 				measured.flushed.DeletedBytes += byteCount
+				measured.flushedKeys = append(measured.flushedKeys, bytes.Clone(key))
 			}
 			return // Pebble reports corruption by itself.
 		}
 		defer closer.Close()
 		if !bytes.Equal(newest, sampled) {
 			measured.flushed.ReplacedBytes += byteCount
+			measured.flushedKeys = append(measured.flushedKeys, bytes.Clone(key))
 		} else if value, found := memtable.Get(snapshot.views, key); found && len(value) == 0 {
 			measured.unflushed.DeletedBytes += byteCount
 		} else if found {

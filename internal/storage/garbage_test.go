@@ -38,8 +38,10 @@ func (b *boundedFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{}, err
 }
 
-// reclaimOnShortDisk deletes every other row of 48 MiB, with less free space than the other rows take.
-func reclaimOnShortDisk(t *testing.T, diskBytes, freeBytesAtFlush int64, stopsWhenFull bool) (hasFit bool) {
+func isEven(row int) bool { return row%2 == 0 }
+
+// reclaimOnShortDisk deletes some of 768 rows of 64 KiB, with less free space than the other rows take.
+func reclaimOnShortDisk(t *testing.T, isDeleted func(row int) bool, diskBytes, freeBytesAtFlush int64, stopsWhenFull bool) (hasFit bool) {
 	runtime, disk := env.NewSystem(), &boundedFS{FS: vfs.NewMem(), maxBytes: diskBytes}
 	defer runtime.Close()
 	engine := storage.NewEngine(storage.Options{FS: disk, Runtime: runtime, OnFailure: func(err error) { t.Error(err) }})
@@ -50,7 +52,7 @@ func reclaimOnShortDisk(t *testing.T, diskBytes, freeBytesAtFlush int64, stopsWh
 	var rows, deletions []byte
 	for row := range 768 {
 		key := fmt.Appendf(nil, "d%03d", row)
-		if rows = storage.AppendEffect(rows, key, make([]byte, 64<<10), nil); row%2 == 0 {
+		if rows = storage.AppendEffect(rows, key, make([]byte, 64<<10), nil); isDeleted(row) {
 			deletions = storage.AppendEffect(deletions, key, nil, nil)
 		}
 	}
@@ -66,13 +68,17 @@ func reclaimOnShortDisk(t *testing.T, diskBytes, freeBytesAtFlush int64, stopsWh
 }
 
 func TestShortDiskReclaimsOneTableAtATime(t *testing.T) {
-	require.True(t, reclaimOnShortDisk(t, 68<<20, 0, false)) // Pebble deletes replaced tables with a delay
+	require.True(t, reclaimOnShortDisk(t, isEven, 68<<20, 0, false)) // Pebble deletes replaced tables with a delay
 }
 
 func TestDeletionsFlushedBeforeTheDiskFilledAreReclaimed(t *testing.T) {
-	require.True(t, reclaimOnShortDisk(t, 68<<20, 1<<40, false))
+	require.True(t, reclaimOnShortDisk(t, isEven, 68<<20, 1<<40, false))
+}
+
+func TestRangeThatDoesNotFitDoesNotBlockReclaimOfLaterRanges(t *testing.T) {
+	require.True(t, reclaimOnShortDisk(t, func(row int) bool { return row == 0 || row >= 256 }, 50<<20, 1<<40, false))
 }
 
 func TestKnownBugGarbageStaysIfLiveRowsOfOneRangeDoNotFit(t *testing.T) {
-	knownbugs.ExpectFailure(t, "HANG-1", !reclaimOnShortDisk(t, 50<<20, 1<<40, true), "the compaction of one table ran out of space")
+	knownbugs.ExpectFailure(t, "HANG-1", !reclaimOnShortDisk(t, isEven, 50<<20, 1<<40, true), "the compaction of one table ran out of space")
 }

@@ -59,7 +59,10 @@ func (d *DB) EstimateBytes(span keys.Span) (uint64, error) {
 }
 
 // CompactGarbage moves every row to the last level, if that frees enough space. The caller must keep d open.
-func (d *DB) CompactGarbage(ctx context.Context, measured compaction.Garbage) error {
+//
+// On a short disk it starts at a random one of garbageKeys, and wraps around. A step that
+// does not fit therefore cannot keep blocking the others, which may free the space that it needs.
+func (d *DB) CompactGarbage(ctx context.Context, measured compaction.Garbage, garbageKeys [][]byte) error {
 	if !d.Compactions.BeginReclaim(measured) {
 		return nil
 	}
@@ -70,17 +73,27 @@ func (d *DB) CompactGarbage(ctx context.Context, measured compaction.Garbage) er
 	}
 	start, stepBytes := tablefile.RowSpan.Start, uint64(0)
 	isDiskShort := d.Compactions.IsDiskShort()
+	var firstKeys, lastKeys [][]byte // of each step
 	for _, table := range levels[len(levels)-1] {
 		last := table.Largest.UserKey
 		stepBytes += table.Size
 		if (isDiskShort || stepBytes >= reclaimStepBytes) && tablefile.RowSpan.Contains(last) && bytes.Compare(start, last) < 0 {
-			if err := d.pebble.Compact(ctx, start, last, false); err != nil {
-				return err
-			}
+			firstKeys, lastKeys = append(firstKeys, start), append(lastKeys, last)
 			start, stepBytes = keys.Successor(last), 0
 		}
 	}
-	return d.pebble.Compact(ctx, start, tablefile.StateSpan.End, false)
+	firstKeys, lastKeys = append(firstKeys, start), append(lastKeys, tablefile.StateSpan.End)
+	firstStep := 0
+	if isDiskShort && len(garbageKeys) > 0 {
+		firstStep, _ = slices.BinarySearchFunc(lastKeys, garbageKeys[d.Runtime.Uint64()%uint64(len(garbageKeys))], bytes.Compare)
+	}
+	for offset := range lastKeys {
+		step := (firstStep + offset) % len(lastKeys)
+		if err := d.pebble.Compact(ctx, firstKeys[step], lastKeys[step], false); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // ListBaseSpans returns the key range of each table in the level that level 0 is compacted into. The caller must keep d open.
