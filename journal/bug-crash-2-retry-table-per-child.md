@@ -25,4 +25,22 @@ On directories on which 729ebc2 passed 1 GiB at the start, nodes peak at 263 MiB
 
 **Cost.** Flushes with large states take turns. An idle shard flushes once more after a burst.
 
-**What remains.** Each child still writes the inherited results to its own store, until they expire: 940 MiB for 64 children in the `pause` script. A result does not name its key, so a child cannot drop its siblings'. That, or one file for all children, needs a new cluster version. `TestKnownBugChildStoresItsSiblingsRetryResults` shows it.
+## The copies on disk
+
+Each child writes the inherited results to its own store, until they expire: 940 MiB for 64 children and 500,000 results. On three disks of 900 MiB, that split made the cluster refuse writes for about a minute.
+
+**Fix.** The split's space check counts one table for each child, at its size in memory. The leader checks before it begins. Every replica checks again with each report, because its disk differs and the table can grow, and drops its staging if the copies do not fit. The split therefore commits only if a majority has the space. The same split is now refused, writes continue, and a repeat 36 s later succeeds. `TestLeaderRefusesSplitWhoseRetryResultsDoNotFit` and `TestSplitAbortsIfRetryResultsDoNotFitOnAMajority` fail without it.
+
+**Cost.** The estimate was 1,713 MiB for those 940, so some splits that would fit are refused, including automatic ones. Each further flush of a child adds another copy until a compaction, which that margin covers in part.
+
+**Attempts to remove the copies.** These were prototypes outside the node, with a generated table of the same shape, which takes 936 MiB for 64 children.
+
+| Attempt | Disk | Why it was rejected |
+|---|---|---|
+| A child omits the results that are known to be a sibling's | 817 MiB | Neither a result nor its log entry names the key. Only a row that still has the result's version does, which is 64,000 of 500,000 here. The children's generations then differ, so decoding them took 758 MiB of memory instead of 12, which is the original bug |
+| One hard-linked table holds the results as a Pebble merge operand of the state row. The default merger concatenates, so the format is unchanged | 16 MiB; 953 MiB after one compaction | A compaction gives each child its own copy again. Pebble also refuses to ingest both parts of one key at once, so a crash between them would leave a valid state without results |
+| Snappy for the state table | 335 MiB | It still grows with the children, and a compaction on an idle disk writes it uncompressed |
+
+A shared file outside the state row was not built: after a rollback, 729ebc2 would either miss those results and apply a retry twice, or have to refuse to start. It needs a new cluster version.
+
+**What remains.** The copies, which `TestKnownBugChildStoresItsSiblingsRetryResults` shows. A minority cuts over even without the space: one disk of 900 MiB beside two larger ones was full for about 45 s, while probing writes applied. Concurrent splits do not count each other's copies, and earlier releases do not check.

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -12,13 +13,18 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-// splitWithRetryResults returns a split whose children inherit the results of 1,000 clients.
-func (s *scenario) splitWithRetryResults() *pb.Split {
+// addRetryResults leaves the results of 1,000 clients in the parent.
+func (s *scenario) addRetryResults() {
 	for index := range 1000 {
 		if write := s.sendOnce(s.leader, NewIncrement(formatPartition(index%partitionCount)+"count")); index%4 == 3 {
 			s.Equal(pb.Outcome_OUTCOME_APPLIED, s.waitForResponse(write).Outcome)
 		}
 	}
+}
+
+// splitWithRetryResults returns a split whose children inherit the results of addRetryResults.
+func (s *scenario) splitWithRetryResults() *pb.Split {
+	s.addRetryResults()
 	split := s.completeSplit()
 	s.RunFor(replica.MaintenanceInterval)
 	return split
@@ -42,6 +48,33 @@ func TestIdleChildDropsExpiredRetryResultsFromItsStore(t *testing.T) {
 		s.RunFor(requestTimeout + 3*replica.MaintenanceInterval)
 		s.Less(s.measureStoredRetryResults(child), 1<<10)
 	})
+}
+
+// freeBytesBelowCopies covers the estimated copies of addRetryResults for 2 children, but not for 16.
+const freeBytesBelowCopies = smallReserveBytes + 2<<20
+
+func TestLeaderRefusesSplitWhoseRetryResultsDoNotFit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addRetryResults()
+		defer s.leader.FillDisk(freeBytesBelowCopies)()
+		s.RunFor(500 * time.Millisecond)
+		_, err := s.ExecuteCommand(s.newPartsCommand(16, pb.Cut_CUT_LINK))
+		s.ErrorContains(err, "retry results")
+		s.completeSplit()
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestSplitAbortsIfRetryResultsDoNotFitOnAMajority(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addRetryResults()
+		defer s.follower.FillDisk(freeBytesBelowCopies)()
+		defer s.other.FillDisk(freeBytesBelowCopies)()
+		s.RunFor(500 * time.Millisecond)
+		s.beginSplitInto(16, pb.Cut_CUT_LINK)
+		s.RunFor(2 * time.Second)
+		s.Zero(s.failpointCounts[s.leader]["cutover.record.before"])
+		s.Contains(s.getLeaderStatus(s.leader, s.parentID).Split.AbortReason, "retry results")
+	}, withNodeOptions(withSmallReserve))
 }
 
 func TestKnownBugChildStoresItsSiblingsRetryResults(t *testing.T) {

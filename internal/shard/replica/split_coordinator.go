@@ -111,13 +111,12 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 	if err := l.shared.Host.CheckOpenFileLimit(request.CountChildren()); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	needed := l.shared.Config.DiskReserveBytes
+	var copyBytes int64
 	if request.Cut == pb.Cut_CUT_COPY {
-		needed += applied.store.DiskBytes()
+		copyBytes = applied.store.DiskBytes()
 	}
-	if free := l.shared.Host.GetResourceSignals().DiskFreeBytes; free < needed {
-		return status.Errorf(codes.FailedPrecondition, "the split needs %d bytes of disk, and node %d has %d",
-			needed, l.shared.NodeID, free)
+	if err := l.replica.checkSplitSpace(request.CountChildren(), copyBytes); err != nil {
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil
 }

@@ -73,17 +73,32 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 		progress.DiskBytes += r.group.log.BytesAfter(r.getDurableIndex())
 		raiseTo(&r.shared.Counters.PeakBufferMemoryBytes, progress.MemoryBytes)
 		raiseTo(&r.shared.Counters.PeakBufferDiskBytes, progress.DiskBytes)
-		switch {
+		switch spaceErr := r.checkSplitSpace(len(r.applied.Split.ListChildIDs()), 0); {
 		case progress.Stage == split.StageFailed:
 		case progress.DiskBytes > diskCap:
 			staging.Drop(fmt.Errorf("the change buffer reached its disk cap of %d bytes", diskCap))
 		case r.shared.isDiskFull():
 			staging.Drop(errors.New("the disk is full"))
+		case spaceErr != nil:
+			staging.Drop(spaceErr)
+			progress = staging.Progress() // One report of readiness could commit the split.
 		}
 		report = s.meter.Report(progress, r.shared.Runtime.Elapsed(), diskCap)
 	}
 	report.NodeId, report.AppliedIndex = uint64(r.shared.NodeID), uint64(r.applied.Entry.Index)
 	return report
+}
+
+// checkSplitSpace returns an error unless the disk keeps its reserve beside copyBytes and childCount copies
+// of the retry table. The table's size in memory stands for a copy, which is usually half as large or less.
+func (r *Replica) checkSplitSpace(childCount int, copyBytes int64) error {
+	retryBytes := int64(childCount) * int64(r.applied.retryBytes)
+	neededBytes := r.shared.Config.DiskReserveBytes + copyBytes + retryBytes
+	if freeBytes := r.shared.Host.GetResourceSignals().DiskFreeBytes; freeBytes < neededBytes {
+		return fmt.Errorf("the split needs %d bytes of disk, and node %d has %d; the retry results of its %d children account for %d",
+			neededBytes, r.shared.NodeID, freeBytes, childCount, retryBytes)
+	}
+	return nil
 }
 
 // tickFrozen keeps the parent serving its log to members that have not reached
