@@ -91,7 +91,14 @@ func (s *replicaSet) StartChild(options replica.Options) {
 		s.shared.Runtime.Go(s.abandonOrphanedChildren)
 	}
 	if !s.shared.Catalog.Get(shard).IsPending() {
-		options.Store.Close(s.beginTaskLocked())
+		endTask, directory := s.beginTaskLocked(), options.Store.Directory()
+		options.Store.Close(func() {
+			// The staging has released the directory, and a snapshot or a removal may have overtaken the cut.
+			if record := s.shared.Catalog.Get(shard); isTombstone(record) || s.shared.Layout.Store(record.Directory) != directory {
+				s.removeDirectory(directory)
+			}
+			endTask()
+		})
 		return
 	}
 	// A child that is rebuilt after a restart may have had an election already.

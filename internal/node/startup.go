@@ -130,6 +130,10 @@ func (n *Node) Start() (err error) {
 	if err := n.startCaptureService(); err != nil {
 		return err
 	}
+	if !shared.HasFreeReserve(replica.AppendReserveShare) {
+		// Opening a store needs space. This also deletes a running split's staging, which a full disk would drop anyway.
+		_ = n.removeOrphans(nil) // The next call reports what remains.
+	}
 	opened, err := n.openStores()
 	if err == nil {
 		err = n.removeOrphans(opened)

@@ -3,12 +3,15 @@ package simulation
 import (
 	"fmt"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
+	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
 func TestSweepsKeepUpWithRowsThatKeepExpiring(t *testing.T) {
@@ -120,4 +123,45 @@ func TestStoreYieldsItsSpaceToASnapshotOnlyAfterOthersCommit(t *testing.T) {
 		s.follower.FillDisk(1<<20 + largeRowCount*largeRowBytes) // a simulated disk returns no space by itself
 		s.waitForFailpoint(s.follower, "snapshot.install.after")
 	}, withNodeOptions(withSmallReserve))
+}
+
+func TestCutThatFinishesAfterASnapshotIsDeleted(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitWithFailingCut()
+		resumeInstall := s.suspendTask(s.follower, "snapshot.install.before", s.other.Kill)
+		resumeCut := s.suspendTask(s.follower, "excise.after", func() { s.follower.Disk.OnAccess = nil })
+		resumeInstall()
+		s.waitForFailpoint(s.follower, "snapshot.install.after")
+		s.Len(s.listStores(s.follower, split.RightId), 2)
+		resumeCut()
+		s.other.Start()
+		s.waitForParentDeletion(s.follower)
+		s.Len(s.listStores(s.follower, split.RightId), 1)
+		s.other.Kill()
+		s.put(rightKey, "1")
+	})
+}
+
+func TestStartOnAFullDiskDeletesOrphansBeforeItOpensStores(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.put(leftKey, "1")
+		s.follower.Kill()
+		partialSnapshot := scenarioLayout.Store(catalog.NameStore(ids.ShardID(s.parentID), 1))
+		s.NoError(s.follower.Disk.MkdirAll(partialSnapshot, 0o700))
+		isFull := true
+		s.follower.setAccessHook(func(operation, name string) error {
+			isFull = isFull && (operation != "remove" || name != partialSnapshot)
+			if isFull && operation == "create" && strings.HasPrefix(name, scenarioLayout.Stores()) {
+				return syscall.ENOSPC
+			}
+			return nil
+		})
+		release := s.follower.FillDisk(8 << 20)
+		s.follower.Start()
+		s.RunFor(time.Second)
+		s.True(s.follower.IsRunning())
+		release()
+		s.other.Kill()
+		s.requireValue(leftKey, "1")
+	})
 }
