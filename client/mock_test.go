@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -21,8 +22,13 @@ import (
 // clockOffset advances the clock of every client, so no test may run in parallel.
 var clockOffset atomic.Int64
 
+// frozenClockTime, unless zero, is the result of readClock.
+var frozenClockTime atomic.Int64
+
 func TestMain(m *testing.M) {
-	readClock = func() time.Duration { return time.Since(clockEpoch) + time.Duration(clockOffset.Load()) }
+	readClock = func() time.Duration {
+		return cmp.Or(time.Duration(frozenClockTime.Load()), time.Since(clockEpoch)+time.Duration(clockOffset.Load()))
+	}
 	goleak.VerifyTestMain(m)
 }
 

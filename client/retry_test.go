@@ -173,6 +173,10 @@ func TestFailoverWithTimeoutsShorterThanAnAttempt(t *testing.T) {
 
 // submitAll returns how many of count writes ended with each outcome.
 func submitAll(c *Client, count int, timeout time.Duration) map[pb.Outcome]int {
+	return startWrites(c, count, timeout)()
+}
+
+func startWrites(c *Client, count int, timeout time.Duration) (waitForOutcomes func() map[pb.Outcome]int) {
 	var group sync.WaitGroup
 	var mutex sync.Mutex
 	outcomes := map[pb.Outcome]int{}
@@ -185,8 +189,10 @@ func submitAll(c *Client, count int, timeout time.Duration) map[pb.Outcome]int {
 			outcomes[response.Outcome]++
 		})
 	}
-	group.Wait()
-	return outcomes
+	return func() map[pb.Outcome]int {
+		group.Wait()
+		return outcomes
+	}
 }
 
 func TestOverloadIsNotMultiplied(t *testing.T) {
@@ -209,7 +215,11 @@ func TestBacklogOfSlowShardStaysInClientAndIsNeverInDoubt(t *testing.T) {
 		}
 		return nil
 	}).connect(Config{AttemptTimeout: 2 * time.Second})
-	outcomes := submitAll(c, requestCount, 3*time.Second)
+	// The writes share a deadline. One with a later deadline is rightly sent once the others have expired.
+	frozenClockTime.Store(int64(readClock()))
+	waitForOutcomes := startWrites(c, requestCount, 3*time.Second)
+	frozenClockTime.Store(0)
+	outcomes := waitForOutcomes()
 	unknownCount := outcomes[pb.Outcome_OUTCOME_UNKNOWN]
 	require.Equal(t, requestCount-unknownCount, outcomes[pb.Outcome_OUTCOME_REJECTED])
 	require.Eventually(t, func() bool { return receivedCount.Load() == int64(unknownCount) }, testTimeout, time.Millisecond)

@@ -42,5 +42,6 @@ These tests failed now and then. All but the first were reproduced on a few busy
 | `TestOnlyOneWaitingCallPollsForConnection` | 13 of 5,440 | it expected 100 writes in order, but all but four passed through a second queue, to wait for a route | the client has a route, and the mock delays the handshake instead of closing it |
 | `TestNewNamesWhyItCannotConnect` | 7 of 163 | a dial between the deadline and the context's end replaced the refusal with a timeout; once, another process took the closed port | `New` checks the deadline, and the test reserves its port |
 | `TestResumedImportKeepsNextWriteOfEqualValueOnEarlierRelease` | 15 of 300 | [a bug that depends on a random offset](bug-loss-53-import-owns-client-write-on-earlier-release.md) | the import avoids that version |
+| `TestBacklogOfSlowShardStaysInClientAndIsNeverInDoubt` | 1 of 144 | a pause between two submissions gave the later writes time for attempts of their own | the clock is frozen while they are submitted |
 
 **Rejected on paper.** A lane could wait for its pending dial instead of starting another. But that dial may hang for 15 s in a partition, to save one handshake.
