@@ -41,10 +41,26 @@ release has not started on the copy's machine. Those nodes elect a leader and an
 down, so no code of this release runs. It could act only earlier, by stopping them from forming any majority alone. But
 they must form one while the first node of an upgrade restarts, and after a rollback.
 
-Two processes of 7744f2b that run at the same time as one node are not told apart either: one can answer the ping for the other's connection.
-`TestKnownBugEarlierReleaseThatRunsOnTwoCopiesLosesWrite` shows a simpler case, which the proof above does not cover. The first process is paused while its copy
-acknowledges a write, and a voter that never hears from the copy still counts the first. Upgraded voters could count a process only once they
-agree on its boot ID. That needs a new field in their replies, leaves the case of the pings, and has not been tried.
+## Two processes at once
+
+**How it showed.** The first process was paused while one on a copy took its address, and acknowledged a write to one upgraded voter. The other
+never heard from the copy, still counted the first process, and answered a read without the write. A model showed that in the simulation, and on real processes.
+
+**Cause.** The safety argument above assumes that the previous process has ended when a voter notices the next.
+
+**Fix** (`node/process_agreement.go`). A guard's queries name the boot ID that it is about to count, and a node whose own guard has another does not reply.
+A leader or a recovering replica, which needed no reply to the guard, first collects such replies until no majority can form without one of their senders.
+A voter that has replied returns to the first process only under a new guard, and then its own queries go unanswered.
+
+**Tests.** `TestEarlierReleaseThatRunsOnTwoCopiesLosesNoWrite`, as leader, as follower and after a reboot, and `TestRestartedEarlierReleaseCountsOnceBothVotersHaveHeardFromIt`.
+
+**Cost.** Two fields in `RecoveryQuery`, and one more round trip before a leader counts a restarted node of 7744f2b. While one upgraded voter that knew
+the previous process cannot hear the new one, the other does not count it either.
+
+**Rejected, by reasoning.** Letting a relayed boot ID revoke a confirmation: a node that returns from a partition with an outdated one would stop shards that serve.
+
+**Not covered.** One process can answer the ping that verifies the other's connection. A loss would also need the address to pass to that other process,
+and an election to end before the voter gets any ping of it, although it pings every second. That has not been reproduced, and no fix was tried.
 
 ## Options rejected, by reasoning
 

@@ -13,7 +13,6 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/peers"
 	"github.com/finchline/splitkv/internal/shard/raftgroup"
 	"github.com/finchline/splitkv/internal/shard/replica"
@@ -39,6 +38,8 @@ const (
 //   - The local replica is frozen, and so holds the shard's last write.
 //   - A logComparison has passed.
 //
+// Another process of the peer may still run; process_agreement.go keeps two voters from counting one each.
+//
 // None of this is stored, so this node's next process starts over.
 type peerRollback struct {
 	peer          ids.NodeID
@@ -46,6 +47,8 @@ type peerRollback struct {
 	creationTime  time.Duration
 	// answeredStamp is that of the last ping that the process has answered.
 	answeredStamp atomic.Int64
+	// hasNewAgreement makes the next requestLeaderConfirmations ignore nextRequestTime.
+	hasNewAgreement atomic.Bool
 	// nextRequestTime is used only by requestLeaderConfirmations.
 	nextRequestTime time.Duration
 
@@ -53,6 +56,10 @@ type peerRollback struct {
 	// isConfirmed starts with every shard in the catalog. A later one starts with the value of its nearest ancestor.
 	isConfirmed map[ids.ShardID]bool
 	comparisons map[ids.ShardID]*logComparison
+	// agreeingNodes have answered requestAgreement.
+	agreeingNodes map[ids.NodeID]bool
+	// reportedShards holds the newest descriptor in the replies for each unconfirmed shard.
+	reportedShards map[ids.ShardID]*pb.Shard
 	// droppedShards is the set of each ids.ShardID for which a message was dropped.
 	droppedShards sync.Map
 }
@@ -62,6 +69,7 @@ func (r *peerRollback) confirmShard(shard ids.ShardID) {
 	defer r.mu.Unlock()
 	r.isConfirmed[shard] = true
 	delete(r.comparisons, shard)
+	delete(r.reportedShards, shard)
 }
 
 func (r *peerRollback) isShardConfirmed(records *catalog.Catalog, shard ids.ShardID) bool {
@@ -194,6 +202,7 @@ func (n *Node) recordRollback(peer ids.NodeID, bootID uint64) *peerRollback {
 	rollback := &peerRollback{
 		peer: peer, bootID: bootID, nonce: n.options.Runtime.Uint64(), creationTime: n.options.Runtime.Elapsed(),
 		isConfirmed: make(map[ids.ShardID]bool), comparisons: make(map[ids.ShardID]*logComparison),
+		agreeingNodes: make(map[ids.NodeID]bool), reportedShards: make(map[ids.ShardID]*pb.Shard),
 	}
 	for _, shard := range n.shared.Catalog.Shards() {
 		rollback.isConfirmed[shard] = false
@@ -257,7 +266,7 @@ func (n *Node) listActiveRollbacks() []*peerRollback {
 func (n *Node) requestLeaderConfirmations() {
 	rollbacks, now := n.listActiveRollbacks(), n.options.Runtime.Elapsed()
 	for _, rollback := range rollbacks {
-		if now < rollback.nextRequestTime {
+		if !rollback.hasNewAgreement.Swap(false) && now < rollback.nextRequestTime {
 			continue
 		}
 		rollback.nextRequestTime = now + leaderConfirmationInterval
@@ -271,10 +280,11 @@ func (n *Node) requestLeaderConfirmations() {
 	}
 }
 
-// confirmCommit confirms shard, which has committed an entry at requester's request, in that guard and every older one.
-func (p *peerEpochs) confirmCommit(requester *peerRollback, shard ids.ShardID) {
-	for _, rollback := range p.listRollbacks() {
-		if rollback == requester || rollback.creationTime < requester.creationTime {
+// confirmCommit confirms shard, which has committed an entry at requester's request, in that guard and
+// every older one. That of a member is exempt, because the voters must first agree on its process.
+func (n *Node) confirmCommit(requester *peerRollback, shard ids.ShardID) {
+	for _, rollback := range n.peerEpochs.listRollbacks() {
+		if rollback == requester || rollback.creationTime < requester.creationTime && !rollback.needsConfirmation(n.shared.Catalog, shard) {
 			rollback.confirmShard(shard)
 		}
 	}
@@ -282,21 +292,19 @@ func (p *peerEpochs) confirmCommit(requester *peerRollback, shard ids.ShardID) {
 
 func (n *Node) requestLeaderConfirmation(rollback *peerRollback, r *replica.Replica, view *replica.View) {
 	confirmShard := func() { rollback.confirmShard(r.ShardID()) }
+	isRecovering := view.RecoveryReason != "" && view.Leader == 0
 	switch {
 	case n.isInEveryMajority(view.Shard, r.ID()):
 		confirmShard()
+	case (view.IsLeader || isRecovering) && !n.hasAgreement(rollback, view.Shard):
+		n.requestAgreement(rollback, r)
 	case view.IsLeader:
-		r.CommitEmptyEntry(func() { n.peerEpochs.confirmCommit(rollback, r.ShardID()) })
-	case view.RecoveryReason != "" && view.Leader == 0:
+		r.CommitEmptyEntry(func() { n.confirmCommit(rollback, r.ShardID()) })
+	case isRecovering:
 		// It may need entries that only the peer holds before any leader can commit.
 		r.RenewRecoveryFloor(rollback.nonce, confirmShard)
 	default:
-		shard, comparison := view.Shard, rollback.getComparison(r.ShardID())
-		if reported := comparison.guard.GetShard(); reported.GetGeneration() > shard.Generation {
-			shard = reported
-		}
-		n.replicas.sendToMembers(&statepb.Catalog{Shard: shard, ReplicaId: uint64(r.ID())},
-			&peerpb.ReplicaMessage{RecoveryQuery: &peerpb.RecoveryQuery{Nonce: rollback.nonce}})
+		n.sendGuardQuery(rollback, r, &peerpb.RecoveryQuery{Nonce: rollback.nonce})
 	}
 }
 
@@ -328,11 +336,12 @@ func (n *Node) observeLeaderConfirmation(from ids.NodeID, message *peerpb.Replic
 		return
 	}
 	for _, rollback := range n.peerEpochs.listRollbacks() {
+		rollback.recordReply(from, reply)
 		if reply.Nonce != rollback.nonce {
 			continue
 		}
 		if reply.ConfirmedLeader {
-			n.peerEpochs.confirmCommit(rollback, shard)
+			n.confirmCommit(rollback, shard)
 		} else if local := n.replicas.get(shard); local != nil {
 			n.compareLogs(rollback, local, from, message)
 		}

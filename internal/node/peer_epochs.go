@@ -139,6 +139,9 @@ func (n *Node) checkPeerEpoch(from ids.NodeID, message *peerpb.Message) bool {
 		n.checkPeerIsRegistered(from)
 	}
 	n.observeLeaderConfirmation(from, message.Replica)
+	if !n.checkGuardedProcess(message.Replica.GetRecoveryQuery()) {
+		return false
+	}
 	if message.Replica.GetRecoveryQuery() != nil && !n.peerEpochs.isDurable(from, epoch) {
 		n.storePeerEpochs(func() { n.options.Runtime.Go(func() { n.Receive(from, []*peerpb.Message{message}) }) })
 		return false

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -68,28 +67,6 @@ func TestKnownBugReplicaAddedByEarlierReleaseAcceptsOldCopy(t *testing.T) {
 	s.other.Kill()
 	s.loseWriteOfFollower(s.spare, returnToOriginal)
 	s.expectLostWrite("LIMIT-3", s.spare)
-}
-
-func TestKnownBugEarlierReleaseThatRunsOnTwoCopiesLosesWrite(t *testing.T) {
-	s := newScenario(t, 1, []scenarioOption{withFirstClusterVersion})
-	s.installReleases(ids.MaxClusterVersion, s.leader, s.other)
-	s.RunFor(time.Second)
-	resume := s.follower.Pause()
-	// The newer copy takes over the address, and does not reach s.other.
-	newer := s.AddMachine()
-	newer.Name, newer.Disk, newer.MaxClusterVersion = s.follower.Name, s.follower.Disk.Clone(), ids.ClusterVersion1
-	s.follower.ID = 0
-	s.Network.Block(newer, s.other)
-	newer.Start()
-	s.RunFor(time.Second)
-	newer.Call(func(n *node.Node) { n.ConfirmDisk() }) // 7744f2b needs only the leader's reply.
-	s.RunFor(time.Second)
-	s.loseWriteOfFollower(s.other, func() {
-		newer.Kill()
-		s.follower.ID, newer.ID = newer.ID, 0
-		resume()
-	})
-	s.expectLostWrite("LOSS-9", s.other)
 }
 
 func TestKnownBugMajorityOfEarlierReleaseAcceptsOldCopy(t *testing.T) {

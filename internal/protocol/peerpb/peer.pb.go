@@ -937,7 +937,11 @@ type RecoveryQuery struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Nonce uint64                 `protobuf:"varint,1,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// The sender needs no reply from a confirmed leader.
-	HasFloor      bool `protobuf:"varint,2,opt,name=has_floor,json=hasFloor,proto3" json:"has_floor,omitempty"`
+	HasFloor bool `protobuf:"varint,2,opt,name=has_floor,json=hasFloor,proto3" json:"has_floor,omitempty"`
+	// The process of an earlier release that the sender is about to count. A receiver that
+	// knows another process of that node does not reply. Earlier releases omit and ignore both.
+	GuardedNodeId uint64 `protobuf:"varint,60,opt,name=guarded_node_id,json=guardedNodeId,proto3" json:"guarded_node_id,omitempty"`
+	GuardedBootId uint64 `protobuf:"fixed64,61,opt,name=guarded_boot_id,json=guardedBootId,proto3" json:"guarded_boot_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,6 +988,20 @@ func (x *RecoveryQuery) GetHasFloor() bool {
 		return x.HasFloor
 	}
 	return false
+}
+
+func (x *RecoveryQuery) GetGuardedNodeId() uint64 {
+	if x != nil {
+		return x.GuardedNodeId
+	}
+	return 0
+}
+
+func (x *RecoveryQuery) GetGuardedBootId() uint64 {
+	if x != nil {
+		return x.GuardedBootId
+	}
+	return 0
 }
 
 type RecoveryReply struct {
@@ -2906,10 +2924,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vSplitReport\x12\x19\n" +
 	"\bsplit_id\x18\x01 \x01(\x04R\asplitId\x125\n" +
 	"\bprogress\x18\x02 \x01(\v2\x19.splitkv.v1.SplitProgressR\bprogress\x124\n" +
-	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"B\n" +
+	"\ffrozen_shard\x18\x03 \x01(\v2\x11.splitkv.v1.ShardR\vfrozenShard\"\x92\x01\n" +
 	"\rRecoveryQuery\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x1b\n" +
-	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\"\xff\x01\n" +
+	"\thas_floor\x18\x02 \x01(\bR\bhasFloor\x12&\n" +
+	"\x0fguarded_node_id\x18< \x01(\x04R\rguardedNodeId\x12&\n" +
+	"\x0fguarded_boot_id\x18= \x01(\x06R\rguardedBootId\"\xff\x01\n" +
 	"\rRecoveryReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x04R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +

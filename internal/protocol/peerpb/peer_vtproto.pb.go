@@ -260,6 +260,8 @@ func (m *RecoveryQuery) CloneVT() *RecoveryQuery {
 	r := new(RecoveryQuery)
 	r.Nonce = m.Nonce
 	r.HasFloor = m.HasFloor
+	r.GuardedNodeId = m.GuardedNodeId
+	r.GuardedBootId = m.GuardedBootId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1264,6 +1266,12 @@ func (this *RecoveryQuery) EqualVT(that *RecoveryQuery) bool {
 		return false
 	}
 	if this.HasFloor != that.HasFloor {
+		return false
+	}
+	if this.GuardedNodeId != that.GuardedNodeId {
+		return false
+	}
+	if this.GuardedBootId != that.GuardedBootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3039,6 +3047,21 @@ func (m *RecoveryQuery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.GuardedBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.GuardedBootId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe9
+	}
+	if m.GuardedNodeId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GuardedNodeId))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.HasFloor {
 		i--
@@ -5153,6 +5176,12 @@ func (m *RecoveryQuery) SizeVT() (n int) {
 	}
 	if m.HasFloor {
 		n += 2
+	}
+	if m.GuardedNodeId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GuardedNodeId))
+	}
+	if m.GuardedBootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7880,6 +7909,35 @@ func (m *RecoveryQuery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasFloor = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedNodeId", wireType)
+			}
+			m.GuardedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardedNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedBootId", wireType)
+			}
+			m.GuardedBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GuardedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13859,6 +13917,35 @@ func (m *RecoveryQuery) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasFloor = bool(v != 0)
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedNodeId", wireType)
+			}
+			m.GuardedNodeId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GuardedNodeId |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GuardedBootId", wireType)
+			}
+			m.GuardedBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.GuardedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
