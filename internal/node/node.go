@@ -134,8 +134,8 @@ func Open(options Options) (_ *Node, err error) {
 	if err := createDirectories(options.FS, layout); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", options.Directory, err)
 	}
-	if n.lock, err = options.FS.Lock(layout.LockFile()); err != nil {
-		return nil, fmt.Errorf("data directory %s is in use by another process: %w", options.Directory, err)
+	if n.lock, err = diskio.LockDataDirectory(options.FS, layout.LockFile(), "process"); err != nil {
+		return nil, err
 	}
 	defer func() {
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/security"
 )
@@ -74,8 +75,8 @@ func (c *Cluster) prepare() (err error) {
 	if err != nil {
 		return err
 	}
-	if c.lock, err = vfs.Default.Lock(filepath.Join(options.DataDirectory, "cluster.lock")); err != nil {
-		return fmt.Errorf("data directory %s is in use by another local cluster: %w", options.DataDirectory, err)
+	if c.lock, err = diskio.LockDataDirectory(vfs.Default, filepath.Join(options.DataDirectory, "cluster.lock"), "local cluster"); err != nil {
+		return err
 	}
 	nodeCount := cmp.Or(options.NodeCount, defaultNodeCount)
 	for pathExists(c.NodeDirectory(nodeCount)) {
