@@ -90,7 +90,7 @@ func (s *replicaSet) StartChild(options replica.Options) {
 		s.shared.Catalog.Update(nil, func(batch *catalog.Batch) { setState(batch, shard, statepb.Catalog_STATE_DAMAGED) })
 		s.shared.Runtime.Go(s.abandonOrphanedChildren)
 	}
-	if !s.shared.Catalog.Get(shard).IsPending() {
+	if !s.shared.Catalog.Get(shard).IsPending() || s.changing[shard] { // removeCorruptReplica changes the record after it releases s.mu.
 		endTask, directory := s.beginTaskLocked(), options.Store.Directory()
 		options.Store.Close(func() {
 			// The staging has released the directory, and a snapshot or a removal may have overtaken the cut.
@@ -179,7 +179,6 @@ func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bo
 	s.sorted, s.changing[shard] = nil, true
 	endTask := s.beginTaskLocked()
 	r.Close(true, func() {
-		s.shared.Runtime.HitFailpoint("destroy.record.before")
 		s.recordEnd(shard, state, endTask)
 		s.node.notifyChange()
 	})
@@ -189,6 +188,7 @@ func (s *replicaSet) destroy(r *replica.Replica, state statepb.Catalog_State) bo
 // recordEnd gives a shard that is marked as changing its last state. A
 // tombstone's files are deleted once the record is durable.
 func (s *replicaSet) recordEnd(shard ids.ShardID, state statepb.Catalog_State, done func()) {
+	s.shared.Runtime.HitFailpoint("destroy.record.before")
 	s.shared.Logger.Info("replica stopped", "shard", shard, "state", state)
 	s.shared.Catalog.Update(func() {
 		s.shared.Runtime.Go(func() {

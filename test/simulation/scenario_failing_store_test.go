@@ -144,6 +144,20 @@ func TestChildThatCannotBeCutIsCollected(t *testing.T) {
 	}, withNodeCount(4))
 }
 
+func TestChildDoesNotStartWhileItIsCollected(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split := s.splitWithFailingCut()
+		resume := s.suspendTask(s.follower, "destroy.record.before", func() {
+			s.executeCommandThrough(s.leader, s.newMove(split.RightId, s.follower, s.spare))
+		})
+		s.follower.Disk.OnAccess = nil
+		s.RunFor(5 * time.Second) // The cut is retried.
+		s.Equal(statepb.Catalog_STATE_PENDING, s.readCatalogState(s.follower, split.RightId))
+		resume()
+		s.waitForParentDeletion(s.follower)
+	}, withNodeCount(4))
+}
+
 func (s *scenario) waitForFailingReplicaStop(shardID uint64) {
 	s.waitForSuccess("the failing replica stops", func() error {
 		if reason := s.findUnavailableReason(s.follower, shardID); !strings.Contains(reason, "kept failing") {
