@@ -33,7 +33,7 @@ func (c *Client) sendAttempt(call *call, now time.Duration) {
 	c.stats.AttemptCount++
 	connection := c.connections[node.Index]
 	call.connection, call.attemptID = connection, connection.attempts.addAttempt(call)
-	call.sendOffset = connection.enqueuedBytes
+	call.sendOffset, call.RequestBytes = connection.enqueuedBytes, call.byteCount
 	connection.enqueuedBytes += int64(call.byteCount)
 	if call.Request.Id = call.attemptID; call.Request.IsRelayed() {
 		c.stats.RelayedAttemptCount++

@@ -48,12 +48,25 @@ func (r *timeReading) update(next timeReading, isPrompt bool) {
 	}
 }
 
+// getNodeTime returns the time that the node sent, or zero if it sent none.
+func (r *timeReading) getNodeTime() ids.Timestamp {
+	if r.epoch == 0 {
+		return 0
+	}
+	return r.epoch.Add(r.receivedAt)
+}
+
+// findLastCall returns nil unless the batch's last response is for a current attempt.
+func (b *receivedBatch) findLastCall() *call {
+	if len(b.responses) == 0 {
+		return nil
+	}
+	return b.connection.attempts.findCall(b.responses[len(b.responses)-1].Id)
+}
+
 // isPrompt reports whether batch answers a recent call, and so has waited in no socket or paused process.
 func (b *receivedBatch) isPrompt() bool {
-	if len(b.responses) == 0 {
-		return false
-	}
-	call := b.connection.attempts.findCall(b.responses[len(b.responses)-1].Id)
+	call := b.findLastCall()
 	return call != nil && b.time.receivedAt-call.start < maxReadingDelay
 }
 

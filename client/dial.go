@@ -12,6 +12,7 @@ import (
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/nodeselect"
 	"github.com/finchline/splitkv/internal/protocol/rpc"
 	"github.com/finchline/splitkv/internal/protocol/security"
@@ -173,6 +174,7 @@ func (c *Client) markReady(added *connection, address string, socket *greetedSoc
 		c.selector.AddNode(address)
 	}
 	c.selector.MarkReady(node, socket.Reached.NodeID, now)
+	c.selector.RecordNodeTime(node, ids.Timestamp(socket.greeting.ClusterTimeMicros), 0, now)
 	c.waiting.pollAfterChange(node, now)
 	c.closeSurplusConnection(now)
 	return nil

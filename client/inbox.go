@@ -73,6 +73,11 @@ func (c *Client) handleBatch(batch receivedBatch, now time.Duration) {
 		if batch.sentBatchSize > 0 {
 			c.selector.RecordBatch(batch.sentBatchSize)
 		}
+		var sentAt time.Duration
+		if call := batch.findLastCall(); call != nil {
+			sentAt = call.SentAt
+		}
+		c.selector.RecordNodeTime(connection.node, batch.time.getNodeTime(), sentAt, batch.time.receivedAt)
 		c.recordContact(connection, batch.time, batch.isPrompt())
 		c.handleResponses(connection, batch.responses, now)
 	}

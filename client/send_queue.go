@@ -17,6 +17,7 @@ var errAbandonedBacklog = errors.New("closed to discard abandoned requests")
 func (c *Client) sampleSendQueues(dueTime time.Duration) {
 	for connection := range c.findUnsampledConnections(dueTime) {
 		sample := connection.sender.sampleBacklog(c.selector.GetCheckInterval())
+		sample.HasUnreadBytes = connection.sender.socket.Socket.HasUnreadBytes()
 		c.mutex.Lock()
 		if connection.failure == nil && c.selector.NeedsSendSample(connection.node, dueTime) {
 			c.recordSendSample(connection, sample, dueTime)

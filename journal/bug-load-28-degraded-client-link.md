@@ -30,4 +30,30 @@ With four callers on eight clients that put 1 MB over one link of 6 Mbit/s, 19 p
 
 **Cost.** On a saturated link that all nodes share, the probes take 0.5 s of every 10 s, so a put that had less slack than that now fails. A link that stays slow is tried again every 10 s, which delays writes for about 0.5 s.
 
-**Still open.** The evidence needs Linux, and a TCP proxy hides it. Nor does it cover a link that is slow only from the node to the client: at 200 kbit/s and 2,000 small writes a second, the slowest took 2.02 to 2.07 s in 3 of 3 runs, and it takes 4.0 s in `TestKnownBugSlowResponseLinkPausesCutover`. No fix was tried for that direction. The node's time in each response would show the delay, but a client that is short of CPU sees the same, and a client cannot pad a response to rule out a shared link.
+**Limits.** This evidence needs Linux, and a TCP proxy hides it.
+
+## A regression on a shared uplink
+
+**Found by** the model tester `queues`. One client offered 15 puts of 100 KB a second to a link of 8 Mbit/s that all nodes shared, under BBR. In three trials, 773 applied and 192 ended as unknown. Before the fix above, 1,053 applied and none was unknown.
+
+**Cause.** A trace showed attempts timing out just after the padded probes. Their repeats crossed the same link, more timed out, and the resets left others in doubt.
+
+**Fix.** Once the link has had a probe, an attempt outlasts its timeout, up to 8 s, while the link drains its backlog within 4 s. A bypass or a new leader still moves it. `TestAttemptWaitsOnlyForBacklogThatDrains` covers both sides.
+
+**Results.** Four trials applied 329 to 347 each, with 0, 0, 0 and 21 unknown. Two without the fix applied 275 and 336, with 48 and 26 unknown. A first probe of a quarter of the size helped too, but it would have to be served within 62 ms, which a distant client cannot reach.
+
+## Slow responses
+
+**Cause.** If only the leader's responses queue, the client's socket shows no backlog, and the leader looks busy.
+
+**Fix.** The node's time in each batch gives the delay behind the node (`nodeselect/responses.go`). From 250 ms on, if the client has read its socket, a waiting transaction causes a probe. If the probe takes at most half of that delay, transactions bypass the node for 10 s, and waiting ones are repeated within the failover budget. Reads stay, and only one node is bypassed at a time.
+
+**What failed.** The first version also moved writes on a link of 200 kbit/s that all nodes shared. Forwarded responses carry routes, and up to 12,256 of 32,001 writes failed, against 612. Without relays, the probe's own response may now wait at most 31 ms, and the bypass ends if the other node's responses queue too.
+
+That version also probed while a large response was arriving. That cut the slowest write beside gets of 20 KB from over 4.2 s to under 0.7 s. But on a shared link of 1.3 Mbit/s, the second flow stalled a get of 1 MB, which failed in 3 of 3 runs, against none. With the 31 ms rule and a short queue it still failed in 1 of 2, so that part was removed.
+
+**Results.** `TestSlowResponseLinkPausesCutoverBriefly` took 4.0 s without the fix. On three real nodes, with 2,000 increments a second, a split, and 200 kbit/s for the leader's responses, the slowest write took 1,206 to 1,933 ms in four runs before, and 317 to 576 ms after. `TestTransactionsLeaveOnlyAQueueOfOneNodesResponses` guards the other side.
+
+**Cost.** Up to two small reads a second for each node whose responses are late.
+
+**Still open.** A write waits behind the large responses of its own client (`TestKnownBugWriteWaitsBehindLargeResponse`). Beside 40 readers of 20 KB, at 2 Mbit/s, the slowest took 1.9 to 4.8 s in four runs, and 3.9 to 5.3 s before.

@@ -49,9 +49,9 @@ A client that recorded every attempt ran the same workload on three cores, with 
 | Cause | State |
 |---|---|
 | A probe overtook the capped relay, but a late response ended the bypass before the retry. That went to the same relay, for 2 s | Fixed: an overtaken attempt avoids its relay (`TestOvertakenAttemptAvoidsItsRelayAfterLateResponse`) |
-| Attempts stayed on the capped node for 1 to 1.8 s. Its responses trickle in, and a probe that takes over 125 ms proves nothing | [LOAD-28's evidence](bug-load-28-degraded-client-link.md) covers only a node whose acknowledgements are lost too |
+| Attempts stayed on the capped node for 1 to 1.8 s. Its responses trickle in, and a probe that takes over 125 ms proves nothing | [LOAD-28's evidence](bug-load-28-degraded-client-link.md) now covers late responses, unless the client has left bytes unread |
 | The machine was short of CPU: retries began up to 0.8 s late, and healthy nodes took 0.2 to 0.7 s to answer | A second fault |
 
 With both changes, 3 of 14 exceeded 2 s, up to 2,402 ms, which is too few runs to show a gain. In the worst, a second node had called itself slow. With 200 clients, 5,000 writes a second and 500 kbit/s, none of 12 exceeded 2 s, before or after.
 
-`TestKnownBugLateClientsStayOnCappedRelay` models the second cause, with a relay whose responses queue and clients that read 300 ms late. Its longest write takes 2.07 s, and 2.01 s without that lateness.
+`TestLateClientsLeaveCappedRelay` models the second cause, with a relay whose responses queue and clients that read 300 ms late. Its longest write took 2.07 s before the client measured the delay of responses, and is now within 2 s. The real workload has not been measured since.

@@ -157,6 +157,8 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 	}
 	k.attemptNumber++
 	attemptNumber := k.attemptNumber
+	selected, sentAt := k.selection.Node, c.Elapsed()
+	k.selection.RequestBytes = request.SizeVT()
 	send := target.Send
 	if k.client.HasCost {
 		send = target.SendWithCost
@@ -170,7 +172,13 @@ func (k *call) transmit(target *Machine, receive func(response *pb.Response, isC
 	}
 	c.After(delay, func() {
 		send(request, func(response *pb.Response) {
-			deliver := func() { receive(response, k.attemptNumber == attemptNumber) }
+			nodeTime := c.Now()
+			deliver := func() {
+				if s := k.client.connections; s != nil {
+					s.RecordNodeTime(selected, nodeTime, sentAt, c.Elapsed())
+				}
+				receive(response, k.attemptNumber == attemptNumber)
+			}
 			switch {
 			case c.drawChance(c.Network.LossRate):
 			case k.client.GetResponseDelay == nil:

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 )
 
@@ -30,4 +32,47 @@ func TestDegradedClientLinkPausesCutoverBriefly(t *testing.T) {
 	s.waitForChildren(split)
 	s.RunFor(4 * promisedWritePause)
 	s.requireWritePause(promisedWritePause)
+}
+
+// newResponseQueue returns a Client.GetResponseDelay by which capped sends one response in each interval. Every response takes baseDelay more.
+func newResponseQueue(capped *Machine, interval, baseDelay time.Duration) func(*Machine) time.Duration {
+	var queueEnd time.Duration
+	return func(source *Machine) time.Duration {
+		if source != capped {
+			return baseDelay
+		}
+		now := source.cluster.Elapsed()
+		queueEnd = max(queueEnd, now) + interval
+		return baseDelay + queueEnd - now
+	}
+}
+
+// The client's socket shows no backlog, and the leader keeps answering, as a busy one does.
+func TestSlowResponseLinkPausesCutoverBriefly(t *testing.T) {
+	t.Parallel()
+	s := newScenario(t, 1, []scenarioOption{withLargeFiles, withUniformDisks})
+	client := s.NewSelectingClient()
+	s.repeat(50*time.Millisecond, &s.isQuiescing, func() { client.Submit(NewIncrement(leftKey)) })
+	split, release := s.prepareSplit()
+	s.RunFor(time.Second)
+	s.requireWritePause(promisedWritePause / 10)
+	client.GetResponseDelay = newResponseQueue(s.leader, 150*time.Millisecond, 0)
+	release()
+	s.waitForChildren(split)
+	s.RunFor(4 * promisedWritePause)
+	s.requireWritePause(promisedWritePause)
+}
+
+// Clients that are short of CPU read every response late, so no probe counts as prompt.
+func TestLateClientsLeaveCappedRelay(t *testing.T) {
+	t.Parallel()
+	s := startRelayedSale(t)
+	getDelay := newResponseQueue(s.findRelay(), 20*time.Millisecond, 300*time.Millisecond)
+	for _, client := range s.clients {
+		client.GetResponseDelay = getDelay
+	}
+	require.Less(t, s.maxLatency, promisedWritePause/4)
+	s.Split(splitKey, pb.Cut_CUT_LINK)
+	s.RunFor(3 * promisedWritePause)
+	require.LessOrEqual(t, s.maxLatency, promisedWritePause)
 }

@@ -28,6 +28,8 @@ const (
 type Call struct {
 	// Request is set before the first attempt.
 	Request *pb.Request
+	// RequestBytes is about the size of Request, once it has been sent.
+	RequestBytes int
 	// Suspect is set in a probe, which must go through another node.
 	Suspect *Node
 	// stalledLeader is the leader for which a probe's stalled attempt was meant, or nil.
@@ -74,6 +76,10 @@ func (s *Selector) PrepareCall(call *Call) { s.findRoute(call) }
 // Choose returns the node for call's next attempt. Unless that node IsReady, the
 // call must wait and ask again: when that node's dial ends, and periodically.
 func (s *Selector) Choose(call *Call, now time.Duration) *Node {
+	return s.applyResponseBypass(call, s.chooseByRoute(call, now), now)
+}
+
+func (s *Selector) chooseByRoute(call *Call, now time.Duration) *Node {
 	call.route, call.relayed = s.findRoute(call), nil
 	shard := call.GetShardID()
 	if call.failedNode != nil {

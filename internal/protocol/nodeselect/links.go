@@ -31,6 +31,8 @@ type SendSample struct {
 	OutOfOrderBytes uint64
 	// IsLinkLimited is false if the backlog waits for the node to read.
 	IsLinkLimited bool
+	// HasUnreadBytes says that responses were waiting for this process at the same time.
+	HasUnreadBytes bool
 }
 
 func (s SendSample) getDeliveredBytes() float64 {
@@ -89,10 +91,18 @@ func (s *Selector) isCheapToRepeat(call *Call, now time.Duration) bool {
 	return now-call.SentAt < 2*s.options.AttemptTimeout
 }
 
+// isWaitingForLink reports whether a backlog that drains within the timeout for a busy leader explains call's
+// wait, and a probe has found no faster path. A repeat would likely cross the same link, and prolong that backlog.
+func (s *Selector) isWaitingForLink(call *Call, now time.Duration) bool {
+	send, timeout := &call.Node.send, busyTimeoutFactor*s.options.AttemptTimeout
+	return call.relayed == nil && send.isCongested && call.Node.link.probeCount > 0 && now-call.SentAt < 2*timeout &&
+		send.peakBytes >= minLinkProbeBytes && send.sample.BacklogBytes <= send.peakBytes*uint64(timeout/s.GetCheckInterval())
+}
+
 // claimLinkFailover spends the budget, because the attempt may have crossed the link, or may yet.
 func (s *Selector) claimLinkFailover(call *Call, now time.Duration) bool {
 	end := call.Node.link.bypassedUntil
-	return end > max(now, call.SentAt+bypassDuration) && s.chargeFailover(call)
+	return (end > max(now, call.SentAt+bypassDuration) || s.isBehindSlowResponses(call, now)) && s.chargeFailover(call)
 }
 
 func (s *Selector) claimLinkProbe(call *Call, now time.Duration) Action {

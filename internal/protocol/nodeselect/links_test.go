@@ -21,7 +21,7 @@ func newDirectFixture() *fixture {
 // checkBacklogLater lets call's link carry linkIntervalBytes of a lasting backlog in one check interval.
 func (f *fixture) checkBacklogLater(call *Call, isLinkLimited bool) Action {
 	f.now += f.GetCheckInterval()
-	f.RecordSendSample(call.Node, SendSample{call.Node.send.sample.AcknowledgedBytes + linkIntervalBytes, 1 << 20, 0, isLinkLimited}, f.now)
+	f.RecordSendSample(call.Node, SendSample{call.Node.send.sample.AcknowledgedBytes + linkIntervalBytes, 1 << 20, 0, isLinkLimited, false}, f.now)
 	return f.CheckLink(call, f.now)
 }
 
@@ -92,4 +92,16 @@ func TestOvertakenAttemptAvoidsItsRelayAfterLateResponse(t *testing.T) {
 	f.RecordRetry(recent, true, f.now)
 	f.RecordResponse(relay, nil, &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}, f.now)
 	require.NotSame(t, relay, f.attempt(recent).Node)
+}
+
+func TestAttemptWaitsOnlyForBacklogThatDrains(t *testing.T) {
+	for intervalCount, expectedAge := range map[uint64]time.Duration{8: 8 * time.Second, 32: time.Second} {
+		f := newDirectFixture()
+		call, sample := f.send("a"), SendSample{BacklogBytes: intervalCount * linkIntervalBytes, IsLinkLimited: true}
+		for f.checkLater(call) != Abandon {
+			sample.AcknowledgedBytes += linkIntervalBytes
+			f.RecordSendSample(call.Node, sample, f.now)
+		}
+		require.Equal(t, expectedAge, f.now-call.SentAt)
+	}
 }

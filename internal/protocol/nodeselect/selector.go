@@ -63,7 +63,8 @@ type nodeState struct {
 	// id is the node that the connection reached, or zero if its release does not say.
 	id ids.NodeID
 	pathState
-	send sendState
+	send      sendState
+	responses responseState
 	// isInitial is set for a connection that no request asked for.
 	isInitial bool
 	lastUsed  time.Duration
@@ -100,9 +101,10 @@ type Selector struct {
 	// advertised has the address at which each node is said to be, and reached the one at which it is.
 	advertised, reached map[ids.NodeID]*Node
 
-	dials  dialPlanner
-	pages  routePager
-	relays relayTable
+	dials          dialPlanner
+	pages          routePager
+	relays         relayTable
+	responseBypass responseBypass
 	// forwardedLeaders says until when each leader counts against maxForwardedLeaderCount.
 	forwardedLeaders map[ids.NodeID]time.Duration
 }

@@ -209,15 +209,17 @@ func (s *Selector) CheckAttempt(call *Call, timeout, now time.Duration) Action {
 	}
 	switch {
 	case (age >= s.options.AttemptTimeout || call.failedNode != nil || isStalled) && s.hasLeaderChanged(call) && !call.isOnRelay(),
-		s.isOvertaken(call, isStalled), s.claimLinkFailover(call, now), age >= timeout && s.chargeFailover(call):
+		s.isOvertaken(call, isStalled), s.claimLinkFailover(call, now), age >= timeout && !s.isWaitingForLink(call, now) && s.chargeFailover(call):
 		return Abandon
 	case s.claimLinkProbe(call, now) == ProbeLink:
 		return ProbeLink
 	case isStalled, now-max(call.SentAt, s.findPath(call).servedAt) >= s.options.AttemptTimeout:
 		// A node that serves its other shards may have lost this one.
-		return s.claimProbe(call, now)
+		if s.claimProbe(call, now) == Probe {
+			return Probe
+		}
 	}
-	return Wait
+	return s.claimResponseProbe(call, now)
 }
 
 // RecheckAttempt runs for each unanswered attempt when RecordResponse asks for it.
@@ -276,7 +278,7 @@ func (s *Selector) claimFailover(call *Call, now time.Duration) bool {
 	default:
 		hasBetterPath := call.route == nil ||
 			call.relayed == nil && leader.isUsable(route.Shard.ShardID(), now) && leader.progress.getStallDuration(now) < s.GetCheckInterval()
-		return hasBetterPath && s.chargeFailover(call)
+		return hasBetterPath && !s.responseBypass.excludesNode(call, leader, now) && s.chargeFailover(call)
 	}
 }
 
@@ -325,6 +327,7 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	for _, route := range response.Routes {
 		needsRecheck = s.LearnRoute(route) || needsRecheck
 	}
+	s.recordConflictSize(response, now)
 	// Only a leader that hears its majority refuses as overloaded. Routes come from any node's cache.
 	if response.Failure != nil && response.Failure.Reason != pb.Failure_REASON_OVERLOADED ||
 		call != nil && call.Request.GetRoutes != nil {
@@ -355,7 +358,7 @@ func (s *Selector) RecordResponse(node *Node, call *Call, response *pb.Response,
 	if call.Suspect == nil {
 		return needsRecheck
 	}
-	if s.judgeLink(call, now) || s.judgeRelay(call, now) || s.hasLeaderChanged(call) {
+	if isBypassed := s.judgeResponses(call, now); s.judgeLink(call, now) || s.judgeRelay(call, now) || isBypassed || s.hasLeaderChanged(call) {
 		// The probe has found a failure, which may affect any number of the suspect's shards.
 		s.options.Budget.Refund(retry.CauseProbe)
 		call.Suspect.nextRelayProbeTime = 0
