@@ -54,6 +54,6 @@ That version also probed while a large response was arriving. That cut the slowe
 
 **Results.** `TestSlowResponseLinkPausesCutoverBriefly` took 4.0 s without the fix. On three real nodes, with 2,000 increments a second, a split, and 200 kbit/s for the leader's responses, the slowest write took 1,206 to 1,933 ms in four runs before, and 317 to 576 ms after. `TestTransactionsLeaveOnlyAQueueOfOneNodesResponses` guards the other side.
 
-**Cost.** Up to two small reads a second for each node whose responses are late.
+**Cost.** Up to two small reads a second for each node whose responses are late. With the same load and 200 kbit/s for the responses of all nodes together, 11,581 writes failed in 5 of 13 runs, against 6,596 in 4 of 13 before. The runs vary too much to tell whether that is a regression.
 
 **Still open.** A write waits behind the large responses of its own client (`TestKnownBugWriteWaitsBehindLargeResponse`). Beside 40 readers of 20 KB, at 2 Mbit/s, the slowest took 1.9 to 4.8 s in four runs, and 3.9 to 5.3 s before.
