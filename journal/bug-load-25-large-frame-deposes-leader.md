@@ -1,4 +1,6 @@
-# LOAD-25: one large put deposed its node's leaders (partly open)
+# LOAD-25: one large put deposed its node's leaders
+
+**Open.** The fix below, 542a416, was undone because it broke the 2 s pause. With only the leader capped at 6 Mbit/s, one put of 1 MB paused another shard's writes at its cutover for 2.4 to 2.8 s, and for up to 4 s under a leader of 729ebc2, against 0.6 to 0.9 s without it. The model tester `flushes` found that with `capped-leader-large-put-at-cutover.sh`. A next attempt must tell a leader that alone is slow from links that all are. `TestKnownBugLargePutOnSlowLinksDeposesLeader` shows the bug. The rest of this file describes 542a416.
 
 **Found by** the model tester `links`: `links/large-put-deposes-leader.sh`.
 
@@ -6,36 +8,47 @@
 
 **Cause.** Entries and heartbeats of all shards share the control lane, and only a complete frame counted. Followers campaigned after 0.6 s of one frame, and the leader, which got no responses, would step down after 0.8 s.
 
-**Fix.** The transport reports the progress of an incomplete frame. The receiver postpones its election timers and tells the sender, which postpones its step-down (`leadership/frame_progress.go`). The wait behind one such frame is not congestion. Progress does not count for a frame that needs over 1.2 s, for a shard that is splitting or within 2 s of its cutover, or if the link is slower than the traffic, so [a leader without bandwidth](bug-load-3-capped-bandwidth.md) is still replaced.
+**Fix.** The transport reports the progress of an incomplete frame. The receiver postpones its election timers and tells the sender, which postpones its step-down (`leadership/frame_progress.go`). The wait behind one such frame is not congestion. Progress does not count if the link is slower than the traffic, so [a leader without bandwidth](bug-load-3-capped-bandwidth.md) is still replaced.
 
 **Safety.** Only timeouts change. No vote, commit or read depends on a report. Both releases ignore the two new fields, and send no reports.
 
 ## What failed
 
-| Version | Result |
-|---|---|
-| Only the receiver judges a frame, by the traffic before it | A leader whose large puts began after its cap stayed for 2.3 to 3.9 s in the simulation. Only the sender knows what queues behind a frame, so it now answers a report with `is_backlogged`, on the ping lane |
-| Frames of up to 4 s, in every shard (542a416, undone by 1b9cf5b) | With only the leader capped at 6 Mbit/s, one put paused another shard at its cutover for 2.4 to 2.8 s, and for up to 4 s under a leader of 729ebc2. The model tester `flushes` found that |
-| Frames of up to 1.8 s, except around a cutover | It kept leaders at 10 Mbit/s if the link dropped nothing. But followers do not know of a split whose begin entry is behind the frame, and one of 40 such trials had a write of 2.2 s |
-| The sender reports a backlog once its average exceeds the link's rate plus one frame | Its replication window kept it below that. An overloaded leader at 20 Mbit/s stayed for over 2 s on 9 of 30 seeds. Its recent entries together must now fit in 1.2 s |
+At first only the receiver judged a frame, by the traffic before it. A leader whose large puts began after its cap then stayed for 2.3 to 3.9 s in the simulation. Only the sender knows what queues behind a frame, so it now answers a report with `is_backlogged`, on the ping lane.
 
 ## Results
 
-Three processes with `tbf` on every node, 200 small writes a second, and one put of 1 MB in each of ten trials. Four clusters shared three cores.
+The script, on four cores of a machine with a load average of 75 to 325. Each pair is one run's rise of the terms and failed unary writes, of 1,021.
 
-| Links, and their queue | Trials with a new leader before, after | Longest write before, after; s |
+| `LINK_RATE` | Before | After |
 |---|---|---|
-| 20 Mbit/s, 3 s | 10, 0 | 2.0, 0.9 |
-| 16 Mbit/s, 3 s | 10, 0 | 2.4, 1.0 |
-| 20 Mbit/s, 0.1 s | 10, **1** | 2.4, 0.8 |
-| 16 Mbit/s, 0.1 s | 10, **5** | 4.4, 1.0 |
+| 20 Mbit/s | 13 and 65; 9 and 53 | 0 and 0 in three runs |
+| 14 Mbit/s | not run | 0 and 0 |
+| 10 Mbit/s | 13 and 12 | **2 and 28; 4 and 21** |
+| The same with `QUEUE_LATENCY=3s`, which drops nothing | not run | 0 and 0 |
+| 6 Mbit/s | 17 and 304 | 0 and 0 in one run, but **all five runs failed** before `is_backlogged`, which does not help here |
+| The same with `QUEUE_LATENCY=3s` | not run | **4 and 81** |
 
-**Tests.** `TestLargePutOnSlowLinksKeepsLeader` fails without the fix. `TestReportsProgressOfIncompleteFrame` covers the transport. `TestSplitBehindLargeFrameOfCappedLeaderPausesBriefly` and `TestCutoverDoesNotWaitForLargeFrameOfCappedLeader` fail with the rules of 542a416. The other tests of `scenario_large_frame_test.go` require that a capped leader is replaced.
+`pause/lossy-node-at-cutover.sh` with `FAULTS=limit300kbit:L` still passes: the longest write of six trials took 1,015 ms.
 
-**Cost.** A leader whose link alone is slow, but carries its traffic, can stay through a frame. With only the leader capped at 6 to 14 Mbit/s, and a split that began behind the put, the longest write of 40 trials took 1.7 s instead of 1.2 s, and a typical trial's 0.9 s instead of 0.7 s. In the simulation, a leader at 16 or 20 Mbit/s with a queue of large puts is replaced after up to 1.6 s instead of 0.9 s. At 30 Mbit/s it still led after 6 s on 1 of 30 seeds, against none before; that was not traced. Each message with entries takes one more lock.
+**Tests.** `TestLargePutOnSlowLinksKeepsLeader` fails without the fix. `TestReportsProgressOfIncompleteFrame` covers the transport. `TestLargePutsDoNotKeepLeaderWithCappedBandwidth`, `TestQueueOfLargePutsDeposesLeaderThatWasCappedEarlier` and `TestLeaderThatHearsNoFrameProgressIsReplaced` guard the other side.
 
-## What remains
+**Cost.** In the simulation, a leader that is capped at 6 to 20 Mbit/s and then gets 1 MB every 0.3 s is replaced after 1.2 to 1.6 s instead of 0.8 s. A leader whose link alone is slow, but carries its traffic, can now stay through a large frame, and its writes wait for that frame, up to 4 s. Each message with entries takes one more lock.
 
-- A frame that needs over 1.2 s, as 1 MB does below about 15 Mbit/s, is still silence: `TestKnownBugLargePutOnSlowLinksDeposesLeader`. A longer timeout cannot keep both the leader and the pause, because every write of the node's shards waits behind the frame, and only an election moves them to an idle link. That holds even if all links are equally slow. A full fix would interleave large entries with other shards' messages, which changes the peer protocol and was not tried.
-- A frame that overflows a link's queue loses packets, so the leader can call itself slow and hand over. The simulation's links drop nothing, and do not show this. Discounting such losses would hide a bad link from a workload of large values, and was not tried.
-- With only the leader capped at 14 Mbit/s behind a queue of 3 s, three consecutive puts of 1 MB at another shard's cutover can pause its writes for over 2 s: 2.2 and 2.6 s in 2 of 40 trials without the fix, and 3.5 s in 1 of 50 with it. The cause was not traced. Such a queue lengthens round trips, and so the timeouts, as in LIMIT-5.
+## What that fix left open
+
+- At 10 Mbit/s or less, the frame fills the link for long enough that the leader can call itself slow, by its round trips or by the packets that a full queue drops (18% in one run). Its followers can call it impaired, and TCP can starve one of them. The simulation's links drop nothing, and do not show this. A lead is to discount these samples during a frame, but that must not hide a bad link from a workload of large values. It was not tried.
+- A frame that needs over 4 s is still silence (`TestKnownBugFrameOfOverFourSecondsDeposesLeader`).
+
+## The second attempt, also undone
+
+bcc60c2 restored that fix for frames of up to 1.2 s, except in a shard that was splitting. A limit of 1.8 s broke the pause. At 16 to 20 Mbit/s, leaders changed in 6 of 40 trials instead of all. But a model tester capped only the leader, and measured another shard's writes through a split:
+
+| Case | Trials over 2 s with bcc60c2 | Without it |
+|---|---|---|
+| A leader of 729ebc2 at 5 or 6 Mbit/s, and eight puts of 300 KB | 11 of 38, up to 4.5 s | 0 of 18 |
+| One release at 14 or 15 Mbit/s, and two puts of 1 MB | 6 of 92, up to 2.3 s | 0 of 92 |
+
+No timeout keeps both the leader and the pause: every write of the node's shards waits behind the frame, and only an election moves them to an idle link. A fix would interleave large entries with other shards' messages. That changes the peer protocol, and was not tried.
+
+**Without either fix**, large puts at a cutover still exceed 2 s now and then: three of 1 MB at 14 Mbit/s behind a queue of 3 s, in 2 of 40 trials, and several of 200 to 400 KB at 3 to 5 Mbit/s beside a node of 729ebc2, in four trials, for up to 2.9 s. The cause was not traced.

@@ -11,3 +11,5 @@
 **Cost.** Such a write reads its rows twice. On two cores, 64 callers made 22,694 and 24,645 `SetTTL` calls on 100 KB in 10 s, and 20,388 and 22,523 before. The write also waits as a large put does: in the script it now times out as *unknown*, as a second put of 1 MB did before.
 
 **Not chosen.** Only moving the charge, whatever the debt. A stream of `SetTTL` would then have had the priority of small writes, and no limit.
+
+**A further cost**, measured by the model tester of the fix: beside an overload of large puts, `SetTTL` on records of 20 KB takes about 2 s instead of 25 ms, and 19% are rejected.

@@ -218,9 +218,6 @@ func (n *Node) sendWithPing(to ids.NodeID, message *peerpb.Message) bool {
 	if message.Replica != nil {
 		message.EchoMicros = n.shared.Health.GetEchoMicros(to, n.shared.Runtime.Elapsed())
 	}
-	if entries := message.Replica.GetRaft().GetEntries(); len(entries) > 0 {
-		n.shared.Health.ObserveSentEntries(to, entries, n.shared.Runtime.Elapsed())
-	}
 	return n.options.Network.Send(to, message)
 }
 
@@ -245,8 +242,6 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 			n.gateway.ReceiveReply(message.ForwardReply)
 		case message.Ping != nil:
 			n.shared.Peers.Receive(from, message.Ping)
-		case message.FrameProgressBytesPerSecond != 0:
-			n.receiveFrameProgress(from, message.FrameProgressBytesPerSecond)
 		case message.Snapshot != nil:
 			n.shared.Snapshots.Receive(from, message.Snapshot)
 		case message.Capture != nil:
@@ -263,23 +258,6 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 				r.ReceiveDescriptor(from, message.DescriptorReply)
 			}
 		}
-	}
-}
-
-// NotifyFrameProgress reports an incomplete frame. If it arrives fast enough, neither end takes it for silence.
-func (n *Node) NotifyFrameProgress(from ids.NodeID, progress peerpb.FrameProgress) {
-	if maxBytesPerSecond, isTimely := n.shared.Health.ObserveFrameProgress(from, progress, n.shared.Runtime.Elapsed()); isTimely {
-		n.shared.Peers.RecordFrameProgress(from)
-		n.options.Network.Send(from, &peerpb.Message{FrameProgressBytesPerSecond: maxBytesPerSecond})
-	}
-}
-
-// receiveFrameProgress takes a report on this node's frame. Only its sender knows what queues behind it.
-func (n *Node) receiveFrameProgress(from ids.NodeID, maxBytesPerSecond uint64) {
-	if n.shared.Health.GetSentBytesPerSecond(from, n.shared.Runtime.Elapsed()) > maxBytesPerSecond {
-		n.options.Network.Send(from, &peerpb.Message{IsBacklogged: true})
-	} else {
-		n.shared.Peers.RecordFrameProgress(from)
 	}
 }
 

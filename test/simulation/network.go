@@ -177,9 +177,7 @@ func (n *Network) deliverLate(packet *Packet) {
 // Deliver sends packet past all filters and blocks, after the link's earlier packets.
 func (n *Network) Deliver(packet *Packet) {
 	c, l := n.cluster, n.getLink(packet.From, packet.To)
-	delay := l.scheduleArrival(packet, c.Elapsed()+l.transmit(packet.From)+c.DrawDuration(minLinkDelay, maxLinkDelay)) - c.Elapsed()
-	n.scheduleFrameProgress(packet, l.congestion.BytesPerSecond, delay)
-	c.After(delay, func() {
+	c.After(l.scheduleArrival(packet, c.Elapsed()+l.transmit(packet.From)+c.DrawDuration(minLinkDelay, maxLinkDelay))-c.Elapsed(), func() {
 		receiver := packet.To.running
 		if !packet.To.IsRunning() || packet.To.ID != packet.toID {
 			return
@@ -193,26 +191,10 @@ func (n *Network) Deliver(packet *Packet) {
 	})
 }
 
-// scheduleFrameProgress reports the parts of a replica message whose last byte arrives after delay, as the transport does.
-func (n *Network) scheduleFrameProgress(packet *Packet, bytesPerSecond int, delay time.Duration) {
-	if bytesPerSecond == 0 || packet.Message.Replica == nil {
-		return
-	}
-	duration := time.Duration(len(packet.data)) * time.Second / time.Duration(bytesPerSecond)
-	for elapsed := peerpb.FrameProgressInterval; elapsed < duration; elapsed += peerpb.FrameProgressInterval {
-		progress := peerpb.FrameProgress{FrameBytes: len(packet.data), ReceivedBytes: int(elapsed.Seconds() * float64(bytesPerSecond)), Duration: elapsed}
-		n.cluster.After(delay-duration+elapsed, func() {
-			if receiver := packet.To.running; packet.To.IsRunning() && packet.To.ID == packet.toID {
-				receiver.post(func() { receiver.node.NotifyFrameProgress(packet.fromID, progress) })
-			}
-		})
-	}
-}
-
 // scheduleArrival returns when packet arrives, given its arrival on an idle, uncongested link.
 func (l *link) scheduleArrival(packet *Packet, arrival time.Duration) time.Duration {
 	if rate := l.congestion.BytesPerSecond; rate > 0 {
-		if packet.Message.BypassesEntries() && !l.congestion.QueuesPings {
+		if packet.Message.Ping != nil && !l.congestion.QueuesPings {
 			return arrival + l.congestion.Delay
 		}
 		l.queueEnd = max(l.queueEnd, arrival) + time.Duration(len(packet.data))*time.Second/time.Duration(rate)

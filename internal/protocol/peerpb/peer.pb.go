@@ -166,11 +166,6 @@ type Message struct {
 	DescriptorQuery *DescriptorExchange `protobuf:"bytes,14,opt,name=descriptor_query,json=descriptorQuery,proto3" json:"descriptor_query,omitempty"`
 	DescriptorReply *DescriptorExchange `protobuf:"bytes,15,opt,name=descriptor_reply,json=descriptorReply,proto3" json:"descriptor_reply,omitempty"`
 	Capture         *CaptureMessage     `protobuf:"bytes,20,opt,name=capture,proto3" json:"capture,omitempty"`
-	// The sender is still reading a large frame of the receiver, which delays the messages behind it.
-	// The value is the highest average of the receiver's entries that is no backlog on this link.
-	FrameProgressBytesPerSecond uint64 `protobuf:"varint,22,opt,name=frame_progress_bytes_per_second,json=frameProgressBytesPerSecond,proto3" json:"frame_progress_bytes_per_second,omitempty"`
-	// Answers the above if the sender's entries exceed it. It bypasses them as a ping does.
-	IsBacklogged bool `protobuf:"varint,23,opt,name=is_backlogged,json=isBacklogged,proto3" json:"is_backlogged,omitempty"`
 	// Request lane: never duplicated.
 	Forward      *Forward      `protobuf:"bytes,3,opt,name=forward,proto3" json:"forward,omitempty"`
 	ForwardReply *ForwardReply `protobuf:"bytes,4,opt,name=forward_reply,json=forwardReply,proto3" json:"forward_reply,omitempty"`
@@ -315,20 +310,6 @@ func (x *Message) GetCapture() *CaptureMessage {
 		return x.Capture
 	}
 	return nil
-}
-
-func (x *Message) GetFrameProgressBytesPerSecond() uint64 {
-	if x != nil {
-		return x.FrameProgressBytesPerSecond
-	}
-	return 0
-}
-
-func (x *Message) GetIsBacklogged() bool {
-	if x != nil {
-		return x.IsBacklogged
-	}
-	return false
 }
 
 func (x *Message) GetForward() *Forward {
@@ -2844,7 +2825,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xb7\b\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcc\a\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -2863,9 +2844,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\x10newer_disk_epoch\x18\r \x01(\x06R\x0enewerDiskEpoch\x12N\n" +
 	"\x10descriptor_query\x18\x0e \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorQuery\x12N\n" +
 	"\x10descriptor_reply\x18\x0f \x01(\v2#.splitkv.peer.v1.DescriptorExchangeR\x0fdescriptorReply\x129\n" +
-	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x12D\n" +
-	"\x1fframe_progress_bytes_per_second\x18\x16 \x01(\x04R\x1bframeProgressBytesPerSecond\x12#\n" +
-	"\ris_backlogged\x18\x17 \x01(\bR\fisBacklogged\x122\n" +
+	"\acapture\x18\x14 \x01(\v2\x1f.splitkv.peer.v1.CaptureMessageR\acapture\x122\n" +
 	"\aforward\x18\x03 \x01(\v2\x18.splitkv.peer.v1.ForwardR\aforward\x12B\n" +
 	"\rforward_reply\x18\x04 \x01(\v2\x1d.splitkv.peer.v1.ForwardReplyR\fforwardReply\x12<\n" +
 	"\bsnapshot\x18\x05 \x01(\v2 .splitkv.peer.v1.SnapshotMessageR\bsnapshot\x12\x1c\n" +

@@ -42,8 +42,6 @@ func (m *Message) CloneVT() *Message {
 	r.DescriptorQuery = m.DescriptorQuery.CloneVT()
 	r.DescriptorReply = m.DescriptorReply.CloneVT()
 	r.Capture = m.Capture.CloneVT()
-	r.FrameProgressBytesPerSecond = m.FrameProgressBytesPerSecond
-	r.IsBacklogged = m.IsBacklogged
 	r.Forward = m.Forward.CloneVT()
 	r.ForwardReply = m.ForwardReply.CloneVT()
 	r.Snapshot = m.Snapshot.CloneVT()
@@ -973,12 +971,6 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.EchoMicros != that.EchoMicros {
-		return false
-	}
-	if this.FrameProgressBytesPerSecond != that.FrameProgressBytesPerSecond {
-		return false
-	}
-	if this.IsBacklogged != that.IsBacklogged {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2291,25 +2283,6 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsBacklogged {
-		i--
-		if m.IsBacklogged {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb8
-	}
-	if m.FrameProgressBytesPerSecond != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrameProgressBytesPerSecond))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xb0
 	}
 	if m.EchoMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMicros))
@@ -4938,12 +4911,6 @@ func (m *Message) SizeVT() (n int) {
 	if m.EchoMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMicros))
 	}
-	if m.FrameProgressBytesPerSecond != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrameProgressBytesPerSecond))
-	}
-	if m.IsBacklogged {
-		n += 3
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6457,45 +6424,6 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrameProgressBytesPerSecond", wireType)
-			}
-			m.FrameProgressBytesPerSecond = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FrameProgressBytesPerSecond |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBacklogged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsBacklogged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12471,45 +12399,6 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-		case 22:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FrameProgressBytesPerSecond", wireType)
-			}
-			m.FrameProgressBytesPerSecond = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FrameProgressBytesPerSecond |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 23:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsBacklogged", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsBacklogged = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -41,9 +41,7 @@ type Conn struct {
 	ReachedMaxVersion ids.ClusterVersion
 	// Reserve, if set, precedes the allocation for each frame. Receive returns its error.
 	Reserve func(size int) error
-	// OnPartialFrame, if set, follows each read of Receive that leaves its frame incomplete.
-	OnPartialFrame func(receivedBytes, frameBytes int)
-	reader         *bufio.Reader
+	reader  *bufio.Reader
 	// payload is the received part of a frame, and its capacity the frame's size.
 	payload  []byte
 	checksum uint32
@@ -102,8 +100,6 @@ func (c *Conn) Receive(message Message) error {
 			c.partialFrameBytes.Store(0)
 		} else if c.partialFrameBytes.Store(int64(len(c.payload))); err != nil {
 			return newTruncationError(err)
-		} else if c.OnPartialFrame != nil {
-			c.OnPartialFrame(len(c.payload), cap(c.payload))
 		}
 	}
 	payload := c.payload

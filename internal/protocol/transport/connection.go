@@ -22,8 +22,6 @@ type connection struct {
 	transport *Transport
 	peer      *peer
 	isDialed  bool
-	// isControl is false if a release of cluster version 1 has dialed, because it names no lane.
-	isControl bool
 	// isDuplex is false if the peer runs a release of cluster version 1. Only the
 	// dialer then sends messages, and it expects an empty batch each second.
 	isDuplex bool
@@ -72,12 +70,7 @@ func (c *connection) receive() {
 	defer context.AfterFunc(t.ctx, func() { c.close(t.ctx.Err()) })()
 	// A release of cluster version 1 names its process only in pings, which may use another connection.
 	connectionID := rand.Uint64()
-	var reporter progressReporter
-	if c.isControl {
-		c.conn.OnPartialFrame = reporter.observePartialFrame
-	}
 	for {
-		reporter = progressReporter{connection: c}
 		var batch peerpb.MessageBatch
 		if err := c.conn.Receive(&batch); err != nil {
 			if !c.isDuplex && c.isFinished.Load() && errors.Is(err, io.EOF) {

@@ -67,7 +67,6 @@ func (t *Transport) ServeConn(conn *rpc.Conn, hello *peerpb.Hello) {
 	t.addresses.LearnAddress(from, hello.FromAddress)
 	p, kind := t.getPeer(from), slices.Index(laneNames[:], hello.Lane)
 	c := t.newConnection(conn, p)
-	c.isControl = laneKind(kind) == controlLane
 	if c.isDuplex = kind >= 0; c.isDuplex {
 		p.lanes[kind].addConnection(c)
 		p.markAlive()

@@ -40,7 +40,7 @@ const (
 
 func getLaneKind(message *peerpb.Message) laneKind {
 	switch {
-	case message.Replica != nil || message.BypassesEntries() || message.Capture != nil || message.FrameProgressBytesPerSecond != 0:
+	case message.Replica != nil || message.Ping != nil || message.Capture != nil:
 		return controlLane
 	case message.Forward.GetCommand() != nil || message.ForwardReply.GetResult() != nil:
 		return controlLane // A command may be what ends a flood of requests.
@@ -90,7 +90,7 @@ func (p *peer) chooseLane(message *peerpb.Message, size int) *lane {
 	case len(message.Replica.GetRaft().GetEntries()) > 0:
 		entriesEnd = max(entriesEnd, now) + time.Duration(size)*time.Second/slowLinkBytesPerSecond
 		p.entriesEnd.Store(int64(min(entriesEnd, now+maxPingDelay+l.transport.timing.idleTimeout)))
-	case message.BypassesEntries() && entriesEnd-now > maxPingDelay && p.lanes[pingLane].keepConnected():
+	case message.Ping != nil && entriesEnd-now > maxPingDelay && p.lanes[pingLane].keepConnected():
 		return &p.lanes[pingLane]
 	}
 	return l

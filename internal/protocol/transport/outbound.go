@@ -166,7 +166,6 @@ func (l *lane) dial(timeout time.Duration) (*connection, error) {
 	}
 	t.options.Credentials.WatchConnection(conn.Conn)
 	c := t.newConnection(conn, l.peer)
-	c.isControl = l.kind == controlLane
 	c.isDialed, c.isDuplex = true, conn.ReachedMaxVersion >= ids.ClusterVersion2
 	return c, nil
 }

@@ -32,8 +32,6 @@ import (
 type Handler interface {
 	// Receive takes ownership of messages, whose byte fields alias one buffer.
 	Receive(from ids.NodeID, messages []*peerpb.Message)
-	// NotifyFrameProgress says that more of an incomplete frame of the control lane has arrived.
-	NotifyFrameProgress(from ids.NodeID, progress peerpb.FrameProgress)
 	// NotifyPeerDown says that the peer may have failed, and that any messages to or from it may have been lost.
 	NotifyPeerDown(ids.NodeID)
 	// NotifyRequestsLost says that forwards to the peer, or their replies, may have been lost.

@@ -41,7 +41,6 @@ type testNode struct {
 	received  chan *peerpb.Message
 	downCount atomic.Int64
 	lossCount atomic.Int64
-	progress  atomic.Pointer[peerpb.FrameProgress]
 
 	diskVersion ids.ClusterVersion
 }
@@ -82,10 +81,6 @@ func (n *testNode) Receive(_ ids.NodeID, messages []*peerpb.Message) {
 	for _, message := range messages {
 		n.onReceive(message)
 	}
-}
-
-func (n *testNode) NotifyFrameProgress(_ ids.NodeID, progress peerpb.FrameProgress) {
-	n.progress.Store(&progress)
 }
 
 func (n *testNode) NotifyPeerDown(ids.NodeID)                  { n.downCount.Add(1) }
@@ -211,26 +206,6 @@ func TestReportsBrokenInboundConnection(t *testing.T) {
 	second.receiveMessage(t)
 	first.stop()
 	waitUntil(t, func() bool { return second.downCount.Load() == 1 })
-}
-
-func TestReportsProgressOfIncompleteFrame(t *testing.T) {
-	first, second := startPair(t, nil)
-	require.True(t, first.Send(2, newPing(1)))
-	second.receiveMessage(t)
-	const frameBytes = 1 << 20
-	for sender, receiver := range map[*testNode]*testNode{first: second, second: first} {
-		conn := sender.getPeer(receiver.nodeID).lanes[controlLane].getConnection().conn
-		_, err := conn.Write(binary.LittleEndian.AppendUint64(nil, frameBytes))
-		require.NoError(t, err)
-		waitUntil(t, func() bool {
-			_, err := conn.Write([]byte{0})
-			return err == nil && receiver.progress.Load() != nil
-		})
-		progress := receiver.progress.Load()
-		require.Equal(t, frameBytes, progress.FrameBytes)
-		require.Positive(t, progress.ReceivedBytes)
-		require.GreaterOrEqual(t, progress.Duration, peerpb.FrameProgressInterval)
-	}
 }
 
 func TestReportsSilentPeer(t *testing.T) {

@@ -90,13 +90,6 @@ func (t *Timer) Tick(getExtension func() int) (decision Decision) {
 	return decision
 }
 
-// Postpone restarts the leader's timeout, unless a message has been expected for maxTicks.
-func (t *Timer) Postpone(maxTicks int) {
-	if t.awakeTicks < maxTicks {
-		t.elapsedTicks = 0
-	}
-}
-
 // Reset starts the timeout of a replica that knows no leader.
 func (t *Timer) Reset() {
 	t.setTimeout(electionTicks + int(t.Random.Uint64()%(jitterTicks*min(1+t.FailedCount, maxBackoff))))

@@ -39,8 +39,7 @@ type delayMeter struct {
 	bootID         uint64
 	stamp, arrival time.Duration
 
-	delay  messageDelay
-	frames frameMeter
+	delay messageDelay
 }
 
 func (m *Monitor) lockDelayMeter(node ids.NodeID) *delayMeter {
@@ -68,13 +67,9 @@ func (m *Monitor) ObserveMessages(node ids.NodeID, messages []*peerpb.Message, n
 	meter := m.lockDelayMeter(node)
 	defer meter.mu.Unlock()
 	for _, message := range messages {
-		if message.IsBacklogged {
-			meter.frames.backlogExpiry, meter.frames.progressTime = now+backlogLifetime, 0
-		}
-		meter.frames.received.addEntries(message.Replica.GetRaft().GetEntries(), now)
 		if message.EchoMicros != 0 {
 			// The echo of an earlier process's clock is in the future.
-			meter.delay.duration = max(meter.frames.measureDelay(time.Duration(message.EchoMicros)*time.Microsecond, now), 0)
+			meter.delay.duration = max(now-time.Duration(message.EchoMicros)*time.Microsecond, 0)
 			meter.delay.silence, meter.delay.observedAt = 0, now
 		}
 		for _, entry := range message.Replica.GetRaft().GetEntries() {

@@ -6,10 +6,7 @@ import (
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
-	"github.com/finchline/splitkv/internal/protocol/peerpb"
 )
-
-const frameProgressLifetime = 2 * peerpb.FrameProgressInterval
 
 // Silence is the time since a node's last message to this one.
 type Silence struct {
@@ -27,24 +24,6 @@ func (t *Tracker) GetSilence(node ids.NodeID) time.Duration {
 		return 0
 	}
 	return t.Runtime.Elapsed() - max(p.startTime, time.Duration(p.lastMessageTime.Load()))
-}
-
-// RecordFrameProgress notes that a large frame, to or from node, has advanced. TCP needs round trips for that.
-func (t *Tracker) RecordFrameProgress(node ids.NodeID) {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if p := t.peers[node]; p != nil {
-		p.silence, p.frameProgressExpiry = 0, t.Runtime.Elapsed()+frameProgressLifetime
-	}
-}
-
-// HasFrameProgress reports whether a large frame explains the silence of node's replicas:
-// it delays either their messages, or those that they would answer.
-func (t *Tracker) HasFrameProgress(node ids.NodeID) bool {
-	t.mu.RLock()
-	defer t.mu.RUnlock()
-	p := t.peers[node]
-	return p != nil && p.isLive() && t.Runtime.Elapsed() < p.frameProgressExpiry
 }
 
 // ListSilences describes, in order of ID, the peers that have ever sent a message.

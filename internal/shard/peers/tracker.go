@@ -80,8 +80,6 @@ type peer struct {
 	startTime time.Duration
 	// Until reconnectDeadline, a peer that is suspected for a broken connection may still answer promptly.
 	reconnectDeadline time.Duration
-	// frameProgressExpiry is frameProgressLifetime after the last RecordFrameProgress.
-	frameProgressExpiry time.Duration
 	// lastMessageTime is Runtime.Elapsed at the last message of any kind.
 	lastMessageTime atomic.Int64
 }

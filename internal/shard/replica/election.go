@@ -8,7 +8,6 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/election"
-	"github.com/finchline/splitkv/internal/shard/leadership"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 )
 
@@ -38,17 +37,12 @@ type electionDriver struct {
 	leaderNode ids.NodeID
 	// lastLeaderNode also outlasts campaigns.
 	lastLeaderNode ids.NodeID
-	// cutoverPeriodEnd is zero unless a cutover has started the replica.
-	cutoverPeriodEnd time.Duration
 }
 
 func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
 	r := e.replica
 	e.timer.Random = r.shared.Runtime
 	e.timer.Reset()
-	if firstLeader != 0 && r.applied.Split != nil {
-		e.cutoverPeriodEnd = r.shared.Runtime.Elapsed() + cutoverPeriod
-	}
 	switch {
 	case isAppointed:
 	case firstLeader == r.id && !r.recovery.isActive():
@@ -113,9 +107,6 @@ func (e *electionDriver) tick() {
 	if r.group.leaderID == 0 && r.group.raft.HasUnsyncedVote() { // The timeout is for the other members.
 		return
 	}
-	if r.group.leaderID != 0 && e.mayAwaitFrame(e.leaderNode) {
-		e.timer.Postpone(countTicks(leadership.MaxFrameDuration))
-	}
 	decision := e.timer.Tick(func() int { return countTicks(r.shared.Peers.GetTimeoutExtension(e.leaderNode)) })
 	if e.lastLeaderNode != 0 && (decision.IsLeaderOverdue || e.leaderNode == 0) {
 		r.shared.Health.ObserveSilence(e.lastLeaderNode, r.shared.Runtime.Elapsed())
@@ -133,14 +124,6 @@ func (e *electionDriver) tick() {
 	default:
 		e.scheduleRetry()
 	}
-}
-
-// mayAwaitFrame reports whether a large frame to or from node postpones the replica's timeouts. It does not
-// around a cutover, whose pause spans several commits, each of which could wait behind another frame.
-func (e *electionDriver) mayAwaitFrame(node ids.NodeID) bool {
-	r := e.replica
-	return r.shared.Peers.HasFrameProgress(node) && !reshard.IsRunning(r.applied.Split) && !r.applied.isFrozen() &&
-		r.shared.Runtime.Elapsed() >= e.cutoverPeriodEnd
 }
 
 // observeMessage follows Raft's handling of message.

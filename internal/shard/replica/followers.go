@@ -155,9 +155,7 @@ func (f *followers) excludeSlowFollowers(followerIDs []ids.ReplicaID) []ids.Repl
 // checkQuorum deposes a leader that is cut off. Until then clients wait, as do followers that still hear it.
 func (f *followers) checkQuorum() {
 	l := f.leader
-	wasHeard := func(id ids.ReplicaID) bool {
-		return l.now-f.get(id).lastHeard < isolationTimeout || f.isDelayedByFrame(id)
-	}
+	wasHeard := func(id ids.ReplicaID) bool { return l.now-f.get(id).lastHeard < isolationTimeout }
 	if f.isolatedTicks++; l.heartbeats.isSuspended || f.hasMajority(wasHeard) {
 		f.isolatedTicks = 0
 	} else if !f.hasMajority(func(id ids.ReplicaID) bool {
@@ -165,12 +163,6 @@ func (f *followers) checkQuorum() {
 	}) {
 		l.group.raft.StepDown()
 	}
-}
-
-// isDelayedByFrame reports whether a large frame, of any shard, explains the member's silence.
-func (f *followers) isDelayedByFrame(id ids.ReplicaID) bool {
-	l, since := f.leader, f.get(id).unansweredSince
-	return since != 0 && l.now-since < leadership.MaxFrameDuration && l.replica.election.mayAwaitFrame(l.group.findNode(id))
 }
 
 func (f *followers) isResponsive(id ids.ReplicaID) bool {
