@@ -12,4 +12,12 @@
 
 **Tried, and removed.** Moving a write to the queue of large writes once its fetch shows that it copies a large value. The script still failed in four of five runs. The same change was meant for `SetTTL`, which logs the value that it keeps: in a simulation with 1,000 or about 670 such writes a second, small puts still waited over 2 s with some seeds.
 
-**Still open.** While a node that shares no shard is down, sharing starts 2.5 s late: `TestKnownBugSilentNodeDelaysSharingOfValues`. Since [LOAD-30](bug-load-30-small-request-logs-large-value.md), the conflicts of that time are large writes. On real processes with disks of 5 MiB/s, that shortened the slowest small put from 2.2 to 0.8 s beside 1,000 conflicts a second on 32 KiB, and from 2.5 to 1.4 s beside 500 on 100 KB. None failed, before or after, with timeouts of 10 s. Removing the delay needs permanent pings between all nodes, which was not tried.
+## A silent node delayed the sharing
+
+While a node that shares no shard was down, sharing started 2.5 s late. Since [LOAD-30](bug-load-30-small-request-logs-large-value.md), the conflicts of that time are large writes. On real processes with disks of 5 MiB/s, that shortened the slowest small put from 2.2 to 0.8 s beside 1,000 conflicts a second on 32 KiB, and from 2.5 to 1.4 s beside 500 on 100 KB. None failed, before or after, with timeouts of 10 s.
+
+**Fix.** A node's registry record, which every node already has, says that its release restores conflict values. The check does not wait for such a node, nor for one that the registry marks as dead. A ping reply still overrides the record. Only a node that has never reported this release to an upgraded system leader is awaited, until it counts as dead.
+
+**Tests.** `TestSilentNodeDoesNotDelaySharingOfValues`, `TestReleaseCheckerDoesNotWaitForDeadNode`, `TestReleaseCheckerUsesLaterOfRecordAndReply`. In the simulation, 500 conflicts beside a silent node logged 17.2 MB without the record. With it they log 1.8 to 2.1 MB over ten seeds, against 1.8 to 2.2 MB beside a live node. That range includes the limit of an eighth of the values, because of the first burst of 1 MiB, so the new test sends 700. It was not measured on real processes.
+
+**Cost.** Two bytes in each node's record, and no periodic message. If the registry lags behind a rollback, values are shared until that node's first reply.

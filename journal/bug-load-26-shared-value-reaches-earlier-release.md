@@ -8,8 +8,8 @@
 
 **Tests.** `TestIdempotencyRowsKeepValuesForEarlierRelease` fails without the fix. `TestReleaseCheckerPingsNodeThatSharesNoShard` checks the pings.
 
-**Cost.** LOAD-22 lasts until the last node is upgraded. Otherwise sharing starts one round trip later, or 2.5 s later if a node that shares no shard is down. That wait at first recurred after each idle second, and 447 to 800 of 9,000 small puts failed beside bursts of conflicts (the model tester `flushes`, `silent-node-disables-value-sharing.sh`). It now happens once (`TestReleaseCheckerRemembersSilentNodeBetweenCalls`). The script still fails, with 137: `TestKnownBugSilentNodeDelaysSharingOfValues`.
+**Cost.** LOAD-22 lasts until the last node is upgraded. Otherwise sharing started one round trip later, or 2.5 s later if a node that shares no shard was down. That wait at first recurred after each idle second, and 447 to 800 of 9,000 small puts failed beside bursts of conflicts (the model tester `flushes`, `silent-node-disables-value-sharing.sh`). It now happens once (`TestReleaseCheckerRemembersSilentNodeBetweenCalls`). The script still failed, with 137, so the check now [also reads the registry](bug-load-22-idempotent-conflicts-saturate-log.md).
 
-**Still open.** A node of 729ebc2 that was unreachable, or that joins or is rolled back within the 10 minutes, still answers *unknown*: `TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue`. Only a new cluster version can exclude such a node. Waiting for unreachable nodes would bring LOAD-22 back in every outage.
+**Still open.** A node of 729ebc2 that was unreachable, or that joins or is rolled back within the 10 minutes, still answers *unknown*: `TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue`. Only a new cluster version can exclude such a node. Waiting for unreachable nodes would bring LOAD-22 back in every outage. Waiting only for those that are not registered as upgraded would cover the return, but not the join or the rollback, and one dead node of 729ebc2 would bring LOAD-22 back until an operator removed it.
 
 **A related lead of that tester.** A caller's idempotency key could equal a value row's, if it was computed from the record's key, version and value. In a unit test, the value row replaced that caller's row, whose retry was then rejected; other keys still replayed. `Validate` now refuses the prefix, as its case "reserved idempotency key" shows.

@@ -8,7 +8,7 @@
 
 **Fix.** At cluster version 1, the command also asks each live node for its replicas that cannot vote, and waits for those that are voters. Doing that in the node was rejected, because the endpoint may itself run 7744f2b.
 
-**What failed.** The first version also waited for a node that it could not ask, and so never returned behind a load balancer (the model tester `links`, `status-wait-needs-every-address.sh`). Such a node is now skipped [after 7 s](bug-tool-21-wait-ignores-hung-node.md), so the bug remains where neither the node nor an upgraded endpoint can be dialed. Only that script covers this.
+**What failed.** The first version also waited for a node that it could not ask, and so never returned behind a load balancer (the model tester `links`, `status-wait-needs-every-address.sh`). Such a node is now judged by its load report [after 7 s](bug-tool-21-wait-ignores-hung-node.md), as described below.
 
 **Test.** `TestStatusWaitsForDamagedVoterUnderReleasedLeader` fails without the fix. Both scripts pass.
 
@@ -25,3 +25,15 @@
 **Test.** `TestRebuiltReplicaIsListedAsUnavailableUntilItVotes` suspends the installation, and then reads the report after every simulated event. It fails without either part. `TestUnstartedChildIsListedAsUnavailableDuringUpgrade` covers the child.
 
 **Cost.** `splitkv_unavailable_replicas` briefly counts a replica that starts or stops. Its alert waits 5 minutes.
+
+## A node that cannot be asked
+
+**Cause.** The command trusted a node that it could reach neither directly nor through an endpoint.
+
+**Fix.** The load report lists the shards of the node's unavailable replicas, and the command waits for those that are voters. A count would not do: a stopped replica does not know whether it is still a voter.
+
+**Test.** `TestStatusWaitUsesReportOfNodeThatItCannotAsk`. On real processes, with 7744f2b as the leader and the only reachable endpoint, the command had returned after 10 s beside a damaged voter. It now returns after 23 s, once that runs, and after 9 s without damage. The field also passed through a leader and endpoint of 729ebc2.
+
+**Cost.** One more pass over the node's replicas for each report.
+
+**Still open.** A node that itself runs 7744f2b reports no such list, and its system leader overwrites the reported replica count. Refusing to trust it would never return behind a load balancer: `TestKnownBugStatusWaitTrustsEarlierReleaseThatItCannotAsk`.

@@ -194,7 +194,7 @@ func (d *daemon) serve(ctx context.Context) error {
 	}
 	self := &pb.Node{
 		Address: config.AdvertiseAddress, Machine: config.Machine, Zone: config.Zone,
-		MaxClusterVersion: uint32(ids.MaxClusterVersion),
+		MaxClusterVersion: uint32(ids.MaxClusterVersion), RestoresConflictValues: true,
 	}
 	d.server = server.New(server.Options{
 		Logger: config.Logger, Credentials: d.credentials, Peers: d.transport, GetIdentity: d.getIdentity,

@@ -101,7 +101,10 @@ func (n *Node) Start() (err error) {
 		Runtime: options.Runtime, Self: shared.NodeID, OnChange: n.replicas.notifyPeerChange, MaxClusterVersion: options.MaxClusterVersion,
 		Send: func(to ids.NodeID, ping *peerpb.Ping) { n.sendWithEpoch(to, &peerpb.Message{Ping: ping}) },
 	})
-	shared.Releases = &peers.ReleaseChecker{Tracker: shared.Peers, ListNodes: func() []*pb.Node { return n.directory.ListRegisteredNodes() }}
+	shared.Releases = &peers.ReleaseChecker{
+		Tracker: shared.Peers, ListNodes: func() []*pb.Node { return n.directory.ListRegisteredNodes() },
+		IsNodeDead: func(id ids.NodeID) bool { return n.directory.IsNodeDead(id) },
+	}
 	shared.Snapshots = snapshot.NewManager(snapshot.Options{
 		Runtime: options.Runtime, Logger: options.Logger, FS: options.FS, Layout: shared.Layout,
 		BytesPerSecond: shared.Config.SnapshotBytesPerSecond, CheckOffer: n.replicas.checkOffer, Install: n.replicas.install,
@@ -117,7 +120,7 @@ func (n *Node) Start() (err error) {
 		Runtime: options.Runtime, Logger: options.Logger, Host: directoryHost{n}, Routes: n.routes,
 		Self: &pb.Node{
 			Id: identity.NodeId, Address: options.Address, Machine: options.Machine, Zone: options.Zone,
-			MaxClusterVersion: uint32(options.MaxClusterVersion),
+			MaxClusterVersion: uint32(options.MaxClusterVersion), RestoresConflictValues: true,
 		},
 		ClusterID: identity.ClusterId, State: identity.DirectoryState, Config: options.DirectoryConfig,
 	})

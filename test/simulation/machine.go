@@ -130,7 +130,7 @@ func (m *Machine) probeAddress(address string) (member *pb.Node, hasAnswered boo
 }
 
 func (m *Machine) describeNode() *pb.Node {
-	return &pb.Node{Address: m.Name, Machine: m.Name, MaxClusterVersion: uint32(m.MaxClusterVersion)}
+	return &pb.Node{Address: m.Name, Machine: m.Name, MaxClusterVersion: uint32(m.MaxClusterVersion), RestoresConflictValues: true}
 }
 
 // Call runs action as a task of the node's process. If the machine is down, it does nothing.

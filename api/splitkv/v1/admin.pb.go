@@ -85,8 +85,11 @@ type Node struct {
 	State   Node_State `protobuf:"varint,5,opt,name=state,proto3,enum=splitkv.v1.Node_State" json:"state,omitempty"`
 	// The highest cluster version that the node's release can run. Zero means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The node's release can replay a conflict that is stored without its value.
+	// A system leader of an earlier release records false for every node.
+	RestoresConflictValues bool `protobuf:"varint,7,opt,name=restores_conflict_values,json=restoresConflictValues,proto3" json:"restores_conflict_values,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *Node) Reset() {
@@ -161,6 +164,13 @@ func (x *Node) GetMaxClusterVersion() uint32 {
 	return 0
 }
 
+func (x *Node) GetRestoresConflictValues() bool {
+	if x != nil {
+		return x.RestoresConflictValues
+	}
+	return false
+}
+
 type NodeLoad struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fraction of the process's cores in use.
@@ -192,6 +202,8 @@ type NodeLoad struct {
 	FrozenReplicaCount uint32 `protobuf:"varint,21,opt,name=frozen_replica_count,json=frozenReplicaCount,proto3" json:"frozen_replica_count,omitempty"`
 	// Replicas whose stores are damaged. They do not run, and are not in replica_count.
 	DamagedReplicaCount uint32 `protobuf:"varint,22,opt,name=damaged_replica_count,json=damagedReplicaCount,proto3" json:"damaged_replica_count,omitempty"`
+	// In a NodeStatus: the shards of the node's GetNodeResponse.unavailable_replicas, as last reported.
+	UnavailableReplicaShardIds []uint64 `protobuf:"varint,23,rep,packed,name=unavailable_replica_shard_ids,json=unavailableReplicaShardIds,proto3" json:"unavailable_replica_shard_ids,omitempty"`
 	// Why the node takes no leadership: it is slow or unreachable, or its disk is full. Empty otherwise.
 	UnhealthyReason string `protobuf:"bytes,20,opt,name=unhealthy_reason,json=unhealthyReason,proto3" json:"unhealthy_reason,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -338,6 +350,13 @@ func (x *NodeLoad) GetDamagedReplicaCount() uint32 {
 		return x.DamagedReplicaCount
 	}
 	return 0
+}
+
+func (x *NodeLoad) GetUnavailableReplicaShardIds() []uint64 {
+	if x != nil {
+		return x.UnavailableReplicaShardIds
+	}
+	return nil
 }
 
 func (x *NodeLoad) GetUnhealthyReason() string {
@@ -2415,19 +2434,20 @@ var File_api_splitkv_v1_admin_proto protoreflect.FileDescriptor
 const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"\x1aapi/splitkv/v1/admin.proto\x12\n" +
-	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\x95\x02\n" +
+	"splitkv.v1\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcf\x02\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
 	"\amachine\x18\x03 \x01(\tR\amachine\x12\x12\n" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\x12,\n" +
 	"\x05state\x18\x05 \x01(\x0e2\x16.splitkv.v1.Node.StateR\x05state\x12.\n" +
-	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\"W\n" +
+	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x128\n" +
+	"\x18restores_conflict_values\x18\a \x01(\bR\x16restoresConflictValues\"W\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
-	"\rSTATE_REMOVED\x10\x03\"\xf1\x05\n" +
+	"\rSTATE_REMOVED\x10\x03\"\xb4\x06\n" +
 	"\bNodeLoad\x12'\n" +
 	"\x0fcpu_utilization\x18\x01 \x01(\x01R\x0ecpuUtilization\x12)\n" +
 	"\x10storage_pressure\x18\x02 \x01(\x01R\x0fstoragePressure\x12&\n" +
@@ -2446,7 +2466,8 @@ const file_api_splitkv_v1_admin_proto_rawDesc = "" +
 	"core_count\x18\x0e \x01(\x01R\tcoreCount\x12 \n" +
 	"\vunreachable\x18\x0f \x01(\bR\vunreachable\x120\n" +
 	"\x14frozen_replica_count\x18\x15 \x01(\rR\x12frozenReplicaCount\x122\n" +
-	"\x15damaged_replica_count\x18\x16 \x01(\rR\x13damagedReplicaCount\x12)\n" +
+	"\x15damaged_replica_count\x18\x16 \x01(\rR\x13damagedReplicaCount\x12A\n" +
+	"\x1dunavailable_replica_shard_ids\x18\x17 \x03(\x04R\x1aunavailableReplicaShardIds\x12)\n" +
 	"\x10unhealthy_reason\x18\x14 \x01(\tR\x0funhealthyReason\"\x9b\x01\n" +
 	"\n" +
 	"NodeStatus\x12$\n" +

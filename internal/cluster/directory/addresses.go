@@ -108,10 +108,15 @@ func (b *addressBook) listLearned() []ids.NodeID {
 	return slices.Sorted(maps.Keys(b.learned))
 }
 
-func (b *addressBook) isRemoved(id ids.NodeID) bool {
+// getEntry returns nil unless id is registered.
+func (b *addressBook) getEntry(id ids.NodeID) *directorypb.Entry {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
-	return b.nodes[id].GetNode().GetState() == pb.Node_STATE_REMOVED
+	return b.nodes[id]
+}
+
+func (b *addressBook) isRemoved(id ids.NodeID) bool {
+	return b.getEntry(id).GetNode().GetState() == pb.Node_STATE_REMOVED
 }
 
 // listNodes returns the registry in ID order, without removed nodes.

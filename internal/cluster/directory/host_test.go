@@ -205,6 +205,8 @@ func (n *testNode) GetSystemLeaderTerm() ids.Term {
 }
 
 // GetLoad models a node that can lead 100,000 writes/s, or follow three times as many.
+func (n *testNode) ListUnavailable() []*pb.ShardStatus { return nil }
+
 func (n *testNode) GetLoad() *pb.NodeLoad {
 	load := &pb.NodeLoad{CpuUtilization: 0.01, DiskFreeBytes: 900 << 30, DiskTotalBytes: 1000 << 30}
 	for _, s := range n.cluster.hotShards {

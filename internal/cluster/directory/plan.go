@@ -108,6 +108,6 @@ func newShard(id ids.ShardID, voters []ids.NodeID) *pb.Shard {
 func newNodeRecord(id ids.NodeID, node *pb.Node, state pb.Node_State) *pb.Node {
 	return &pb.Node{
 		Id: uint64(id), Address: node.Address, Machine: node.Machine, Zone: node.Zone, State: state,
-		MaxClusterVersion: node.MaxClusterVersion,
+		MaxClusterVersion: node.MaxClusterVersion, RestoresConflictValues: node.RestoresConflictValues,
 	}
 }

@@ -73,6 +73,8 @@ type Host interface {
 	GetSystemLeaderTerm() ids.Term
 	// GetLoad returns a value that the host does not modify afterwards.
 	GetLoad() *pb.NodeLoad
+	// ListUnavailable returns the local replicas that cannot vote or serve.
+	ListUnavailable() []*pb.ShardStatus
 	// ListLeaders describes the shards led here, the system shard included, in
 	// a repeatable order. The host does not modify the statuses afterwards.
 	ListLeaders() []*pb.ShardStatus
@@ -199,6 +201,9 @@ func (s *Service) ListRegisteredNodes() []*pb.Node { return s.cache.addresses.li
 
 // IsNodeRemoved reports whether the registry, as this node knows it, marks id as removed.
 func (s *Service) IsNodeRemoved(id ids.NodeID) bool { return s.cache.addresses.isRemoved(id) }
+
+// IsNodeDead reports whether the registry, as this node knows it, marks id as dead.
+func (s *Service) IsNodeDead(id ids.NodeID) bool { return s.cache.addresses.getEntry(id).GetIsDead() }
 
 // ListPossibleMembers is ListRegisteredNodes without the IDs that, by a Join that has reached this process, no disk has stored.
 func (s *Service) ListPossibleMembers() []*pb.Node {

@@ -17,6 +17,8 @@ type ReleaseChecker struct {
 	Tracker *Tracker
 	// ListNodes returns the registered nodes.
 	ListNodes func() []*pb.Node
+	// IsNodeDead reports whether the registry marks a node as dead.
+	IsNodeDead func(ids.NodeID) bool
 
 	mu          sync.Mutex
 	nodes       map[ids.NodeID]*nodeRelease
@@ -26,11 +28,13 @@ type ReleaseChecker struct {
 
 type nodeRelease struct {
 	hasReplied, isUpgraded      bool
+	isRegisteredAsUpgraded      bool
 	nextPingTime, replyDeadline time.Duration
 }
 
 // IsClusterUpgraded reports whether every node to which a shard could move can restore the value of a conflict.
-// A node that has not replied counts as an earlier release until it is suspected, or for silenceTimeout.
+// A node that has not replied counts as an earlier release until it is suspected, or for silenceTimeout,
+// unless the registry marks it as upgraded or dead.
 func (c *ReleaseChecker) IsClusterUpgraded() bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -50,18 +54,25 @@ func (c *ReleaseChecker) IsClusterUpgraded() bool {
 	nodes := c.ListNodes()
 	c.isUpgraded, c.cacheExpiry = len(nodes) > 0, now+releaseCacheDuration
 	for _, node := range nodes {
-		if id := ids.NodeID(node.Id); id != c.Tracker.Self && c.mayRunEarlierRelease(id, now) {
+		if ids.NodeID(node.Id) != c.Tracker.Self && c.mayRunEarlierRelease(node, now) {
 			c.isUpgraded = false
 		}
 	}
 	return c.isUpgraded
 }
 
-func (c *ReleaseChecker) mayRunEarlierRelease(id ids.NodeID, now time.Duration) bool {
+func (c *ReleaseChecker) mayRunEarlierRelease(record *pb.Node, now time.Duration) bool {
+	id := ids.NodeID(record.Id)
 	if c.nodes[id] == nil {
 		c.nodes[id] = &nodeRelease{replyDeadline: now + silenceTimeout}
 	}
 	node, t := c.nodes[id], c.Tracker
+	// Only a change of the record supersedes a reply, because the registry may lag behind a rollback.
+	if record.RestoresConflictValues && !node.isRegisteredAsUpgraded {
+		node.isUpgraded = true
+	}
+	node.isRegisteredAsUpgraded = record.RestoresConflictValues
+	isDead := c.IsNodeDead(id)
 	t.mu.Lock()
 	defer t.unlock()
 	p := t.findOrAddPeerLocked(id)
@@ -72,5 +83,5 @@ func (c *ReleaseChecker) mayRunEarlierRelease(id ids.NodeID, now time.Duration) 
 		node.nextPingTime = now + pingInterval
 		t.sendPingLocked(id, p, t.stampPingLocked())
 	}
-	return !node.isUpgraded && (node.hasReplied || p.isLive() && now < node.replyDeadline)
+	return !node.isUpgraded && (node.hasReplied || !isDead && p.isLive() && now < node.replyDeadline)
 }

@@ -9,8 +9,14 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
-	"github.com/finchline/splitkv/test/knownbugs"
 )
+
+func newReleaseChecker(p *trackerPair, record *pb.Node) *ReleaseChecker {
+	return &ReleaseChecker{
+		Tracker: p.first, ListNodes: func() []*pb.Node { return []*pb.Node{{Id: 1}, record} },
+		IsNodeDead: func(ids.NodeID) bool { return false },
+	}
+}
 
 func TestReleaseCheckerPingsNodeThatSharesNoShard(t *testing.T) {
 	for name, test := range map[string]struct {
@@ -31,7 +37,7 @@ func TestReleaseCheckerPingsNodeThatSharesNoShard(t *testing.T) {
 				p.first.Receive(2, ping)
 			}
 		}
-		checker := ReleaseChecker{Tracker: p.first, ListNodes: func() []*pb.Node { return []*pb.Node{{Id: 1}, {Id: 2}} }}
+		checker := newReleaseChecker(p, &pb.Node{Id: 2})
 		require.False(t, checker.IsClusterUpgraded(), "%s, before the first reply", name)
 		for elapsed := testTick; elapsed <= 4*silenceTimeout; elapsed += testTick {
 			if p.tick(); elapsed%test.callInterval == 0 {
@@ -46,7 +52,7 @@ func newCheckerWithSilentNode() (*trackerPair, *ReleaseChecker) {
 	p := newTrackerPair()
 	p.first.Replace(&pb.Shard{Replicas: []*pb.Replica{{NodeId: 1}, {NodeId: 2}}}, nil)
 	p.first.Send, p.second.Send = func(ids.NodeID, *peerpb.Ping) {}, func(ids.NodeID, *peerpb.Ping) {}
-	return p, &ReleaseChecker{Tracker: p.first, ListNodes: func() []*pb.Node { return []*pb.Node{{Id: 1}, {Id: 2}} }}
+	return p, newReleaseChecker(p, &pb.Node{Id: 2})
 }
 
 func TestReleaseCheckerRemembersSilentNodeBetweenCalls(t *testing.T) {
@@ -59,10 +65,39 @@ func TestReleaseCheckerRemembersSilentNodeBetweenCalls(t *testing.T) {
 	require.True(t, checker.IsClusterUpgraded())
 }
 
-func TestKnownBugSilentNodeDelaysSharingOfValues(t *testing.T) {
-	p, checker := newCheckerWithSilentNode()
-	for range 6 * silenceTimeout / testTick {
-		p.tick()
+func TestReleaseCheckerDoesNotWaitForDeadNode(t *testing.T) {
+	_, checker := newCheckerWithSilentNode()
+	checker.IsNodeDead = func(id ids.NodeID) bool { return id == 2 }
+	require.True(t, checker.IsClusterUpgraded())
+}
+
+func TestReleaseCheckerUsesLaterOfRecordAndReply(t *testing.T) {
+	p, _ := newCheckerWithSilentNode()
+	record := &pb.Node{Id: 2, RestoresConflictValues: true}
+	checker := newReleaseChecker(p, record)
+	require.True(t, checker.IsClusterUpgraded(), "a silent node is registered as upgraded")
+	countUpgradedAnswers := func() (count int) {
+		for range 2 * silenceTimeout / testTick {
+			if p.tick(); checker.IsClusterUpgraded() {
+				count++
+			}
+		}
+		return count
 	}
-	knownbugs.ExpectFailure(t, "LOAD-22", !checker.IsClusterUpgraded(), "a node that has long been down counts as an earlier release")
+
+	p.first.Send = func(_ ids.NodeID, ping *peerpb.Ping) { p.second.Receive(1, ping) }
+	p.second.Send = func(_ ids.NodeID, ping *peerpb.Ping) {
+		if ping.RestoresConflictValues = false; ping.IsReply {
+			p.first.Receive(2, ping)
+		}
+	}
+	countUpgradedAnswers()
+	require.Zero(t, countUpgradedAnswers(), "the node has replied after a rollback that the registry lacks")
+
+	p.second.Send, record.RestoresConflictValues = func(ids.NodeID, *peerpb.Ping) {}, false
+	require.Zero(t, countUpgradedAnswers(), "the earlier release has stopped")
+
+	record.RestoresConflictValues = true
+	p.tick()
+	require.True(t, checker.IsClusterUpgraded(), "the node was upgraded and stopped between two pings")
 }

@@ -88,7 +88,7 @@ func getClusterStatus(
 	return cluster, err
 }
 
-// failureDetectionDelay exceeds the time for which a leader counts a silent node as live.
+// failureDetectionDelay exceeds the time for which a leader, or the directory, counts a silent node as live.
 const failureDetectionDelay = 7 * time.Second
 
 type voterChecker struct {
@@ -101,14 +101,14 @@ type voterChecker struct {
 // suspects the node, and at cluster version 1 for as long as the node is live. cluster was requested at statusTime.
 func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClusterResponse, statusTime time.Time) error {
 	const maxConcurrentQueries = 64
-	checkNode := func(node *pb.GetNodeResponse) error {
-		for _, replica := range node.UnavailableReplicas {
+	checkReplicas := func(nodeID uint64, unavailableReplicas []*pb.ShardStatus) error {
+		for _, replica := range unavailableReplicas {
 			shard, err := getShard(ctx, c.admin, &pb.ListShardsRequest{ShardId: replica.Route.GetShard().GetId()})
 			if err != nil && status.Code(err) != codes.NotFound {
 				return err
 			}
-			if err == nil && shard.Route.Shard.FindReplicaOnNode(ids.NodeID(node.Node.Id)).IsVoter() {
-				return fmt.Errorf("the voter of shard %d on node %d: %s", shard.Route.Shard.Id, node.Node.Id, replica.UnavailableReason)
+			if err == nil && shard.Route.Shard.FindReplicaOnNode(ids.NodeID(nodeID)).IsVoter() {
+				return fmt.Errorf("the voter of shard %d on node %d: %s", shard.Route.Shard.Id, nodeID, replica.UnavailableReason)
 			}
 		}
 		return nil
@@ -121,7 +121,7 @@ func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClust
 		}
 		queries.Go(func() (err error) {
 			connectErr := connectToNode(ctx, c.admin, node.Node, func(_, _ *adminclient.Client, description *pb.GetNodeResponse) error {
-				err = checkNode(description)
+				err = checkReplicas(description.Node.Id, description.UnavailableReplicas)
 				return nil
 			})
 			if connectErr == nil {
@@ -133,7 +133,14 @@ func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClust
 			if statusTime.Sub(silenceStart.(time.Time)).Seconds()-float64(cluster.ShardStatusAgeSeconds) < failureDetectionDelay.Seconds() {
 				return fmt.Errorf("node %d does not answer: %s", node.Node.Id, describeError(connectErr))
 			}
-			return nil
+			// The node is still live, so its last report to the directory arrived after silenceStart.
+			var reported []*pb.ShardStatus
+			for _, shardID := range node.Load.GetUnavailableReplicaShardIds() {
+				reported = append(reported, &pb.ShardStatus{
+					Route: &pb.Route{Shard: &pb.Shard{Id: shardID}}, UnavailableReason: "the node reports it as unavailable",
+				})
+			}
+			return checkReplicas(node.Node.Id, reported)
 		})
 	}
 	return queries.Wait()

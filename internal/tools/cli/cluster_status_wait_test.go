@@ -28,6 +28,18 @@ func (n fakeAdminNode) GetNode(_ context.Context, request *pb.GetNodeRequest) (*
 	return &pb.GetNodeResponse{ClusterId: n.clusterID, Node: &pb.Node{Id: 1}}, nil
 }
 
+// ListShards gives node 2 a voter of shard 2 and a learner of shard 3. Shard 4 has no replica there, and no other shard exists.
+func (fakeAdminNode) ListShards(_ context.Context, request *pb.ListShardsRequest) (*pb.ListShardsResponse, error) {
+	replica := map[uint64]*pb.Replica{
+		2: {NodeId: 2, Role: pb.Replica_ROLE_VOTER}, 3: {NodeId: 2, Role: pb.Replica_ROLE_LEARNER}, 4: {NodeId: 1, Role: pb.Replica_ROLE_VOTER},
+	}[request.ShardId]
+	if replica == nil {
+		return nil, status.Errorf(codes.NotFound, "shard %d does not exist", request.ShardId)
+	}
+	shard := &pb.Shard{Id: request.ShardId, Replicas: []*pb.Replica{replica}}
+	return &pb.ListShardsResponse{Shards: []*pb.ShardStatus{{Route: &pb.Route{Shard: shard}}}}, nil
+}
+
 func startFakeAdminNode(t *testing.T, clusterID string) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -57,6 +69,15 @@ func newClusterWithSilentNode(t *testing.T) (*voterChecker, *pb.GetClusterRespon
 	address := startFakeAdminNode(t, "cluster")
 	return &voterChecker{admin: newAdminClient(t, address)},
 		&pb.GetClusterResponse{Nodes: []*pb.NodeStatus{{Node: &pb.Node{Id: 2, Address: address}, Live: true}}}
+}
+
+func TestStatusWaitUsesReportOfNodeThatItCannotAsk(t *testing.T) {
+	checker, cluster := newClusterWithSilentNode(t)
+	statusTime := time.Now().Add(time.Hour)
+	cluster.Nodes[0].Load = &pb.NodeLoad{DamagedReplicaCount: 3, UnavailableReplicaShardIds: []uint64{3, 4, 5}}
+	require.NoError(t, checker.checkOwnReports(t.Context(), cluster, statusTime), "no damaged replica is a voter")
+	cluster.Nodes[0].Load.UnavailableReplicaShardIds = []uint64{5, 3, 2}
+	require.ErrorContains(t, checker.checkOwnReports(t.Context(), cluster, statusTime), "the voter of shard 2 on node 2")
 }
 
 func TestStatusWaitNeedsLaterStatusForSilentNode(t *testing.T) {

@@ -9,9 +9,10 @@ import (
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestKnownBugStatusWaitTrustsNodeThatItCannotAsk(t *testing.T) {
+func TestKnownBugStatusWaitTrustsEarlierReleaseThatItCannotAsk(t *testing.T) {
 	checker, cluster := newClusterWithSilentNode(t)
-	cluster.Nodes[0].Load = &pb.NodeLoad{DamagedReplicaCount: 1}
+	// The status of a node of 7744f2b has this load whether or not its voter is damaged.
+	cluster.Nodes[0].Load = &pb.NodeLoad{ReplicaCount: 1}
 	err := checker.checkOwnReports(t.Context(), cluster, time.Now().Add(time.Hour))
-	knownbugs.ExpectFailure(t, "TOOL-2", err == nil, fmt.Sprint("the check of an undialable node with a damaged replica returned the error ", err))
+	knownbugs.ExpectFailure(t, "TOOL-2", err == nil, fmt.Sprint("the check of an undialable node of 7744f2b returned the error ", err))
 }
