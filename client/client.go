@@ -69,7 +69,7 @@ type Config struct {
 // Stats counts a Client's work since New.
 type Stats struct {
 	// RequestCount counts accepted requests, and AttemptCount the times they
-	// were sent, plus probes for a new leader and queries for routes.
+	// were sent, plus probes of other nodes and queries for routes.
 	RequestCount, AttemptCount uint64
 	// WriteCount and WriteAttemptCount are the part of those that are writes.
 	WriteCount, WriteAttemptCount uint64

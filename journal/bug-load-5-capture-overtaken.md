@@ -27,7 +27,7 @@
 
 The script's load, with its flushes, exceeds its disks, so its writes slow after about 35 s even without a backup. Its backup took 26 s, and 40 s before.
 
-**Tests.** `TestSaveWritesOnlyRowsThatNoFlushHasWritten` and `TestRepeatedExportsCauseNoBacklog` cover the store, and `TestCaptureLinksFlushedRowsInsteadOfCopyingThem`, which fails without the fix, the node. `TestCaptureDoesNotSlowWritesOnSaturatedDisk` is the run on one node. It asserts a duration, so it needs `-assert-durations`.
+**Tests.** `TestSaveWritesOnlyRowsThatNoFlushHasWritten` and `TestRepeatedExportsCauseNoBacklog` cover the store, and `TestCaptureLinksFlushedRowsInsteadOfCopyingThem`, which fails without the fix, the node. `TestCaptureDoesNotSlowWritesOnSaturatedDisk` was the run on one node, and has been [replaced](review-of-changed-tests.md#since-156fcf7).
 
 **Cost.** Each backup adds an early flush and a second checkpoint for each busy shard, on its leader.
 

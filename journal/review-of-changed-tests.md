@@ -3,7 +3,7 @@
 A model that wrote none of the changes read each line removed or changed in the tests, checkers, harnesses and seeded bugs of
 729ebc2, and the lines inserted into their functions, as of 156fcf7. The Spin model is unchanged. Changes that only follow a signature,
 extract a helper or add a check are not listed, nor are those [judged earlier](bug-test-2-weakened-tests.md).
-The repairs below are the reviewer's own, and no second model has checked them.
+The repairs below are the reviewer's own, and [a second model](#since-156fcf7) has checked them.
 
 ## Repaired
 
@@ -45,3 +45,35 @@ Of the 55 [seeded bugs](seeded-bugs.md), 53 were caught. Newer safeguards hid th
 | `TestOnlyOneWaitingCallPollsForConnection`, `TestReportsStoppedPeerAndReconnects` | The same assertions, with races removed from the set-up |
 | `TestBothEndsShareOneConnectionAndLoseNothing` | Weaker in one respect: simultaneous dials may close both connections, up to three times, which breaks no promise. No loss, no reported failure and one final connection are still required |
 | `TestSeedReplaysExactly` | The trace omits one table's name in an error, which Pebble takes from the iteration of a map |
+
+## Since 156fcf7
+
+A second model, which wrote none of the changes, judged those of b01712d and from 156fcf7 through afc3444.
+A verdict that names no run is from reading.
+
+**`TestCaptureDoesNotSlowWritesOnSaturatedDisk` is deleted.** `TestCaptureDoesNotSlowWritesOnSimulatedSaturatedDisk` is as strict.
+It has the same limit, shards, interval and durations, at a sixteenth of each size. It also requires that no write fails, and that the capture ends.
+
+| Build | Seeds that pass | Longest write, ms |
+|---|---|---|
+| Unchanged | 10 of 10 | 97 to 277 |
+| With a random value instead of a repeated byte | 10 of 10 | 123 to 272 |
+| Without LOAD-5's fix, by `capture-copies-memory-tables.patch` | 0 of 10 | 1,068 to 1,270 |
+
+It models the disk scheduler, so no test now times a capture on the real one. Its node has one core, so the limit on small flushes
+is left to `TestConcurrentSmallFlushesHoldLittleOfTheMemory`, which failed with the earlier formula.
+
+| Test | Verdict |
+|---|---|
+| The repairs above | They stand. Each of the three seeded bugs failed its test, and HANG-15's expected failure showed |
+| `TestOnlyOneWaitingCallPollsForConnection` | The same assertions. The client now has a route, so all 100 writes wait in the queue under test |
+| `TestBacklogOfSlowShardStaysInClientAndIsNeverInDoubt` | The same load, timeout and assertions. The clock is frozen only during the submission |
+| `TestNewNamesWhyItCannotConnect` | Stricter: a second case, whose context ends after its deadline |
+| `TestReadLeavesQueueOfSlowFrames` | Forced by LOAD-31. Both assertions remain for five frames, and a read behind three must now stay |
+| `TestLargeWriteDoesNotStopSmallWritesOfQuietShard` | Stricter: more kinds of write, and every outcome. The original also passed |
+| `TestSmallWriteThatLogsLargeRowDoesNotDelayTheNext`, `TestLargeStoredValuesEndFetchesAndEntriesEarly` | Forced by LOAD-30, which makes their writes large ones. The assertions are the same, and `TestLargeExcessOfSmallEntryDoesNotDelayTheNext` covers the earlier path |
+| `TestResumedImportKeepsNextWriteOfEqualValueOnEarlierRelease` | Stricter: four fixed counters, including the one that it drew in one run of 16 |
+| `TestOverloadOfLargeValuesFailsNoSmallWrite`, `TestSlowResponseLinkPausesCutoverBriefly`, `TestLateClientsLeaveCappedRelay` | Former expected failures, with the same loads and limits |
+| `TestEarlierReleaseThatRunsOnTwoCopiesLosesNoWrite` | A former expected failure, with the same fault in three variants |
+| `TestPeerDialOutlastsTheUserTimeout`, `TestReplacesConnectionWhoseFramesAreNotAcknowledged`, `TestSlowLeaderIsReplaced/packet-loss` | As strict where the kernel permits a socket filter. Elsewhere the fault cannot be injected, and they are now skipped |
+| The simulated client | It reports the node's time to its selector, as the real one does |
