@@ -47,6 +47,8 @@ type FileStream struct {
 	table      *sstable.Writer // nil between tables
 	content    *tableBuffer
 	tableCount int
+	// isSourceCompressed is set with the first table.
+	isSourceCompressed bool
 }
 
 // StreamFiles captures the last applied mark and state. It belongs to the writer.
@@ -119,7 +121,14 @@ func (f *FileStream) getTargetFileBytes() int64 {
 func (f *FileStream) getTable() *sstable.Writer {
 	if f.table == nil {
 		f.content = &tableBuffer{data: make([]byte, 0, min(f.estimatedBytes, f.getTargetFileBytes()+2*streamStepBytes))}
-		f.table = sstable.NewWriter(f.content, f.store.engine.shared.Tables.GetWriterOptions())
+		if f.tableCount == 0 {
+			f.isSourceCompressed = f.snapshot.files.MayHaveCompressedTables()
+		}
+		options := f.store.engine.shared.Tables.GetWriterOptions()
+		if f.isSourceCompressed { // The receiver plans its disk space by the size of the source's files.
+			options.Compression = sstable.SnappyCompression
+		}
+		f.table = sstable.NewWriter(f.content, options)
 	}
 	return f.table
 }

@@ -3,11 +3,13 @@ package storage_test
 import (
 	"fmt"
 	"path"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/base/keys"
 	"github.com/finchline/splitkv/internal/base/sim"
@@ -84,4 +86,42 @@ func TestFileStreamOfManyStepsLosesNoRow(t *testing.T) {
 	snapshot.Close()
 	node.WaitForCallback(t, received.Close)
 	node.WaitForCallback(t, store.Close)
+}
+
+func TestFileStreamMatchesItsEstimateAfterContentionEnds(t *testing.T) {
+	for _, isCompressed := range []bool{false, true} {
+		t.Run(fmt.Sprint("compressed=", isCompressed), func(t *testing.T) {
+			runtime := env.NewSystem()
+			defer runtime.Close()
+			var isContended atomic.Bool
+			isContended.Store(isCompressed)
+			engine := storage.NewEngine(storage.Options{
+				FS: vfs.NewMem(), Runtime: runtime, IsDiskContended: isContended.Load, OnFailure: func(err error) { t.Error(err) },
+			})
+			defer engine.Close()
+			store, err := engine.Create(storeDirectory, storage.Mark{}, nil, nil)
+			require.NoError(t, err)
+			defer storagetest.WaitForCallback(store.Close)
+			var rows []byte
+			for row := range 256 {
+				rows = storage.AppendEffect(rows, fmt.Appendf(nil, "d%03d", row), make([]byte, 16<<10), nil)
+			}
+			flushEffects(t, store, rows, 1)
+			isContended.Store(false)
+
+			stream, err := store.StreamFiles(nil)
+			require.NoError(t, err)
+			defer stream.Close()
+			streamedBytes := 0
+			for isLast := false; !isLast; {
+				var files []storage.StreamedFile
+				files, isLast, err = stream.WriteStep()
+				require.NoError(t, err)
+				for _, file := range files {
+					streamedBytes += len(file.Data)
+				}
+			}
+			require.InEpsilon(t, store.EstimateLiveBytes(), streamedBytes, 1.0/8)
+		})
+	}
 }

@@ -87,6 +87,13 @@ func (v *View) Scan(span keys.Span, visit func(key, value []byte) (more bool)) e
 	return scanPebble(v.reader, span, visit)
 }
 
+// MayHaveCompressedTables describes the database's current tables. It may wait for a manifest sync.
+func (v *View) MayHaveCompressedTables() bool {
+	tables := v.db.pebble.Metrics().Table
+	// A table is unknown until Pebble has loaded its statistics, which it never does if Deterministic.
+	return tables.CompressedCountSnappy > 0 || tables.CompressedCountUnknown > 0 && !v.db.Deterministic
+}
+
 // GetReader returns the content for reads that must load no table index.
 func (v *View) GetReader() pebble.Reader { return v.reader }
 
