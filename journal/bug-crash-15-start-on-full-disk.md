@@ -9,3 +9,5 @@
 **Test.** `TestStartOnAFullDiskDeletesOrphansBeforeItOpensStores`.
 
 **Limit.** A node without a free block and without such directories still exits with that error, because no store can open.
+
+**Order of deletion.** A model tester read that this fix deleted a running split's staged children before their manifest, so a crash in between left a manifest with partial stores. By reading, a child without one of its tables or its MANIFEST fails to open, and the split cuts again; no wrong result was shown. A start now deletes the manifest durably first, as the staging itself does. `TestStartOnAFullDiskDeletesTheStagingManifestFirst` checks that.

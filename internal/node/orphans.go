@@ -7,6 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/shard/reshard"
+	"github.com/finchline/splitkv/internal/shard/split"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 )
 
@@ -31,6 +32,17 @@ func (n *Node) removeOrphans(opened []replica.Options) error {
 				claimed[layout.Store(catalog.NameStore(child, 0))] = true
 			}
 		}
+	}
+	// The manifests go first, so that a partial deletion is never resumed.
+	names, err := n.options.FS.List(layout.Splits())
+	slices.Sort(names)
+	for _, name := range names {
+		if directory := n.options.FS.PathJoin(layout.Splits(), name); !claimed[directory] {
+			err = errors.Join(err, split.RemoveManifest(n.options.FS, directory))
+		}
+	}
+	if err != nil {
+		return err
 	}
 	return errors.Join(n.removeUnclaimed(layout.Stores(), claimed), n.removeUnclaimed(layout.Splits(), claimed),
 		n.removeUnclaimed(layout.Snapshots(), nil))

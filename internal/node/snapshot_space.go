@@ -43,7 +43,7 @@ func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
 	shard := offer.Shard.ShardID()
 	if freeBytes < neededBytes {
 		if record != nil {
-			s.spaceRefusals.Store(shard, spaceRefusal{neededBytes, s.shared.Log.Group(shard).LastEntry()})
+			s.spaceRefusals.Store(shard, spaceRefusal{neededBytes, int64(offer.EstimatedBytes), s.shared.Log.Group(shard).LastEntry()})
 		}
 		return errors.New(s.describeSpaceShortage(neededBytes, freeBytes))
 	}
@@ -53,8 +53,17 @@ func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
 
 // spaceRefusal describes the last offer for a replica, whose log ended at lastEntry.
 type spaceRefusal struct {
-	neededBytes int64
-	lastEntry   ids.EntryID
+	neededBytes    int64
+	estimatedBytes int64
+	lastEntry      ids.EntryID
+}
+
+// findSpaceRefusal returns the last refusal for record, unless its log has changed since.
+func (s *replicaSet) findSpaceRefusal(record *statepb.Catalog) (_ spaceRefusal, isFound bool) {
+	shard := record.Shard.ShardID()
+	stored, _ := s.spaceRefusals.Load(shard)
+	refusal, isFound := stored.(spaceRefusal)
+	return refusal, isFound && !isTombstone(record) && s.shared.Log.Group(shard).LastEntry() == refusal.lastEntry
 }
 
 func (s *replicaSet) describeSpaceShortage(neededBytes, freeBytes int64) string {
@@ -64,10 +73,9 @@ func (s *replicaSet) describeSpaceShortage(neededBytes, freeBytes int64) string 
 // appendSpaceRefusal extends reason, which may be empty, if the replica has refused
 // a snapshot, and has since got neither the space for it nor an entry.
 func (s *replicaSet) appendSpaceRefusal(reason string, record *statepb.Catalog) string {
-	stored, _ := s.spaceRefusals.Load(record.Shard.ShardID())
-	refusal, hasRefused := stored.(spaceRefusal)
+	refusal, hasRefused := s.findSpaceRefusal(record)
 	freeBytes := s.node.diskFreeBytes.Load()
-	if !hasRefused || isTombstone(record) || freeBytes >= refusal.neededBytes || s.shared.Log.Group(record.Shard.ShardID()).LastEntry() != refusal.lastEntry {
+	if !hasRefused || freeBytes >= refusal.neededBytes {
 		return reason
 	}
 	return strings.TrimPrefix(reason+"; "+s.describeSpaceShortage(refusal.neededBytes, freeBytes), "; ")
@@ -86,19 +94,58 @@ func (s *replicaSet) planReplacement(record *statepb.Catalog, offer *peerpb.Snap
 		return minBytes
 	}
 	oldBytes := sumFileSizes(s.listStoreFiles(record))
-	if record.GetState() != statepb.Catalog_STATE_DAMAGED {
-		// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
-		isSmaller := isWorthReclaiming(oldBytes-newBytes, oldBytes)
-		if usefulBytes := appendBytes + max(newBytes-oldBytes, 0); !isSmaller && freeBytes < usefulBytes {
-			return usefulBytes
+	// Unless it is clearly smaller than the store, the snapshot must leave space for the entries that follow it.
+	getUsefulBytes := func(storeBytes, snapshotBytes int64) int64 {
+		if record.GetState() == statepb.Catalog_STATE_DAMAGED || isWorthReclaiming(storeBytes-snapshotBytes, storeBytes) {
+			return 0
 		}
+		return appendBytes + max(snapshotBytes-storeBytes, 0)
+	}
+	if usefulBytes := getUsefulBytes(oldBytes, newBytes); freeBytes < usefulBytes {
+		return usefulBytes
+	}
+	fitsAfterDiscard := func(includesSiblings bool) bool {
+		freedBytes, siblingBytes := s.measureDiscard(record, includesSiblings)
+		return freeBytes >= getUsefulBytes(freedBytes, newBytes+siblingBytes) && freeBytes+freedBytes >= minBytes+siblingBytes
 	}
 	// The estimate needs no margin. Either the snapshot is clearly smaller than the store, or
 	// the disk is not exhausted, and the offer means that the log cannot make the store current.
-	if freeBytes < minBytes && freeBytes+oldBytes >= minBytes {
+	if freeBytes < minBytes && freeBytes+oldBytes >= minBytes && (fitsAfterDiscard(false) || fitsAfterDiscard(true)) {
 		s.requestDiscard(record, offer)
 	}
 	return minBytes
+}
+
+// measureDiscard returns the space that the deletion of record's store frees, which excludes tables that other stores link.
+// With includesSiblings, those stores count as deleted too if they wait for snapshots, whose total size is siblingBytes.
+func (s *replicaSet) measureDiscard(record *statepb.Catalog, includesSiblings bool) (freedBytes, siblingBytes int64) {
+	ownFiles := s.listStoreFiles(record)
+	freedFiles, retainedFiles := map[storeFile]bool{}, map[storeFile]bool{}
+	maps.Copy(freedFiles, ownFiles)
+	for _, shard := range s.shared.Catalog.Shards() {
+		other := s.shared.Catalog.Get(shard)
+		if shard == record.Shard.ShardID() || other.IsFrozen() { // A parent is deleted once its children release it.
+			continue
+		}
+		files := s.listStoreFiles(other)
+		if refusal, isWaiting := s.findSpaceRefusal(other); includesSiblings && isWaiting && hasSharedTable(files, ownFiles) {
+			maps.Copy(freedFiles, files)
+			siblingBytes += refusal.estimatedBytes
+		} else {
+			maps.Copy(retainedFiles, files)
+		}
+	}
+	maps.DeleteFunc(freedFiles, func(file storeFile, _ bool) bool { return retainedFiles[file] })
+	return sumFileSizes(freedFiles), siblingBytes
+}
+
+func hasSharedTable(files, otherFiles map[storeFile]bool) bool {
+	for file := range files {
+		if otherFiles[file] && strings.HasSuffix(file.name, ".sst") {
+			return true
+		}
+	}
+	return false
 }
 
 // storeFile is equal for the hard links of a cut, which keeps the names of the parent's files.

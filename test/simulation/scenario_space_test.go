@@ -165,3 +165,59 @@ func TestStartOnAFullDiskDeletesOrphansBeforeItOpensStores(t *testing.T) {
 		s.requireValue(leftKey, "1")
 	})
 }
+
+func TestStartOnAFullDiskDeletesTheStagingManifestFirst(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		split, releaseSplit := s.prepareSplit()
+		defer releaseSplit()
+		manifestPath := scenarioLayout.Split(ids.SplitID(split.Id)) + "/manifest"
+		hasManifest := func() bool {
+			_, err := s.follower.Disk.Stat(manifestPath)
+			return err == nil
+		}
+		s.WaitUntil("the follower has cut", hasManifest)
+		s.follower.Kill()
+		var hasRemovedStore, hadManifest bool
+		s.follower.setAccessHook(func(operation, name string) error {
+			if operation == "remove" && strings.HasPrefix(name, scenarioLayout.Stores()) && !hasRemovedStore {
+				hasRemovedStore, hadManifest = true, hasManifest()
+			}
+			return nil
+		})
+		defer s.follower.FillDisk(8 << 20)()
+		s.follower.Start()
+		s.WaitUntil("a staged child is deleted", func() bool { return hasRemovedStore })
+		s.False(hadManifest)
+	})
+}
+
+func TestSharedFilesAreReclaimableOnlyIfEachSiblingNeedsASnapshot(t *testing.T) {
+	keysByName := map[string][]string{"one child": {leftKey}, "both children": {leftKey, rightKey}}
+	runScenarios(t, keysByName, func(s *scenario, writtenKeys []string) {
+		for index := range largeRowCount / 2 {
+			for _, key := range []string{leftKey, rightKey} {
+				s.put(fmt.Sprint(key, index), strings.Repeat("x", largeRowBytes))
+			}
+		}
+		s.executeCommandThrough(s.leader, s.newAbort(s.beginSlowCopy(1))) // flushes both children's rows to the same tables
+		split := s.Split(splitKey, pb.Cut_CUT_LINK)
+		s.waitForParentDeletion(s.Machines...)
+		s.transferLeader(split.LeftId, s.leader)
+		s.transferLeader(split.RightId, s.leader)
+		defer s.follower.FillDisk(768 << 10)()
+		s.RunFor(time.Second)
+		for _, key := range writtenKeys {
+			s.put(key, "1")
+			for index := 4; index < largeRowCount/2; index++ {
+				s.executeThrough(s.leader, newDelete(fmt.Sprint(key, index)))
+			}
+		}
+		s.RunFor(40 * time.Second)
+		expectedStoreCount := 2 - len(writtenKeys)
+		s.Len(s.listStores(s.follower, split.LeftId), expectedStoreCount)
+		s.Len(s.listStores(s.follower, split.RightId), expectedStoreCount)
+	}, withNodeOptions(func(options *node.Options) {
+		withSmallReserve(options)
+		options.Storage.TableBytes = 16 << 20
+	}))
+}

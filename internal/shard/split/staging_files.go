@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io/fs"
 	"strings"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -97,6 +98,18 @@ func (s *Staging) removeDurably(path string) error {
 		return err
 	}
 	return diskio.SyncDirectory(s.options.FS, s.options.FS.PathDir(path))
+}
+
+// RemoveManifest durably prevents a resume of the staging in directory, which no Staging may be using.
+func RemoveManifest(fileSystem vfs.FS, directory string) error {
+	err := fileSystem.Remove(fileSystem.PathJoin(directory, manifestName))
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return diskio.SyncDirectory(fileSystem, directory)
 }
 
 // removeFiles deletes the scratch directory and the children that are not
