@@ -289,10 +289,11 @@ func (s *Selector) hasLeaderChanged(call *Call) bool {
 }
 
 // hasNodeBeenElected reports whether the attempt's node has become the leader
-// since the attempt was sent, and so failed only to forward it.
+// since the attempt was sent, and so failed only to forward it. A higher term of the same
+// leader is no evidence: it may predate the attempt, and a child's first route has term 0.
 func (s *Selector) hasNodeBeenElected(call *Call) bool {
 	route := s.findRoute(call)
-	return route.GetTerm() > call.route.GetTerm() && s.getLeader(route) == call.Node
+	return route.GetTerm() > call.route.GetTerm() && s.getLeader(route) == call.Node && s.getLeader(call.route) != call.Node
 }
 
 // chooseForProbe returns the leader if the suspect only stood in for it, and

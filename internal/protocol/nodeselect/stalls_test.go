@@ -65,6 +65,30 @@ func TestTimedOutAttemptAvoidsItsRelayAndItsLeaderAcrossSplit(t *testing.T) {
 	}
 }
 
+func TestRetryReturnsOnlyToNodeElectedDuringAttempt(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstLeader, firstTerm uint64
+		expectedNode           int
+	}{
+		"child's first route":     {firstLeader: 1, firstTerm: 0, expectedNode: 2},
+		"same leader's old term":  {firstLeader: 1, firstTerm: 1, expectedNode: 2},
+		"forwarder became leader": {firstLeader: 3, firstTerm: 1, expectedNode: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, route := newFixture(1, 1, 2), newRoute(3, 2, "", "", 1, 2, 3)
+			route.LeaderNodeId, route.Term = test.firstLeader, test.firstTerm
+			f.LearnRoute(route)
+			call := f.send("a")
+			require.EqualValues(t, 1, parseID(call.Node))
+
+			route.LeaderNodeId, route.Term = 1, 2
+			require.True(t, f.LearnRoute(route))
+			f.RecordRetry(call, true, f.now)
+			require.EqualValues(t, test.expectedNode, parseID(f.attempt(call).Node))
+		})
+	}
+}
+
 func TestOnlyProbesThatFindNoFailureSpendBudget(t *testing.T) {
 	const shardCount = 100
 	for nextLeader, expectedCount := range map[uint64]int{1: 10, 2: shardCount} {
