@@ -47,6 +47,8 @@ type sendState struct {
 	isCongested bool
 	// peakBytes is the most that the link has carried in one check interval since isCongested was set.
 	peakBytes uint64
+	// recentBytes is a moving average over those intervals.
+	recentBytes uint64
 	// isConfirming lasts from a first probe's success until NewLinkProbe, or the end of the backlog.
 	isConfirming bool
 }
@@ -75,6 +77,9 @@ func (s *Selector) RecordSendSample(node *Node, sample SendSample, now time.Dura
 	intervalBytes = uint64(max(sample.getDeliveredBytes()-previous.sample.getDeliveredBytes(), 0) / intervalCount)
 	node.send.isCongested, node.send.peakBytes = sample.IsLinkLimited, max(previous.peakBytes, intervalBytes)
 	node.send.isConfirming = previous.isConfirming
+	if node.send.recentBytes = intervalBytes; previous.peakBytes > 0 {
+		node.send.recentBytes = (previous.recentBytes + intervalBytes) / 2
+	}
 	return true, intervalBytes
 }
 
@@ -96,7 +101,7 @@ func (s *Selector) isCheapToRepeat(call *Call, now time.Duration) bool {
 func (s *Selector) isWaitingForLink(call *Call, now time.Duration) bool {
 	send, timeout := &call.Node.send, busyTimeoutFactor*s.options.AttemptTimeout
 	return call.relayed == nil && send.isCongested && call.Node.link.probeCount > 0 && now-call.SentAt < 2*timeout &&
-		send.peakBytes >= minLinkProbeBytes && send.sample.BacklogBytes <= send.peakBytes*uint64(timeout/s.GetCheckInterval())
+		send.recentBytes >= minLinkProbeBytes && send.sample.BacklogBytes <= send.recentBytes*uint64(timeout/s.GetCheckInterval())
 }
 
 // claimLinkFailover spends the budget, because the attempt may have crossed the link, or may yet.

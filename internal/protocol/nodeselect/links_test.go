@@ -105,3 +105,17 @@ func TestAttemptWaitsOnlyForBacklogThatDrains(t *testing.T) {
 		require.Equal(t, expectedAge, f.now-call.SentAt)
 	}
 }
+
+func TestAttemptLeavesBacklogThatStopsDraining(t *testing.T) {
+	f := newDirectFixture()
+	call, sample := f.send("a"), SendSample{BacklogBytes: 8 * linkIntervalBytes, IsLinkLimited: true}
+	for f.checkLater(call) != Abandon {
+		if f.now-call.SentAt < time.Second {
+			sample.AcknowledgedBytes += linkIntervalBytes
+		} else {
+			sample.AcknowledgedBytes += linkIntervalBytes / 16
+		}
+		f.RecordSendSample(call.Node, sample, f.now)
+	}
+	require.LessOrEqual(t, f.now-call.SentAt, 2*time.Second)
+}
