@@ -13,3 +13,7 @@
 **Still open.** A node of 729ebc2 that was unreachable, or that joins or is rolled back within the 10 minutes, still answers *unknown*: `TestKnownBugEarlierReleaseThatAppearsLaterCannotReplaySharedValue`. Only a new cluster version can exclude such a node. Waiting for unreachable nodes would bring LOAD-22 back in every outage. Waiting only for those that are not registered as upgraded would cover the return, but not the join or the rollback, and one dead node of 729ebc2 would bring LOAD-22 back until an operator removed it.
 
 **A related lead of that tester.** A caller's idempotency key could equal a value row's, if it was computed from the record's key, version and value. In a unit test, the value row replaced that caller's row, whose retry was then rejected; other keys still replayed. `Validate` now refuses the prefix, as its case "reserved idempotency key" shows.
+
+## A rollback that the registry shows (open)
+
+The model tester of 7a5c875 found that it widened this bug. A node without replicas was rolled back to 729ebc2, and later got the shard. In 2 of 3 runs, 52 or 53 of 200 replays ended as unknown, against none before that commit. `mayRunEarlierRelease` follows the record when it turns true, but not when it turns false. Following both changes should fix it, and has not been tried. `TestKnownBugReleaseCheckerIgnoresRegisteredRollback` shows it.

@@ -33,6 +33,17 @@ At 4d4ddd0, flushes are also cut into key ranges (HANG-1). These runs have 60,00
 
 The host was contended during the first run of each.
 
+At dfccc09, with the first command and `--duration 10s`. No request failed, and every answer was right.
+
+| Writes/s, cut | Commit | p50, ms | p99, ms | CPU for a write, us | Pause at the split, ms |
+|---|---|---|---|---|---|
+| 60,000, link | 729ebc2 | 2.8, 2.6, 2.5 | 5.9, 6.4, 6.8 | 139, 131, 129 | 5, 8, 6 |
+| 60,000, link | dfccc09 | 3.6, 3.6, 3.6 | 8.1, 7.6, 8.6 | 122, 119, 121 | 8, 6, 6 |
+| 60,000, copy | 729ebc2 | 3.0, 3.0, 2.9 | 6.2, 5.9, 5.8 | 125, 119, 118 | 8, 6, 7 |
+| 60,000, copy | dfccc09 | 4.0, 3.8, 3.9 | 7.7, 7.8, 7.2 | 108, 105, 105 | 8, 8, 8 |
+| 400,000, link | 729ebc2 | 8.3, 8.1, 8.2 | 16.8, 15.2, 15.6 | 18.4, 14.6, 15.0 | 13, 10, 7 |
+| 400,000, link | dfccc09 | 9.1, 9.2, 9.2 | 15.8, 17.3, 16.5 | 17.1, 16.7, 16.6 | 11, 9, 8 |
+
 ## A record with wrong clocks and faults together
 
 A model tester's checker, which has no exception for a wrong clock beside an unreachable voter, reported 228 violations in one run of 100 s; their details were not kept. A repeat at 2668d46 reported 83, and printed 10. Each of those was a late expiry or a TTL that counted from the fast clock, while one clock was wrong and another node was killed or having its connections reset. docs/guarantees.md allows that. The other 73 were not traced.

@@ -9,6 +9,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func newReleaseChecker(p *trackerPair, record *pb.Node) *ReleaseChecker {
@@ -100,4 +101,16 @@ func TestReleaseCheckerUsesLaterOfRecordAndReply(t *testing.T) {
 	record.RestoresConflictValues = true
 	p.tick()
 	require.True(t, checker.IsClusterUpgraded(), "the node was upgraded and stopped between two pings")
+}
+
+func TestKnownBugReleaseCheckerIgnoresRegisteredRollback(t *testing.T) {
+	p, _ := newCheckerWithSilentNode()
+	record := &pb.Node{Id: 2, RestoresConflictValues: true}
+	checker := newReleaseChecker(p, record)
+	require.True(t, checker.IsClusterUpgraded())
+	record.RestoresConflictValues = false
+	for range pingInterval / testTick {
+		p.tick()
+	}
+	knownbugs.ExpectFailure(t, "LOAD-26", checker.IsClusterUpgraded(), "a node counts as upgraded although the registry shows its rollback")
 }
