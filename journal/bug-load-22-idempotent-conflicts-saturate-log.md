@@ -21,3 +21,5 @@ While a node that shares no shard was down, sharing started 2.5 s late. Since [L
 **Tests.** `TestSilentNodeDoesNotDelaySharingOfValues`, `TestReleaseCheckerDoesNotWaitForDeadNode`, `TestReleaseCheckerUsesLaterOfRecordAndReply`. In the simulation, 500 conflicts beside a silent node logged 17.2 MB without the record. With it they log 1.8 to 2.1 MB over ten seeds, against 1.8 to 2.2 MB beside a live node. That range includes the limit of an eighth of the values, because of the first burst of 1 MiB, so the new test sends 700. It was not measured on real processes.
 
 **Cost.** Two bytes in each node's record, and no periodic message. If the registry lags behind a rollback, values are shared until that node's first reply.
+
+**Still open.** Beside a silent node that shares no shard, and that the registry marks neither upgraded nor dead, the first 2.5 s of conflicts log every value: `TestKnownBugSilentNodeOfUnknownReleaseDelaysValueSharing`. Two fixes were rejected by reasoning. Without the wait, a live node of 729ebc2 would meet shared values, which is LOAD-26. Pinging such nodes before any conflict would make every upgraded node ping every other one throughout an upgrade.

@@ -14,6 +14,12 @@
 
 **A related lead of that tester.** A caller's idempotency key could equal a value row's, if it was computed from the record's key, version and value. In a unit test, the value row replaced that caller's row, whose retry was then rejected; other keys still replayed. `Validate` now refuses the prefix, as its case "reserved idempotency key" shows.
 
-## A rollback that the registry shows (open)
+## A rollback that the registry shows
 
-The model tester of 7a5c875 found that it widened this bug. A node without replicas was rolled back to 729ebc2, and later got the shard. In 2 of 3 runs, 52 or 53 of 200 replays ended as unknown, against none before that commit. `mayRunEarlierRelease` follows the record when it turns true, but not when it turns false. Following both changes should fix it, and has not been tried. `TestKnownBugReleaseCheckerIgnoresRegisteredRollback` shows it.
+The model tester of 7a5c875 found that it widened this bug. A node without replicas was rolled back to 729ebc2, and later got the shard. In 2 of 3 runs, 52 or 53 of 200 replays ended as unknown, against none before that commit. `mayRunEarlierRelease` followed the record when it turned true, but not when it turned false, so the node counted as upgraded until its first reply.
+
+**Fix.** Each change of the record resets what the check knows of the node, and its reply timeout.
+
+**Tests.** `TestReleaseCheckerFollowsRegisteredRollback` and `TestRegisteredRollbackRestartsReplyTimeout` fail without it. The tester's `rollback-shares-values.sh` failed 3 of 3 runs before, and passes 3 of 3.
+
+**Cost.** A node that is rolled back and then falls silent delays the sharing once more, by 2.5 s.

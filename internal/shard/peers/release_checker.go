@@ -63,15 +63,11 @@ func (c *ReleaseChecker) IsClusterUpgraded() bool {
 
 func (c *ReleaseChecker) mayRunEarlierRelease(record *pb.Node, now time.Duration) bool {
 	id := ids.NodeID(record.Id)
-	if c.nodes[id] == nil {
-		c.nodes[id] = &nodeRelease{replyDeadline: now + silenceTimeout}
+	// Only a change of the record supersedes a reply, because the registry may lag behind a rollback.
+	if isUpgraded := record.RestoresConflictValues; c.nodes[id] == nil || c.nodes[id].isRegisteredAsUpgraded != isUpgraded {
+		c.nodes[id] = &nodeRelease{isUpgraded: isUpgraded, isRegisteredAsUpgraded: isUpgraded, replyDeadline: now + silenceTimeout}
 	}
 	node, t := c.nodes[id], c.Tracker
-	// Only a change of the record supersedes a reply, because the registry may lag behind a rollback.
-	if record.RestoresConflictValues && !node.isRegisteredAsUpgraded {
-		node.isUpgraded = true
-	}
-	node.isRegisteredAsUpgraded = record.RestoresConflictValues
 	isDead := c.IsNodeDead(id)
 	t.mu.Lock()
 	defer t.unlock()

@@ -103,7 +103,7 @@ func TestReleaseCheckerUsesLaterOfRecordAndReply(t *testing.T) {
 	require.True(t, checker.IsClusterUpgraded(), "the node was upgraded and stopped between two pings")
 }
 
-func TestKnownBugReleaseCheckerIgnoresRegisteredRollback(t *testing.T) {
+func TestReleaseCheckerFollowsRegisteredRollback(t *testing.T) {
 	p, _ := newCheckerWithSilentNode()
 	record := &pb.Node{Id: 2, RestoresConflictValues: true}
 	checker := newReleaseChecker(p, record)
@@ -112,5 +112,26 @@ func TestKnownBugReleaseCheckerIgnoresRegisteredRollback(t *testing.T) {
 	for range pingInterval / testTick {
 		p.tick()
 	}
-	knownbugs.ExpectFailure(t, "LOAD-26", checker.IsClusterUpgraded(), "a node counts as upgraded although the registry shows its rollback")
+	require.False(t, checker.IsClusterUpgraded())
+}
+
+func TestRegisteredRollbackRestartsReplyTimeout(t *testing.T) {
+	p, _ := newCheckerWithSilentNode()
+	record := &pb.Node{Id: 2}
+	checker := newReleaseChecker(p, record)
+	for _, isUpgraded := range []bool{true, false} {
+		record.RestoresConflictValues = isUpgraded
+		for elapsed := time.Duration(0); elapsed < 2*silenceTimeout; elapsed += testTick {
+			p.tick()
+			require.Equal(t, isUpgraded || elapsed >= silenceTimeout, checker.IsClusterUpgraded(), "isUpgraded %t, after %v", isUpgraded, elapsed)
+		}
+	}
+}
+
+func TestKnownBugSilentNodeOfUnknownReleaseDelaysValueSharing(t *testing.T) {
+	p, checker := newCheckerWithSilentNode()
+	for range 2 * silenceTimeout / testTick {
+		p.tick()
+	}
+	knownbugs.ExpectFailure(t, "LOAD-22", !checker.IsClusterUpgraded(), "the first check waits for a node that has been down for longer than silenceTimeout")
 }
