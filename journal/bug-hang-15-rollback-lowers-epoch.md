@@ -27,6 +27,13 @@ its peer, or hears from it before the third voter fails.
 **What remains.** `TestKnownBugUncorrectedEpochOfShardMemberStopsRepair`: the two share a shard, but exchange no message from
 the move that joined them until the third voter has failed. The shards then wait for that voter. This was the original
 expected failure. The fix had dropped it, and [a model's review](review-of-changed-tests.md) restored it. It has not been shown on real processes.
-Resetting a member's epoch too was not tried: it may be the only evidence against an old copy.
+
+**Tried, and removed.** Resetting a member's epoch from 729ebc2 too. The expected failure then passed, but an acknowledged write was lost:
+a voter that had missed the write restarted, dropped the epoch of a peer's newer copy, and formed a majority with the old one.
+The shard committed index 6 in terms 2 and 3. `TestEpochThatEarlierReleaseStoredRefusesOldCopyOfMember` now checks that.
+In both histories the node holds an entry of 729ebc2 above the epoch that its peer announces, so no local rule can separate them.
+
+**Rejected, by reasoning.** Recovering only the shards that the two nodes share. The epoch belongs to the whole disk, so the higher one
+would also end the refusals that protect its other shards.
 
 **Cost.** Nine bytes in the identity, and two for each peer.

@@ -360,7 +360,14 @@ func (n *Node) describeUncountedVoter(shard *pb.Shard) string {
 			continue
 		}
 		if rollback := n.peerEpochs.getRollback(peer); rollback == nil || rollback.isBlocking(n.shared.Catalog, shard.ShardID()) {
-			return fmt.Sprintf("node %d counts node %d, which may run an earlier release, once the other voters have answered", n.shared.NodeID, peer)
+			var otherVoters []ids.NodeID
+			for _, other := range shard.Replicas {
+				if other.IsVoter() && other != member && other.NodeID() != n.shared.NodeID {
+					otherVoters = append(otherVoters, other.NodeID())
+				}
+			}
+			return fmt.Sprintf("node %d counts node %d, which may run an earlier release, once the other voters %v have heard from it and answered",
+				n.shared.NodeID, peer, otherVoters)
 		}
 	}
 	return ""

@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/test/knownbugs"
 )
 
@@ -28,6 +30,10 @@ func TestKnownBugRestartOfEarlierReleaseBesideBrokenLinkIsNotCounted(t *testing.
 	s.expectOutageBesideBrokenLink(t, s.other, s.follower, func() {
 		s.other.Kill()
 		s.other.Start()
+		s.RunFor(time.Second)
+		s.other.Call(func(n *node.Node) { n.ConfirmDisk() }) // 7744f2b needs only the leader's reply.
+		s.RunFor(time.Second)
+		s.Contains(s.findUnavailableReason(s.leader, s.parentID), fmt.Sprintf("once the other voters [%d] have heard from it", s.follower.ID))
 	})
 }
 

@@ -20,6 +20,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/adminclient"
 	"github.com/finchline/splitkv/internal/protocol/enumname"
+	"github.com/finchline/splitkv/internal/shard/recovery"
 )
 
 // maxListedShards bounds the unavailable shards that a text status names.
@@ -37,7 +38,7 @@ func newClusterStatusCommand(options *globalOptions) *cobra.Command {
 				return err
 			}
 			if err := options.printResult(command, cluster, func(output io.Writer) {
-				printCluster(output, cluster)
+				printCluster(output, cluster, listDegradationCauses(command.Context(), admin, cluster, causeQueryTimeout))
 			}); err != nil {
 				return err
 			}
@@ -71,6 +72,9 @@ func getClusterStatus(
 		reason := adminclient.DescribeUnavailability(cluster)
 		if reason == "" && cluster.DegradedShardCount > 0 {
 			reason = fmt.Sprintf("shards with a voter that is missing, down or catching up: %d", cluster.DegradedShardCount)
+			for _, cause := range listDegradationCauses(command.Context(), admin, cluster, causeQueryTimeout) {
+				reason += "; " + cause
+			}
 		}
 		if reason == "" && float64(cluster.ShardStatusAgeSeconds) > elapsed.Seconds() {
 			reason = "some shards' reports may predate this command"
@@ -86,6 +90,35 @@ func getClusterStatus(
 		return reason == "", nil
 	})
 	return cluster, err
+}
+
+// A status asks at most maxCauseQueries nodes why shards are degraded, within causeQueryTimeout in total.
+const (
+	maxCauseQueries   = 3
+	causeQueryTimeout = time.Second
+)
+
+// listDegradationCauses describes one unavailable replica of each live node that has reported any, and that answers within timeout.
+func listDegradationCauses(ctx context.Context, admin *adminclient.Client, cluster *pb.GetClusterResponse, timeout time.Duration) (causes []string) {
+	if cluster.DegradedShardCount == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	nodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node *pb.NodeStatus) bool {
+		return !node.Live || len(node.Load.GetUnavailableReplicaShardIds()) == 0
+	})
+	for _, node := range nodes[:min(len(nodes), maxCauseQueries)] {
+		// The status is valid without a cause.
+		_ = connectToNode(ctx, admin, node.Node, func(_, _ *adminclient.Client, description *pb.GetNodeResponse) error {
+			if replicas := description.UnavailableReplicas; len(replicas) > 0 {
+				reason, _ := recovery.CutAdvice(replicas[0].UnavailableReason) // A shard that serves needs no confirm-disk.
+				causes = append(causes, fmt.Sprintf("shard %d on node %d: %s", replicas[0].Route.GetShard().GetId(), node.Node.Id, reason))
+			}
+			return nil
+		})
+	}
+	return causes
 }
 
 // failureDetectionDelay exceeds the time for which a leader, or the directory, counts a silent node as live.
@@ -146,7 +179,7 @@ func (c *voterChecker) checkOwnReports(ctx context.Context, cluster *pb.GetClust
 	return queries.Wait()
 }
 
-func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
+func printCluster(output io.Writer, cluster *pb.GetClusterResponse, degradationCauses []string) {
 	systemState, automation := fmt.Sprintf("led by node %d", cluster.SystemLeaderNodeId), "on"
 	if cluster.SystemLeaderNodeId == 0 {
 		systemState = "unavailable; the nodes below are from a cache"
@@ -157,6 +190,9 @@ func printCluster(output io.Writer, cluster *pb.GetClusterResponse) {
 	printRow(output, "Cluster:", cluster.ClusterId)
 	printRow(output, "Shards:", formatShardCounts(cluster))
 	printRow(output, "Degraded:", fmt.Sprintf("%d with a voter that is missing, down or catching up", cluster.DegradedShardCount))
+	for _, cause := range degradationCauses {
+		printRow(output, "Replica:", cause)
+	}
 	if cluster.ShardStatusAgeSeconds > 0 {
 		printRow(output, "Reports:", fmt.Sprintf("at most %.1f s old", cluster.ShardStatusAgeSeconds))
 	}

@@ -18,14 +18,15 @@ import (
 // fakeAdminNode is node 1 of clusterID, or in no cluster if that is empty. It reaches no other node.
 type fakeAdminNode struct {
 	pb.UnimplementedAdminServer
-	clusterID string
+	clusterID           string
+	unavailableReplicas []*pb.ShardStatus
 }
 
 func (n fakeAdminNode) GetNode(_ context.Context, request *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	if request.NodeId != 0 {
 		return nil, status.Errorf(codes.Unavailable, "node %d did not describe itself", request.NodeId)
 	}
-	return &pb.GetNodeResponse{ClusterId: n.clusterID, Node: &pb.Node{Id: 1}}, nil
+	return &pb.GetNodeResponse{ClusterId: n.clusterID, Node: &pb.Node{Id: 1}, UnavailableReplicas: n.unavailableReplicas}, nil
 }
 
 // ListShards gives node 2 a voter of shard 2 and a learner of shard 3. Shard 4 has no replica there, and no other shard exists.
@@ -40,11 +41,11 @@ func (fakeAdminNode) ListShards(_ context.Context, request *pb.ListShardsRequest
 	return &pb.ListShardsResponse{Shards: []*pb.ShardStatus{{Route: &pb.Route{Shard: shard}}}}, nil
 }
 
-func startFakeAdminNode(t *testing.T, clusterID string) (address string) {
+func startFakeAdminNode(t *testing.T, clusterID string, unavailableReplicas ...*pb.ShardStatus) (address string) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := grpc.NewServer()
-	pb.RegisterAdminServer(server, fakeAdminNode{clusterID: clusterID})
+	pb.RegisterAdminServer(server, fakeAdminNode{clusterID: clusterID, unavailableReplicas: unavailableReplicas})
 	go func() { _ = server.Serve(listener) }() // It fails only after Stop.
 	t.Cleanup(server.Stop)
 	return listener.Addr().String()
@@ -84,4 +85,18 @@ func TestStatusWaitNeedsLaterStatusForSilentNode(t *testing.T) {
 	checker, cluster := newClusterWithSilentNode(t)
 	require.ErrorContains(t, checker.checkOwnReports(t.Context(), cluster, time.Now()), "node 2 does not answer")
 	require.NoError(t, checker.checkOwnReports(t.Context(), cluster, time.Now().Add(failureDetectionDelay)))
+}
+
+func TestStatusNamesCauseOfDegradedShard(t *testing.T) {
+	const cause = "the disk of node 1 may be out of date, and nodes [2] have not answered"
+	address := startFakeAdminNode(t, "cluster", &pb.ShardStatus{
+		Route: &pb.Route{Shard: &pb.Shard{Id: 4}}, UnavailableReason: cause + "; if they are permanently lost, run 'splitkv node confirm-disk'",
+	})
+	admin, node := newAdminClient(t, address), &pb.NodeStatus{Node: &pb.Node{Id: 1, Address: address}, Live: true}
+	cluster := &pb.GetClusterResponse{DegradedShardCount: 1, Nodes: []*pb.NodeStatus{node}}
+	require.Empty(t, listDegradationCauses(t.Context(), admin, cluster, time.Minute), "the node has reported no unavailable replica")
+	node.Load = &pb.NodeLoad{UnavailableReplicaShardIds: []uint64{4}}
+	require.Equal(t, []string{"shard 4 on node 1: " + cause}, listDegradationCauses(t.Context(), admin, cluster, time.Minute))
+	cluster.DegradedShardCount = 0
+	require.Empty(t, listDegradationCauses(t.Context(), admin, cluster, time.Minute), "no shard is degraded")
 }
