@@ -24,3 +24,5 @@ An earlier run without a throttle, at 20,000/s on three shared cores, failed no 
 Retries also outlast a kill, so it requires that another node leads before each process exits.
 `TestMildOverloadFailsOnlyItsExcessAndEnds` offers a frozen cluster 1.2 times its capacity: it serves over 90% of that capacity, and
 no write fails or is slow from 3 s after the overload. The simulated client has no limit on requests in flight, so some of its writes can end unknown.
+
+**An attempt at a failing test** stopped the leader of a simulated cluster at 85% of a leader's CPU capacity, with 100 writes/s, and charged its successor 40% more. The successor still led after 60 s, and writes still took over 300 ms, but none had failed. Without the extra cost, none was slow. The test was not kept.

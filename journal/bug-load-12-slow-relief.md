@@ -19,3 +19,5 @@ shared cores it was plain overload: of 365,889 failures, the driver never sent 3
 No fix was made. Faster relief would shorten the overload.
 
 **Test.** `TestReliefOfMildOverloadFailsNoWrite` is the second row.
+
+`TestKnownBugReliefOfMildOverloadFailsWrite` is the third row, and needs `-relief-seeds 20`. It stops at the first failed write, which was a rejection in seed 4.

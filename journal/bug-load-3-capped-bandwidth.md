@@ -54,4 +54,6 @@ A client that recorded every attempt ran the same workload on three cores, with 
 
 With both changes, 3 of 14 exceeded 2 s, up to 2,402 ms, which is too few runs to show a gain. In the worst, a second node had called itself slow. With 200 clients, 5,000 writes a second and 500 kbit/s, none of 12 exceeded 2 s, before or after.
 
-`TestLateClientsLeaveCappedRelay` models the second cause, with a relay whose responses queue and clients that read 300 ms late. Its longest write took 2.07 s before the client measured the delay of responses, and is now within 2 s. The real workload has not been measured since.
+`TestLateClientsLeaveCappedRelay` models the second cause, with a relay whose responses queue and clients that read 300 ms late. Its longest write took 2.07 s before the client measured the delay of responses, and is now within 2 s.
+
+**The real workload still misses.** At 0e72d37, on three cores, `pause/relay-retried-after-timeout.sh` with `FAULTS=limit1mbit:L` exceeded 2 s in 3 of 24 cutovers: 2,251, 2,771 and 2,791 ms, for 2, 24 and 4 of the 400 clients. No write failed, and in those three no child went a second without an applied write. The worst two writes began 0.6 and 3.5 s after the cap. They were not traced, and no test in this repository shows the case.

@@ -32,6 +32,32 @@ With only the first fix:
 
 Two of those 400 failed because the test was wrong. It compared the light load's goodput with 85% of the nominal 90 writes/s, but its random arrivals had offered only 76 and 73, all of which were served. It now compares with 85% of the offered rate.
 
+A last sweep of 30 seeds had no handover either. But seed 2 failed the light load's limit, with 73.6 writes/s against 78.4. That was not traced.
+
+## `TestCutoverPause` with `-relays` on crowded cores: open
+
+Its limit is 1.5 s. These runs of 0e72d37 had two clusters for each core, and `GOMAXPROCS=32`. No pause reached the promised 2 s.
+
+| Run | Trials over 1.5 s | Longest pauses, ms |
+|---|---|---|
+| `TestCutoverPause`, 200 trials | 1 | 1,938; 1,410 |
+| `TestCutoverPauseWithBriefFault`, 200 trials | 0 | 1,295; 1,170 |
+| `TestCutoverPause` with debug logs, 179 splits with a pause or an inbound partition | 2 | 1,574; 1,509; 1,347 |
+
+The 1,938 ms followed a follower's pause. It did not recur with debug logs, and is not explained.
+
+The four longest of the last row had an inbound partition of the leader. In the worst:
+
+| Time, s | Event |
+|---|---|
+| 0.85 | The leader, whose heartbeats still arrive, steps down for lack of a quorum |
+| 1.07 | Its successor applies the cutover, which names the old leader for one child |
+| 1.33 | That child campaigns, after the whole `appointmentTimeout` |
+| 1.40 | It has a leader |
+| 1.58 | The client repeats its write through another node |
+
+`awaitFirstLeader` skips that timeout only for a node that is down, impaired or silent, and this one still sends pre-votes. A lead is to skip it too if the parent has replaced the named leader since the commit entry, which would save 200 ms. It was not tried.
+
 ## Timers under `synctest`
 
 The crash is Go's, and [the one test that met it](test-reliability.md) had already been changed.
