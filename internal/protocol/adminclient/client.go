@@ -150,7 +150,7 @@ func (c *Client) getExpectedIdentity() rpc.Identity {
 func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	if origin := c.origin; c.pin.GetClusterID() == "" {
 		if err := c.pin.Discover(ctx, origin.options.Endpoints, origin.identifyEndpoint); err != nil {
-			return 0, newUnreachableError(strings.Split(err.Error(), "\n"))
+			return 0, newUnreachableError(ctx, strings.Split(err.Error(), "\n"))
 		}
 	}
 	var failures []string
@@ -167,7 +167,7 @@ func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 		}
 		failures = append(failures, c.options.Endpoints[index]+": "+err.Error())
 	}
-	return 0, newUnreachableError(failures)
+	return 0, newUnreachableError(ctx, failures)
 }
 
 // findConnectedEndpoint returns the first endpoint to answer that it is not cut off, or else fallbackIndex.
@@ -192,7 +192,10 @@ func (c *Client) findConnectedEndpoint(ctx context.Context, fallbackIndex int) i
 	return fallbackIndex
 }
 
-func newUnreachableError(failures []string) error {
+func newUnreachableError(ctx context.Context, failures []string) error {
+	if cause := status.FromContextError(ctx.Err()); cause.Code() == codes.Canceled {
+		return cause.Err() // The failures say nothing of the endpoints.
+	}
 	return status.Errorf(codes.Unavailable, "no endpoint is reachable: %s", strings.Join(failures, "; "))
 }
 

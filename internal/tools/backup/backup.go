@@ -191,12 +191,26 @@ const fileMode = 0o600
 
 const temporarySuffix = ".tmp"
 
-// replaceFile makes path hold what write writes, atomically and durably.
+// replaceFile makes path hold what write writes, atomically and durably. It overwrites
+// path+temporarySuffix, so path must be in a backup's own directory.
 func replaceFile(path string, write func(io.Writer) error) error {
 	file, err := os.OpenFile(path+temporarySuffix, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, fileMode)
 	if err != nil {
 		return err
 	}
+	return writeAndRename(file, path, write)
+}
+
+// replaceUserFile is replaceFile for a directory that has the user's files, none of which it overwrites except path.
+func replaceUserFile(path string, write func(io.Writer) error) error {
+	file, err := os.CreateTemp(filepath.Dir(path), ".splitkv-*"+temporarySuffix)
+	if err != nil {
+		return fmt.Errorf("write %s: %w", path, err)
+	}
+	return writeAndRename(file, path, write)
+}
+
+func writeAndRename(file *os.File, path string, write func(io.Writer) error) error {
 	defer os.Remove(file.Name())
 	defer file.Close()
 	if err := write(file); err != nil {

@@ -84,7 +84,7 @@ func (c *checkpoint) save(path string) error {
 	if path == "" {
 		return nil
 	}
-	return replaceFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(c) })
+	return replaceUserFile(path, func(output io.Writer) error { return json.NewEncoder(output).Encode(c) })
 }
 
 func (s *inputSpan) addLines(data []byte, lineCount int) {

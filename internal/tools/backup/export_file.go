@@ -69,7 +69,7 @@ func ExportFile(ctx context.Context, store LineStore, span keys.Range, path stri
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	span = span.Intersect(keys.Range{Start: nextKey})
-	if err := replaceFile(markerPath, func(output io.Writer) error { return json.NewEncoder(output).Encode(arguments) }); err != nil {
+	if err := replaceUserFile(markerPath, func(output io.Writer) error { return json.NewEncoder(output).Encode(arguments) }); err != nil {
 		return err
 	}
 	if err := file.Truncate(keptBytes); err != nil {

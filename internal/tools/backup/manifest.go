@@ -34,9 +34,12 @@ type Manifest struct {
 	StartedAt     time.Time `json:"started_at"`
 	// IsConsistent means that the pieces' states existed together.
 	IsConsistent bool `json:"consistent,omitempty"`
+	// HasCheckedResults marks a per-shard backup whose format version tells whether idempotency results are missing.
+	// 729ebc2 wrote version 2 regardless. The digest omits this field, so that release still verifies the manifest.
+	HasCheckedResults bool `json:"results_checked,omitempty"`
 	// Pieces tile the key space, in order.
 	Pieces []Piece `json:"pieces"`
-	// SHA256 is the digest of the manifest's compact JSON with this field empty.
+	// SHA256 is the digest of the manifest's compact JSON with this field empty, and without HasCheckedResults.
 	SHA256 string `json:"sha256"`
 }
 
@@ -56,16 +59,16 @@ type Piece struct {
 	LacksIdempotencyResults bool `json:"lacks_idempotency_results,omitempty"`
 }
 
-// HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, served a piece,
+// HasAllIdempotencyResults is false if a node of cluster version 1, which cannot send them, may have served a piece,
 // or if a shard still lacked some after the restore of such a backup.
 func (m Manifest) HasAllIdempotencyResults() bool {
-	return m.FormatVersion > formatVersionWithoutResults
+	return m.FormatVersion > formatVersionWithoutResults && (m.IsConsistent || m.HasCheckedResults)
 }
 
 func (p *Piece) getRange() keys.Range { return keys.Range{Start: p.Start, End: p.End} }
 
 func (m Manifest) computeDigest() string {
-	m.SHA256 = ""
+	m.SHA256, m.HasCheckedResults = "", false
 	encoded, _ := json.Marshal(m) // Fails only on a year past 9999, and then the digest differs.
 	digest := sha256.Sum256(encoded)
 	return hex.EncodeToString(digest[:])

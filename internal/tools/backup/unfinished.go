@@ -28,6 +28,8 @@ type progressHeader struct {
 	StartedAt     time.Time `json:"started_at"`
 	// Capture is the source of every piece, or nil in a per-shard backup.
 	Capture *capturedCluster `json:"capture,omitempty"`
+	// HasCheckedResults is false once an earlier release, which sets no LacksIdempotencyResults, has written the file.
+	HasCheckedResults bool `json:"results_checked,omitempty"`
 }
 
 // unfinishedBackup is a backup directory that has no manifest yet.
@@ -51,7 +53,7 @@ func openUnfinishedBackup(directory, clusterID string, options CreateOptions) (*
 	}
 	b := &unfinishedBackup{
 		directory: directory, lock: lock,
-		header: progressHeader{FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC()},
+		header: progressHeader{FormatVersion: formatVersion, ClusterID: clusterID, StartedAt: time.Now().UTC(), HasCheckedResults: true},
 	}
 	data, err := os.ReadFile(filepath.Join(directory, progressFileName))
 	switch {
@@ -176,6 +178,7 @@ func (b *unfinishedBackup) finish() (*Manifest, error) {
 	b.sortPieces()
 	manifest := &Manifest{
 		FormatVersion: formatVersion, StartedAt: b.header.StartedAt, IsConsistent: b.header.Capture != nil, Pieces: b.pieces,
+		HasCheckedResults: b.header.HasCheckedResults && b.header.Capture == nil,
 	}
 	for index := range manifest.Pieces {
 		if piece := &manifest.Pieces[index]; piece.LacksIdempotencyResults {

@@ -16,7 +16,7 @@ const perShardWarning = "Warning: this backup may have read its shards at differ
 func warnOfMissingResults(command *cobra.Command, manifest *backup.Manifest) {
 	if !manifest.HasAllIdempotencyResults() {
 		newProgressPrinter(command).printNotice(fmt.Sprintf("Warning: this backup lacks the idempotency keys of nodes of cluster version 1, "+
-			"which cannot send them; they served it, or the backup from which its cluster was restored. "+
+			"which cannot send them; they may have served it, or the backup from which its cluster was restored. "+
 			"A restored cluster rejects new idempotency keys until %v after the backup ended.",
 			pb.IdempotencyWindow))
 	}
