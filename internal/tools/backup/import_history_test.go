@@ -116,3 +116,21 @@ func TestHistoryMatchesOnlyEndedRunWithSameClusterAndInput(t *testing.T) {
 	require.Empty(t, listTags("cluster", firstLine))
 	require.Equal(t, []uint16{versionTag}, listTags("cluster", input+soldSeat))
 }
+
+func TestImportWithoutCheckpointOwnsRecordsOfRunThatResumedAfterBadLine(t *testing.T) {
+	// The resumed run's chunks start at the bad line, so each spans two chunks of the last run.
+	padding := strings.Repeat(" ", chunkBytes*2/5) + "\n"
+	prefix, suffix, expected := padding, "", map[string]string{}
+	for _, key := range []string{"a", "b", "c", "d", "e"} {
+		prefix += formatLine(key, "held") + formatLine("seat", key) + padding
+		suffix += formatLine(key, "sold") + soldSeat
+		expected[key], expected["seat"] = "sold", "sold"
+	}
+	cluster, options := newFakeCluster(), ImportOptions{CheckpointPath: filepath.Join(t.TempDir(), "checkpoint"), HistoryDirectory: t.TempDir()}
+	for _, input := range []string{padding, prefix} {
+		_, err := Import(t.Context(), cluster, strings.NewReader(input+"{\n"), options, new(Progress))
+		require.ErrorAs(t, err, new(*LineError))
+	}
+	require.Zero(t, importWithHistory(t, cluster, options.HistoryDirectory, prefix+suffix))
+	require.Equal(t, expected, cluster.getValues())
+}
