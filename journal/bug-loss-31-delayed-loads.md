@@ -36,7 +36,23 @@ After such a node has rejected a load, the import sends plain ones, which no pro
 
 **Cost.** Only where an earlier release has answered: one more write in the first shard for each load, a key that scans of the whole key space see, and 69 s for an import that starts beside such an import or within 2 minutes of its interruption.
 
-**Limit.** The `import` command of an earlier release writes no such key.
+## Still open: the `import` command of an earlier release
+
+It sends plain loads, and writes no such key (`TestKnownBugDelayedLoadOfEarlierImportCommandRecreatesKey`).
+
+**Tried, and not landed.** The leader rejected a plain load whose `sent_micros` preceded the log time of the last probe. On one real node, behind a proxy that held the killed command's load:
+
+| | Without | With |
+|---|---|---|
+| A key that was deleted after the next import, for the commands of 729ebc2 and 7744f2b | came back for both | stayed absent |
+| Imports of 300,000 lines by 729ebc2 that completed while this release imported one unrelated line | 3 of 3 | 0 of 3; each exited with 3 |
+
+That breaks programs which follow the manual of 729ebc2, and it trusts the client's clock.
+
+**Why no fence can do better.** Those clients change only `watermark` and `in_doubt` between attempts, and echo nothing from a refusal. So the retries of a command that runs
+can equal the delayed attempts of one that was killed, and a leader must apply both or neither. Only waiting out the longest write deadline in every import would exclude the load. That was not built.
+
+## Other options
 
 **Rejected, and not built.**
 
