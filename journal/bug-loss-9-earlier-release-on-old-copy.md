@@ -59,8 +59,20 @@ the previous process cannot hear the new one, the other does not count it either
 
 **Rejected, by reasoning.** Letting a relayed boot ID revoke a confirmation: a node that returns from a partition with an outdated one would stop shards that serve.
 
-**Not covered.** One process can answer the ping that verifies the other's connection. A loss would also need the address to pass to that other process,
-and an election to end before the voter gets any ping of it, although it pings every second. That has not been reproduced, and no fix was tried.
+## Two processes that exchange the address
+
+**How it showed.** One process can answer the ping that verifies the other's connection. If the voter's control lane then reached that other process,
+its votes counted under the first one's guard. A model lost a write so in a temporary simulation, which gave the old copy's pings the first process's boot ID.
+
+**Fix** (`transport/process_filter.go`). Each control connection to 7744f2b begins with a ping of its own, whose reply names the process that it reaches.
+A Raft message is written only if that process had sent the peer's last ping when the message was queued, and a guard's query only if it names that process.
+Any other process gets no request to answer, and no response to count.
+
+**Tests.** `TestOnlyProcessOfLastPingTakesPartInElection` fails without the fix. `TestUnansweredProcessProbeIsRepeated` checks liveness.
+The simulation has no connections, and the exchange was not run on real processes.
+
+**Cost.** Raft messages to 7744f2b are dropped for the first round trip of a connection. On three real nodes, six failovers that needed a restarted
+node of 7744f2b took 24 to 63 ms, and 26 to 59 ms before.
 
 ## Options rejected, by reasoning
 

@@ -25,11 +25,15 @@ type connection struct {
 	// isDuplex is false if the peer runs a release of cluster version 1. Only the
 	// dialer then sends messages, and it expects an empty batch each second.
 	isDuplex bool
+	// id is random. reachedBootID names the process that has answered the connection's probe, or is zero.
+	id            uint64
+	reachedBootID atomic.Uint64
 
 	// writeMutex orders the frames. None follows the one that sets isFinished.
-	writeMutex sync.Mutex
-	isFinished atomic.Bool
-	segments   segmentReader
+	writeMutex    sync.Mutex
+	isFinished    atomic.Bool
+	segments      segmentReader
+	nextProbeTime time.Duration
 	// unacknowledgedSince is when the first message after the last frame received was written, and
 	// unansweredSince when the first after the last frame written was received. Zero means none.
 	unacknowledgedSince, unansweredSince atomic.Int64
@@ -42,7 +46,10 @@ type connection struct {
 }
 
 func (t *Transport) newConnection(conn *rpc.Conn, p *peer) *connection {
-	return &connection{conn: conn, transport: t, peer: p, done: make(chan struct{}), segments: segmentReader{conn: conn, counters: &p.segments}}
+	return &connection{
+		conn: conn, transport: t, peer: p, id: rand.Uint64(),
+		done: make(chan struct{}), segments: segmentReader{conn: conn, counters: &p.segments},
+	}
 }
 
 func (c *connection) close(cause error) {
@@ -68,8 +75,6 @@ func (c *connection) receive() {
 	t.connections.Store(c, nil)
 	defer t.connections.Delete(c)
 	defer context.AfterFunc(t.ctx, func() { c.close(t.ctx.Err()) })()
-	// A release of cluster version 1 names its process only in pings, which may use another connection.
-	connectionID := rand.Uint64()
 	for {
 		var batch peerpb.MessageBatch
 		if err := c.conn.Receive(&batch); err != nil {
@@ -83,14 +88,14 @@ func (c *connection) receive() {
 		switch {
 		case len(batch.Messages) > 0:
 			c.unansweredSince.CompareAndSwap(0, int64(t.getElapsed()))
-			if !c.isDuplex {
+			if !c.isDuplex { // That release names its process only in pings, which may use another connection.
 				for _, message := range batch.Messages {
-					message.BootId = connectionID
+					message.BootId = c.id
 				}
 			}
 			if !t.inboundBlocked.Load() {
 				copySmallEntries(batch.Messages)
-				t.handler.Receive(c.peer.id, batch.Messages)
+				c.deliverMessages(batch.Messages)
 			}
 		case batch.IsAcknowledgement || c.isDialed && !c.isDuplex:
 		default:

@@ -214,7 +214,10 @@ func (l *lane) sendFrame(c *connection, batch *peerpb.MessageBatch) bool {
 	if c.isFinished.Load() {
 		return false
 	}
-	size := l.takeFrame(batch)
+	size := l.takeFrame(c, batch)
+	if l.kind == controlLane {
+		c.addProbeLocked(batch)
+	}
 	if len(batch.Messages) == 0 {
 		return false
 	}
