@@ -44,8 +44,17 @@ replica. The simulation showed two such cases (`TestOldCopyIsNotAppointedBesideC
 | Three | Only a recovering replica's own log still held the commit entry, so its floor did not cover it | A recovery that confirms a peer raises the recovered index to the end of the local log |
 | Two | The parent needed the old copy to commit the entry | Beside 7744f2b, a node refuses a child's snapshot while its running parent is in every majority and is not frozen |
 
-**Not tried.** By reading, two interleavings may still deliver the entry. A repeat of it stays in the leader's send queue while
-the node changes copies. Or, of two voters, the upgraded one gets a child by snapshot while its parent is damaged, and the parent then runs again.
+**Two more cases,** which a model found by reading. Each test fails without its fix.
+
+| Case | Fix | Test |
+|---|---|---|
+| A repeat of the entry is queued for one process, and the next connection reaches another | The transport [drops it](bug-loss-9-earlier-release-on-old-copy.md#two-processes-that-exchange-the-address) | `TestQueuedEntryDoesNotReachNextProcessOfEarlierRelease` |
+| Of two voters, the upgraded one gets a child by snapshot while its parent is damaged, and the parent then runs again | That child proves the commit, so the parent withholds the entry (`MayHaveForgottenChild`) | `TestReinstatedParentDoesNotAppointOldCopyAgain` |
+
+Withholding only appends left the children without a leader on 1 of 20 seeds: heartbeats made the old copy refuse their snapshots. With heartbeats withheld too, 100 of 100 pass.
+
+**Limit.** The leader's check and the queueing are consecutive calls, but not atomic. The entry could still pass if the leader's thread stopped between
+them until the next process's first ping had been handled, and its probe were answered before the write. No test shows that. A lock around every append was not built.
 
 **Tried, and failed.**
 

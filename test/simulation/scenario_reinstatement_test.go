@@ -154,3 +154,43 @@ func TestUnreadableStoreDoesNotStopStartOfItsNode(t *testing.T) {
 		s.waitForFailpoint(s.follower, "snapshot.install.after")
 	})
 }
+
+func TestReinstatedParentDoesNotAppointOldCopyAgain(t *testing.T) {
+	runScenarios(t, map[string]bool{"current copy": false, "old copy": true}, func(s *scenario, changesCopies bool) {
+		s.follower = s.ListFollowers(splitKey)[0]
+		s.other = s.follower
+		s.installReleases(ids.MaxClusterVersion, s.follower)
+		startOriginal := s.migrateLeader()
+		split, release := s.prepareSplit()
+		// s.follower stores the commit entry, but does not learn of its commit.
+		isDelivered := false
+		parentMessages := s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+			isDropped := isDelivered
+			isDelivered = isDelivered || isCommitEntry(p)
+			return isDropped
+		}))
+		release()
+		s.waitForFailpoint(s.leader, "cutover.record.after")
+		s.follower.Kill()
+		clearErrors := s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
+		s.follower.Start()
+		s.put(leftKey, "1")
+		s.put(rightKey, "1")
+		s.Equal(statepb.Catalog_STATE_DAMAGED, s.readCatalogState(s.follower, s.parentID))
+
+		s.follower.Kill()
+		s.Network.Isolate(s.follower)
+		if changesCopies {
+			startOriginal()
+		}
+		clearErrors()
+		parentMessages.Release()
+		s.follower.Start()
+		s.RunFor(2 * time.Second)
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, s.parentID))
+		s.Network.Heal()
+		s.RunFor(5 * time.Second)
+		s.Equal(1, s.failpointCounts[s.leader]["cutover.record.after"])
+		s.requireValuesOnEachMachine(split)
+	}, withFirstClusterVersion, withNodeCount(2))
+}

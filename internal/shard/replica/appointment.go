@@ -34,10 +34,17 @@ func (g *group) mayRepeatAppointment(message *raftpb.Message) bool {
 		return g.replica.shared.Host.MayHaveForgottenEntry(g.findNode(id), g.replica.shardID, ids.Index(index))
 	}
 	to := ids.ReplicaID(message.GetTo())
+	mayHaveForgottenChild := func() bool {
+		return g.replica.shared.Host.MayHaveForgottenChild(g.findNode(to), applied.Shard, g.replica.id)
+	}
 	if applied.isFrozen() {
 		index := applied.Split.EndIndex
 		return (isAppend && message.GetIndex() < index || message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() < index) &&
-			mayHaveForgotten(to, index)
+			(mayHaveForgotten(to, index) || mayHaveForgottenChild())
+	}
+	// A child proves that an earlier leader has committed the entry, so this one freezes before it applies any of its own term.
+	if (isAppend || message.GetType() == raftpb.MsgHeartbeat) && applied.Entry.Term < ids.Term(message.GetTerm()) && mayHaveForgottenChild() {
+		return true
 	}
 	if !isAppend || !mayHaveForgotten(to, message.GetIndex()+1) {
 		return false

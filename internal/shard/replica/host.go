@@ -63,6 +63,9 @@ type Host interface {
 	IsAwaitingContact() bool
 	// MayHaveForgottenEntry reports whether node runs an earlier release, and may have applied shard's entry at index on another copy of its disk.
 	MayHaveForgottenEntry(node ids.NodeID, shard ids.ShardID, index ids.Index) bool
+	// MayHaveForgottenChild reports whether node runs an earlier release, and may have led a child of parent
+	// on another copy of its disk, although the local replica id is in every majority and has not created that child.
+	MayHaveForgottenChild(node ids.NodeID, parent *pb.Shard, id ids.ReplicaID) bool
 	GetResourceSignals() signals.Resources
 	// GetClusterVersion gates the proposal of new commands, and the writing of new formats.
 	GetClusterVersion() ids.ClusterVersion
