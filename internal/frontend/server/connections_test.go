@@ -50,6 +50,31 @@ func TestClientsThatDoNotReadAreBoundedTogetherAndThenClosed(t *testing.T) {
 	}
 }
 
+// discardingConn accepts every write at once.
+type discardingConn struct{ net.Conn }
+
+func (discardingConn) Write(buffer []byte) (int, error) { return len(buffer), nil }
+
+func TestGRPCConnectionIsClosedOnlyAfterItStopsReading(t *testing.T) {
+	small := budget.New(budget.Limits{MemoryBytes: budget.MinMemoryBytes, OpenFileCount: 256})
+	set := newConnectionSet(small, startServer(t, nil, nil).refusals)
+	socket, _ := net.Pipe()
+	caller := &authenticatedConn{Conn: discardingConn{socket}, connection: set.add(socket)}
+	caller.chargeUntilSent(&pb.Record{Value: make([]byte, maxBatchGetBytes)})
+	runSweeps := func(duration time.Duration, bytesPerSweep int) {
+		for range duration/sweepInterval + 1 {
+			_, err := caller.Write(make([]byte, bytesPerSweep))
+			require.NoError(t, err)
+			set.sweep(0)
+		}
+	}
+	runSweeps(stallTimeout, progressBytes/2)
+	require.False(t, caller.isClosed.Load())
+	const pingFrameBytes = 17
+	runSweeps(scarceStallTimeout, pingFrameBytes)
+	require.True(t, caller.isClosed.Load())
+}
+
 func TestHalfSentFramesYieldTheirMemory(t *testing.T) {
 	t.Parallel()
 	server, small := startSmallServer(t)

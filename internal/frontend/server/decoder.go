@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -34,6 +35,8 @@ type batchDecoder struct {
 	// undecoded is the rest of the batch, and sentTime its cluster_time_micros.
 	undecoded []byte
 	sentTime  ids.Timestamp
+	// batchBytes is the size of the buffer that undecoded aliases.
+	batchBytes int
 
 	storms *stormDetector
 	// shedWrite is Node.ShedWrite, or nil if the caller may not write.
@@ -52,7 +55,7 @@ type refusal struct {
 
 // UnmarshalVTUnsafe only keeps data for decodePart.
 func (d *batchDecoder) UnmarshalVTUnsafe(data []byte) error {
-	d.undecoded, d.sentTime = data, 0
+	d.undecoded, d.sentTime, d.batchBytes = data, 0, len(data)
 	for field := range rpc.ListFields(data) {
 		if field.Number == rpc.BatchClusterTimeField {
 			d.sentTime = ids.Timestamp(field.Varint)
@@ -93,14 +96,14 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 			}
 		}
 		if isRefused {
-			err, start = rpc.DecodeRequests(&d.RequestBatch, data[start:end]), end+length
+			err, start = d.decodeRequests(data[start:end]), end+length
 		}
 		end += length
 	}
 	if d.undecoded = data[end:]; end == len(data) {
 		d.undecoded = nil
 	}
-	if err = cmp.Or(err, rpc.DecodeRequests(&d.RequestBatch, data[start:end])); err != nil {
+	if err = cmp.Or(err, d.decodeRequests(data[start:end])); err != nil {
 		return 0, err
 	}
 	for index := 0; mayShed && index < len(d.Requests); index++ {
@@ -113,6 +116,15 @@ func (d *batchDecoder) decodePart(transit time.Duration) (encodedBytes int, err 
 		d.raiseRetryDelays(admission.ToRemainingMs(2 * transit))
 	}
 	return end, nil
+}
+
+// decodeRequests copies data if it is under half of a divided batch. Requests alias their
+// encoding and each part is charged separately, so a waiting one must not retain the whole batch.
+func (d *batchDecoder) decodeRequests(data []byte) error {
+	if d.batchBytes > max(maxDecodedBytes, 2*len(data)) {
+		data = bytes.Clone(data)
+	}
+	return rpc.DecodeRequests(&d.RequestBatch, data)
 }
 
 // raiseRetryDelays keeps retries out of the socket's backlog. It also lets the

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -85,6 +86,22 @@ func TestShedWritesAllocateNothing(t *testing.T) {
 		_ = decoder.decodeFirstPart(data)
 	}))
 	require.Equal(t, []refusal{{1, admission.OverloadedFailure}, {2, admission.OverloadedFailure}}, decoder.refusals)
+}
+
+func TestPartsDoNotAliasLargeBatch(t *testing.T) {
+	value := bytes.Repeat([]byte("v"), maxDecodedBytes)
+	expected := []*pb.Request{newPut(1, nil), newPut(2, value), newPut(3, value), newPut(4, value), newGet(5, "key")}
+	// The refused write divides the first part.
+	decoder, data := newSheddingDecoder(), encodeBatch(t, slices.Insert(slices.Clone(expected), 1, newHotPut(6))...)
+	require.NoError(t, decoder.UnmarshalVTUnsafe(data))
+	var decoded []*pb.Request
+	for len(decoder.undecoded) > 0 {
+		_, err := decoder.decodePart(0)
+		require.NoError(t, err)
+		decoded = append(decoded, decoder.Requests...)
+	}
+	clear(data)
+	require.True(t, slices.EqualFunc(expected, decoded, (*pb.Request).EqualVT))
 }
 
 // startShedding makes node refuse one write, after which the stream asks shedWrite.

@@ -26,11 +26,23 @@ const (
 // Read records progress, because HTTP/2 interleaves messages: over a slow link, all of them complete late.
 func (c *authenticatedConn) Read(buffer []byte) (int, error) {
 	count, err := c.Conn.Read(buffer)
-	if c.unreportedBytes += count; c.unreportedBytes >= progressBytes {
-		c.unreportedBytes = 0
-		c.receiving.recordProgress()
-	}
+	c.receiving.recordTransfer(&c.unreportedReadBytes, count)
 	return count, err
+}
+
+// Write records progress for the same reason as Read.
+func (c *authenticatedConn) Write(buffer []byte) (int, error) {
+	count, err := c.Conn.Write(buffer)
+	c.unsent.recordTransfer(&c.unreportedWrittenBytes, count)
+	return count, err
+}
+
+// recordTransfer adds byteCount to unreportedBytes, and records progress once they reach progressBytes.
+func (a *clientAccount) recordTransfer(unreportedBytes *int, byteCount int) {
+	if *unreportedBytes += byteCount; *unreportedBytes >= progressBytes {
+		*unreportedBytes = 0
+		a.recordProgress()
+	}
 }
 
 func (c *authenticatedConn) Close() error {

@@ -54,8 +54,8 @@ type authenticatedConn struct {
 	net.Conn
 	*connection
 	identity security.Identity
-	// unreportedBytes were read since Read last recorded progress.
-	unreportedBytes int
+	// The bytes since Read and Write last recorded progress. gRPC has one reader and one writer.
+	unreportedReadBytes, unreportedWrittenBytes int
 }
 
 func (*authenticatedConn) AuthType() string { return "splitkv" }

@@ -101,10 +101,19 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 func trimPartition(records []*pb.Record, partition []byte) []*pb.Record {
 	for count := len(records); count > 0; count-- {
 		if !bytes.Equal(keys.Partition(records[count-1].Key), partition) {
-			return records[:count]
+			return truncateRecords(records, count)
 		}
 	}
 	return nil
+}
+
+// truncateRecords returns records[:count]. It resets the others, which stay reachable
+// through the backing array or a shared block, although no response is charged for them.
+func truncateRecords(records []*pb.Record, count int) []*pb.Record {
+	for _, dropped := range records[count:] {
+		dropped.Reset()
+	}
+	return records[:count]
 }
 
 func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {

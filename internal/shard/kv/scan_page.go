@@ -57,7 +57,7 @@ func (p *scanPage) addRow(key []byte, stored record) (more bool) {
 	isFull := len(p.records) == p.maxCount || p.byteCount >= maxResponseBytes || p.skippedCount > pb.MaxSnapshotSkippedRows
 	switch {
 	case isFull && p.hasEarlierPartition:
-		p.records, p.nextStart = p.records[:p.partitionOffset], p.partition
+		p.records, p.nextStart = truncateRecords(p.records, p.partitionOffset), p.partition
 	case isFull:
 		p.nextStart = bytes.Clone(key)
 	case stored.isPresent():

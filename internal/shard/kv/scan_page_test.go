@@ -50,3 +50,23 @@ func TestBatchEndsBetweenPartitions(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, response.Records, 1)
 }
+
+func TestResponseRetainsNoValueOfDroppedPartition(t *testing.T) {
+	s, get := newTestShard(t), &pb.BatchGetRequest{}
+	for _, key := range []string{"o#a", "p#a", "p#b", "p#c", "p#d"} {
+		s.storeLargestValue([]byte(key))
+		get.Keys = append(get.Keys, []byte(key))
+	}
+	for name, request := range map[string]*pb.Request{"scan": {Scan: &pb.ScanRequest{}}, "get": {Get: get}} {
+		t.Run(name, func(t *testing.T) {
+			response, err := (&Reader{Source: s.rows}).Read(request)
+			require.NoError(t, err)
+			require.Len(t, response.Records, 1)
+			retainedBytes := 0
+			for _, retained := range response.Records[:cap(response.Records)] {
+				retainedBytes += len(retained.GetValue())
+			}
+			require.Equal(t, pb.MaxValueBytes, retainedBytes)
+		})
+	}
+}
