@@ -12,3 +12,5 @@ referenced those values, while the response was charged only for the rest. A bat
 **Test.** `TestResponseRetainsNoValueOfDroppedPartition`, which fails without the fix for both kinds of read.
 
 **Cost.** One reset for each dropped record.
+
+**Still open.** With the fix, one run of the tester's script on 32 shared cores peaked at 555 MiB. That excess is not traced, and no test shows it.
