@@ -3,6 +3,7 @@ package database
 import (
 	"errors"
 	"log/slog"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -61,6 +62,25 @@ func TestViewShowsNoLaterIngestion(t *testing.T) {
 	require.Equal(t, []string{"a=old"}, listRowsAndRelease(t, view))
 	require.Equal(t, []string{"a=old"}, listRowsAndRelease(t, renewed))
 	require.Equal(t, []string{"a=new", "b=new"}, listRowsAndRelease(t, db.NewView()))
+}
+
+func TestCompactionCompressesOnShortDiskAfterContentionEnds(t *testing.T) {
+	measureCompactionGrowth := func(freeBytes int64) float64 {
+		db, isContended := openDB(t), true
+		db.Tables = tablefile.NewFactory(func() bool { return isContended })
+		ingestRows(t, db, strings.Repeat("old", 10_000), "a", "b", "c")
+		ingestRows(t, db, "", "b")
+		isContended = false
+		db.UpdateStats()
+		inputBytes := db.GetFileBytes()
+		db.CompactionBudget.Update(freeBytes)
+		db.Compactions.SetFiles(compaction.Files{Depth: compaction.DueDepth})
+		require.NoError(t, db.pebble.Compact(t.Context(), []byte("a"), []byte("d"), false))
+		db.UpdateStats()
+		return float64(db.GetFileBytes()) / float64(inputBytes)
+	}
+	require.Less(t, measureCompactionGrowth(700<<20), 1.0)
+	require.Greater(t, measureCompactionGrowth(100<<30), 1.0, "an idle disk with spare space needs no compression")
 }
 
 func TestCutHoldsItsSpansIfItsStateIsAccepted(t *testing.T) {

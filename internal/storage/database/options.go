@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/finchline/splitkv/internal/platform/diskio"
@@ -20,7 +21,7 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 	options.ErrorIfExists, options.ErrorIfNotExists = create, !create
 	options.Logger = pebbleLogger{d.Shared, d.directory}
 	for level := range options.Levels {
-		options.Levels[level].Compression = d.Tables.ChooseCompression
+		options.Levels[level].Compression = d.chooseCompactionCompression
 	}
 	d.Compactions.Configure(options)
 	options.EventListener = &pebble.EventListener{
@@ -54,6 +55,15 @@ func (d *DB) newPebbleOptions(create bool) *pebble.Options {
 		options.Cleaner = newRetainingCleaner(pebble.DeleteCleaner{}.Clean)
 	}
 	return options
+}
+
+// chooseCompactionCompression runs for each output table. On a short disk it always compresses:
+// the inputs may be compressed, and uncompressed output could then use more space than it frees.
+func (d *DB) chooseCompactionCompression() *sstable.CompressionProfile {
+	if d.Compactions.IsDiskShort() {
+		return sstable.SnappyCompression
+	}
+	return d.Tables.ChooseCompression()
 }
 
 // classifyOpenError marks the damage for which pebble.Open returns a plain error: a table
