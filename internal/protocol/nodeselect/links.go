@@ -19,6 +19,8 @@ const (
 	minLinkProbeBytes  = 8 << 10
 	maxLinkProbeBytes  = 1 << 20
 	confirmationFactor = 4
+	// Once a link has slowed by slowdownFactor, a path with its earlier rate passes both probes.
+	slowdownFactor = 2 * confirmationFactor
 	// A link gets maxLinkProbeCount probes in each bypassDuration, and their confirmations. The first may meet an election.
 	maxLinkProbeCount = 2
 )
@@ -45,10 +47,10 @@ type sendState struct {
 	sampleTime time.Duration
 	// isCongested says that some bytes have waited for the link during the whole interval.
 	isCongested bool
-	// peakBytes is the most that the link has carried in one check interval since isCongested was set.
+	// peakBytes is the most that the link has carried in one check interval since isCongested was set, or it slowed.
 	peakBytes uint64
-	// recentBytes is a moving average over those intervals.
-	recentBytes uint64
+	// recentBytes is a moving average over those intervals, and lastBytes the last of them.
+	recentBytes, lastBytes uint64
 	// isConfirming lasts from a first probe's success until NewLinkProbe, or the end of the backlog.
 	isConfirming bool
 }
@@ -79,6 +81,13 @@ func (s *Selector) RecordSendSample(node *Node, sample SendSample, now time.Dura
 	node.send.isConfirming = previous.isConfirming
 	if node.send.recentBytes = intervalBytes; previous.peakBytes > 0 {
 		node.send.recentBytes = (previous.recentBytes + intervalBytes) / 2
+	}
+	node.send.lastBytes = intervalBytes
+	// Earlier probes, and their size, say nothing about a link that has since slowed.
+	// An interval below minLinkProbeBytes may be a retransmission timeout, and not a lower rate.
+	slowBytes := max(previous.lastBytes, intervalBytes)
+	if min(previous.lastBytes, intervalBytes) >= minLinkProbeBytes && slowBytes*slowdownFactor <= previous.peakBytes {
+		node.send.peakBytes, node.link.probeCount = slowBytes, min(node.link.probeCount, maxLinkProbeCount-1)
 	}
 	return true, intervalBytes
 }

@@ -1,6 +1,7 @@
 package nodeselect
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 const linkIntervalBytes = 32 << 10
@@ -118,4 +120,59 @@ func TestAttemptLeavesBacklogThatStopsDraining(t *testing.T) {
 		f.RecordSendSample(call.Node, sample, f.now)
 	}
 	require.LessOrEqual(t, f.now-call.SentAt, 2*time.Second)
+}
+
+// slowSaturatedLink spends the probes of a saturated link, which then carries each of intervalBytes in one check interval.
+func (f *fixture) slowSaturatedLink(call *Call, intervalBytes ...uint64) (lastAction Action) {
+	sample := SendSample{BacklogBytes: 1 << 20, IsLinkLimited: true}
+	for _, byteCount := range append(slices.Repeat([]uint64{8 * linkIntervalBytes}, 8), intervalBytes...) {
+		f.now += f.GetCheckInterval()
+		sample.AcknowledgedBytes += byteCount
+		f.RecordSendSample(call.Node, sample, f.now)
+		lastAction = f.CheckLink(call, f.now)
+	}
+	return lastAction
+}
+
+func TestSaturatedLinkIsProbedAgainAfterSlowdown(t *testing.T) {
+	f := newDirectFixture()
+	call := f.send("a")
+	require.Equal(t, ProbeLink, f.slowSaturatedLink(call, linkIntervalBytes, linkIntervalBytes))
+	f.serveLinkProbe(t, call, linkIntervalBytes, time.Millisecond)
+	require.Equal(t, ProbeLink, f.RecheckAttempt(call, f.now))
+	f.serveLinkProbe(t, call, confirmationFactor*linkIntervalBytes, time.Millisecond)
+	require.NotSame(t, call.Node, f.send("a").Node)
+}
+
+func TestBriefOrSmallSlowdownCausesNoProbe(t *testing.T) {
+	for _, intervalBytes := range [][]uint64{{linkIntervalBytes}, {0, 0}, {2 * linkIntervalBytes, 2 * linkIntervalBytes}} {
+		f := newDirectFixture()
+		require.Equal(t, Wait, f.slowSaturatedLink(f.send("a"), intervalBytes...), "intervalBytes=%v", intervalBytes)
+	}
+}
+
+func TestKnownBugSaturatedLinkIsNotProbedAtVeryLowRate(t *testing.T) {
+	isWaiting := true
+	for intervalCount := 1; intervalCount <= 8; intervalCount++ {
+		f := newDirectFixture()
+		isWaiting = isWaiting && f.slowSaturatedLink(f.sendPut(), slices.Repeat([]uint64{minLinkProbeBytes / 2}, intervalCount)...) == Wait
+	}
+	knownbugs.ExpectFailure(t, "LOAD-33", isWaiting, "a saturated link that slows to 131 kbit/s gets no padded probe within 2 s")
+}
+
+// Behind a TCP proxy, or without Linux, a sample shows no backlog. The link delivers one earlier write in each interval.
+func TestKnownBugWriteWaitsBehindUnobservedBacklog(t *testing.T) {
+	f := newDirectFixture()
+	var earlierCalls []*Call
+	for range 8 {
+		earlierCalls = append(earlierCalls, f.sendPut())
+	}
+	call, isWaiting := f.sendPut(), true
+	for _, earlier := range earlierCalls {
+		f.now += f.GetCheckInterval()
+		f.serveWithDelay(earlier, 0)
+		f.RecordSendSample(call.Node, SendSample{IsLinkLimited: true}, f.now)
+		isWaiting = isWaiting && f.CheckAttempt(call, time.Second, f.now) == Wait
+	}
+	knownbugs.ExpectFailure(t, "LOAD-28", isWaiting, "a write behind a backlog that the socket does not show causes no probe within 2 s")
 }
