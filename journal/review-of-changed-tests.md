@@ -77,3 +77,14 @@ is left to `TestConcurrentSmallFlushesHoldLittleOfTheMemory`, which failed with 
 | `TestEarlierReleaseThatRunsOnTwoCopiesLosesNoWrite` | A former expected failure, with the same fault in three variants |
 | `TestPeerDialOutlastsTheUserTimeout`, `TestReplacesConnectionWhoseFramesAreNotAcknowledged`, `TestSlowLeaderIsReplaced/packet-loss` | As strict where the kernel permits a socket filter. Elsewhere the fault cannot be injected, and they are now skipped |
 | The simulated client | It reports the node's time to its selector, as the real one does |
+
+## Later commits
+
+Model testers, who wrote none of these changes, judged them by reading.
+
+| Commit | Verdict |
+|---|---|
+| ee337d9, 336df8a, 8855837 | As strict |
+| bcdc4a5, 30f6cea, dfccc09, 7d34272, 96fdf49 | They only add tests |
+| 5f02fe0 | Stricter |
+| 3e548bc | HANG-42's expected failure keeps its final condition and gains an assertion. Its set-up is easier, since it confirms a disk |
