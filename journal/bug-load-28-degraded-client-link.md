@@ -30,7 +30,7 @@ With four callers on eight clients that put 1 MB over one link of 6 Mbit/s, 19 p
 
 **Cost.** On a saturated link that all nodes share, the probes take 0.5 s of every 10 s, so a put that had less slack than that now fails. A link that stays slow is tried again every 10 s, which delays writes for about 0.5 s.
 
-**Limits.** This evidence needs Linux, and a TCP proxy hides it.
+**Limits.** This evidence needs Linux, and a TCP proxy hides it (`TestKnownBugWriteWaitsBehindUnobservedBacklog`).
 
 ## A regression on a shared uplink
 

@@ -7,7 +7,7 @@
 **Cause.** In two traces, about 90% of the repeats followed the closure of a silent connection. That ends all of its attempts, up to
 1,000, and the budget only paces their retries. The next connection then falls silent too.
 
-No test shows it.
+`TestKnownBugSharedDownlinkRepeatsWrites` shows it, with mock nodes and a frozen clock.
 
 **What failed.** Both attempts left the first closure free, so as not to slow the escape from one fault.
 
