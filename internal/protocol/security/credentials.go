@@ -143,10 +143,21 @@ func (m *nodeMaterial) setCertificates(authorities []*x509.Certificate, certific
 	if err != nil {
 		return fmt.Errorf("verify %s against %s: %w", certFile, CACertFile, err)
 	}
-	if err := verified.checkAny(m.verifyServer); err != nil && len(m.chains) > 0 && m.chains.checkAny(m.verifyServer) == nil {
+	if err := m.checkReplacement(verified, m.verifyServer); err != nil {
 		return fmt.Errorf("%s cannot serve the advertised host %q: %w", certFile, m.advertisedHost, err)
 	}
+	if err := m.checkReplacement(verified, m.revoked.checkChain); err != nil {
+		return fmt.Errorf("check %s: %w", certFile, err)
+	}
 	m.authorities, m.authorityPool, m.certificate, m.chains = authorities, pool, certificate, verified
+	return nil
+}
+
+// checkReplacement applies check to replacement only if the current certificate passes it.
+func (m *nodeMaterial) checkReplacement(replacement chains, check func([]*x509.Certificate) error) error {
+	if len(m.chains) > 0 && m.chains.checkAny(check) == nil {
+		return replacement.checkAny(check)
+	}
 	return nil
 }
 

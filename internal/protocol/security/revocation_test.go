@@ -44,3 +44,27 @@ func TestRevocationByAppendedCAKeepsEarlierRevocations(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, revoked, 2)
 }
+
+func TestReloadRefusesRevokedNodeCertificate(t *testing.T) {
+	directory := createNodeDirectory(t)
+	revokedFiles := map[string][]byte{}
+	for _, name := range []string{NodeCertFile, NodeKeyFile} {
+		data, err := os.ReadFile(filepath.Join(directory.Directory, name))
+		require.NoError(t, err)
+		revokedFiles[name] = data
+	}
+	_, err := RevokeCertificates(directory, []string{filepath.Join(directory.Directory, NodeCertFile)})
+	require.NoError(t, err)
+	directory.Overwrite = true
+	_, err = CreateNodeCert(directory, []string{"127.0.0.1"})
+	require.NoError(t, err)
+	var material nodeMaterial
+	require.NoError(t, material.update(directory.Directory))
+	expected := material.certificate.Leaf.SerialNumber
+
+	for name, data := range revokedFiles {
+		require.NoError(t, os.WriteFile(filepath.Join(directory.Directory, name), data, 0o600))
+	}
+	require.ErrorContains(t, material.update(directory.Directory), "revoked")
+	require.Equal(t, expected, material.certificate.Leaf.SerialNumber)
+}
