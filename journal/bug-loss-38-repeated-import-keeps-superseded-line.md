@@ -20,7 +20,7 @@
 
 **Still open.** Without the file, as on another host, the command keeps the record and exits with 5 (`TestKnownBugImportRepeatedOnAnotherHostKeepsSupersededLine`). It does the same once a node of an earlier release has refused the session, because the records then have no tag (`TestKnownBugImportRepeatedOnEarlierReleaseKeepsSupersededLine`). Giving them one caused [LOSS-53](bug-loss-53-import-owns-client-write-on-earlier-release.md).
 
-A model tester showed two more cases. A run that resumed from a checkpoint after a bad line has other chunk boundaries, so a later run without the checkpoint kept 5,201 of its records, and exited with 5. That is fixed: a run also records its tag at each offset where a run from the start would end a chunk (`TestImportWithoutCheckpointOwnsRecordsOfRunThatResumedAfterBadLine`). And if the operator imports only the corrected rest, the first run stays unfinished, so any later input with the same first chunk counts as its repeat. The two cannot be told apart, and only records that equal that input's own lines are replaced.
+A model tester showed two more cases. A run that resumed from a checkpoint after a bad line has other chunk boundaries, so a later run without the checkpoint kept 5,201 of its records, and exited with 5. The first fix recorded the run's tag at each offset where a run from the start would end a chunk. Another model tester showed that this covered one direction: the resumed run itself kept 16,720 records of an earlier one. A resumed run now cuts its input at those offsets, which covers both (`TestImportWithoutCheckpointOwnsRecordsOfRunThatResumedAfterBadLine`, `TestImportThatResumedAfterBadLineOwnsRecordsOfEarlierRun`). What remains is the part of one chunk that precedes the later run's bad line: that run must load those lines before it has seen the chunk's end, so it has no proof yet (`TestKnownBugRepeatedImportThatStopsInsideChunkKeepsSupersededLine`). And if the operator imports only the corrected rest, the first run stays unfinished, so any later input with the same first chunk counts as its repeat. The two cannot be told apart, and only records that equal that input's own lines are replaced.
 
 **Rejected, and not built.**
 

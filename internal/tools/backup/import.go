@@ -80,17 +80,19 @@ func Import(ctx context.Context, store LineStore, input io.Reader, options Impor
 
 func importLines(ctx context.Context, loader *lineLoader, input io.Reader, progress *Progress) error {
 	state := loader.state
-	startedLines, err := state.skipPrefix(input, state.history)
+	var position chunkPosition
+	startedLines, err := state.skipPrefix(input, io.MultiWriter(state.history, &position))
 	if err != nil {
 		return err
 	}
+	_, _ = position.Write(startedLines)
 	progress.TotalBytes.Add(-min(state.ByteCount, progress.TotalBytes.Load()))
 	chunks := make(chan *chunk, maxChunksInFlight)
 	chunks <- startParsing(startedLines)
 	var readErr error
 	go func() {
 		defer close(chunks)
-		readErr = readChunks(ctx, input, chunks)
+		readErr = readChunks(ctx, input, position, chunks)
 	}()
 	for next := range chunks {
 		<-next.parsed

@@ -43,10 +43,6 @@ type importHistory struct {
 	file      *os.File // nil before the first entry
 	digest    hash.Hash
 	byteCount uint64
-	// lineStart is the offset of the current line, and chunkStart that of its chunk in a run that never resumed.
-	lineStart, chunkStart uint64
-	// innerChunks holds the chunks of such a run that end inside the last data of matchInput.
-	innerChunks []chunkEntry
 	// earlierChunks end after byteCount, in ascending order.
 	earlierChunks []earlierChunk
 	// repeatedPaths holds the files of the runs that the input has matched.
@@ -95,35 +91,19 @@ func readEndedRun(path string) (chunks []earlierChunk) {
 
 // matchInput takes the input's next bytes, and returns the version tags of the earlier runs' chunks that end in them.
 func (h *importHistory) matchInput(data []byte) (versionTags []uint16) {
-	start, end := h.byteCount, h.byteCount+uint64(len(data))
+	end := h.byteCount + uint64(len(data))
 	for ; len(h.earlierChunks) > 0 && h.earlierChunks[0].ByteCount <= end; h.earlierChunks = h.earlierChunks[1:] {
 		earlier := h.earlierChunks[0]
 		length := earlier.ByteCount - h.byteCount
-		h.hashInput(data[:length])
-		data = data[length:]
+		h.digest.Write(data[:length])
+		h.byteCount, data = earlier.ByteCount, data[length:]
 		if h.computeDigest() == earlier.Digest {
 			versionTags, h.repeatedPaths[earlier.path] = append(versionTags, earlier.VersionTag), true
 		}
 	}
-	h.hashInput(data)
-	h.innerChunks = slices.DeleteFunc(h.innerChunks, func(entry chunkEntry) bool { return entry.ByteCount <= start })
+	h.digest.Write(data)
+	h.byteCount = end
 	return versionTags
-}
-
-// hashInput finds the offsets at which readChunks cuts the whole input. A run that resumes after a bad line cuts at others.
-func (h *importHistory) hashInput(data []byte) {
-	for line := range bytes.Lines(data) {
-		end := h.byteCount + uint64(len(line))
-		if end-h.chunkStart > chunkBytes {
-			if h.chunkStart = h.lineStart; h.lineStart == h.byteCount { // Write may divide a line.
-				h.innerChunks = append(h.innerChunks, chunkEntry{ByteCount: h.byteCount, Digest: h.computeDigest()})
-			}
-		}
-		h.digest.Write(line)
-		if h.byteCount = end; line[len(line)-1] == '\n' {
-			h.lineStart = end
-		}
-	}
 }
 
 // Write is matchInput for the lines that a checkpoint skips.
@@ -149,11 +129,7 @@ func (h *importHistory) recordChunk(versionTag uint16) (err error) {
 			return err
 		}
 	}
-	entries := slices.Concat(h.innerChunks, []chunkEntry{{ByteCount: h.byteCount, Digest: h.computeDigest()}})
-	for index := range entries {
-		entries[index].VersionTag = versionTag
-	}
-	return binary.Write(h.file, binary.LittleEndian, entries)
+	return binary.Write(h.file, binary.LittleEndian, chunkEntry{h.byteCount, h.computeDigest(), versionTag})
 }
 
 // finishRuns deletes the files of this run and of those that it repeats. That is

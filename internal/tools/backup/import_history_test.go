@@ -134,3 +134,24 @@ func TestImportWithoutCheckpointOwnsRecordsOfRunThatResumedAfterBadLine(t *testi
 	require.Zero(t, importWithHistory(t, cluster, options.HistoryDirectory, prefix+suffix))
 	require.Equal(t, expected, cluster.getValues())
 }
+
+// repeatImportAcrossBadLine imports head and middle in a run that does not finish. It then imports head with a
+// checkpoint, stops at a bad line, and resumes with head, middle and soldSeat. It returns the seat's value.
+func repeatImportAcrossBadLine(t *testing.T, head, middle string) string {
+	cluster, options := newFakeCluster(), ImportOptions{HistoryDirectory: t.TempDir()}
+	checkpointPath := filepath.Join(t.TempDir(), "checkpoint")
+	for _, input := range []string{head + middle, head} {
+		_, err := Import(t.Context(), cluster, strings.NewReader(input+"{\n"), options, new(Progress))
+		require.ErrorAs(t, err, new(*LineError))
+		options.CheckpointPath = checkpointPath
+	}
+	_, err := Import(t.Context(), cluster, strings.NewReader(head+middle+soldSeat), options, new(Progress))
+	require.NoError(t, err)
+	return cluster.getValues()["seat"]
+}
+
+func TestImportThatResumedAfterBadLineOwnsRecordsOfEarlierRun(t *testing.T) {
+	// The seat is in the first run's second chunk, but within chunkBytes of the bad line.
+	padding := strings.Repeat(" ", chunkBytes*2/5) + "\n"
+	require.Equal(t, "sold", repeatImportAcrossBadLine(t, padding, padding+padding+heldSeat+padding))
+}

@@ -99,15 +99,35 @@ func newSecondReader(input io.Reader) io.Reader {
 	return nil
 }
 
-// readChunks cuts input at line ends, and starts to parse each chunk.
-func readChunks(ctx context.Context, input io.Reader, chunks chan<- *chunk) error {
+// chunkPosition counts the bytes in the last line and in the last chunk that readChunks would make of the written data.
+type chunkPosition struct{ lineLength, chunkLength int }
+
+func (p *chunkPosition) Write(data []byte) (int, error) {
+	for line := range bytes.Lines(data) {
+		p.lineLength += len(line)
+		if p.chunkLength += len(line); p.chunkLength > chunkBytes {
+			p.chunkLength = p.lineLength
+		}
+		if line[len(line)-1] == '\n' {
+			p.lineLength = 0
+		}
+	}
+	return len(data), nil
+}
+
+// readChunks cuts input at line ends, and starts to parse each chunk. The input continues at start, and
+// is cut where a run that never resumed would cut it, because importHistory matches chunks by their ends.
+func readChunks(ctx context.Context, input io.Reader, start chunkPosition, chunks chan<- *chunk) error {
 	buffered := bufio.NewReaderSize(input, maxLineBytes+1)
-	for {
-		data, err := buffered.Peek(chunkBytes)
+	for limit := max(0, chunkBytes-start.chunkLength); ; limit = chunkBytes {
+		data, err := buffered.Peek(limit)
 		if err == nil {
 			data = data[:bytes.LastIndexByte(data, '\n')+1]
 		}
 		if err == nil && len(data) == 0 {
+			if limit < chunkBytes {
+				continue
+			}
 			data, err = buffered.ReadSlice('\n')
 		} else {
 			_, _ = buffered.Discard(len(data)) // They are buffered.

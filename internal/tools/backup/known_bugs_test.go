@@ -38,3 +38,8 @@ func TestKnownBugImportRepeatedOnEarlierReleaseKeepsSupersededLine(t *testing.T)
 	require.Equal(t, cluster.getValues()["seat"] != "sold", omissions.ConflictCount == 1)
 	knownbugs.ExpectFailure(t, "LOSS-38", cluster.getValues()["seat"] != "sold", "the repeated import kept its earlier run's record on an earlier release")
 }
+
+func TestKnownBugRepeatedImportThatStopsInsideChunkKeepsSupersededLine(t *testing.T) {
+	value := repeatImportAcrossBadLine(t, heldSeat, formatLine("other", "held"))
+	knownbugs.ExpectFailure(t, "LOSS-38", value != "sold", "the repeated import kept its earlier run's record from the chunk in which it stopped")
+}
