@@ -43,4 +43,23 @@ Each child writes the inherited results to its own store, until they expire: 940
 
 A shared file outside the state row was not built: after a rollback, 729ebc2 would either miss those results and apply a retry twice, or have to refuse to start. It needs a new cluster version.
 
-**What remains.** The copies, which `TestKnownBugChildStoresItsSiblingsRetryResults` shows. A minority cuts over even without the space: one disk of 900 MiB beside two larger ones was full for about 45 s, while probing writes applied. Concurrent splits do not count each other's copies, and earlier releases do not check.
+## Gaps in the space check
+
+These were found by reading the code.
+
+| Gap | Fix | Test |
+|---|---|---|
+| Concurrent splits each counted the same free space | A split reserves what it has yet to write, until its children have flushed. Each check adds the node's other reservations | `TestSplitCountsRetryResultsOfUnflushedChildren` |
+| Only the leader counted a `copy` cut, and only at the start | Every replica reserves the rest of its copy | `TestSplitCountsUnwrittenCopyOfAnotherSplit` |
+| The leader checked space and open files for the requested children, but an automatic split may choose up to 64 | If the chosen number does not fit, it chooses again without extra children | `TestAutomaticSplitAddsChildrenOnlyIfTheyFit` |
+| A replica that dropped its staging for a full disk or the buffer's cap still reported it as ready once, which could commit the split | It reports the drop | `TestFullFollowerDoesNotReportItsDroppedStagingAsReady` |
+
+On three real nodes with disks of 1,250 MiB, three concurrent splits into 64, with 160,000 results each, left a majority with 264 MiB. Now one completes, two are refused or abort, and 858 MiB stay free, in both of two runs.
+
+**Cost.** More splits are refused on a short disk. Nodes may admit three or more concurrent splits in different orders, so that all abort.
+
+## What remains
+
+The copies, which `TestKnownBugChildStoresItsSiblingsRetryResults` shows. Earlier releases do not check.
+
+A minority cuts over even without the space, which `TestKnownBugSplitTakesTheReserveOfAMinority` shows: one disk of 900 MiB beside two larger ones was full for about 45 s, while probing writes applied. A replica cannot decline a committed cutover, so short of removing the copies it would need a veto before the commit. That was not built: one short disk would then block the split of a saturated shard, for as long as no other node can take the replica.

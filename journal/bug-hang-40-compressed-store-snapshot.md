@@ -10,9 +10,12 @@
 
 **Cost.** The sender of such a store runs Snappy, which was not measured. Every release reads those blocks.
 
-**Limits.**
+**A stale reading.** An offer was compared with the periodic reading of free space, which could still count a failed transfer's files, so a replica could stop for a snapshot that fitted. Each offer now measures the disk. `TestOfferIsCheckedAgainstCurrentFreeSpace` fails without that.
 
-- A sender of an earlier release still sends the larger stream.
-- The estimate of a partly compressed store is too high.
-- The receiver's flushes and compactions compress only while its own disk is contended, so its store may grow later.
-- Free space is measured periodically. An offer just after a failed transfer may still count that transfer's files, and delete a store that could have stayed.
+**Limits that break no promise.** The estimate of a partly compressed store is too high. The receiver's compactions may decompress the store later, but [only while 1 GiB is free](bug-hang-43-reclaim-decompresses.md).
+
+**Still open.** A sender of 729ebc2 still sends the larger stream, until it is upgraded or an upgraded node leads. `TestKnownBugUncompressedSnapshotExceedsItsEstimate` imitates its offer: the follower deletes its store, and has no snapshot after 10 s. The other voters hold all rows. No fix in the receiver was built, for these reasons:
+
+- The offer does not say whether the sender's tables are compressed, so the stream's size is unknown until its end.
+- A failed transfer gives only a lower bound, just above the free space. Planning by it would delete the store too.
+- Never deleting a store for such a sender would bring back HANG-1 for all uncompressed stores.

@@ -10,4 +10,6 @@
 
 **Cost.** An offer that would otherwise delete a store lists the files of the node's stores, up to twice. That was not measured.
 
-**Limit.** Tables that a retained parent or a backup's capture links still count as reclaimable.
+**Other links,** found by reading the code and shown in the simulation. A backup's capture can keep a store's tables for an hour, and a parent that waits for its peers for 5 minutes. The follower deleted its store in both cases, and gained no space. Neither's tables count as freed now: `TestTablesOfACaptureAreNotReclaimable` and `TestTablesOfAParentThatAwaitsPeersAreNotReclaimable`.
+
+The tables of a parent that a local child needs still count. That parent [goes only after such deletions](bug-hang-36-parent-keeps-space-of-children.md), so each would otherwise wait for the other.

@@ -77,11 +77,17 @@ func (n *Node) tickReplicas(interval time.Duration) {
 	n.isIdle.Store(isIdle)
 }
 
-func (n *Node) measureDisk() {
+// measureFreeBytes blocks on I/O. If that fails, it returns the last reading.
+func (n *Node) measureFreeBytes() int64 {
 	if usage, err := n.shared.FS.GetDiskUsage(string(n.shared.Layout)); err == nil {
 		n.diskFreeBytes.Store(int64(usage.AvailBytes))
 		n.diskTotalBytes.Store(int64(usage.TotalBytes))
 	}
+	return n.diskFreeBytes.Load()
+}
+
+func (n *Node) measureDisk() {
+	n.measureFreeBytes()
 	// Peers treat a failing store like a full disk: they hand the node no leadership.
 	n.shared.Peers.SetDiskFull(n.replicas.updateStoreFailure() || n.diskFreeBytes.Load() < n.shared.Config.DiskReserveBytes)
 	n.shared.Peers.SetDiskExhausted(n.diskFreeBytes.Load() < n.shared.GetReserveBytes(replica.AppendReserveShare))

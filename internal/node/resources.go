@@ -4,6 +4,7 @@ import (
 	"sync/atomic"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
+	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/writepipeline"
 )
@@ -41,6 +42,15 @@ func (h replicaHost) GetResourceSignals() (resources signals.Resources) {
 	}
 	resources.DiskFreeBytes = h.diskFreeBytes.Load()
 	return resources
+}
+
+func (h replicaHost) SumReservedDiskBytes(excluded ids.ShardID) (byteCount int64) {
+	for _, r := range h.replicas.list() {
+		if r.ShardID() != excluded {
+			byteCount += r.GetReservedDiskBytes()
+		}
+	}
+	return byteCount
 }
 
 // CountBatchedRequests returns how many requests have waited for a log entry or a forward.

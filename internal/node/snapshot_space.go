@@ -25,7 +25,8 @@ const estimateErrorDivisor = 8
 // checkSnapshotSpace refuses an offer, or a round of its files, that the disk has no space for.
 // Only a learner must leave the whole reserve free: a voter's shard is degraded without the snapshot.
 func (s *replicaSet) checkSnapshotSpace(offer *peerpb.SnapshotOffer) error {
-	record, freeBytes := s.shared.Catalog.Get(offer.Shard.ShardID()), s.shared.Host.GetResourceSignals().DiskFreeBytes
+	// The periodic reading may still count the files of a failed transfer.
+	record, freeBytes := s.shared.Catalog.Get(offer.Shard.ShardID()), s.node.measureFreeBytes()
 	isVoter := offer.Shard.FindReplica(ids.ReplicaID(offer.ToReplicaId)).IsVoter()
 	neededBytes := s.shared.Config.DiskReserveBytes
 	if isVoter {
@@ -116,7 +117,7 @@ func (s *replicaSet) planReplacement(record *statepb.Catalog, offer *peerpb.Snap
 	return minBytes
 }
 
-// measureDiscard returns the space that the deletion of record's store frees, which excludes tables that other stores link.
+// measureDiscard returns the space that the deletion of record's store frees, which excludes tables that captures or other stores link.
 // With includesSiblings, those stores count as deleted too if they wait for snapshots, whose total size is siblingBytes.
 func (s *replicaSet) measureDiscard(record *statepb.Catalog, includesSiblings bool) (freedBytes, siblingBytes int64) {
 	ownFiles := s.listStoreFiles(record)
@@ -124,7 +125,8 @@ func (s *replicaSet) measureDiscard(record *statepb.Catalog, includesSiblings bo
 	maps.Copy(freedFiles, ownFiles)
 	for _, shard := range s.shared.Catalog.Shards() {
 		other := s.shared.Catalog.Get(shard)
-		if shard == record.Shard.ShardID() || other.IsFrozen() { // A parent is deleted once its children release it.
+		// A parent that a child needs is deleted only after such discards. Any other retires without them.
+		if shard == record.Shard.ShardID() || other.IsFrozen() && s.isNeededByChild(shard) {
 			continue
 		}
 		files := s.listStoreFiles(other)
@@ -134,6 +136,9 @@ func (s *replicaSet) measureDiscard(record *statepb.Catalog, includesSiblings bo
 		} else {
 			maps.Copy(retainedFiles, files)
 		}
+	}
+	for _, directory := range s.node.captures.archive.ListShardDirectories() {
+		maps.Copy(retainedFiles, s.listFiles(directory))
 	}
 	maps.DeleteFunc(freedFiles, func(file storeFile, _ bool) bool { return retainedFiles[file] })
 	return sumFileSizes(freedFiles), siblingBytes
@@ -148,7 +153,7 @@ func hasSharedTable(files, otherFiles map[storeFile]bool) bool {
 	return false
 }
 
-// storeFile is equal for the hard links of a cut, which keeps the names of the parent's files.
+// storeFile is equal for the hard links of a cut or a capture, which keep the names of their source's files.
 type storeFile struct {
 	name      string
 	byteCount int64
@@ -159,8 +164,11 @@ func (s *replicaSet) listStoreFiles(record *statepb.Catalog) map[storeFile]bool 
 	if record == nil || isTombstone(record) {
 		return nil
 	}
+	return s.listFiles(s.shared.Layout.Store(record.Directory))
+}
+
+func (s *replicaSet) listFiles(directory string) map[storeFile]bool {
 	files := map[storeFile]bool{}
-	directory := s.shared.Layout.Store(record.Directory)
 	names, _ := s.shared.FS.List(directory) // files that cannot be found free no space
 	for _, name := range names {
 		if info, err := s.shared.FS.Stat(s.shared.FS.PathJoin(directory, name)); err == nil {

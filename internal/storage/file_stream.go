@@ -124,11 +124,8 @@ func (f *FileStream) getTable() *sstable.Writer {
 		if f.tableCount == 0 {
 			f.isSourceCompressed = f.snapshot.files.MayHaveCompressedTables()
 		}
-		options := f.store.engine.shared.Tables.GetWriterOptions()
-		if f.isSourceCompressed { // The receiver plans its disk space by the size of the source's files.
-			options.Compression = sstable.SnappyCompression
-		}
-		f.table = sstable.NewWriter(f.content, options)
+		// The receiver plans its disk space by the size of the source's files.
+		f.table = sstable.NewWriter(f.content, f.store.engine.shared.Tables.GetWriterOptions(f.isSourceCompressed))
 	}
 	return f.table
 }

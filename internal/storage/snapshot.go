@@ -152,3 +152,10 @@ func clipSpans(spans []keys.Span, limit keys.Span) (parts []keys.Span) {
 	}
 	return parts
 }
+
+// NewCopyWriter is Engine.NewTableWriter for a copy of the snapshot's rows. Its space is
+// planned by the size of the source's files, so it is compressed if they may be.
+func (s *Snapshot) NewCopyWriter(path string) (*tablefile.Writer, error) {
+	db := s.files.store.db
+	return db.Tables.CreateWithOptions(db.FS, path, db.Tables.GetWriterOptions(s.files.MayHaveCompressedTables()))
+}

@@ -2,11 +2,13 @@ package simulation
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/shard/replica"
 	"github.com/finchline/splitkv/internal/storage/catalog"
 	"github.com/finchline/splitkv/internal/storage/storagetest"
@@ -75,6 +77,108 @@ func TestSplitAbortsIfRetryResultsDoNotFitOnAMajority(t *testing.T) {
 		s.Zero(s.failpointCounts[s.leader]["cutover.record.before"])
 		s.Contains(s.getLeaderStatus(s.leader, s.parentID).Split.AbortReason, "retry results")
 	}, withNodeOptions(withSmallReserve))
+}
+
+func TestFullFollowerDoesNotReportItsDroppedStagingAsReady(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		_, releaseSplit := s.prepareSplit()
+		defer releaseSplit()
+		dropped := s.Network.Hold(matchReport(pb.SplitPhase_SPLIT_PHASE_DROPPED))
+		defer dropped.Release()
+		defer s.follower.FillDisk(fullDiskBytes)()
+		s.suspendTask(s.follower, "staging.remove.before", func() {})()
+		s.RunFor(replica.TickInterval / 10)
+		s.NotEmpty(dropped.Packets)
+	}, withUniformDisks)
+}
+
+func TestSplitCountsRetryResultsOfUnflushedChildren(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.addRetryResults()
+		resumeFlushes := s.leader.Stall("child.first-flush.before")
+		split := s.beginSplitInto(16, pb.Cut_CUT_LINK)
+		s.waitForChildren(split)
+		command := s.NewSplitCommand("z", pb.Cut_CUT_LINK)
+		s.transferLeader(command.ShardId, s.leader)
+		defer s.leader.FillDisk(freeBytesBelowCopies)()
+		s.RunFor(500 * time.Millisecond)
+		_, err := s.ExecuteCommand(command)
+		s.ErrorContains(err, "other splits")
+
+		resumeFlushes()
+		s.waitForParentDeletion(s.leader)
+		s.leader.FillDisk(freeBytesBelowCopies)
+		s.RunFor(500 * time.Millisecond)
+		s.waitForChildren(s.Split("z", pb.Cut_CUT_LINK))
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestSplitCountsUnwrittenCopyOfAnotherSplit(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		for index := range largeRowCount / 2 {
+			for _, key := range []string{leftKey, rightKey} {
+				s.put(fmt.Sprint(key, index), strings.Repeat("x", largeRowBytes))
+			}
+		}
+		split := s.completeSplit()
+		s.transferLeader(split.LeftId, s.leader)
+		s.transferLeader(split.RightId, s.leader)
+		s.RunFor(15 * time.Second) // an idle replica flushes
+		// Each follower has space for one copy of 2 MiB, and the leader for both.
+		defer s.follower.FillDisk(smallReserveBytes + 3<<20)()
+		defer s.other.FillDisk(smallReserveBytes + 3<<20)()
+		beginCopy := func(key string) *pb.Split {
+			command := s.NewSplitCommand(key, pb.Cut_CUT_COPY)
+			command.GetSplit().CopyBytesPerSecond = 1
+			s.executeCommandThrough(s.leader, command)
+			s.RunFor(3 * time.Second)
+			return s.getLeaderStatus(s.leader, command.ShardId).Split
+		}
+		first := beginCopy("a")
+		s.Contains(beginCopy("z").AbortReason, "other splits")
+		s.Equal(pb.Split_STATE_RUNNING, s.getLeaderStatus(s.leader, split.LeftId).Split.State)
+
+		abortSplit := func(shardID, splitID uint64) {
+			s.executeCommandThrough(s.leader, &peerpb.Command{ShardId: shardID, Action: &peerpb.Command_AbortSplitId{AbortSplitId: splitID}})
+		}
+		abortSplit(split.LeftId, first.Id)
+		second := beginCopy("z")
+		s.Equal(pb.Split_STATE_RUNNING, second.State)
+		abortSplit(split.RightId, second.Id)
+	}, withNodeOptions(withSmallReserve))
+}
+
+func TestAutomaticSplitAddsChildrenOnlyIfTheyFit(t *testing.T) {
+	runScenarios(t, map[string]bool{"space for two": true, "spare space": false}, func(s *scenario, isShort bool) {
+		s.addRetryResults()
+		for range 1500 { // A hot partition gets a child of its own.
+			s.put(leftKey, "1")
+		}
+		if isShort {
+			defer s.leader.FillDisk(smallReserveBytes + 1300<<10)()
+		}
+		s.RunFor(300 * time.Millisecond)
+		s.executeCommandThrough(s.leader, &peerpb.Command{
+			ShardId: s.parentID, Action: &peerpb.Command_AutomaticSplitPartCount{AutomaticSplitPartCount: 2},
+		})
+		s.RunFor(2 * time.Second)
+		childCount := s.failpointCounts[s.other]["child.first-flush.after"]
+		s.GreaterOrEqual(childCount, 2)
+		s.Equal(isShort, childCount == 2, "%d children", childCount)
+	}, withNodeOptions(withSmallReserve), func(o *Options) { o.Automation = true })
+}
+
+func TestKnownBugSplitTakesTheReserveOfAMinority(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withNodeOptions(withSmallReserve)})
+	s.addRetryResults()
+	defer s.follower.FillDisk(smallReserveBytes + 512<<10)()
+	s.RunFor(500 * time.Millisecond)
+	s.beginSplitInto(16, pb.Cut_CUT_LINK)
+	s.RunFor(3 * time.Second)
+	usage, err := s.follower.Disk.GetDiskUsage("")
+	s.NoError(err)
+	knownbugs.ExpectFailure(t, "CRASH-2", usage.AvailBytes < smallReserveBytes,
+		fmt.Sprintf("the follower has %d bytes free, with a reserve of %d", usage.AvailBytes, smallReserveBytes))
 }
 
 func TestKnownBugChildStoresItsSiblingsRetryResults(t *testing.T) {

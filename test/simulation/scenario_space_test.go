@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
 func TestSweepsKeepUpWithRowsThatKeepExpiring(t *testing.T) {
@@ -81,12 +83,16 @@ const smallReserveBytes, largeRowBytes, largeRowCount = 16 << 20, 128 << 10, 32
 
 func withSmallReserve(options *node.Options) { options.Config.DiskReserveBytes = smallReserveBytes }
 
-// exhaustFollower leaves the follower with freeBytes and largeRowCount rows, behind a put and the deletion of all but liveCount of them.
-func (s *scenario) exhaustFollower(freeBytes int64, liveCount int) {
+func (s *scenario) putLargeRows() {
 	for index := range largeRowCount {
 		s.put(fmt.Sprint("document", index, "#"), strings.Repeat("x", largeRowBytes))
 	}
 	s.RunFor(15 * time.Second) // an idle replica flushes
+}
+
+// exhaustFollower leaves the follower with freeBytes and largeRowCount rows, behind a put and the deletion of all but liveCount of them.
+func (s *scenario) exhaustFollower(freeBytes int64, liveCount int) {
+	s.putLargeRows()
 	s.follower.FillDisk(freeBytes)
 	s.RunFor(time.Second)
 	s.put(leftKey, "1")
@@ -220,4 +226,95 @@ func TestSharedFilesAreReclaimableOnlyIfEachSiblingNeedsASnapshot(t *testing.T) 
 		withSmallReserve(options)
 		options.Storage.TableBytes = 16 << 20
 	}))
+}
+
+func TestTablesOfAParentThatAwaitsPeersAreNotReclaimable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putLargeRows()
+		reports := s.keepParent()
+		child := s.completeSplit().LeftId
+		s.transferLeader(child, s.leader)
+		s.RunFor(2 * time.Second) // the children flush
+		defer s.follower.FillDisk(768 << 10)()
+		s.RunFor(time.Second)
+		s.put(leftKey, "1")
+		for index := range largeRowCount / 2 {
+			s.executeThrough(s.leader, newDelete(fmt.Sprint("document", index, "#")))
+		}
+		s.RunFor(40 * time.Second)
+		s.Len(s.listStores(s.follower, s.parentID), 1)
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, child))
+		reports.Release()
+		s.WaitUntil("the store is deleted", func() bool { return len(s.listStores(s.follower, child)) == 0 })
+	}, withNodeOptions(withSmallReserve), withNodeOptions(func(options *node.Options) { options.Config.RetireTimeout = 5 * time.Minute }))
+}
+
+// freeBytesBelowSnapshot is half of the rows of putLargeRows. With withTinyReserve, a node keeps its captures there.
+const freeBytesBelowSnapshot = largeRowCount * largeRowBytes / 2
+
+var withTinyReserve = withNodeOptions(func(options *node.Options) { options.Config.DiskReserveBytes = 512 << 10 })
+
+// holdOfferThatDoesNotFit returns once the follower needs a snapshot, and has measured freeBytesBelowSnapshot.
+func (s *scenario) holdOfferThatDoesNotFit() (offers *Filter, releaseDisk func()) {
+	s.killUntilSnapshotIsNeeded(s.follower)
+	offers = s.Network.Hold(func(p *Packet) bool { return p.Message.Snapshot.GetOffer().GetShard().GetId() == s.parentID })
+	s.follower.Start()
+	releaseDisk = s.follower.FillDisk(freeBytesBelowSnapshot)
+	s.waitForInterception(offers)
+	s.RunFor(500 * time.Millisecond)
+	return offers, releaseDisk
+}
+
+func TestOfferIsCheckedAgainstCurrentFreeSpace(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putLargeRows()
+		offers, releaseDisk := s.holdOfferThatDoesNotFit()
+		oldStore := s.listStores(s.follower, s.parentID)[0]
+		releaseDisk()
+		offers.Release()
+		s.WaitUntil("the store is replaced", func() bool { return !slices.Contains(s.listStores(s.follower, s.parentID), oldStore) })
+		s.Zero(s.failpointCounts[s.follower]["destroy.record.before"])
+	}, withShortLog, withTinyReserve)
+}
+
+func TestTablesOfACaptureAreNotReclaimable(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.putLargeRows()
+		s.transferLeader(s.parentID, s.follower)
+		var captured *pb.CaptureClusterResponse
+		s.follower.Call(func(n *node.Node) {
+			n.CaptureCluster(func(response *pb.CaptureClusterResponse, _ error) { captured = response })
+		})
+		s.WaitUntil("the capture is saved", func() bool { return captured != nil })
+		s.transferLeader(s.parentID, s.leader)
+		offers, releaseDisk := s.holdOfferThatDoesNotFit()
+		defer releaseDisk()
+		offers.Release()
+		s.RunFor(5 * time.Second)
+		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, s.parentID))
+
+		_, err := s.follower.Node().Captures().Retain(captured.CaptureId, 0)
+		s.NoError(err)
+		s.WaitUntil("the store is deleted", func() bool { return len(s.listStores(s.follower, s.parentID)) == 0 })
+	}, withShortLog, withTinyReserve)
+}
+
+// 729ebc2 offers the size of its compressed tables, and sends the rows uncompressed if its disk is idle.
+func TestKnownBugUncompressedSnapshotExceedsItsEstimate(t *testing.T) {
+	s := newScenario(t, 1, []scenarioOption{withShortLog, withTinyReserve})
+	s.putLargeRows()
+	s.Network.Drop(func(p *Packet) bool {
+		if offer := p.Message.Snapshot.GetOffer(); offer != nil {
+			offer.EstimatedBytes = min(offer.EstimatedBytes, freeBytesBelowSnapshot/2)
+		}
+		return false
+	})
+	offers, releaseDisk := s.holdOfferThatDoesNotFit()
+	defer releaseDisk()
+	offers.Release()
+	oldStore := s.listStores(s.follower, s.parentID)[0]
+	s.RunFor(10 * time.Second)
+	state, hasOldStore := s.readCatalogState(s.follower, s.parentID), slices.Contains(s.listStores(s.follower, s.parentID), oldStore)
+	knownbugs.ExpectFailure(t, "HANG-40", state != statepb.Catalog_STATE_ACTIVE || hasOldStore,
+		fmt.Sprintf("a follower with space for twice the estimate is in %v; it has its old store: %t", state, hasOldStore))
 }

@@ -119,6 +119,22 @@ func (a *Archive) getPath(id uint64, name any) string {
 	return a.options.FS.PathJoin(a.options.Directory, fmt.Sprint(id), fmt.Sprint(name))
 }
 
+// ListShardDirectories returns the paths of the captured shards. It blocks on I/O, and skips what it cannot read.
+func (a *Archive) ListShardDirectories() (paths []string) {
+	a.mu.Lock()
+	captureIDs := slices.Sorted(maps.Keys(a.captures))
+	a.mu.Unlock()
+	for _, id := range captureIDs {
+		names, _ := a.options.FS.List(a.getPath(id, ""))
+		for _, name := range names {
+			if name != completeMarker {
+				paths = append(paths, a.getPath(id, name))
+			}
+		}
+	}
+	return paths
+}
+
 // measureFiles returns the size of the files under path. It skips what it cannot read.
 func (a *Archive) measureFiles(path string) (byteCount int64) {
 	fs := a.options.FS

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,6 +47,9 @@ type Shared struct {
 	Budget         *budget.Budget
 	ReadSchedulers ReadSchedulers
 	WriteScheduler writepipeline.Scheduler
+
+	// splitSpaceMutex makes a split's space check and its reservation atomic.
+	splitSpaceMutex sync.Mutex
 }
 
 // Host is a replica's view of its node. No method blocks.
@@ -71,6 +75,8 @@ type Host interface {
 	GetClusterVersion() ids.ClusterVersion
 	// CheckOpenFileLimit returns why the node cannot open addedCount more stores.
 	CheckOpenFileLimit(addedCount int) error
+	// SumReservedDiskBytes adds up Replica.GetReservedDiskBytes of all shards but excluded.
+	SumReservedDiskBytes(excluded ids.ShardID) int64
 	AllocateSplit(parent ids.ShardID, term ids.Term, childCount int, automatic bool, done func(split ids.SplitID, firstChild ids.ShardID, err error))
 	RecordVerification(id uint64, verification *pb.Verification)
 	// NotifyChange reports that a replica's View has changed.

@@ -108,14 +108,17 @@ func (c *splitCoordinator) checkBegin(request *pb.SplitShardRequest) error {
 		return status.Errorf(codes.FailedPrecondition, "only %d of shard %d's %d replicas are live",
 			liveCount, applied.Shard.Id, len(applied.Shard.Replicas))
 	}
-	if err := l.shared.Host.CheckOpenFileLimit(request.CountChildren()); err != nil {
-		return status.Error(codes.FailedPrecondition, err.Error())
-	}
+	return c.checkResources(request.Cut, request.CountChildren())
+}
+
+// checkResources returns an error unless the node has the open files and the disk space for childCount children.
+func (c *splitCoordinator) checkResources(cut pb.Cut, childCount int) error {
+	r := c.leader.replica
 	var copyBytes int64
-	if request.Cut == pb.Cut_CUT_COPY {
-		copyBytes = applied.store.DiskBytes()
+	if cut == pb.Cut_CUT_COPY {
+		copyBytes = r.applied.store.DiskBytes()
 	}
-	if err := l.replica.checkSplitSpace(request.CountChildren(), copyBytes); err != nil {
+	if err := cmp.Or(r.shared.Host.CheckOpenFileLimit(childCount), r.checkSplitSpace(childCount, copyBytes)); err != nil {
 		return status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return nil

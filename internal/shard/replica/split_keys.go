@@ -10,7 +10,7 @@ import (
 )
 
 // chooseKeys passes ascending keys to done, on the Raft queue. Only an automatic
-// split may get more children than request asks for.
+// split may get more children than request asks for, and only if the node has the resources for them.
 func (c *splitCoordinator) chooseKeys(request *pb.SplitShardRequest, automatic bool, done func([][]byte, error)) {
 	if given := request.ListKeys(); len(given) > 0 {
 		done(given, nil)
@@ -33,7 +33,14 @@ func (c *splitCoordinator) chooseKeys(request *pb.SplitShardRequest, automatic b
 		}); err != nil {
 			err = status.Error(codes.FailedPrecondition, err.Error())
 		}
-		l.replica.queue.Post(func() { done(splitKeys, err) })
+		l.replica.queue.Post(func() {
+			if childCount := len(splitKeys) + 1; allowExtraParts && childCount > request.CountChildren() &&
+				c.checkResources(request.Cut, childCount) != nil {
+				c.chooseKeys(request, false, done)
+			} else {
+				done(splitKeys, err)
+			}
+		})
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
+	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/shard/reshard"
 	"github.com/finchline/splitkv/internal/shard/split"
 )
@@ -33,6 +34,8 @@ type splitReporter struct {
 	isRetired bool
 	// pinsLog is set while the replica holds up the release of a log that is too large. Any task may read it.
 	pinsLog atomic.Bool
+	// reservedBytes is what the split has yet to write to the disk; see GetReservedDiskBytes.
+	reservedBytes atomic.Int64
 }
 
 func (s *splitReporter) tick() {
@@ -73,14 +76,19 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 		progress.DiskBytes += r.group.log.BytesAfter(r.getDurableIndex())
 		raiseTo(&r.shared.Counters.PeakBufferMemoryBytes, progress.MemoryBytes)
 		raiseTo(&r.shared.Counters.PeakBufferDiskBytes, progress.DiskBytes)
-		switch spaceErr := r.checkSplitSpace(len(r.applied.Split.ListChildIDs()), 0); {
+		var err error
+		switch {
 		case progress.Stage == split.StageFailed:
+			s.reservedBytes.Store(0)
 		case progress.DiskBytes > diskCap:
-			staging.Drop(fmt.Errorf("the change buffer reached its disk cap of %d bytes", diskCap))
+			err = fmt.Errorf("the change buffer reached its disk cap of %d bytes", diskCap)
 		case r.shared.isDiskFull():
-			staging.Drop(errors.New("the disk is full"))
-		case spaceErr != nil:
-			staging.Drop(spaceErr)
+			err = errors.New("the disk is full")
+		default:
+			err = s.reserveSpace(progress)
+		}
+		if err != nil {
+			staging.Drop(err)
 			progress = staging.Progress() // One report of readiness could commit the split.
 		}
 		report = s.meter.Report(progress, r.shared.Runtime.Elapsed(), diskCap)
@@ -89,14 +97,44 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 	return report
 }
 
-// checkSplitSpace returns an error unless the disk keeps its reserve beside copyBytes and childCount copies
-// of the retry table. The table's size in memory stands for a copy, which is usually half as large or less.
+// reserveSpace renews reservedBytes, or releases it and returns why. Of two
+// splits that fit only alone, exactly one therefore continues on this node.
+func (s *splitReporter) reserveSpace(progress split.Progress) error {
+	r := s.replica
+	childCount := len(r.applied.Split.ListChildIDs())
+	copyBytes := max(min(progress.CutTotalBytes, r.applied.store.EstimateLiveBytes())-progress.CutBytes, 0)
+	r.shared.splitSpaceMutex.Lock()
+	defer r.shared.splitSpaceMutex.Unlock()
+	if err := r.checkSplitSpace(childCount, copyBytes); err != nil {
+		s.reservedBytes.Store(0)
+		return err
+	}
+	s.reservedBytes.Store(copyBytes + r.estimateRetryCopyBytes(childCount))
+	return nil
+}
+
+// GetReservedDiskBytes returns what the replica's split, or the first flushes of its children, have yet to write.
+func (r *Replica) GetReservedDiskBytes() int64 {
+	if view := r.View(); !view.IsFrozen && !reshard.IsRunning(view.Split) {
+		return 0
+	}
+	return r.reporter.reservedBytes.Load()
+}
+
+// estimateRetryCopyBytes takes the retry table's size in memory for each child's copy, which is usually half as large or less.
+func (r *Replica) estimateRetryCopyBytes(childCount int) int64 {
+	return int64(childCount) * int64(r.applied.retryBytes)
+}
+
+// checkSplitSpace returns an error unless the disk keeps its reserve beside copyBytes,
+// childCount copies of the retry table, and what the node's other splits have reserved.
 func (r *Replica) checkSplitSpace(childCount int, copyBytes int64) error {
-	retryBytes := int64(childCount) * int64(r.applied.retryBytes)
-	neededBytes := r.shared.Config.DiskReserveBytes + copyBytes + retryBytes
+	retryBytes, otherBytes := r.estimateRetryCopyBytes(childCount), r.shared.Host.SumReservedDiskBytes(r.shardID)
+	neededBytes := r.shared.Config.DiskReserveBytes + copyBytes + retryBytes + otherBytes
 	if freeBytes := r.shared.Host.GetResourceSignals().DiskFreeBytes; freeBytes < neededBytes {
-		return fmt.Errorf("the split needs %d bytes of disk, and node %d has %d; the retry results of its %d children account for %d",
-			neededBytes, r.shared.NodeID, freeBytes, childCount, retryBytes)
+		return fmt.Errorf("the split needs %d bytes of disk, and node %d has %d; "+
+			"the retry results of its %d children account for %d, and other splits for %d",
+			neededBytes, r.shared.NodeID, freeBytes, childCount, retryBytes, otherBytes)
 	}
 	return nil
 }
@@ -106,6 +144,10 @@ func (r *Replica) checkSplitSpace(childCount int, copyBytes int64) error {
 // snapshots of the children, which is safe only once a majority has created those.
 func (s *splitReporter) tickFrozen() {
 	r := s.replica
+	unflushed := slices.DeleteFunc(r.applied.Split.ListChildIDs(), func(child ids.ShardID) bool {
+		return r.shared.Catalog.Get(child).GetState() != statepb.Catalog_STATE_PENDING
+	})
+	s.reservedBytes.Store(r.estimateRetryCopyBytes(len(unflushed)))
 	members := r.applied.Shard.Replicas
 	for _, member := range members {
 		if member.ReplicaID() != r.id && s.frozenTicks%heartbeatTicks == 0 {

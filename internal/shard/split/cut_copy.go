@@ -123,7 +123,7 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 	}
 	defer snapshot.Close()
 	maxBytes := min(max(s.copyPacer.bytesPerSecond.Load()/copyFilesPerSecond, 1), maxCopyFileBytes)
-	byteCount, nextKey, err = copyRows(s.options.Engine, snapshot, span, path, maxBytes, func(fileBytes int64) error {
+	byteCount, nextKey, err = copyRows(snapshot, span, path, maxBytes, func(fileBytes int64) error {
 		s.reportCopiedBytes(fileBytes)
 		if s.reviewCopyPace(); s.isInterrupted() {
 			return errors.New("the copy was canceled")
@@ -134,9 +134,9 @@ func (s *Staging) writeCopyFile(path string, span keys.Span) (byteCount int64, n
 }
 
 func copyRows(
-	engine *storage.Engine, snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64, onProgress func(fileBytes int64) error,
+	snapshot *storage.Snapshot, span keys.Span, path string, maxBytes int64, onProgress func(fileBytes int64) error,
 ) (byteCount int64, nextKey []byte, err error) {
-	writer, err := engine.NewTableWriter(path)
+	writer, err := snapshot.NewCopyWriter(path)
 	if err != nil {
 		return 0, nil, err
 	}

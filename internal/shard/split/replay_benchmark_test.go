@@ -229,7 +229,7 @@ func copyToPebble(b *testing.B, p *busyParent, snapshot *storage.Snapshot, child
 	b.Cleanup(func() { require.NoError(b, db.Close()) })
 	for span := child.Range.RecordSpan(); span.Start != nil; {
 		path := child.Directory + "/copied"
-		_, span.Start, err = copyRows(p.Engine, snapshot, span, path, maxCopyFileBytes, func(int64) error { return nil })
+		_, span.Start, err = copyRows(snapshot, span, path, maxCopyFileBytes, func(int64) error { return nil })
 		require.NoError(b, err)
 		require.NoError(b, db.Ingest(b.Context(), []string{path}))
 	}

@@ -2,6 +2,8 @@ package split
 
 import (
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -59,4 +61,28 @@ func TestResumedStagingWithABadFileYieldsNoWrongChild(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A failed sync drops the file's unsynced data, so a later successful sync of that file proves nothing.
+func TestFullDiskAtEachFileSyncLosesNoRow(t *testing.T) {
+	runWithBothCuts(t, func(t *testing.T, isCopy bool) {
+		for failedIndex, syncCount := 1, 1; failedIndex <= syncCount; failedIndex++ {
+			f := createStagingFixture(t, 1, isCopy)
+			syncCount = 0
+			f.Disk.OnSync = func(path string) error {
+				// The sync of a store's directory or MANIFEST ends the process at any error.
+				if info, err := f.Disk.Stat(path); err == nil && !info.IsDir() && !strings.Contains(path, "MANIFEST-") {
+					if syncCount++; syncCount == failedIndex {
+						return syscall.ENOSPC
+					}
+				}
+				return nil
+			}
+			f.start()
+			f.applyThrough(stagingBeginIndex+20, 50*time.Millisecond)
+			f.WaitUntil(t, func() bool { return f.staging.Progress().Stage >= StageReady })
+			f.finish()
+			require.Greater(t, syncCount, 10)
+		}
+	})
 }

@@ -38,21 +38,28 @@ func (f *Factory) ChooseCompression() *sstable.CompressionProfile {
 }
 
 // GetWriterOptions returns the options for the next table.
-func (f *Factory) GetWriterOptions() sstable.WriterOptions {
+func (f *Factory) GetWriterOptions(mustCompress bool) sstable.WriterOptions {
 	options := f.options
 	options.Compression = f.ChooseCompression()
+	if mustCompress {
+		options.Compression = sstable.SnappyCompression
+	}
 	return options
 }
 
 // Create creates or replaces the table file at path.
 func (f *Factory) Create(fs vfs.FS, path string) (*Writer, error) {
+	return f.CreateWithOptions(fs, path, f.GetWriterOptions(false))
+}
+
+// CreateWithOptions is Create with a result of GetWriterOptions.
+func (f *Factory) CreateWithOptions(fs vfs.FS, path string, options sstable.WriterOptions) (*Writer, error) {
 	created, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	buffered := newBufferedFile(&headroomFile{File: created, fs: fs, path: path})
 	file := &tableFile{file: vfs.NewSyncingFile(buffered, vfs.SyncingFileOptions{BytesPerSync: bytesPerSync})}
-	options := f.GetWriterOptions()
 	return &Writer{
 		table: sstable.NewWriter(file, options), file: file, skipCount: &f.skipCount,
 		isCompressed: options.Compression != sstable.NoCompression,
