@@ -47,6 +47,21 @@ type call struct {
 	isDeferred bool
 	// mustReturn sends the call back to its client, which keeps routes, instead of on to the leader.
 	mustReturn bool
+	isDetached bool
+}
+
+// maxDetachedBytes is about as much as a decoded request can retain of others, so a larger one is not worth a copy.
+const maxDetachedBytes = 64 << 10
+
+// detachFromBatch returns a call that replaces c, and retains little more memory than GetSize.
+// A new call shares its allocations with other requests, which may end much sooner.
+func (c *call) detachFromBatch() *call {
+	if c.isDetached || c.size > maxDetachedBytes {
+		return c
+	}
+	detached := *c
+	detached.request, detached.write, detached.isDetached = c.request.CloneVT(), nil, true
+	return &detached
 }
 
 func (c *call) GetSize() int { return c.size }

@@ -38,9 +38,10 @@ func (q *waitQueue) add(calls []replica.Call, isUrgent bool) {
 		byteCount := len(calls) * admission.RequestOverheadBytes
 		for _, c := range calls {
 			byteCount += c.GetSize()
+			q.calls = append(q.calls, c.(*call).detachFromBatch())
 		}
 		q.account.Add(byteCount)
-		q.calls, calls = append(q.calls, calls...), nil
+		calls = nil
 	}
 	if isUrgent {
 		q.postRetry()

@@ -9,8 +9,21 @@ import (
 	"github.com/finchline/splitkv/internal/base/slab"
 )
 
-// A larger batch gets slabs of its own, so that no request of another keeps its bytes alive.
+// maxSharedBatchBytes bounds the total size of the batches that share slabs, since one message can keep them all alive.
 const maxSharedBatchBytes = 64 << 10
+
+// sharedSlabs holds slabs whose messages alias batches of aliasedBytes in total.
+type sharedSlabs[T any] struct {
+	slabs        T
+	aliasedBytes int
+}
+
+func (s *sharedSlabs[T]) getSlabs(batchBytes int) *T {
+	if s.aliasedBytes += batchBytes; s.aliasedBytes > maxSharedBatchBytes {
+		*s = sharedSlabs[T]{aliasedBytes: batchBytes}
+	}
+	return &s.slabs
+}
 
 // requestDecoder takes from slabs the messages for which the generated code makes seven
 // allocations a write. It only finds their bounds: that code still decodes every field.
@@ -24,7 +37,7 @@ type requestDecoder struct {
 	mutationLists  listBuilder[pb.Mutation]
 }
 
-var requestDecoders = sync.Pool{New: func() any { return new(requestDecoder) }}
+var requestDecoders = sync.Pool{New: func() any { return new(sharedSlabs[requestDecoder]) }}
 
 // DecodeRequests is batch.UnmarshalVTUnsafe(data), with fewer allocations.
 // SummarizeRequest tells beforehand how much memory a request takes.
@@ -32,9 +45,9 @@ func DecodeRequests(batch *pb.RequestBatch, data []byte) error {
 	if len(data) > maxSharedBatchBytes {
 		return new(requestDecoder).decodeBatch(batch, data)
 	}
-	d := requestDecoders.Get().(*requestDecoder)
-	defer requestDecoders.Put(d)
-	return d.decodeBatch(batch, data)
+	shared := requestDecoders.Get().(*sharedSlabs[requestDecoder])
+	defer requestDecoders.Put(shared)
+	return shared.getSlabs(len(data)).decodeBatch(batch, data)
 }
 
 func (d *requestDecoder) decodeBatch(batch *pb.RequestBatch, data []byte) error {

@@ -1,8 +1,10 @@
 package rpc
 
 import (
+	"runtime"
 	"slices"
 	"testing"
+	"weak"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -77,6 +79,26 @@ func TestDecodingSharesAllocations(t *testing.T) {
 			_ = decoder.decodeBatch(batch, data) // FuzzDecodeRequests checks the result.
 		}
 	}), holdCount/4.0)
+}
+
+func TestRequestRetainsBoundedBytesOfOtherBatches(t *testing.T) {
+	const valueBytes = maxSharedBatchBytes / 4
+	large := &pb.Request{Txn: &pb.TxnRequest{Mutations: []*pb.Mutation{{Value: make([]byte, valueBytes)}}}}
+	var waiting pb.RequestBatch
+	var buffers []weak.Pointer[byte]
+	for range 10 {
+		require.NoError(t, DecodeRequests(&waiting, encodeHolds(t, 1)))
+		for range 100 {
+			data := encodeHolds(t, 0, large)
+			require.NoError(t, DecodeRequests(new(pb.RequestBatch), data))
+			buffers = append(buffers, weak.Make(&data[0]))
+		}
+	}
+	runtime.GC()
+	runtime.GC() // A sync.Pool keeps its values for two collections.
+	retained := slices.DeleteFunc(buffers, func(buffer weak.Pointer[byte]) bool { return buffer.Value() == nil })
+	require.LessOrEqual(t, len(retained)*valueBytes, len(waiting.Requests)*maxSharedBatchBytes)
+	runtime.KeepAlive(waiting.Requests)
 }
 
 func BenchmarkDecodeRequests(b *testing.B) {

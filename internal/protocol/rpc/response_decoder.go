@@ -11,7 +11,7 @@ import (
 
 const batchResponsesField = 1
 
-var responseSlabs = sync.Pool{New: func() any { return new(slab.Slab[pb.Response]) }}
+var responseSlabs = sync.Pool{New: func() any { return new(sharedSlabs[slab.Slab[pb.Response]]) }}
 
 // ResponseDecoder is a ResponseBatch that decodes with fewer allocations.
 type ResponseDecoder struct{ pb.ResponseBatch }
@@ -21,8 +21,9 @@ func (d *ResponseDecoder) UnmarshalVTUnsafe(data []byte) error {
 	if len(data) > maxSharedBatchBytes {
 		return d.ResponseBatch.UnmarshalVTUnsafe(data)
 	}
-	responses := responseSlabs.Get().(*slab.Slab[pb.Response])
-	defer responseSlabs.Put(responses)
+	shared := responseSlabs.Get().(*sharedSlabs[slab.Slab[pb.Response]])
+	defer responseSlabs.Put(shared)
+	responses := shared.getSlabs(len(data))
 	return decodeFields(&d.ResponseBatch, data, 1<<batchResponsesField, func(_ protowire.Number, content []byte) error {
 		response := responses.New()
 		d.Responses = append(d.Responses, response)
