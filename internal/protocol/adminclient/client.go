@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -170,26 +171,36 @@ func (c *Client) selectEndpoint(ctx context.Context) (int, error) {
 	return 0, newUnreachableError(ctx, failures)
 }
 
-// findConnectedEndpoint returns the first endpoint to answer that it is not cut off, or else fallbackIndex.
+// findConnectedEndpoint returns the first endpoint to answer that it is not cut off.
+// Otherwise it returns fallbackIndex, unless that node is in no cluster and another is a member.
 func (c *Client) findConnectedEndpoint(ctx context.Context, fallbackIndex int) int {
 	ctx, cancel := context.WithTimeout(ctx, c.options.DialTimeout/2)
 	defer cancel()
-	results := make(chan int, len(c.endpoints))
+	type result struct {
+		index              int
+		isMember, isCutOff bool
+	}
+	results := make(chan result, len(c.endpoints))
 	for index := range c.endpoints {
 		go func() {
 			node, err := getNode(ctx, c.endpoints[index])
-			if err != nil || node.GetClusterId() == "" || node.CutOff || getIdentity(node).CheckExpected(c.getExpectedIdentity()) != nil {
-				index = fallbackIndex
-			}
-			results <- index
+			isMember := err == nil && node.GetClusterId() != "" && getIdentity(node).CheckExpected(c.getExpectedIdentity()) == nil
+			results <- result{index, isMember, node.GetCutOff()}
 		}()
 	}
+	var cutOffIndexes []int
 	for range c.endpoints {
-		if index := <-results; index != fallbackIndex {
-			return index
+		if next := <-results; next.isMember {
+			if !next.isCutOff {
+				return next.index
+			}
+			cutOffIndexes = append(cutOffIndexes, next.index)
 		}
 	}
-	return fallbackIndex
+	if len(cutOffIndexes) == 0 || slices.Contains(cutOffIndexes, fallbackIndex) {
+		return fallbackIndex
+	}
+	return cutOffIndexes[0]
 }
 
 func newUnreachableError(ctx context.Context, failures []string) error {
