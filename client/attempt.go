@@ -103,12 +103,13 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 		}
 		return
 	}
-	switch c.checkLiveness(connection, now); {
+	switch c.checkLiveness(call, now); {
 	case connection.failure != nil:
 	case now >= call.deadline:
 		c.selector.RecordTimeout(&call.Call, now)
 	default:
-		c.applyAction(call, c.selector.CheckAttempt(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now), now)
+		timeout := c.selector.ExtendTimeout(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now)
+		c.applyAction(call, c.selector.CheckAttempt(&call.Call, timeout, now), now)
 	}
 }
 

@@ -54,3 +54,5 @@ No timeout keeps both the leader and the pause: every write of the node's shards
 **Without either fix**, large puts at a cutover still exceed 2 s now and then: three of 1 MB at 14 Mbit/s behind a queue of 3 s, in 2 of 40 trials, and several of 200 to 400 KB at 3 to 5 Mbit/s beside a node of 729ebc2, in four trials, for up to 2.9 s. The cause was not traced.
 
 The simulation did not show that case in 24 runs: two seeds, a leader capped at 3, 5 or 8 Mbit/s, with and without queued pings, and five puts of 200 or 300 KB to the splitting shard, 0.5 s apart from the cutover on. The longest write took 666 ms. Those runs had no node of 729ebc2, and their links drop nothing.
+
+`TestKnownBugLargePutsOnCappedLeaderPauseCutover` shows such a pause with eight puts of 300 KB, 0.3 s apart, on a leader capped at 8 Mbit/s. A small write took 2.8 to 3.5 s with 4 of 16 seeds, at most 0.9 s with the others, and at most 56 ms with puts of 300 bytes. Whether the real runs had the same cause is not known.

@@ -1,4 +1,4 @@
-# LOAD-34: on a slow downlink that all nodes share, clients repeat most writes (open)
+# LOAD-34: on a slow downlink that all nodes share, clients repeat most writes (partly fixed)
 
 **Found by** the model tester of afc3444, on real processes. Eight Go clients sent 32,000 increments, and all responses shared
 600 kbit/s for 11 s. They sent 13,870 to 27,976 repeats, and up to 1,697 writes ended as unknown. Before that commit, they sent
@@ -7,7 +7,7 @@
 **Cause.** In two traces, about 90% of the repeats followed the closure of a silent connection. That ends all of its attempts, up to
 1,000, and the budget only paces their retries. The next connection then falls silent too.
 
-`TestKnownBugSharedDownlinkRepeatsWrites` shows it, with mock nodes and a frozen clock.
+Each timeout also moves the shard's writes to a follower, whose responses carry a route: about 130 bytes instead of 13.
 
 **What failed.** Both attempts left the first closure free, so as not to slow the escape from one fault.
 
@@ -25,3 +25,41 @@ Three real nodes and eight clients, with several clusters on three cores. The la
 
 Neither was kept. Both exceed the script's limit of 6,400 repeats, and both prolong a plain outage, which silence alone does not
 distinguish from a saturated link.
+
+## The fix
+
+What precedes the silence does distinguish them (`nodeselect/downlink.go`). The client requires all of these:
+
+- Batches of two nodes have arrived 125 ms late, the last within 8 s.
+- No batch has arrived on time since.
+- TCP's round trip exceeds the client's fastest by 62 ms. A client that is short of CPU also reads all batches late, but its kernel does not.
+
+Attempts and connections then time out after 8 s. A probe still finds a new leader, and relayed requests keep their timeouts.
+
+**Results.** The tester's script was lost. A rebuilt one has the same load, behind `tbf` with queues of 0.05 to 2 s, under BBR or
+CUBIC. It is milder: the unchanged client repeated at most 45% of its writes, so the case of 90% was not measured again.
+
+| Fault | Unchanged | Fixed |
+|---|---|---|
+| 600 kbit/s, 8 and 16 runs: repeats | 0 to 8,924, mean 4,175 | 0 to 6,506, mean 1,672 |
+| The same: unknown writes | 0 to 100 | 0 |
+| 300 kbit/s, 4 and 8 runs: repeats | 9,088 to 13,311, mean 11,286 | 1,412 to 11,123, mean 5,118 |
+| The same: unknown writes | 189 to 1,357 | 0 to 640 |
+| Runs above 6,400 repeats | 6 of 12 | 4 of 24 |
+| Clients lose the leader, 2 runs: slowest write | 0.8 s | 0.8 s |
+| Clients lose two nodes | 1.7 to 1.8 s | 1.7 to 1.8 s |
+| Clients lose all nodes for 4 s | 4.4 s | 4.4 to 4.6 s |
+
+**What else failed.** Keeping only the connections left 7,440 to 11,803 repeats at 300 kbit/s, because attempts still timed out and
+moved to followers. Asking a follower for a route only every 125 ms left 10,749 to 13,055. Also suspending probes left 2,134 to
+5,354, but the client would then miss a new leader.
+
+**Cost.** If the client loses all of its connections while its downlink is saturated, or before the first timely batch after that, it
+can wait 8 s instead of 1 s. Each sample of a late connection takes two more system calls.
+
+**Tests.** `TestSaturatedDownlinkDelaysRepeats` has 996 repeats of 500 writes without the fix, and none with it.
+`TestSilentLeaderIsLeftOnceDownlinkRecovers`, `TestDeposedLeaderIsLeftOnSaturatedDownlink` and
+`TestOnlySaturatedSharedDownlinkExtendsTimeout` guard the other side.
+
+**What remains.** A connection can time out before a second node's batch has arrived (`TestKnownBugSharedDownlinkRepeatsWrites`).
+There is no evidence on a link that drops without queueing, behind a TCP proxy, or without Linux.

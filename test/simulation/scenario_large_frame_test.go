@@ -66,3 +66,29 @@ func TestKnownBugLargePutOnSlowLinksDeposesLeader(t *testing.T) {
 	s.RunFor(7 * time.Second)
 	knownbugs.ExpectFailure(t, "LOAD-25", s.getTerm() != term, fmt.Sprint("the term rose by ", s.getTerm()-term))
 }
+
+// The pause is that of the workload's small writes. It exceeds the limit with only some seeds.
+func TestKnownBugLargePutsOnCappedLeaderPauseCutover(t *testing.T) {
+	const linkBytesPerSecond = 8_000_000 / 8 / 2 // two links share 8 Mbit/s
+	t.Parallel()
+	value := make([]byte, 300_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	var pause time.Duration
+	for seed := uint64(1); seed <= 16 && pause <= promisedWritePause; seed++ {
+		s := newScenario(t, seed, []scenarioOption{withLargeFiles, func(options *Options) { options.HasSelectingClients = true }})
+		s.StartWorkload()
+		split, release := s.prepareSplit()
+		for _, follower := range []*Machine{s.follower, s.other} {
+			s.Network.Congest(s.leader, follower, Congestion{BytesPerSecond: linkBytesPerSecond, QueuesPings: true})
+		}
+		release()
+		for index := range 8 {
+			s.leader.Send(NewPut(fmt.Sprint("bulk", index), string(value)), func(*pb.Response) {})
+			s.RunFor(300 * time.Millisecond)
+		}
+		s.waitForChildren(split)
+		s.RunFor(2 * promisedWritePause)
+		pause, _ = s.History.MeasureWritePause()
+	}
+	knownbugs.ExpectFailure(t, "LOAD-25", pause > promisedWritePause, fmt.Sprint("the longest write took ", pause))
+}
