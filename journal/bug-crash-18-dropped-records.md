@@ -13,4 +13,4 @@ referenced those values, while the response was charged only for the rest. A bat
 
 **Cost.** One reset for each dropped record.
 
-**Still open.** With the fix, one run of the tester's script on 32 shared cores peaked at 555 MiB. That excess is not traced, and no test shows it.
+**Second cause.** With this fix, one run on 32 shared cores still peaked at 555 MiB: see [garbage](bug-crash-18-garbage.md).

@@ -79,6 +79,7 @@ func Run(ctx context.Context, config Config) (err error) {
 	defer usage.stop()
 	d.transport = transport.New(transport.Options{
 		Logger: config.Logger, Credentials: d.credentials, Address: config.AdvertiseAddress, Responses: config.Budget.Responses,
+		PaceAllocation: config.Budget.PaceAllocation,
 	})
 	defer d.transport.Close()
 

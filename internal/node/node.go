@@ -146,7 +146,7 @@ func Open(options Options) (_ *Node, err error) {
 		Config: options.Config.WithDefaults(), Runtime: options.Runtime, Logger: options.Logger,
 		FS: options.FS, Layout: layout, Host: replicaHost{n},
 		Versions: versioncache.New(options.Budget.VersionCacheBytes, options.Runtime.Go),
-		Budget:   options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits.CoreCount),
+		Budget:   options.Budget, ReadSchedulers: replica.NewReadSchedulers(options.Runtime, options.Budget.Limits),
 	}
 
 	logOptions := options.Log

@@ -138,6 +138,11 @@ var behaviours = map[string]func(*extremeClient){
 			_, _ = kv.BatchGet(c.ctx, &pb.BatchGetRequest{Keys: slices.Repeat([][]byte{formatLargeKey(index)}, 1+index%12)})
 		})
 	},
+	"concurrent large gRPC scans": func(c *extremeClient) {
+		c.callGRPC(4000, func(kv pb.KVClient, index int) {
+			_, _ = kv.Scan(c.ctx, &pb.ScanRequest{Start: formatLargeKey(index)})
+		})
+	},
 	"concurrent large gRPC writes": func(c *extremeClient) {
 		c.callGRPC(1000, func(kv pb.KVClient, index int) {
 			// Most of them conflict, which spares the test's disk.

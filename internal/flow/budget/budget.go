@@ -65,6 +65,10 @@ type Budget struct {
 	// their fetch on. A replica without room takes no more. In Queues, a backlog could take that room and never drain.
 	UnappliedEntries *Pool
 
+	// PaceAllocation counts a copy of byteCount bytes for a request. A pool releases bytes before the
+	// collector frees them, so it blocks while garbage exceeds the heap's limit. By default it does nothing.
+	PaceAllocation func(byteCount int)
+
 	// currentOpenFileCount is zero until SetOpenFileLimit.
 	currentOpenFileCount atomic.Uint64
 }
@@ -89,6 +93,7 @@ func New(limits Limits) *Budget {
 		Queues:            NewPool(getShare(8, 512<<20)),
 		Retries:           NewPool(getShare(5, 1<<30)),
 		UnappliedEntries:  NewPool(getShare(5, 4<<30)),
+		PaceAllocation:    func(int) {},
 	}
 }
 

@@ -50,13 +50,14 @@ func (c *authenticatedConn) Close() error {
 	return c.Conn.Close()
 }
 
-// chargeUntilSent returns what gRPC must send in place of message.
+// chargeUntilSent returns what gRPC must send in place of message. It may wait for the memory of the encoding.
 func (c *authenticatedConn) chargeUntilSent(message rpc.Message) rpc.Message {
 	size := message.SizeVT()
 	if size < minChargedBytes {
 		return message
 	}
 	c.unsent.Add(size)
+	c.set.budget.PaceAllocation(size)
 	return &rpc.TrackedMessage{Message: message, OnReleased: func() {
 		c.unsent.Add(-size)
 		c.unsent.recordProgress()

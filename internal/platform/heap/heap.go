@@ -105,7 +105,7 @@ func Reserve(headroomBytes uint64) (restore func()) {
 // It counts the pages beyond that as released, so it would never return them.
 func getRetainedBytes(goalBytes uint64) uint64 { return goalBytes + goalBytes/8 }
 
-type usage struct{ allocatedBytes, liveBytes, goalBytes, limitBytes, releasedBytes, totalBytes, mappedBytes uint64 }
+type usage struct{ allocatedBytes, liveBytes, goalBytes, limitBytes, releasedBytes, totalBytes, mappedBytes, freeBytes uint64 }
 
 func readUsage() usage {
 	samples := []metrics.Sample{
@@ -118,6 +118,7 @@ func readUsage() usage {
 	result := usage{
 		allocatedBytes: samples[0].Value.Uint64(), liveBytes: samples[1].Value.Uint64(), goalBytes: samples[2].Value.Uint64(),
 		limitBytes: samples[3].Value.Uint64(), releasedBytes: samples[4].Value.Uint64(), totalBytes: samples[5].Value.Uint64(),
+		freeBytes: samples[8].Value.Uint64(),
 	}
 	for _, sample := range samples[6:] {
 		result.mappedBytes += sample.Value.Uint64()

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,7 +96,11 @@ func (c *connection) receive() {
 			}
 			if !t.inboundBlocked.Load() {
 				copySmallEntries(batch.Messages)
-				c.deliverMessages(batch.Messages)
+				isPaced := t.options.PaceAllocation != nil && slices.ContainsFunc(batch.Messages, hasResponses)
+				if c.deliverMessages(batch.Messages); isPaced {
+					_, frameBytes := c.conn.GetPartialFrameBytes()
+					t.options.PaceAllocation(frameBytes)
+				}
 			}
 		case batch.IsAcknowledgement || c.isDialed && !c.isDuplex:
 		default:
@@ -107,6 +112,9 @@ func (c *connection) receive() {
 		}
 	}
 }
+
+// hasResponses is true only on the request lane, so Raft and pings never wait for a collection.
+func hasResponses(message *peerpb.Message) bool { return len(message.ForwardReply.GetResponses()) > 0 }
 
 // writeLocked closes the connection if the write fails.
 func (c *connection) writeLocked(batch *peerpb.MessageBatch) (ok bool) {

@@ -56,6 +56,8 @@ type Options struct {
 	Address string
 	// Responses is the memory for the unsent forwards and replies of all peers.
 	Responses *budget.Pool
+	// PaceAllocation, if set, follows each frame of forwarded responses. It may block their connection.
+	PaceAllocation func(byteCount int)
 }
 
 // timing holds the intervals of a Transport, which tests shorten.

@@ -30,6 +30,8 @@ type Reader struct {
 	PinSource func() (snapshotID uint64)
 	// SnapshotID is the ID under which an earlier request pinned Source, or zero.
 	SnapshotID uint64
+	// CopiedBytes grows by the rows that Read copies, including those that its response omits.
+	CopiedBytes int
 
 	storeKey []byte
 }
@@ -87,6 +89,7 @@ func (r *Reader) get(request *pb.BatchGetRequest, response *pb.Response) error {
 		if err != nil {
 			return err
 		}
+		r.CopiedBytes += len(row)
 		stored, err := r.decodeVisible(row)
 		if err != nil {
 			return err
@@ -133,7 +136,8 @@ func (r *Reader) scan(request *pb.ScanRequest, response *pb.Response) error {
 	if !bytes.Equal(scanned.End, request.End) {
 		page.nextStart = scanned.End
 	}
-	if err := r.scanRecords(scanned, page.addRow); err != nil {
+	err := r.scanRecords(scanned, page.addRow)
+	if r.CopiedBytes += page.byteCount; err != nil {
 		return err
 	}
 	response.Records, response.NextStart = page.records, page.nextStart

@@ -7,6 +7,7 @@ import (
 	"github.com/finchline/splitkv/internal/base/env"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/flow/admission"
+	"github.com/finchline/splitkv/internal/flow/budget"
 	"github.com/finchline/splitkv/internal/shard/kv"
 	"github.com/finchline/splitkv/internal/storage"
 )
@@ -25,6 +26,10 @@ const (
 	maxCheapKeyCount = 128
 	// maxJobBytes bounds the keys of one job to a few hundred.
 	maxJobBytes = 16 << 10
+	// A response is charged once its size is known. Until then its task holds up to
+	// 3 MiB of records, and the blocks that it reads, so memory bounds the number of tasks.
+	memoryBytesPerCheapTask  = 32 << 20
+	memoryBytesPerCostlyTask = 128 << 20
 )
 
 // A job takes up to jobCallCounts reads, and serves up to stepCallCounts before another shard's turn.
@@ -38,10 +43,10 @@ type ReadSchedulers [readClassCount]*admission.Scheduler
 
 // NewReadSchedulers gives costly reads half of the cores; sending their responses takes
 // most of the rest. Cheap reads get more tasks than cores, because they wait for the disk.
-func NewReadSchedulers(runtime env.Runtime, coreCount float64) ReadSchedulers {
+func NewReadSchedulers(runtime env.Runtime, limits budget.Limits) ReadSchedulers {
 	return ReadSchedulers{
-		cheapReads:  admission.NewScheduler(runtime, max(16, int(4*coreCount))),
-		costlyReads: admission.NewScheduler(runtime, max(1, int(coreCount/2))),
+		cheapReads:  admission.NewScheduler(runtime, max(16, min(int(4*limits.CoreCount), int(limits.MemoryBytes/memoryBytesPerCheapTask)))),
+		costlyReads: admission.NewScheduler(runtime, max(1, min(int(limits.CoreCount/2), int(limits.MemoryBytes/memoryBytesPerCostlyTask)))),
 	}
 }
 
@@ -154,6 +159,8 @@ func (j *readJob) serveCalls(calls []Call) {
 			r.handleStoreError(err)
 			j.failed = append(j.failed, call)
 		}
+		r.shared.Budget.PaceAllocation(j.reader.CopiedBytes)
+		j.reader.CopiedBytes = 0
 	}
 	r.shared.Counters.Reads.Add(servedCount)
 }
@@ -177,6 +184,7 @@ func (j *readJob) readRequest(request *pb.Request) (*pb.Response, error) {
 		return id
 	}
 	response, err := reader.Read(request)
+	j.reader.CopiedBytes += reader.CopiedBytes
 	if err != nil {
 		// The snapshot may be a split parent's, so err says nothing of this replica's store.
 		pins.Remove(id)

@@ -32,6 +32,8 @@ type writePipeline struct {
 	isTimerSet bool
 	// windowShard is the descriptor by whose voters the Pipeline shares a window.
 	windowShard *pb.Shard
+	// lastFetchBytes estimates what the next fetch copies.
+	lastFetchBytes int
 }
 
 func (w *writePipeline) admit(call Call) {
@@ -115,14 +117,18 @@ func (w *writePipeline) startFetch(f *fetch, size int, read func(source kv.RowSo
 	l, r := w.leader, w.leader.replica
 	store, isFirst := r.applied.store, !w.HasRunningFetches()
 	w.BeginFetch(f, size, r.applied.Entry.Index, l.now)
+	source, expectedBytes := &pacedSource{paceAllocation: r.shared.Budget.PaceAllocation}, w.lastFetchBytes
 	fetchRows := func() {
+		source.paceAllocation(expectedBytes) // The fetch holds no rows yet.
 		snapshot, err := store.Snapshot()
 		if err == nil {
-			err = read(snapshot, snapshot.Mark().LogTime)
+			source.RowSource = snapshot
+			err = read(source, snapshot.Mark().LogTime)
 			snapshot.Close()
 		}
 		r.shared.Runtime.HitFailpoint("fetch.after")
 		r.queue.Post(func() {
+			w.lastFetchBytes = source.copiedBytes
 			switch {
 			case err != nil:
 				r.handleStoreError(err)

@@ -51,6 +51,7 @@ leaderships, finishes its requests and exits.`,
 				return withExitCode(exitUsage, err)
 			}
 			heap.SetLimit(config.Budget.GetHeapLimitBytes())
+			config.Budget.PaceAllocation = new(heap.Throttle).PaceAllocation
 			heap.FollowAllocation(command.Context())
 			if err = daemon.Run(command.Context(), config); errors.Is(err, daemon.ErrWrongCluster) {
 				return withExitCode(exitConflict, err)
