@@ -56,4 +56,6 @@ With both changes, 3 of 14 exceeded 2 s, up to 2,402 ms, which is too few runs t
 
 `TestLateClientsLeaveCappedRelay` models the second cause, with a relay whose responses queue and clients that read 300 ms late. Its longest write took 2.07 s before the client measured the delay of responses, and is now within 2 s.
 
-**The real workload still misses.** At 0e72d37, on three cores, `pause/relay-retried-after-timeout.sh` with `FAULTS=limit1mbit:L` exceeded 2 s in 3 of 24 cutovers: 2,251, 2,771 and 2,791 ms, for 2, 24 and 4 of the 400 clients. No write failed, and in those three no child went a second without an applied write. The worst two writes began 0.6 and 3.5 s after the cap. They were not traced, and no test in this repository shows the case.
+**The real workload still misses.** At 0e72d37, on three cores, `pause/relay-retried-after-timeout.sh` with `FAULTS=limit1mbit:L` exceeded 2 s in 3 of 24 cutovers: 2,251, 2,771 and 2,791 ms, for 2, 24 and 4 of the 400 clients. No write failed, and in those three no child went a second without an applied write. The worst two writes began 0.6 and 3.5 s after the cap. Those three were not traced.
+
+`TestKnownBugVeryLateClientsStayOnCappedRelay` shows the case with clients that read 600 ms late. Its longest write took 2.1 to 4.9 s in 16 seeds.

@@ -34,7 +34,7 @@ Two of those 400 failed because the test was wrong. It compared the light load's
 
 A last sweep of 30 seeds had no handover either. But seed 2 failed the light load's limit, with 73.6 writes/s against 78.4. That was not traced.
 
-## `TestCutoverPause` with `-relays` on crowded cores: open
+## `TestCutoverPause` with `-relays` on crowded cores: traced causes fixed
 
 Its limit is 1.5 s. These runs of 0e72d37 had two clusters for each core, and `GOMAXPROCS=32`. No pause reached the promised 2 s.
 
@@ -56,7 +56,9 @@ The four longest of the last row had an inbound partition of the leader. In the 
 | 1.40 | It has a leader |
 | 1.58 | The client repeats its write through another node |
 
-`awaitFirstLeader` skips that timeout only for a node that is down, impaired or silent, and this one still sends pre-votes. A lead is to skip it too if the parent has replaced the named leader since the commit entry, which would save 200 ms. It was not tried.
+**Cause.** `awaitFirstLeader` skipped that timeout only for a node that is down, impaired or silent, and this one still sends pre-votes. A later trial of 1,669 ms also had a split vote, which took 240 ms: the two children's timers, 30 ms apart, had started at different times.
+
+**Fix.** If the parent has elected a leader since the commit entry, and the named leader does not respond to it, the child on that leader's node starts a pre-vote at once. The other child keeps its timer. `TestChildDoesNotWaitForReplacedLeaderThatReceivesNothing` measures 234 ms without the fix, and allows 50. Voting rules are unchanged. The cost is that a named leader that is only late, just after an election of the parent, can lose its appointment.
 
 ## Timers under `synctest`
 

@@ -73,6 +73,22 @@ func TestChildDoesNotWaitForLeaderThatItsParentTimedOut(t *testing.T) {
 	}
 }
 
+// Such a leader is never silent: it sends heartbeats until it steps down, and then pre-votes.
+func TestChildDoesNotWaitForReplacedLeaderThatReceivesNothing(t *testing.T) {
+	t.Parallel()
+	for seed := uint64(1); seed <= 6; seed++ {
+		s := newScenario(t, seed, []scenarioOption{withUniformDisks})
+		s.StartWorkloadThrough([]*Machine{s.follower, s.other})
+		split, release := s.prepareSplit()
+		s.onPacket(isCommitEntry, func() { singleFaults["receives nothing"](s, s.leader) })
+		var cutoverTime time.Duration
+		s.OnFailpoint(nil, "cutover.record.before", func(*Machine) { cutoverTime = s.Elapsed() })
+		release()
+		s.waitForPacket("a child requests votes", matchChildren(split).and(isVoteRequest))
+		s.Less(s.Elapsed()-cutoverTime, 50*time.Millisecond, "seed %d", seed)
+	}
+}
+
 // prepareSplitBesideCatchUp restarts s.other with a backlog of mebibyteCount, which it receives at bytesPerSecond.
 func (s *scenario) prepareSplitBesideCatchUp(mebibyteCount, bytesPerSecond int) (release func()) {
 	s.StartWorkloadThrough([]*Machine{s.leader})

@@ -163,7 +163,7 @@ func (a *applier) cutOver(commit *statepb.SplitCommit) {
 		for index, store := range stores {
 			if store != nil {
 				a.shared.LifeCycle.StartChild(Options{
-					Store: store, State: states[index],
+					Store: store, State: states[index], Parent: r,
 					FirstLeader: reshard.GetFirstLeader(commit, slices.Index(children, states[index].Shard)),
 					IsAppointed: r.group.canAcceptAppointment(ids.Index(record.EndIndex)) && slices.Contains(newChildren, states[index].Shard),
 				})

@@ -39,7 +39,7 @@ type electionDriver struct {
 	lastLeaderNode ids.NodeID
 }
 
-func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
+func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool, parent *Replica) {
 	r := e.replica
 	e.timer.Random = r.shared.Runtime
 	e.timer.Reset()
@@ -54,12 +54,12 @@ func (e *electionDriver) start(firstLeader ids.ReplicaID, isAppointed bool) {
 	case r.applied.Split == nil:
 		e.timer.ExtendForFounding()
 	default:
-		e.awaitFirstLeader(firstLeader)
+		e.awaitFirstLeader(firstLeader, parent)
 	}
 }
 
 // awaitFirstLeader takes over from a child's named leader if it stays silent.
-func (e *electionDriver) awaitFirstLeader(firstLeader ids.ReplicaID) {
+func (e *electionDriver) awaitFirstLeader(firstLeader ids.ReplicaID, parent *Replica) {
 	r := e.replica
 	stagger := candidateStagger + r.shared.Peers.GetQueueingDelay()
 	term, delay := r.group.term, candidateStagger+stagger*time.Duration(e.getRank(firstLeader))
@@ -69,7 +69,16 @@ func (e *electionDriver) awaitFirstLeader(firstLeader ids.ReplicaID) {
 	if r.shared.Peers.IsLive(node) && !r.shared.Health.IsImpaired(node) && !hasTimedOut {
 		delay += appointmentTimeout + r.shared.Peers.GetTimeoutExtension(node)/2
 	}
-	e.campaignAfter(delay, func() bool { return r.group.term == term })
+	isFirstTerm := func() bool { return r.group.term == term }
+	e.campaignAfter(delay, isFirstTerm)
+	// A node that receives nothing is not silent, but it does not respond to a leader that the parent has
+	// elected since the commit entry. Only that leader's child goes ahead, so the vote is not split.
+	parent.post(func() {
+		l, member := parent.leader, parent.applied.Shard.FindReplicaOnNode(node)
+		if l != nil && l.term > r.cutoverEntry.Term && member != nil && !l.followers.isResponsive(member.ReplicaID()) {
+			e.campaignAfter(0, isFirstTerm)
+		}
+	})
 }
 
 func (e *electionDriver) getRank(excluded ids.ReplicaID) int {

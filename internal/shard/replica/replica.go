@@ -82,6 +82,8 @@ type Options struct {
 	FirstLeader ids.ReplicaID
 	// IsAppointed lets FirstLeader lead without an election; see appointment.go.
 	IsAppointed bool
+	// Parent, for a child with a FirstLeader, is the replica whose cutover starts it.
+	Parent *Replica
 }
 
 // Start runs a replica whose catalog record and log exist.
@@ -113,7 +115,7 @@ func Start(shared *Shared, options Options) *Replica {
 	r.queue.Post(func() {
 		r.applier.install(options.Store, options.State, func() {})
 		r.recovery.start(record)
-		r.election.start(options.FirstLeader, isAppointed)
+		r.election.start(options.FirstLeader, isAppointed, options.Parent)
 	})
 	return r
 }
