@@ -63,3 +63,7 @@ On three real nodes with disks of 1,250 MiB, three concurrent splits into 64, wi
 The copies, which `TestKnownBugChildStoresItsSiblingsRetryResults` shows. Earlier releases do not check.
 
 A minority cuts over even without the space, which `TestKnownBugSplitTakesTheReserveOfAMinority` shows: one disk of 900 MiB beside two larger ones was full for about 45 s, while probing writes applied. A replica cannot decline a committed cutover, so short of removing the copies it would need a veto before the commit. That was not built: one short disk would then block the split of a saturated shard, for as long as no other node can take the replica.
+
+**A regression of the reservations.** A model tester aborted a copy split, and later split that shard by link. The old reservation counted
+again until the next tick, which aborted another shard's copy in 4 of 4 runs. A reservation now names its split.
+`TestSplitCountsUnwrittenCopyOfAnotherSplit` has that case.

@@ -145,6 +145,16 @@ func TestSplitCountsUnwrittenCopyOfAnotherSplit(t *testing.T) {
 		second := beginCopy("z")
 		s.Equal(pb.Split_STATE_RUNNING, second.State)
 		abortSplit(split.RightId, second.Id)
+
+		// The aborted split's reservation does not return with its shard's next split.
+		third := beginCopy("a")
+		reports := s.Network.Hold(matchReport(pb.SplitPhase_SPLIT_PHASE_READY))
+		linked := s.Split("z", pb.Cut_CUT_LINK)
+		s.RunFor(time.Second)
+		reports.Release()
+		s.waitForChildren(linked)
+		s.Empty(s.getLeaderStatus(s.leader, split.LeftId).Split.AbortReason)
+		abortSplit(split.LeftId, third.Id)
 	}, withNodeOptions(withSmallReserve))
 }
 

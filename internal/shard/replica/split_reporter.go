@@ -34,8 +34,9 @@ type splitReporter struct {
 	isRetired bool
 	// pinsLog is set while the replica holds up the release of a log that is too large. Any task may read it.
 	pinsLog atomic.Bool
-	// reservedBytes is what the split has yet to write to the disk; see GetReservedDiskBytes.
-	reservedBytes atomic.Int64
+	// reservedBytes is what the split reservedSplitID has yet to write to the disk; see GetReservedDiskBytes.
+	reservedBytes   atomic.Int64
+	reservedSplitID atomic.Uint64
 }
 
 func (s *splitReporter) tick() {
@@ -79,7 +80,7 @@ func (s *splitReporter) measure() *pb.SplitProgress {
 		var err error
 		switch {
 		case progress.Stage == split.StageFailed:
-			s.reservedBytes.Store(0)
+			s.setReservedBytes(0)
 		case progress.DiskBytes > diskCap:
 			err = fmt.Errorf("the change buffer reached its disk cap of %d bytes", diskCap)
 		case r.shared.isDiskFull():
@@ -106,16 +107,22 @@ func (s *splitReporter) reserveSpace(progress split.Progress) error {
 	r.shared.splitSpaceMutex.Lock()
 	defer r.shared.splitSpaceMutex.Unlock()
 	if err := r.checkSplitSpace(childCount, copyBytes); err != nil {
-		s.reservedBytes.Store(0)
+		s.setReservedBytes(0)
 		return err
 	}
-	s.reservedBytes.Store(copyBytes + r.estimateRetryCopyBytes(childCount))
+	s.setReservedBytes(copyBytes + r.estimateRetryCopyBytes(childCount))
 	return nil
+}
+
+func (s *splitReporter) setReservedBytes(byteCount int64) {
+	s.reservedBytes.Store(byteCount)
+	s.reservedSplitID.Store(s.replica.applied.Split.GetId())
 }
 
 // GetReservedDiskBytes returns what the replica's split, or the first flushes of its children, have yet to write.
 func (r *Replica) GetReservedDiskBytes() int64 {
-	if view := r.View(); !view.IsFrozen && !reshard.IsRunning(view.Split) {
+	view := r.View()
+	if !view.IsFrozen && !reshard.IsRunning(view.Split) || view.Split.GetId() != r.reporter.reservedSplitID.Load() {
 		return 0
 	}
 	return r.reporter.reservedBytes.Load()
@@ -147,7 +154,7 @@ func (s *splitReporter) tickFrozen() {
 	unflushed := slices.DeleteFunc(r.applied.Split.ListChildIDs(), func(child ids.ShardID) bool {
 		return r.shared.Catalog.Get(child).GetState() != statepb.Catalog_STATE_PENDING
 	})
-	s.reservedBytes.Store(r.estimateRetryCopyBytes(len(unflushed)))
+	s.setReservedBytes(r.estimateRetryCopyBytes(len(unflushed)))
 	members := r.applied.Shard.Replicas
 	for _, member := range members {
 		if member.ReplicaID() != r.id && s.frozenTicks%heartbeatTicks == 0 {
