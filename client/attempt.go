@@ -103,13 +103,12 @@ func (c *Client) checkAttempt(call *call, now time.Duration) {
 		}
 		return
 	}
-	switch c.checkLiveness(call, now); {
+	switch c.checkLiveness(connection, now); {
 	case connection.failure != nil:
 	case now >= call.deadline:
 		c.selector.RecordTimeout(&call.Call, now)
 	default:
-		timeout := c.selector.ExtendTimeout(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now)
-		c.applyAction(call, c.selector.CheckAttempt(&call.Call, timeout, now), now)
+		c.applyAction(call, c.selector.CheckAttempt(&call.Call, call.retry.GetAttemptTimeout(c.config.AttemptTimeout), now), now)
 	}
 }
 

@@ -69,10 +69,9 @@ func (c *Client) isTransferring(call *call, now time.Duration) bool {
 
 // checkLiveness pings a node that has answered nothing for half of its silence
 // timeout, and drops the connection if the ping is unanswered for the other half.
-func (c *Client) checkLiveness(call *call, now time.Duration) {
-	connection := call.connection
+func (c *Client) checkLiveness(connection *connection, now time.Duration) {
 	connection.checkedAt = now
-	switch timeout := c.selector.ExtendTimeout(&call.Call, c.selector.GetSilenceTimeout(connection.node, now), now); {
+	switch timeout := c.selector.GetSilenceTimeout(connection.node, now); {
 	case connection.hasPingTimedOut(timeout/2, now):
 		c.selector.RecordSilence(connection.node, now)
 		c.dropConnection(connection, fmt.Errorf("no response for %v", timeout), now)

@@ -18,10 +18,8 @@ func (c *Client) sampleSendQueues(dueTime time.Duration) {
 	for connection := range c.findUnsampledConnections(dueTime) {
 		sample := connection.sender.sampleBacklog(c.selector.GetCheckInterval())
 		sample.HasUnreadBytes = connection.sender.socket.Socket.HasUnreadBytes()
-		roundTrip := connection.sender.socket.Socket.GetSendState().RoundTripTime
 		c.mutex.Lock()
 		if connection.failure == nil && c.selector.NeedsSendSample(connection.node, dueTime) {
-			c.selector.RecordSocketRoundTrip(roundTrip)
 			c.recordSendSample(connection, sample, dueTime)
 		}
 		c.unlock()

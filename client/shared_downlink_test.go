@@ -102,39 +102,7 @@ func (f *downlinkFixture) countRepeats() int {
 	return int(f.Stats().WriteAttemptCount) - downlinkWriteCount
 }
 
-// saturateDownlink delays a batch of node 0 and one of node 1. Loopback has no queue, so it also supplies TCP's round trip.
-func (f *downlinkFixture) saturateDownlink() {
-	const delay = 200 * time.Millisecond
-	f.deliverResponse(time.Millisecond)
-	f.deliverResponse(delay)
-	f.mutex.Lock()
-	follower := f.connections[1]
-	follower.pingedAt = readClock()
-	f.effects.addTask(follower.sender.sendPing)
-	f.selector.RecordSocketRoundTrip(delay)
-	f.unlock()
-	f.flushUntil(func() bool { return follower.pingedAt == 0 })
-}
-
-func TestSaturatedDownlinkDelaysRepeats(t *testing.T) {
-	f := newDownlinkFixture(t)
-	f.saturateDownlink()
-	f.pauseNodes(0, 1, 2)
-	f.advanceClock(7 * time.Second)
-	require.Zero(t, f.countRepeats())
-	f.advanceClock(2 * time.Second)
-	require.Positive(t, f.countRepeats(), "the nodes may have failed")
-}
-
-func TestSilentLeaderIsLeftOnceDownlinkRecovers(t *testing.T) {
-	f := newDownlinkFixture(t)
-	f.saturateDownlink()
-	f.pauseNodes(0)
-	f.advanceClock(1500 * time.Millisecond)
-	require.GreaterOrEqual(t, f.countRepeats(), len(f.attempts))
-}
-
-// The downlink's queue delays a response of only one node, and then overflows, so that all connections await retransmissions for 3 s.
+// The downlink's queue first delays a response, and then overflows, so that all connections await retransmissions for 3 s.
 func TestKnownBugSharedDownlinkRepeatsWrites(t *testing.T) {
 	f := newDownlinkFixture(t)
 	f.pauseNodes(1, 2)

@@ -1,4 +1,4 @@
-# LOAD-34: on a slow downlink that all nodes share, clients repeat most writes (partly fixed)
+# LOAD-34: on a slow downlink that all nodes share, clients repeat most writes (open)
 
 **Found by** the model tester of afc3444, on real processes. Eight Go clients sent 32,000 increments, and all responses shared
 600 kbit/s for 11 s. They sent 13,870 to 27,976 repeats, and up to 1,697 writes ended as unknown. Before that commit, they sent
@@ -8,6 +8,8 @@
 1,000, and the budget only paces their retries. The next connection then falls silent too.
 
 Each timeout also moves the shard's writes to a follower, whose responses carry a route: about 130 bytes instead of 13.
+
+`TestKnownBugSharedDownlinkRepeatsWrites` shows it, with mock nodes and a frozen clock.
 
 **What failed.** Both attempts left the first closure free, so as not to slow the escape from one fault.
 
@@ -26,7 +28,9 @@ Three real nodes and eight clients, with several clusters on three cores. The la
 Neither was kept. Both exceed the script's limit of 6,400 repeats, and both prolong a plain outage, which silence alone does not
 distinguish from a saturated link.
 
-## The fix
+## A third fix, which was undone
+
+Its code and tests are in 49a0ecc.
 
 What precedes the silence does distinguish them (`nodeselect/downlink.go`). The client requires all of these:
 
@@ -54,12 +58,14 @@ CUBIC. It is milder: the unchanged client repeated at most 45% of its writes, so
 moved to followers. Asking a follower for a route only every 125 ms left 10,749 to 13,055. Also suspending probes left 2,134 to
 5,354, but the client would then miss a new leader.
 
-**Cost.** If the client loses all of its connections while its downlink is saturated, or before the first timely batch after that, it
-can wait 8 s instead of 1 s. Each sample of a late connection takes two more system calls.
+**Why it was undone.** A model tester kept a lossless queue on the clients' downlink with one download, and then added one ordinary fault.
+The other two nodes' late batches kept the long timeout in force for the silent node too. Probes did not help, because an election and the queue outlast them.
 
-**Tests.** `TestSaturatedDownlinkDelaysRepeats` has 996 repeats of 500 writes without the fix, and none with it.
-`TestSilentLeaderIsLeftOnceDownlinkRecovers`, `TestDeposedLeaderIsLeftOnSaturatedDownlink` and
-`TestOnlySaturatedSharedDownlinkExtendsTimeout` guard the other side.
+| Fault | Slowest write without the fix | With it |
+|---|---|---|
+| One node paused, behind a queue of 500 ms, 4 runs each | 2.6 to 3.5 s | 8.5 to 9.4 s |
+| The same at a cutover, with one shard | 1.6 s | 4.3 s |
+| Clients lose one node, behind a queue of 200 ms | 1.2 s | 8.0 s |
 
-**What remains.** A connection can time out before a second node's batch has arrived (`TestKnownBugSharedDownlinkRepeatsWrites`).
-There is no evidence on a link that drops without queueing, behind a TCP proxy, or without Linux.
+With a timeout of 5 s, the last fault left 282 of 4,200 writes unknown, instead of none. That is worse than the bug, and takes a milder fault.
+Not tried: scaling the extension with the measured delay.

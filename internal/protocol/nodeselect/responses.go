@@ -24,7 +24,6 @@ type responseState struct {
 	epoch ids.Timestamp
 	// delay is how much longer than the fastest batch the one at sampleTime took to be read.
 	delay, sampleTime time.Duration
-	firstSampleTime   time.Duration
 	nextProbeTime     time.Duration
 }
 
@@ -45,8 +44,6 @@ func (s *Selector) RecordNodeTime(node *Node, nodeTime ids.Timestamp, sentAt, re
 	state, epoch := &node.responses, nodeTime.Add(-receivedAt)
 	state.epoch = max(min(state.epoch, nodeTime.Add(-sentAt)), epoch)
 	state.delay, state.sampleTime = state.epoch.Sub(epoch), receivedAt
-	state.firstSampleTime = cmp.Or(state.firstSampleTime, receivedAt)
-	s.recordDownlinkSample(node, sentAt, receivedAt)
 	if node == s.responseBypass.substitute && state.delay >= s.GetCheckInterval()/2 {
 		s.responseBypass.node = nil
 	}

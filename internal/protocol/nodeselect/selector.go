@@ -105,7 +105,6 @@ type Selector struct {
 	pages          routePager
 	relays         relayTable
 	responseBypass responseBypass
-	downlink       downlinkState
 	// forwardedLeaders says until when each leader counts against maxForwardedLeaderCount.
 	forwardedLeaders map[ids.NodeID]time.Duration
 }
