@@ -19,7 +19,7 @@ type grpcBatchConn struct {
 }
 
 func (c grpcBatchConn) Send(message rpc.Message) error {
-	return c.SendMsg(c.caller.chargeUntilSent(message))
+	return c.SendMsg(c.caller.chargeUntilSent(c.Context(), message))
 }
 
 func (c grpcBatchConn) Receive(message rpc.Message) error {

@@ -60,7 +60,7 @@ func TestGRPCConnectionIsClosedOnlyAfterItStopsReading(t *testing.T) {
 	set := newConnectionSet(small, startServer(t, nil, nil).refusals)
 	socket, _ := net.Pipe()
 	caller := &authenticatedConn{Conn: discardingConn{socket}, connection: set.add(socket)}
-	caller.chargeUntilSent(&pb.Record{Value: make([]byte, maxBatchGetBytes)})
+	caller.chargeUntilSent(t.Context(), &pb.Record{Value: make([]byte, maxBatchGetBytes)})
 	runSweeps := func(duration time.Duration, bytesPerSweep int) {
 		for range duration/sweepInterval + 1 {
 			_, err := caller.Write(make([]byte, bytesPerSweep))

@@ -57,7 +57,7 @@ func (s *Server) admitUnary(method string, maxBytes int, handle grpc.MethodHandl
 			return &pb.WriteResponse{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: admission.FullFailure}, nil
 		}
 		if message, ok := response.(rpc.Message); ok && err == nil {
-			return caller.chargeUntilSent(message), nil
+			return caller.chargeUntilSent(ctx, message), nil
 		}
 		return response, err
 	}

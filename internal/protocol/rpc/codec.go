@@ -1,6 +1,10 @@
 package rpc
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
+
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -18,7 +22,34 @@ type Message interface {
 // below which gRPC reports nothing. OnReleased may not run if the connection closes.
 type TrackedMessage struct {
 	Message
+	// Context is that of the call.
+	Context    context.Context
 	OnReleased func()
+}
+
+// trackedBuffer releases an encoding that gRPC drops without freeing, which it does if the stream was reset
+// just before the encoding was queued. A reset cancels the call's context first. The first Free follows the
+// queueing, and precedes the cancellation at the call's normal end, after which the encoding may still be queued.
+type trackedBuffer struct {
+	mem.Buffer
+	// ctx is nil after the first Free, so that a queued buffer does not retain the call's headers.
+	ctx     atomic.Pointer[context.Context]
+	release func()
+}
+
+// newTrackedBuffer returns a buffer that does not keep message alive.
+func newTrackedBuffer(message *TrackedMessage, size int) *trackedBuffer {
+	release := sync.OnceFunc(message.OnReleased)
+	buffer := &trackedBuffer{Buffer: mem.NewBuffer(message.Get(size), &TrackedMessage{OnReleased: release}), release: release}
+	buffer.ctx.Store(new(message.Context))
+	return buffer
+}
+
+func (b *trackedBuffer) Free() {
+	if ctx := b.ctx.Swap(nil); ctx != nil && (*ctx).Err() != nil {
+		b.release()
+	}
+	b.Buffer.Free()
 }
 
 // Get implements mem.BufferPool. The default pool would round 33 KiB up to 1 MiB.
@@ -41,8 +72,7 @@ func (codec) Marshal(value any) (mem.BufferSlice, error) {
 	size := message.SizeVT()
 	var buffer mem.Buffer
 	if tracked, ok := message.(*TrackedMessage); ok {
-		// The buffer must not keep the message itself alive.
-		buffer = mem.NewBuffer(tracked.Get(size), &TrackedMessage{OnReleased: tracked.OnReleased})
+		buffer = newTrackedBuffer(tracked, size)
 	} else if mem.IsBelowBufferPoolingThreshold(size) {
 		buffer = make(mem.SliceBuffer, size)
 	} else {
