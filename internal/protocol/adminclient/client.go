@@ -53,7 +53,7 @@ type Client struct {
 
 type endpoint struct {
 	*grpc.ClientConn
-	// isIdentified is false whenever the channel may have connected anew.
+	// isIdentified is false whenever the channel may have connected anew, and while its node is in no cluster.
 	isIdentified atomic.Bool
 }
 
@@ -221,8 +221,9 @@ func (c *Client) connect(ctx context.Context, index int) (isCutOff bool, err err
 	defer cancel()
 	node, err := getNode(ctx, endpoint)
 	err = cmp.Or(err, getIdentity(node).CheckExpected(c.getExpectedIdentity()))
-	endpoint.isIdentified.Store(err == nil)
-	return node != nil && (node.CutOff || node.ClusterId == ""), err
+	isInNoCluster := node != nil && node.ClusterId == ""
+	endpoint.isIdentified.Store(err == nil && !isInNoCluster)
+	return node.GetCutOff() || isInNoCluster, err
 }
 
 func (c *Client) identifyEndpoint(ctx context.Context, index int) (rpc.Identity, error) {

@@ -22,6 +22,10 @@ func (n cutOffNode) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRes
 	return &pb.GetNodeResponse{ClusterId: n.clusterID, CutOff: n.clusterID != ""}, nil
 }
 
+func (cutOffNode) GetCluster(context.Context, *pb.GetClusterRequest) (*pb.GetClusterResponse, error) {
+	return &pb.GetClusterResponse{}, nil
+}
+
 func TestCutOffMemberPrecedesNodeInNoCluster(t *testing.T) {
 	options := Options{DialTimeout: time.Minute}
 	for _, clusterID := range []string{"", "", "cluster"} {
@@ -36,7 +40,11 @@ func TestCutOffMemberPrecedesNodeInNoCluster(t *testing.T) {
 	admin, err := New(options)
 	require.NoError(t, err)
 	defer admin.Close()
-	node, err := admin.GetNode(t.Context(), &pb.GetNodeRequest{})
-	require.NoError(t, err)
-	require.Equal(t, "cluster", node.ClusterId)
+	for range 3 {
+		node, err := admin.GetNode(t.Context(), &pb.GetNodeRequest{})
+		require.NoError(t, err)
+		require.Equal(t, "cluster", node.ClusterId)
+		_, err = admin.GetCluster(t.Context(), &pb.GetClusterRequest{}) // Its response makes the client select again.
+		require.NoError(t, err)
+	}
 }
