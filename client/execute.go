@@ -62,42 +62,57 @@ func (c *Client) executeWithin(ctx context.Context, request *pb.Request, timeout
 
 // executeByShard covers ascending keys with requests, in parallel across shards and within one
 // timeout. executePart sends keys[start:end] and returns the length of the prefix that the shard
-// handled, which is short if the cached route was stale.
+// handled, which is short if the cached route was stale. Unless isRead, the rest of a part stays
+// sequential, because an import or a restore needs one load at a time in each shard.
 func (c *Client) executeByShard(
-	ctx context.Context, keys [][]byte, executePart func(start, end int, timeout time.Duration) (int, error),
+	ctx context.Context, keys [][]byte, isRead bool, executePart func(start, end int, timeout time.Duration) (int, error),
 ) error {
 	deadline := readClock() + min(c.getTimeout(ctx), maxReadTimeout)
-	executeAll := func(start, end int) error {
-		for start < end {
-			handledCount, err := executePart(start, start+c.countShardKeys(keys[start:end]), deadline-readClock())
-			if err != nil {
-				return err
-			}
-			if handledCount == 0 {
-				return fmt.Errorf("node handled no key of the request that starts at %.100q", keys[start])
-			}
-			start += handledCount
+	executeFirst := func(start, end int) (next int, _ error) {
+		handledCount, err := executePart(start, start+c.countShardKeys(keys[start:end]), deadline-readClock())
+		if err == nil && handledCount == 0 {
+			err = fmt.Errorf("node handled no key of the request that starts at %.100q", keys[start])
 		}
-		return nil
+		return start + handledCount, err
 	}
-	if c.countShardKeys(keys) == len(keys) {
-		return executeAll(0, len(keys))
+	next, isOnePart := 0, c.countShardKeys(keys) == len(keys)
+	if isOnePart {
+		var err error
+		if next, err = executeFirst(0, len(keys)); err != nil || next >= len(keys) {
+			return err
+		}
 	}
 	group, failed := errgroup.WithContext(context.Background())
 	group.SetLimit(maxParallelParts)
 	var mutex sync.Mutex
 	var lastUnknown *UnknownError
-	for next := 0; next < len(keys) && failed.Err() == nil; {
-		start, end := next, next+c.countShardKeys(keys[next:])
-		group.Go(func() error {
-			err := executeAll(start, end)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if unknown, ok := errors.AsType[*UnknownError](err); ok && (lastUnknown == nil || unknown.SettledAt.After(lastUnknown.SettledAt)) {
-				lastUnknown = unknown
+	var executeAll func(start, end int) error
+	executeAll = func(start, end int) (err error) {
+		for {
+			if start, err = executeFirst(start, end); err != nil || start >= end {
+				break
 			}
-			return err
-		})
+			// A response brings the route of one shard, so halving the rest takes a logarithmic number of round trips.
+			if isRead && c.selector.Routes.Lookup(keys[start-1]) != nil && c.selector.Routes.Lookup(keys[start]) == nil {
+				upperStart, upperEnd := start+extendToPartitionEnd(keys[start:end], (end-start+1)/2), end
+				if upperStart < upperEnd && failed.Err() == nil && group.TryGo(func() error { return executeAll(upperStart, upperEnd) }) {
+					end = upperStart
+				}
+			}
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if unknown, ok := errors.AsType[*UnknownError](err); ok && (lastUnknown == nil || unknown.SettledAt.After(lastUnknown.SettledAt)) {
+			lastUnknown = unknown
+		}
+		return err
+	}
+	for next < len(keys) && failed.Err() == nil {
+		start, end := next, next+c.countShardKeys(keys[next:])
+		if isOnePart {
+			end = len(keys)
+		}
+		group.Go(func() error { return executeAll(start, end) })
 		next = end
 	}
 	// The error must cover every part that may still apply.
@@ -113,7 +128,11 @@ func (c *Client) countShardKeys(ascending [][]byte) int {
 	if route := c.selector.Routes.Lookup(ascending[0]); route != nil {
 		return sort.Search(len(ascending), func(index int) bool { return !route.Shard.Range().Contains(ascending[index]) })
 	}
-	count := min(len(ascending), maxUnroutedKeyCount)
+	return extendToPartitionEnd(ascending, min(len(ascending), maxUnroutedKeyCount))
+}
+
+// extendToPartitionEnd raises a positive count until that many of the ascending keys end a partition.
+func extendToPartitionEnd(ascending [][]byte, count int) int {
 	for count < len(ascending) && bytes.Equal(keys.Partition(ascending[count-1]), keys.Partition(ascending[count])) {
 		count++
 	}

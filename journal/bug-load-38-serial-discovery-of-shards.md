@@ -1,0 +1,14 @@
+# LOAD-38: a new client's `BatchGet` timed out on an idle cluster
+
+**Found by** a model tester, on real processes. With a round trip of 100 ms, `get` of one key in each of 128 shards was rejected after 10 s.
+729ebc2 answered in 14 s, because its timeout applied to each request and not to the whole call.
+
+**Cause.** Up to 256 keys without a known route form one part. A response brings one shard's records and route, so the part took a round trip for each shard.
+
+**Fix.** After such a response, a read halves the keys that still have no route, at the end of a partition, and sends both halves. The tester's script takes 4 s.
+
+Loads are unchanged. A half can divide a shard, and the proof that a restore has not written a record needs one load at a time in each shard.
+
+**Test.** `TestBatchGetDiscoversShardsInParallel` counts each key's round trips, and fails without the fix.
+
+**Cost.** A shard can get more than one request of such a call.
