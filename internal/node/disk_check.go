@@ -132,6 +132,7 @@ func (n *Node) checkDisk() error {
 		directory.DecodeSavedVersion(records.Identity().DirectoryState) >= ids.ClusterVersion2
 	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs, n.collectShardMembers())
 	n.peerPositions = newPeerPositions(records.Identity().PeerPositions)
+	n.peerPositions.mergePositions(detector.LoadPeerPositions())
 	n.detectorPeer = detector.LoadPeer()
 
 	c := &n.diskCheck

@@ -1,12 +1,14 @@
 package node
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/finchline/splitkv/internal/base/ids"
+	"github.com/finchline/splitkv/internal/platform/diskio"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
 	"github.com/finchline/splitkv/internal/storage/catalog"
@@ -25,6 +27,9 @@ const (
 // A machine that is restored with its memory keeps its epoch, because the rollback
 // detector confirms the disk. But within an epoch, a log's position never falls. So a
 // peer that has heard from the node since the machine's snapshot holds proof of the restore.
+//
+// The local detector gets each position before its message is handled. A process that starts
+// without the detector has only those in the identity, but then its replicas recover.
 type peerPositions struct {
 	mu     sync.Mutex
 	latest map[ids.NodeID]*statepb.PeerPosition
@@ -38,6 +43,21 @@ func newPeerPositions(stored []*statepb.PeerPosition) *peerPositions {
 		p.latest[ids.NodeID(entry.NodeId)] = entry.CloneVT()
 	}
 	return p
+}
+
+// mergePositions adopts each of the detector's positions that is later than the identity's.
+func (p *peerPositions) mergePositions(positions []diskio.PeerPosition) {
+	for _, position := range positions {
+		known := p.latest[position.Peer]
+		if cmp.Or(cmp.Compare(position.DiskEpoch, known.GetDiskEpoch()), cmp.Compare(position.LogPosition, known.GetLogPosition()),
+			cmp.Compare(position.StartPosition, known.GetStartPosition())) > 0 {
+			p.latest[position.Peer] = &statepb.PeerPosition{
+				NodeId: uint64(position.Peer), DiskEpoch: position.DiskEpoch, BootId: position.BootID,
+				StartPosition: position.StartPosition, LogPosition: position.LogPosition,
+			}
+			p.unsavedAdvances[position.Peer] = minPositionAdvance
+		}
+	}
 }
 
 // recordPosition returns false if no single history of peer's disk explains both message and an earlier one.
@@ -63,10 +83,19 @@ func (p *peerPositions) recordPosition(peer ids.NodeID, message *peerpb.Message)
 }
 
 func (p *peerPositions) getLatest(peer ids.NodeID) (epoch, position uint64) {
+	known := p.getPosition(peer)
+	return known.DiskEpoch, known.LogPosition
+}
+
+// getPosition returns the zero value if peer has announced no position.
+func (p *peerPositions) getPosition(peer ids.NodeID) diskio.PeerPosition {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	known := p.latest[peer]
-	return known.GetDiskEpoch(), known.GetLogPosition()
+	return diskio.PeerPosition{
+		Peer: ids.NodeID(known.GetNodeId()), DiskEpoch: known.GetDiskEpoch(), BootID: known.GetBootId(),
+		StartPosition: known.GetStartPosition(), LogPosition: known.GetLogPosition(),
+	}
 }
 
 // takeChanges returns all entries in the order of their nodes, or nil unless one has moved by minAdvance.
@@ -100,7 +129,20 @@ func (n *Node) checkPositions(from ids.NodeID, message *peerpb.Message) bool {
 	if next := diskEpoch(message.DiskEpoch + 1); !n.peerPositions.recordPosition(from, message) && n.peerEpochs.raiseEpoch(from, next) < next {
 		n.storePeerEpochs(func() {})
 	}
+	n.storePeerPosition(from)
 	return true
+}
+
+// storePeerPosition reads the position under diskCheck.mu, so that concurrent calls cannot lower the detector's.
+func (n *Node) storePeerPosition(peer ids.NodeID) {
+	c := &n.diskCheck
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if position := n.peerPositions.getPosition(peer); c.detector != nil && position.Peer != 0 {
+		if err := c.detector.StorePeerPosition(position); err != nil {
+			n.options.Logger.Warn("the rollback detector cannot store a peer's log position; the next start counts as a reboot", "peer", peer, "error", err)
+		}
+	}
 }
 
 func (n *Node) savePeerPositions(minAdvance uint64) {

@@ -100,6 +100,35 @@ func TestKnownBugSeparatePagesSeeHalfOfTransaction(t *testing.T) {
 		fmt.Sprintf("one transaction deleted p#a and p#c; the first page has p#a, and the second %d records", len(second.Records)))
 }
 
+func TestKnownBugStreamedGetWithoutSnapshotIDSeesHalfOfTransaction(t *testing.T) {
+	t.Parallel()
+	cluster, store := startWithLargePartition(t, 1)
+	stream, err := pb.NewKVClient(cluster.Admin()).Stream(harness.NewContext(t))
+	require.NoError(t, err)
+	sendGet := func(keys [][]byte, snapshotID uint64) *pb.Response {
+		request := &pb.Request{Get: &pb.BatchGetRequest{Keys: keys, SnapshotId: snapshotID}}
+		require.NoError(t, stream.Send(&pb.RequestBatch{Requests: []*pb.Request{request}}))
+		for {
+			batch, err := stream.Recv()
+			require.NoError(t, err)
+			if len(batch.Responses) > 0 {
+				require.Equal(t, pb.Outcome_OUTCOME_APPLIED, batch.Responses[0].Outcome, batch.Responses[0].Failure)
+				return batch.Responses[0]
+			}
+		}
+	}
+	keys := [][]byte{[]byte("p#a"), []byte("p#b"), []byte("p#c")}
+	first := sendGet(keys, 0)
+	require.Len(t, first.Records, 2)
+	require.NotZero(t, first.Records[0].Version)
+	_, err = store.Txn(t.Context(), []client.Op{client.OpDelete("p#a"), client.OpDelete("p#c")})
+	require.NoError(t, err)
+	rest := sendGet(keys[2:], 0)
+	require.NotZero(t, sendGet(keys[2:], first.SnapshotId).Records[0].Version)
+	knownbugs.ExpectFailure(t, "LIMIT-2", rest.Records[0].Version == 0,
+		fmt.Sprintf("one transaction deleted p#a and p#c; the first response has p#a, and the second version %d of p#c", rest.Records[0].Version))
+}
+
 func TestScanAfterElectionContinuesOrReportsLostSnapshot(t *testing.T) {
 	t.Parallel()
 	cluster, store := startWithLargePartition(t, 3)

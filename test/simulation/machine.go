@@ -203,6 +203,9 @@ func (m *Machine) WipeDisk() {
 func cloneRollbackDetector(detector *diskio.MemoryRollbackDetector) *diskio.MemoryRollbackDetector {
 	clone := &diskio.MemoryRollbackDetector{}
 	clone.StorePeer(detector.LoadPeer())
+	for _, position := range detector.LoadPeerPositions() {
+		_ = clone.StorePeerPosition(position) // cannot fail
+	}
 	if epoch, position, ok := detector.Load(); ok {
 		clone.Store(epoch, position)
 	}

@@ -43,6 +43,23 @@ func TestPeerRefusesMachineRestoredFromBeforeItsLastMessage(t *testing.T) {
 	})
 }
 
+// One write moves the position by too little for the peer to save it on its disk.
+func TestCrashedPeerDoesNotElectRestoredMachine(t *testing.T) {
+	crashes := map[string]func(*Machine){"kill": (*Machine).Kill, "power loss": func(m *Machine) { m.LosePower(false) }}
+	runScenarios(t, crashes, func(s *scenario, crash func(*Machine)) {
+		s.RunFor(3 * time.Second)
+		restore := snapshotMachine(s.follower)
+		s.put(rightKey, "1")
+		s.RunFor(1500 * time.Millisecond)
+		s.loseWriteOfFollower(s.other, func() {
+			restore()
+			crash(s.other)
+			s.other.Start()
+		})
+		s.requireReadWaitsForLeader(s.other)
+	})
+}
+
 // The simulation cannot restore a process, so a new one's messages get the boot ID and start position of the first.
 func TestResumedProcessLearnsOfItsRestoreFromPeer(t *testing.T) {
 	runScenario(t, func(s *scenario) {

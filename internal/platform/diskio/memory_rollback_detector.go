@@ -1,6 +1,8 @@
 package diskio
 
 import (
+	"maps"
+	"slices"
 	"sync"
 
 	"github.com/finchline/splitkv/internal/base/ids"
@@ -13,6 +15,7 @@ type MemoryRollbackDetector struct {
 	epoch, position uint64
 	peer            ids.NodeID
 	isStored        bool
+	peerPositions   map[ids.NodeID]PeerPosition
 }
 
 // Load implements RollbackDetector.
@@ -41,6 +44,27 @@ func (d *MemoryRollbackDetector) StorePeer(peer ids.NodeID) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.peer = peer
+}
+
+// LoadPeerPositions implements RollbackDetector.
+func (d *MemoryRollbackDetector) LoadPeerPositions() (positions []PeerPosition) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, peer := range slices.Sorted(maps.Keys(d.peerPositions)) {
+		positions = append(positions, d.peerPositions[peer])
+	}
+	return positions
+}
+
+// StorePeerPosition implements RollbackDetector.
+func (d *MemoryRollbackDetector) StorePeerPosition(position PeerPosition) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.peerPositions == nil {
+		d.peerPositions = make(map[ids.NodeID]PeerPosition)
+	}
+	d.peerPositions[position.Peer] = position
+	return nil
 }
 
 // Close implements RollbackDetector.

@@ -33,6 +33,11 @@ type RollbackDetector interface {
 	LoadPeer() ids.NodeID
 	// StorePeer replaces the result of LoadPeer.
 	StorePeer(ids.NodeID)
+	// LoadPeerPositions returns the last stored position of each peer.
+	LoadPeerPositions() []PeerPosition
+	// StorePeerPosition replaces a peer's position. It must not overlap with itself or Store.
+	// It fails at most once, and Load then reports unknown until a later process calls Store.
+	StorePeerPosition(PeerPosition) error
 	// Close ends the use of the detector, and keeps its values.
 	Close() error
 }
@@ -65,6 +70,10 @@ type FileRollbackDetector struct {
 	mapping []byte
 	record  *detectorRecord
 	stamp   uint64 // identifies the format and the current boot; never 0
+	// positions has a file of its own, because 729ebc2 truncates this one after the path.
+	positions positionTable
+	// isIncomplete means that a peer's position could not be stored, so record.stamp stays zero.
+	isIncomplete bool
 }
 
 func formatDetectorPath(name string) string {
@@ -99,7 +108,11 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 		stamp:  binary.LittleEndian.Uint64(digest[:]) | 1,
 	}
 	format1Path := getFormat1DetectorPath(dataDirectory)
-	if epoch, _, ok := d.Load(); !ok {
+	epoch, _, isKnown := d.Load()
+	if err := d.positions.open(file.Name()+positionsSuffix, isKnown); err != nil {
+		return nil, errors.Join(err, os.Remove(file.Name()), d.Close())
+	}
+	if !isKnown {
 		d.StorePeer(0)
 	} else if _, err := os.Lstat(format1Path); err == nil {
 		d.Store(epoch, math.MaxUint64) // An earlier release has run here since, to an unknown position.
@@ -196,7 +209,7 @@ func removeDetectors(dataDirectory string, isForced bool) {
 			continue
 		}
 		if file, err := lockDetectorFile(path, 0); err == nil {
-			_ = errors.Join(os.Remove(path), file.Close())
+			_ = errors.Join(os.Remove(path), os.Remove(path+positionsSuffix), file.Close())
 		}
 	}
 }
@@ -226,6 +239,9 @@ func (d *FileRollbackDetector) Load() (epoch, position uint64, ok bool) {
 // Store implements RollbackDetector. If the process dies inside it, the file holds the
 // old values, the new values or unknown, never a mixture.
 func (d *FileRollbackDetector) Store(epoch, position uint64) {
+	if d.isIncomplete {
+		return
+	}
 	if storedEpoch, _, ok := d.Load(); ok && storedEpoch == epoch {
 		d.record.position.Store(position)
 		return
@@ -245,5 +261,5 @@ func (d *FileRollbackDetector) StorePeer(peer ids.NodeID) { d.record.peer.Store(
 // Close implements RollbackDetector. No method may be called afterwards.
 func (d *FileRollbackDetector) Close() error {
 	d.record = nil
-	return errors.Join(unix.Munmap(d.mapping), d.file.Close())
+	return errors.Join(d.positions.unmap(), unix.Munmap(d.mapping), d.file.Close())
 }

@@ -1,0 +1,50 @@
+package diskio
+
+import (
+	"math/rand/v2"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/finchline/splitkv/internal/base/ids"
+)
+
+func TestPeerPositionsSurviveProcessButNotReboot(t *testing.T) {
+	logID, directory := rand.Uint64(), newDataDirectory(t)
+	path := storeAndClose(t, logID, directory, 0) + positionsSuffix
+	var expected []PeerPosition
+	// Each process replaces the positions of the last, and extends the file.
+	for index, position := range []PeerPosition{{0, 5, 6, 7, 8}, {0, 5, 6, 7, 9}, {0, 5, 7, 9, 10}, {0, 6, 7, 9, 2}} {
+		detector, err := OpenRollbackDetector(logID, directory)
+		require.NoError(t, err)
+		require.Equal(t, expected, detector.LoadPeerPositions())
+		expected = nil
+		for position.Peer = 1; position.Peer <= ids.NodeID(1+500*index); position.Peer++ {
+			require.NoError(t, detector.StorePeerPosition(position))
+			expected = append(expected, position)
+		}
+		require.Equal(t, expected, detector.LoadPeerPositions())
+		require.NoError(t, detector.Close())
+	}
+	storeAndClose(t, logID, directory, 2)
+	require.FileExists(t, path)
+
+	detector, err := OpenRollbackDetector(logID, directory)
+	require.NoError(t, err)
+	require.Empty(t, detector.LoadPeerPositions())
+	require.NoError(t, detector.StorePeerPosition(expected[0]))
+	require.NoError(t, detector.Close())
+	RemoveRollbackDetectors(directory)
+	require.NoFileExists(t, path)
+}
+
+func TestDetectorThatLacksPeerPositionConfirmsNoDisk(t *testing.T) {
+	detector := openTestRollbackDetector(t, rand.Uint64())
+	detector.Store(1, 2)
+	require.NoError(t, os.Mkdir(detector.positions.path, 0o700))
+	require.Error(t, detector.StorePeerPosition(PeerPosition{Peer: 3}))
+	detector.Store(1, 3)
+	_, _, isKnown := detector.Load()
+	require.False(t, isKnown)
+}
