@@ -24,6 +24,8 @@ const (
 	// Each earlierReleasePingInterval, a node pings at most maxEarlierReleasePings nodes with which it shares no shard.
 	earlierReleasePingInterval = time.Second
 	maxEarlierReleasePings     = 8
+	// unguardedBootID matches no process, so a message for an upgraded peer does not reach it after a rollback.
+	unguardedBootID = math.MaxUint64
 )
 
 // peerRollback guards against one process of a peer that runs a release of cluster
@@ -146,6 +148,17 @@ func (n *Node) deliverToReplica(r *replica.Replica, from ids.NodeID, message *pe
 		return
 	}
 	r.Receive(from, message)
+}
+
+// GetGuardedBootID implements replica.Host.
+func (h replicaHost) GetGuardedBootID(peer ids.NodeID) uint64 {
+	if !h.guardsEarlierRelease() {
+		return 0
+	}
+	if rollback := h.peerEpochs.getRollback(peer); rollback != nil {
+		return rollback.bootID
+	}
+	return unguardedBootID
 }
 
 // MayHaveForgottenEntry implements replica.Host. A frozen replica does not count as a confirmation

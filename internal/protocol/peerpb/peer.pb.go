@@ -646,8 +646,10 @@ type Raft struct {
 	// On a heartbeat response: the pressure of the sender's store, and its node's CPU utilization.
 	StoragePressure float64 `protobuf:"fixed64,14,opt,name=storage_pressure,json=storagePressure,proto3" json:"storage_pressure,omitempty"`
 	CpuUtilization  float64 `protobuf:"fixed64,15,opt,name=cpu_utilization,json=cpuUtilization,proto3" json:"cpu_utilization,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the sender's transport writes the message to no other process of a release of cluster version 1.
+	CheckedBootId uint64 `protobuf:"fixed64,16,opt,name=checked_boot_id,json=checkedBootId,proto3" json:"checked_boot_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Raft) Reset() {
@@ -781,6 +783,13 @@ func (x *Raft) GetStoragePressure() float64 {
 func (x *Raft) GetCpuUtilization() float64 {
 	if x != nil {
 		return x.CpuUtilization
+	}
+	return 0
+}
+
+func (x *Raft) GetCheckedBootId() uint64 {
+	if x != nil {
+		return x.CheckedBootId
 	}
 	return 0
 }
@@ -2873,7 +2882,7 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
 	"CommitHint\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
-	"\x05index\x18\x02 \x01(\x04R\x05index\"\xc5\x03\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\"\xed\x03\n" +
 	"\x04Raft\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x19\n" +
@@ -2894,7 +2903,8 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\vwall_micros\x18\r \x01(\x03R\n" +
 	"wallMicros\x12)\n" +
 	"\x10storage_pressure\x18\x0e \x01(\x01R\x0fstoragePressure\x12'\n" +
-	"\x0fcpu_utilization\x18\x0f \x01(\x01R\x0ecpuUtilization\"Y\n" +
+	"\x0fcpu_utilization\x18\x0f \x01(\x01R\x0ecpuUtilization\x12&\n" +
+	"\x0fchecked_boot_id\x18\x10 \x01(\x06R\rcheckedBootId\"Y\n" +
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x12\n" +

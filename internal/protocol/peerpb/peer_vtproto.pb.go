@@ -173,6 +173,7 @@ func (m *Raft) CloneVT() *Raft {
 	r.WallMicros = m.WallMicros
 	r.StoragePressure = m.StoragePressure
 	r.CpuUtilization = m.CpuUtilization
+	r.CheckedBootId = m.CheckedBootId
 	if rhs := m.Context; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1175,6 +1176,9 @@ func (this *Raft) EqualVT(that *Raft) bool {
 		return false
 	}
 	if this.CpuUtilization != that.CpuUtilization {
+		return false
+	}
+	if this.CheckedBootId != that.CheckedBootId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2749,6 +2753,14 @@ func (m *Raft) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CheckedBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.CheckedBootId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x81
 	}
 	if m.CpuUtilization != 0 {
 		i -= 8
@@ -5071,6 +5083,9 @@ func (m *Raft) SizeVT() (n int) {
 	}
 	if m.CpuUtilization != 0 {
 		n += 9
+	}
+	if m.CheckedBootId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7447,6 +7462,16 @@ func (m *Raft) UnmarshalVT(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CpuUtilization = float64(math.Float64frombits(v))
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedBootId", wireType)
+			}
+			m.CheckedBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13419,6 +13444,16 @@ func (m *Raft) UnmarshalVTUnsafe(dAtA []byte) error {
 			v = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
 			m.CpuUtilization = float64(math.Float64frombits(v))
+		case 16:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckedBootId", wireType)
+			}
+			m.CheckedBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.CheckedBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -45,6 +45,8 @@ func (c *connection) permitsMessage(queued queuedMessage) bool {
 		return true
 	case message.RecoveryQuery.GetGuardedNodeId() == uint64(c.peer.id):
 		return message.RecoveryQuery.GuardedBootId == c.reachedBootID.Load()
+	case message.Raft.GetCheckedBootId() != 0 && message.Raft.CheckedBootId != queued.bootID:
+		return false // The process changed between the replica's check and Send.
 	default:
 		return message.Raft == nil || queued.bootID != 0 && queued.bootID == c.reachedBootID.Load()
 	}

@@ -131,6 +131,22 @@ func TestQueuedEntryDoesNotReachNextProcessOfEarlierRelease(t *testing.T) {
 	require.Equal(t, 1, next.countDelivered(newAppend(nil)))
 }
 
+// The leader's thread stalls between its check and Send, while the next process identifies itself.
+func TestEntryCheckedForOneProcessDoesNotReachNext(t *testing.T) {
+	first, next := startTwoProcesses(t)
+	newCheckedAppend := func(bootID uint64) *peerpb.Message {
+		message := newAppend([]byte("cutover"))
+		message.Replica.Raft.CheckedBootId = bootID
+		return message
+	}
+	require.Equal(t, 1, first.countDelivered(newCheckedAppend(first.bootID)))
+	next.takeAddress()
+	next.countDelivered()
+	next.answerPings()
+	require.Zero(t, next.countDelivered(newCheckedAppend(first.bootID)))
+	require.Equal(t, 1, next.countDelivered(newCheckedAppend(next.bootID)))
+}
+
 func TestOnlyProcessOfLastPingTakesPartInElection(t *testing.T) {
 	first, second := startTwoProcesses(t)
 	vote := &peerpb.Message{Replica: &peerpb.ReplicaMessage{Raft: &peerpb.Raft{Term: 2}}}

@@ -74,7 +74,7 @@ func (g *group) processReady() {
 		output := g.raft.TakeOutput()
 		g.setStatus(output.Status)
 		for _, message := range output.Messages {
-			if g.isNeeded(message) && !g.mayRepeatAppointment(message) {
+			if g.isNeeded(message) {
 				g.sendRaft(message)
 			}
 		}
@@ -135,7 +135,13 @@ func (g *group) notifySynced() {
 
 func (g *group) sendRaft(message *raftpb.Message) {
 	r := g.replica
+	// The boot ID is read before the check, so that a process that starts after the check cannot get message.
+	bootID := r.shared.Host.GetGuardedBootID(g.findNode(ids.ReplicaID(message.GetTo())))
+	if g.mayRepeatAppointment(message) {
+		return
+	}
 	envelope := raftgroup.EncodeMessage(message)
+	envelope.CheckedBootId = bootID
 	envelope.Applied = uint64(r.applied.Entry.Index)
 	if message.GetType() == raftpb.MsgHeartbeatResp {
 		envelope.WallMicros = int64(r.shared.Runtime.Now())

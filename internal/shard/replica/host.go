@@ -65,6 +65,8 @@ type Host interface {
 	ListOtherNodes() (nodes []ids.NodeID, silentAddresses []string)
 	// IsAwaitingContact reports whether the node started too recently for every running member to have reached it.
 	IsAwaitingContact() bool
+	// GetGuardedBootID returns the process of node that the next two methods judge, for Raft.checked_boot_id.
+	GetGuardedBootID(node ids.NodeID) uint64
 	// MayHaveForgottenEntry reports whether node runs an earlier release, and may have applied shard's entry at index on another copy of its disk.
 	MayHaveForgottenEntry(node ids.NodeID, shard ids.ShardID, index ids.Index) bool
 	// MayHaveForgottenChild reports whether node runs an earlier release, and may have led a child of parent
