@@ -3,7 +3,9 @@ package node
 import (
 	"errors"
 	"fmt"
+	"slices"
 
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
 	"github.com/finchline/splitkv/internal/protocol/statepb"
@@ -77,13 +79,20 @@ func (s *replicaSet) checkOffer(offer *peerpb.SnapshotOffer) error {
 		view := r.View()
 		if shard != ids.SystemShard && r.ShardID() != ids.SystemShard && r.ID() == id && r.ShardID() < shard &&
 			view.Shard.Range().Overlaps(offer.Shard.Range()) && !view.IsFrozen &&
-			(view.Leader != 0 || s.node.mustCutOverBeforeSnapshots(view.Shard, id)) {
+			(view.Leader != 0 || s.node.mustCutOverBeforeSnapshots(view.Shard, id)) && !s.withholdsCommitEntry(view.Shard, id) {
 			r.Wake()
 			return fmt.Errorf("shard %d will create the replica when it splits", r.ShardID())
 		}
 	}
 	s.postponeReinstatementLocked(offer)
 	return nil
+}
+
+// withholdsCommitEntry reports whether the local replica id of parent, as leader, would never cut over.
+func (s *replicaSet) withholdsCommitEntry(parent *pb.Shard, id ids.ReplicaID) bool {
+	return slices.ContainsFunc(parent.Replicas, func(member *pb.Replica) bool {
+		return s.shared.Host.MayHaveForgottenChild(member.NodeID(), parent, id)
+	})
 }
 
 // install hands a received store to its replica, or creates the replica.

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
+	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/base/ids"
 	"github.com/finchline/splitkv/internal/node"
 	"github.com/finchline/splitkv/internal/protocol/peerpb"
@@ -161,19 +164,7 @@ func TestReinstatedParentDoesNotAppointOldCopyAgain(t *testing.T) {
 		s.other = s.follower
 		s.installReleases(ids.MaxClusterVersion, s.follower)
 		startOriginal := s.migrateLeader()
-		split, release := s.prepareSplit()
-		// s.follower stores the commit entry, but does not learn of its commit.
-		isDelivered := false
-		parentMessages := s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
-			isDropped := isDelivered
-			isDelivered = isDelivered || isCommitEntry(p)
-			return isDropped
-		}))
-		release()
-		s.waitForFailpoint(s.leader, "cutover.record.after")
-		s.follower.Kill()
-		clearErrors := s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
-		s.follower.Start()
+		split, endFaults := s.damageParentAtCutover()
 		s.put(leftKey, "1")
 		s.put(rightKey, "1")
 		s.Equal(statepb.Catalog_STATE_DAMAGED, s.readCatalogState(s.follower, s.parentID))
@@ -183,14 +174,57 @@ func TestReinstatedParentDoesNotAppointOldCopyAgain(t *testing.T) {
 		if changesCopies {
 			startOriginal()
 		}
-		clearErrors()
-		parentMessages.Release()
+		endFaults()
 		s.follower.Start()
 		s.RunFor(2 * time.Second)
 		s.Equal(statepb.Catalog_STATE_ACTIVE, s.readCatalogState(s.follower, s.parentID))
 		s.Network.Heal()
 		s.RunFor(5 * time.Second)
 		s.Equal(1, s.failpointCounts[s.leader]["cutover.record.after"])
+		s.requireValuesOnEachMachine(split)
+	}, withFirstClusterVersion, withNodeCount(2))
+}
+
+// damageParentAtCutover restarts s.follower with the commit entry in its log, and the parent's store unreadable.
+func (s *scenario) damageParentAtCutover() (_ *pb.Split, endFaults func()) {
+	split, release := s.prepareSplit()
+	// s.follower stores the commit entry, but does not learn of its commit.
+	isDelivered := false
+	parentMessages := s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+		isDropped := isDelivered
+		isDelivered = isDelivered || isCommitEntry(p)
+		return isDropped
+	}))
+	release()
+	s.waitForFailpoint(s.leader, "cutover.record.after")
+	s.follower.Kill()
+	clearErrors := s.injectErrors(fmt.Sprintf("^read .*/stores/%d-0/", s.parentID), syscall.EIO, s.follower)
+	s.follower.Start()
+	return split, func() { clearErrors(); parentMessages.Release() }
+}
+
+func TestReinstatedParentAcceptsSnapshotOfSecondChild(t *testing.T) {
+	runScenario(t, func(s *scenario) {
+		s.follower = s.ListFollowers(splitKey)[0]
+		s.other = s.follower
+		s.installReleases(ids.MaxClusterVersion, s.follower)
+		s.transferLeader(s.parentID, s.leader)
+		split, endFaults := s.damageParentAtCutover()
+		offers := s.Network.Drop(func(p *Packet) bool { return p.Message.Snapshot.GetOffer().GetShard().GetId() == split.RightId })
+		s.put(leftKey, "1")
+		s.follower.Kill()
+		s.Network.Isolate(s.follower)
+		endFaults()
+		s.follower.Start()
+		s.RunFor(2 * time.Second)
+		campaigns := s.Network.Drop(matchShards(s.parentID).from(s.leader).and(func(p *Packet) bool {
+			return raftpb.MessageType(p.Message.Replica.GetRaft().GetType()) == raftpb.MsgPreVote
+		}))
+		s.Network.Heal()
+		s.waitForLeader(s.parentID, s.follower)
+		campaigns.Release()
+		offers.Release()
+		s.put(rightKey, "1")
 		s.requireValuesOnEachMachine(split)
 	}, withFirstClusterVersion, withNodeCount(2))
 }
