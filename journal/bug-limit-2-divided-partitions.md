@@ -38,6 +38,10 @@
   Only the caller knows whether its pages are one read, so they are current and set `divides_partition`, unless it sends
   the cursor. `TestKnownBugSeparatePagesSeeHalfOfTransaction` shows it.
 - **A `get` on a stream without `snapshot_id`.** The node cannot tell it from a new read of the same keys, which must not be stale.
+  One caller reads `p#a`, `p#b` and `p#c`, gets two records, and sends the rest. Another abandons that read, awaits the transaction,
+  and then reads `p#c`. Both send the same bytes at the same times, but the first needs `p#c` present and the second absent.
+  A retryable refusal only repeats the choice, and a final one fails the second caller's valid read. One response for the whole
+  partition can take 10 GB. `TestKnownBugStreamedGetWithoutSnapshotIDSeesHalfOfTransaction` shows it.
 - **A read that an earlier release serves.**
 
 ## Cost

@@ -36,11 +36,26 @@ as a majority of intact voters. So they serve in the first too. That A may soon 
 for it has a bound. Only evidence from outside the machines could separate the runs, such as a hypervisor's generation
 ID, or else acknowledging on all three voters, which tolerates no failure.
 
-Two narrower cases lose evidence that did exist, and this proof does not cover them:
+This proof does not cover [a resumed leader](bug-limit-3-resumed-leader.md), or the next case.
 
-- C crashes before it saves the position. Closing that takes a sync on C for every message that it receives.
-- A resumed process logs as many records as it forgot before any peer's message reaches it. A follower gets records only
-  from such messages, so this needs a leader with clients.
+### A peer that crashes before it saves the position: fixed
+
+**How it showed.** In the simulation, C was killed with a position that only its memory held. Its next process elected the restored machine.
+
+**Fix.** C stores each position beside its rollback detector, in shared memory, before it handles the message. That needs no sync.
+
+**Safety.** If C's next process finds that the detector confirms its disk, it has every position. Otherwise, as after a reboot, its
+replicas recover: each waits for a leader's majority or for A, and then refuses a log that lacks the write. A position that cannot be
+stored, or a kill inside an update of several words, invalidates the detector. The positions are those that C would have held had it kept
+running, so they accuse no intact disk.
+
+**What failed.** At first C also adopted the positions of a detector that did not confirm its disk. A node that had rejoined under a new ID
+then echoed its predecessor's rounds, and made an intact peer recover (`TestWipedNodeDoesNotVoteAndRejoinsUnderNewID`).
+
+**Tests.** `TestCrashedPeerDoesNotElectRestoredMachine`: the kill fails on 5 of 5 seeds without the fix, and the power loss was already safe.
+`TestPeerPositionsSurviveProcessButNotReboot` and `TestDetectorThatLacksPeerPositionConfirmsNoDisk` cover the file.
+
+**Cost.** A second file in `/dev/shm`, of 4 KiB for up to 85 peers, and one more lock for each received message. The time was not measured.
 
 ## A one-node copy without `--join`: fixed where a member can reach it
 

@@ -53,8 +53,11 @@ replica. The simulation showed two such cases (`TestOldCopyIsNotAppointedBesideC
 
 Withholding only appends left the children without a leader on 1 of 20 seeds: heartbeats made the old copy refuse their snapshots. With heartbeats withheld too, 100 of 100 pass.
 
-**Limit.** The leader's check and the queueing are consecutive calls, but not atomic. The entry could still pass if the leader's thread stopped between
-them until the next process's first ping had been handled, and its probe were answered before the write. No test shows that. A lock around every append was not built.
+**A stall after the check.** The transport bound a message to the peer's process when it was queued. If the leader's thread stalled between
+its check and that call, the next process got the entry. The replica now reads the guard's boot ID before the check, and the transport
+writes the message to no other process (`Raft.checked_boot_id`). A peer without a guard gets an ID that matches no process of 7744f2b.
+The rule only drops messages, and adds 10 bytes to each until the rollback has ended. `TestEntryCheckedForOneProcessDoesNotReachNext` fails
+without it, and `TestRaftMessageNamesProcessForWhichItWasChecked` covers the sender. The stall was not forced on real processes.
 
 **Tried, and failed.**
 

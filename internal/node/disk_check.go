@@ -132,7 +132,13 @@ func (n *Node) checkDisk() error {
 		directory.DecodeSavedVersion(records.Identity().DirectoryState) >= ids.ClusterVersion2
 	n.peerEpochs = newPeerEpochs(records.Identity().PeerEpochs, n.collectShardMembers())
 	n.peerPositions = newPeerPositions(records.Identity().PeerPositions)
-	n.peerPositions.mergePositions(detector.LoadPeerPositions())
+	if isDiskCurrent {
+		n.peerPositions.mergePositions(detector.LoadPeerPositions())
+	} else { // The last copy may have joined under another node ID, whose rounds this node must not echo.
+		for _, position := range detector.LoadPeerPositions() {
+			_ = detector.StorePeerPosition(diskio.PeerPosition{Peer: position.Peer}) // Only a new peer can fail.
+		}
+	}
 	n.detectorPeer = detector.LoadPeer()
 
 	c := &n.diskCheck

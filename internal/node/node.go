@@ -263,6 +263,7 @@ func (n *Node) Receive(from ids.NodeID, messages []*peerpb.Message) {
 
 // NotifyPeerDown reports that a connection to node broke.
 func (n *Node) NotifyPeerDown(node ids.NodeID) {
+	n.peerPositions.recordDisconnection(node)
 	n.shared.Peers.MarkDown(node)
 	n.replicas.notifyPeerChange(node)
 	n.gateway.NotifyPeerDown(node)

@@ -28,6 +28,9 @@ const (
 // detector confirms the disk. But within an epoch, a log's position never falls. So a
 // peer that has heard from the node since the machine's snapshot holds proof of the restore.
 //
+// A resumed leader can log past that position on its own. So messages also carry a round, which
+// rises only when the receiver echoes it: a resumed process cannot reach the round that a peer holds.
+//
 // The local detector gets each position before its message is handled. A process that starts
 // without the detector has only those in the identity, but then its replicas recover.
 type peerPositions struct {
@@ -35,12 +38,19 @@ type peerPositions struct {
 	latest map[ids.NodeID]*statepb.PeerPosition
 	// unsavedAdvances holds how far each peer's position has moved since takeChanges returned it.
 	unsavedAdvances map[ids.NodeID]uint64
+	// echoedRounds holds the highest round of this process that each peer has echoed.
+	echoedRounds map[ids.NodeID]uint64
+	// minRounds holds the round of each entry of latest when the last connection to its peer ended.
+	minRounds map[ids.NodeID]uint64
 }
 
 func newPeerPositions(stored []*statepb.PeerPosition) *peerPositions {
-	p := &peerPositions{latest: make(map[ids.NodeID]*statepb.PeerPosition), unsavedAdvances: make(map[ids.NodeID]uint64)}
+	p := &peerPositions{
+		latest: make(map[ids.NodeID]*statepb.PeerPosition), unsavedAdvances: make(map[ids.NodeID]uint64),
+		echoedRounds: make(map[ids.NodeID]uint64), minRounds: make(map[ids.NodeID]uint64),
+	}
 	for _, entry := range stored {
-		p.latest[ids.NodeID(entry.NodeId)] = entry.CloneVT()
+		p.latest[ids.NodeID(entry.NodeId)], p.minRounds[ids.NodeID(entry.NodeId)] = entry.CloneVT(), entry.Round
 	}
 	return p
 }
@@ -50,12 +60,12 @@ func (p *peerPositions) mergePositions(positions []diskio.PeerPosition) {
 	for _, position := range positions {
 		known := p.latest[position.Peer]
 		if cmp.Or(cmp.Compare(position.DiskEpoch, known.GetDiskEpoch()), cmp.Compare(position.LogPosition, known.GetLogPosition()),
-			cmp.Compare(position.StartPosition, known.GetStartPosition())) > 0 {
+			cmp.Compare(position.StartPosition, known.GetStartPosition()), cmp.Compare(position.Round, known.GetRound())) > 0 {
 			p.latest[position.Peer] = &statepb.PeerPosition{
 				NodeId: uint64(position.Peer), DiskEpoch: position.DiskEpoch, BootId: position.BootID,
-				StartPosition: position.StartPosition, LogPosition: position.LogPosition,
+				StartPosition: position.StartPosition, LogPosition: position.LogPosition, Round: position.Round,
 			}
-			p.unsavedAdvances[position.Peer] = minPositionAdvance
+			p.unsavedAdvances[position.Peer], p.minRounds[position.Peer] = minPositionAdvance, position.Round
 		}
 	}
 }
@@ -72,7 +82,7 @@ func (p *peerPositions) recordPosition(peer ids.NodeID, message *peerpb.Message)
 			NodeId: uint64(peer), DiskEpoch: message.DiskEpoch, BootId: message.BootId,
 			StartPosition: message.StartPosition, LogPosition: message.LogPosition,
 		}
-		p.unsavedAdvances[peer] = minPositionAdvance
+		p.unsavedAdvances[peer], p.minRounds[peer] = minPositionAdvance, 0
 	case message.BootId != known.BootId:
 		return message.LogPosition <= known.StartPosition // a delayed message of an earlier process
 	case message.LogPosition > known.LogPosition:
@@ -82,9 +92,40 @@ func (p *peerPositions) recordPosition(peer ids.NodeID, message *peerpb.Message)
 	return true
 }
 
-func (p *peerPositions) getLatest(peer ids.NodeID) (epoch, position uint64) {
-	known := p.getPosition(peer)
-	return known.DiskEpoch, known.LogPosition
+// recordRound follows recordPosition. It returns false if message is older than one on a connection that has
+// ended. It is then delayed, or from a resumed process, which must reconnect and has not heard from this node yet.
+func (p *peerPositions) recordRound(peer ids.NodeID, message *peerpb.Message) (isCurrent bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	known := p.latest[peer]
+	if known == nil || message.DiskEpoch != known.DiskEpoch || message.BootId != known.BootId {
+		return true
+	}
+	known.Round = max(known.Round, message.Round)
+	return message.Round >= p.minRounds[peer]
+}
+
+func (p *peerPositions) recordDisconnection(peer ids.NodeID) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.minRounds[peer] = p.latest[peer].GetRound()
+}
+
+// recordEcho returns false if this process has not sent round to peer.
+func (p *peerPositions) recordEcho(peer ids.NodeID, round uint64) (wasSent bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	current := p.echoedRounds[peer] + 1
+	if round == current {
+		p.echoedRounds[peer] = round
+	}
+	return round <= current
+}
+
+func (p *peerPositions) getRound(peer ids.NodeID) uint64 {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.echoedRounds[peer] + 1
 }
 
 // getPosition returns the zero value if peer has announced no position.
@@ -94,7 +135,7 @@ func (p *peerPositions) getPosition(peer ids.NodeID) diskio.PeerPosition {
 	known := p.latest[peer]
 	return diskio.PeerPosition{
 		Peer: ids.NodeID(known.GetNodeId()), DiskEpoch: known.GetDiskEpoch(), BootID: known.GetBootId(),
-		StartPosition: known.GetStartPosition(), LogPosition: known.GetLogPosition(),
+		StartPosition: known.GetStartPosition(), LogPosition: known.GetLogPosition(), Round: known.GetRound(),
 	}
 }
 
@@ -115,22 +156,26 @@ func (p *peerPositions) takeChanges(minAdvance uint64) (entries []*statepb.PeerP
 func (n *Node) setPositions(to ids.NodeID, message *peerpb.Message) {
 	message.BootId = n.shared.Peers.GetBootID()
 	message.StartPosition, message.LogPosition = n.diskCheck.startPosition, n.diskCheck.announcedPosition.Load()
-	message.ReceiverDiskEpoch, message.ReceiverLogPosition = n.peerPositions.getLatest(to)
+	known := n.peerPositions.getPosition(to)
+	message.ReceiverDiskEpoch, message.ReceiverLogPosition = known.DiskEpoch, known.LogPosition
+	message.Round, message.ReceiverBootId, message.ReceiverRound = n.peerPositions.getRound(to), known.BootID, known.Round
 }
 
-// checkPositions returns false if message shows that this node was restored. If
-// its sender was, it outdates the sender's epoch, so that checkPeerEpoch refuses the message.
+// checkPositions returns false if message shows that this node was restored, or its round is outdated. If
+// its sender was restored, it outdates the sender's epoch, so that checkPeerEpoch refuses the message.
 func (n *Node) checkPositions(from ids.NodeID, message *peerpb.Message) bool {
 	c := &n.diskCheck
-	if message.ReceiverLogPosition > c.announcedPosition.Load() && message.ReceiverDiskEpoch == c.announcedEpoch.Load() {
+	isRoundUnsent := message.ReceiverBootId == n.shared.Peers.GetBootID() && !n.peerPositions.recordEcho(from, message.ReceiverRound)
+	if (isRoundUnsent || message.ReceiverLogPosition > c.announcedPosition.Load()) && message.ReceiverDiskEpoch == c.announcedEpoch.Load() {
 		n.handleNewerEpoch(from, diskEpoch(message.ReceiverDiskEpoch+1))
 		return false
 	}
 	if next := diskEpoch(message.DiskEpoch + 1); !n.peerPositions.recordPosition(from, message) && n.peerEpochs.raiseEpoch(from, next) < next {
 		n.storePeerEpochs(func() {})
 	}
+	isCurrent := n.peerPositions.recordRound(from, message)
 	n.storePeerPosition(from)
-	return true
+	return isCurrent || message.Replica == nil // The reply to its ping tells a resumed process.
 }
 
 // storePeerPosition reads the position under diskCheck.mu, so that concurrent calls cannot lower the detector's.

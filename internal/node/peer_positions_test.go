@@ -28,7 +28,6 @@ func TestOnlyOverlappingProcessesProveRestore(t *testing.T) {
 		require.Equal(t, test.isConsistent, positions.recordPosition(7, &peerpb.Message{
 			DiskEpoch: test.epoch, BootId: test.bootID, StartPosition: test.startPosition, LogPosition: test.logPosition,
 		}), name)
-		_, position := positions.getLatest(7)
-		require.Equal(t, test.expectedPosition, position, name)
+		require.Equal(t, test.expectedPosition, positions.getPosition(7).LogPosition, name)
 	}
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,12 @@ func TestKnownBugMachineRestoredWithItsMemoryLosesWrite(t *testing.T) {
 	s := newScenario(t, 1, nil)
 	s.loseWriteOfFollower(s.other, snapshotMachine(s.follower))
 	s.expectLostWrite("LIMIT-3", s.other)
+}
+
+func TestKnownBugResumedLeaderWithoutRoundTripLosesWrite(t *testing.T) {
+	values := newScenario(t, 1, nil).restoreLeader(leaderRestore{isVoterDown: true, isOneWay: true})
+	knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"),
+		fmt.Sprintf("after an acknowledged write of 1, the voters returned %v", values))
 }
 
 func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 	"github.com/finchline/splitkv/internal/base/ids"
 )
 
-// PeerPosition is the highest log position that another node has announced, with the process that announced it.
+// PeerPosition is the highest log position and round that another node has announced, with the process that announced it.
 type PeerPosition struct {
-	Peer                                          ids.NodeID
-	DiskEpoch, BootID, StartPosition, LogPosition uint64
+	Peer                                                 ids.NodeID
+	DiskEpoch, BootID, StartPosition, LogPosition, Round uint64
 }
 
 // positionsSuffix extends the path of a detector's file to that of its positionTable. Another format needs another suffix.
@@ -23,7 +23,7 @@ const positionsSuffix = ".positions"
 
 // positionSlot holds a PeerPosition in native byte order. The used slots precede those whose peer is zero.
 type positionSlot struct {
-	peer, diskEpoch, bootID, startPosition, logPosition atomic.Uint64
+	peer, diskEpoch, bootID, startPosition, logPosition, round atomic.Uint64
 }
 
 const positionSlotBytes = int(unsafe.Sizeof(positionSlot{}))
@@ -112,7 +112,7 @@ func (d *FileRollbackDetector) LoadPeerPositions() (positions []PeerPosition) {
 		slot := d.positions.getSlot(index)
 		positions = append(positions, PeerPosition{
 			Peer: ids.NodeID(slot.peer.Load()), DiskEpoch: slot.diskEpoch.Load(), BootID: slot.bootID.Load(),
-			StartPosition: slot.startPosition.Load(), LogPosition: slot.logPosition.Load(),
+			StartPosition: slot.startPosition.Load(), LogPosition: slot.logPosition.Load(), Round: slot.round.Load(),
 		})
 	}
 	return positions
@@ -131,6 +131,7 @@ func (d *FileRollbackDetector) StorePeerPosition(position PeerPosition) error {
 	}
 	if slot.peer.Load() != 0 && slot.diskEpoch.Load() == position.DiskEpoch && slot.bootID.Load() == position.BootID {
 		slot.logPosition.Store(position.LogPosition)
+		slot.round.Store(position.Round)
 		return nil
 	}
 	stamp := d.record.stamp.Swap(0)
@@ -139,6 +140,7 @@ func (d *FileRollbackDetector) StorePeerPosition(position PeerPosition) error {
 	slot.bootID.Store(position.BootID)
 	slot.startPosition.Store(position.StartPosition)
 	slot.logPosition.Store(position.LogPosition)
+	slot.round.Store(position.Round)
 	d.record.stamp.Store(stamp)
 	return nil
 }

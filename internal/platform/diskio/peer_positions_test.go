@@ -15,7 +15,7 @@ func TestPeerPositionsSurviveProcessButNotReboot(t *testing.T) {
 	path := storeAndClose(t, logID, directory, 0) + positionsSuffix
 	var expected []PeerPosition
 	// Each process replaces the positions of the last, and extends the file.
-	for index, position := range []PeerPosition{{0, 5, 6, 7, 8}, {0, 5, 6, 7, 9}, {0, 5, 7, 9, 10}, {0, 6, 7, 9, 2}} {
+	for index, position := range []PeerPosition{{0, 5, 6, 7, 8, 3}, {0, 5, 6, 7, 9, 4}, {0, 5, 7, 9, 10, 1}, {0, 6, 7, 9, 2, 3}} {
 		detector, err := OpenRollbackDetector(logID, directory)
 		require.NoError(t, err)
 		require.Equal(t, expected, detector.LoadPeerPositions())

@@ -151,9 +151,13 @@ type Message struct {
 	// The synced position of the sender's log when its process started, and now.
 	StartPosition uint64 `protobuf:"varint,9,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	LogPosition   uint64 `protobuf:"varint,10,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
-	// The latest disk_epoch and log_position that the sender has seen from the receiver.
+	// One more than the highest receiver_round that the sender's process has seen from the receiver.
+	Round uint64 `protobuf:"varint,22,opt,name=round,proto3" json:"round,omitempty"`
+	// The latest disk_epoch, log_position, boot_id and round that the sender has seen from the receiver.
 	ReceiverDiskEpoch   uint64 `protobuf:"fixed64,16,opt,name=receiver_disk_epoch,json=receiverDiskEpoch,proto3" json:"receiver_disk_epoch,omitempty"`
 	ReceiverLogPosition uint64 `protobuf:"varint,17,opt,name=receiver_log_position,json=receiverLogPosition,proto3" json:"receiver_log_position,omitempty"`
+	ReceiverBootId      uint64 `protobuf:"fixed64,23,opt,name=receiver_boot_id,json=receiverBootId,proto3" json:"receiver_boot_id,omitempty"`
+	ReceiverRound       uint64 `protobuf:"varint,24,opt,name=receiver_round,json=receiverRound,proto3" json:"receiver_round,omitempty"`
 	// A ping that costs no packet of its own. Its reply may wait for another message.
 	CarriedPing *Ping `protobuf:"bytes,11,opt,name=carried_ping,json=carriedPing,proto3" json:"carried_ping,omitempty"`
 	// With replica: the receiver's monotonic clock in its latest ping request, plus the time since that arrived.
@@ -242,6 +246,13 @@ func (x *Message) GetLogPosition() uint64 {
 	return 0
 }
 
+func (x *Message) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
 func (x *Message) GetReceiverDiskEpoch() uint64 {
 	if x != nil {
 		return x.ReceiverDiskEpoch
@@ -252,6 +263,20 @@ func (x *Message) GetReceiverDiskEpoch() uint64 {
 func (x *Message) GetReceiverLogPosition() uint64 {
 	if x != nil {
 		return x.ReceiverLogPosition
+	}
+	return 0
+}
+
+func (x *Message) GetReceiverBootId() uint64 {
+	if x != nil {
+		return x.ReceiverBootId
+	}
+	return 0
+}
+
+func (x *Message) GetReceiverRound() uint64 {
+	if x != nil {
+		return x.ReceiverRound
 	}
 	return 0
 }
@@ -2834,7 +2859,7 @@ var File_internal_protocol_peerpb_peer_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\n" +
-	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xcc\a\n" +
+	"#internal/protocol/peerpb/peer.proto\x12\x0fsplitkv.peer.v1\x1a\x1aapi/splitkv/v1/admin.proto\x1a\x17api/splitkv/v1/kv.proto\x1a\x1aapi/splitkv/v1/shard.proto\"\xb3\b\n" +
 	"\aMessage\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\f \x01(\x06R\tdiskEpoch\x12A\n" +
@@ -2842,9 +2867,12 @@ const file_internal_protocol_peerpb_peer_proto_rawDesc = "" +
 	"\aboot_id\x18\b \x01(\x06R\x06bootId\x12%\n" +
 	"\x0estart_position\x18\t \x01(\x04R\rstartPosition\x12!\n" +
 	"\flog_position\x18\n" +
-	" \x01(\x04R\vlogPosition\x12.\n" +
+	" \x01(\x04R\vlogPosition\x12\x14\n" +
+	"\x05round\x18\x16 \x01(\x04R\x05round\x12.\n" +
 	"\x13receiver_disk_epoch\x18\x10 \x01(\x06R\x11receiverDiskEpoch\x122\n" +
-	"\x15receiver_log_position\x18\x11 \x01(\x04R\x13receiverLogPosition\x128\n" +
+	"\x15receiver_log_position\x18\x11 \x01(\x04R\x13receiverLogPosition\x12(\n" +
+	"\x10receiver_boot_id\x18\x17 \x01(\x06R\x0ereceiverBootId\x12%\n" +
+	"\x0ereceiver_round\x18\x18 \x01(\x04R\rreceiverRound\x128\n" +
 	"\fcarried_ping\x18\v \x01(\v2\x15.splitkv.peer.v1.PingR\vcarriedPing\x12\x1f\n" +
 	"\vecho_micros\x18\x15 \x01(\x03R\n" +
 	"echoMicros\x129\n" +

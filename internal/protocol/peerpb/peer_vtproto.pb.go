@@ -32,8 +32,11 @@ func (m *Message) CloneVT() *Message {
 	r.BootId = m.BootId
 	r.StartPosition = m.StartPosition
 	r.LogPosition = m.LogPosition
+	r.Round = m.Round
 	r.ReceiverDiskEpoch = m.ReceiverDiskEpoch
 	r.ReceiverLogPosition = m.ReceiverLogPosition
+	r.ReceiverBootId = m.ReceiverBootId
+	r.ReceiverRound = m.ReceiverRound
 	r.CarriedPing = m.CarriedPing.CloneVT()
 	r.EchoMicros = m.EchoMicros
 	r.Replica = m.Replica.CloneVT()
@@ -972,6 +975,15 @@ func (this *Message) EqualVT(that *Message) bool {
 		return false
 	}
 	if this.EchoMicros != that.EchoMicros {
+		return false
+	}
+	if this.Round != that.Round {
+		return false
+	}
+	if this.ReceiverBootId != that.ReceiverBootId {
+		return false
+	}
+	if this.ReceiverRound != that.ReceiverRound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2287,6 +2299,28 @@ func (m *Message) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReceiverRound != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReceiverRound))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.ReceiverBootId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.ReceiverBootId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb9
+	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.EchoMicros != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EchoMicros))
@@ -4923,6 +4957,15 @@ func (m *Message) SizeVT() (n int) {
 	if m.EchoMicros != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.EchoMicros))
 	}
+	if m.Round != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Round))
+	}
+	if m.ReceiverBootId != 0 {
+		n += 10
+	}
+	if m.ReceiverRound != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReceiverRound))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6435,6 +6478,54 @@ func (m *Message) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverBootId", wireType)
+			}
+			m.ReceiverBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiverBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverRound", wireType)
+			}
+			m.ReceiverRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12420,6 +12511,54 @@ func (m *Message) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.EchoMicros |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 23:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverBootId", wireType)
+			}
+			m.ReceiverBootId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReceiverBootId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReceiverRound", wireType)
+			}
+			m.ReceiverRound = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReceiverRound |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

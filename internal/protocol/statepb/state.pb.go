@@ -774,6 +774,7 @@ type PeerPosition struct {
 	BootId        uint64                 `protobuf:"fixed64,3,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	StartPosition uint64                 `protobuf:"varint,4,opt,name=start_position,json=startPosition,proto3" json:"start_position,omitempty"`
 	LogPosition   uint64                 `protobuf:"varint,5,opt,name=log_position,json=logPosition,proto3" json:"log_position,omitempty"`
+	Round         uint64                 `protobuf:"varint,6,opt,name=round,proto3" json:"round,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -839,6 +840,13 @@ func (x *PeerPosition) GetStartPosition() uint64 {
 func (x *PeerPosition) GetLogPosition() uint64 {
 	if x != nil {
 		return x.LogPosition
+	}
+	return 0
+}
+
+func (x *PeerPosition) GetRound() uint64 {
+	if x != nil {
+		return x.Round
 	}
 	return 0
 }
@@ -982,14 +990,15 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\vpeer_epochs\x18\x06 \x03(\v2\x1b.splitkv.state.v1.PeerEpochR\n" +
 	"peerEpochs\x12,\n" +
 	"\x12highest_disk_epoch\x18\a \x01(\x06R\x10highestDiskEpoch\x12E\n" +
-	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\"\xa9\x01\n" +
+	"\x0epeer_positions\x18\b \x03(\v2\x1e.splitkv.state.v1.PeerPositionR\rpeerPositions\"\xbf\x01\n" +
 	"\fPeerPosition\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +
 	"disk_epoch\x18\x02 \x01(\x06R\tdiskEpoch\x12\x17\n" +
 	"\aboot_id\x18\x03 \x01(\x06R\x06bootId\x12%\n" +
 	"\x0estart_position\x18\x04 \x01(\x04R\rstartPosition\x12!\n" +
-	"\flog_position\x18\x05 \x01(\x04R\vlogPosition\"f\n" +
+	"\flog_position\x18\x05 \x01(\x04R\vlogPosition\x12\x14\n" +
+	"\x05round\x18\x06 \x01(\x04R\x05round\"f\n" +
 	"\tPeerEpoch\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
 	"\n" +

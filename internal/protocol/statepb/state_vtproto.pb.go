@@ -277,6 +277,7 @@ func (m *PeerPosition) CloneVT() *PeerPosition {
 	r.BootId = m.BootId
 	r.StartPosition = m.StartPosition
 	r.LogPosition = m.LogPosition
+	r.Round = m.Round
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -730,6 +731,9 @@ func (this *PeerPosition) EqualVT(that *PeerPosition) bool {
 		return false
 	}
 	if this.LogPosition != that.LogPosition {
+		return false
+	}
+	if this.Round != that.Round {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1404,6 +1408,11 @@ func (m *PeerPosition) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Round != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Round))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.LogPosition != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogPosition))
 		i--
@@ -1790,6 +1799,9 @@ func (m *PeerPosition) SizeVT() (n int) {
 	}
 	if m.LogPosition != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogPosition))
+	}
+	if m.Round != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Round))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3317,6 +3329,25 @@ func (m *PeerPosition) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -4952,6 +4983,25 @@ func (m *PeerPosition) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LogPosition |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Round", wireType)
+			}
+			m.Round = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Round |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

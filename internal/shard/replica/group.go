@@ -31,6 +31,10 @@ type group struct {
 	// enqueuedIndex is that of the last entry that the applier was given.
 	enqueuedIndex ids.Index
 
+	// firstProposal is the first entry that this process proposed in the last term in which it proposed any.
+	firstProposal     ids.EntryID
+	discardsProposals bool
+
 	pendingSyncCount int
 	refusal          appendRefusal
 	// incoming is the snapshot that Raft is being offered.
@@ -171,6 +175,9 @@ func (g *group) propose(data []byte, change *raftpb.ConfChangeV2) (ids.Index, er
 		return 0, fmt.Errorf("propose entry %d: %w", g.lastIndex+1, err)
 	}
 	g.lastIndex++
+	if g.firstProposal.Term != g.term {
+		g.firstProposal = ids.EntryID{Term: g.term, Index: g.lastIndex}
+	}
 	g.replica.shared.Counters.Proposals.Add(1)
 	return g.lastIndex, nil
 }

@@ -68,6 +68,7 @@ func (r *Replica) RestartRecovery(done func()) {
 		r.returnToFollower()
 		r.recovery.restart()
 		r.processBatch()
+		r.group.stopIfProposalsRemain()
 	})
 	r.queue.Post(done)
 }

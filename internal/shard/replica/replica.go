@@ -350,6 +350,7 @@ func (r *Replica) Close(discard bool, done func()) {
 			r.leader.close()
 			r.leader = nil
 		}
+		r.group.discardProposals()
 		r.seeder.cancelTransfers()
 		r.applier.close(discard, done)
 	})
