@@ -59,3 +59,22 @@ With both changes, 3 of 14 exceeded 2 s, up to 2,402 ms, which is too few runs t
 **The real workload still misses.** At 0e72d37, on three cores, `pause/relay-retried-after-timeout.sh` with `FAULTS=limit1mbit:L` exceeded 2 s in 3 of 24 cutovers: 2,251, 2,771 and 2,791 ms, for 2, 24 and 4 of the 400 clients. No write failed, and in those three no child went a second without an applied write. The worst two writes began 0.6 and 3.5 s after the cap. Those three were not traced.
 
 `TestKnownBugVeryLateClientsStayOnCappedRelay` shows the case with clients that read 600 ms late. Its longest write took 2.1 to 4.9 s in 16 seeds.
+
+### Later traces, and a fix that failed
+
+On two cores, a client that recorded every event exceeded 2 s in 8 of 24 cutovers. Its longest writes showed:
+
+- In most, the clients' process ran its timers 0.3 to 1.1 s late, so probes were seldom prompt, and dials of healthy nodes took up to 0.8 s.
+- Each probe finds the new leader of only one of the eight children.
+- Attempts then stayed on the capped node with no probe or repeat, which fits an empty budget: only prompt repeats are refunded.
+- Clients returned to the capped node after a late response or a redial, and the new leader still advised it.
+
+The failed fix made a relay the last choice for 10 s, across redials, once it had fallen silent, or had stalled as the leader and been replaced. Its stalled attempts left without spending budget.
+
+| Client | Over 2 s, three cores | Longest, ms | Over 2 s, two cores, traced |
+|---|---|---|---|
+| Unchanged | 1 of 32 | 2,554 | 8 of 24 |
+| With [the earlier second probe](bug-test-3-intermittent-failures.md), which was kept | 2 of 24 | 3,777 | not run |
+| With that and the failed fix | 6 of 64 | 8,473 | 13 of 32, in a first version |
+
+The machine's load varied, and these runs are too few to rank the clients. They show no gain, so the fix was dropped. Leaving a congested peer out of the advice was not tried.

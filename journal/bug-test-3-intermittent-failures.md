@@ -60,6 +60,14 @@ The four longest of the last row had an inbound partition of the leader. In the 
 
 **Fix.** If the parent has elected a leader since the commit entry, and the named leader does not respond to it, the child on that leader's node starts a pre-vote at once. The other child keeps its timer. `TestChildDoesNotWaitForReplacedLeaderThatReceivesNothing` measures 234 ms without the fix, and allows 50. Voting rules are unchanged. The cost is that a named leader that is only late, just after an election of the parent, can lose its appointment.
 
+**A second delay.** A relay that was cut off held a write for its whole timeout, 1.29 s in all. The client's probe had been served promptly, but an earlier answer of 165 ms explained a stall of up to 330 ms, and the next probe was due only after 1 s. It is now due when the explanation ends. `TestRelayIsProbedAgainOnceItsStallOutlastsItsExplanation` fails without that. The cost is more probes of a stalled relay, within the same budget.
+
+**Results**, with `-relays`, debug logs and five clusters for each two cores. Before, 1 of 240 trials exceeded 1.5 s. With the first fix, the longest of 180 trials with a pause or an inbound partition took 1,342 ms. With both, the longest of 240 took 1,347 ms. The 1,938 ms did not recur, before or after.
+
+## `TestRelayedSaleSurvivesFault/leader_killed`: open
+
+Of seeds 1 to 14, the last fails, with and without the two fixes above. That was not traced. CI runs seed 1.
+
 ## Timers under `synctest`
 
 The crash is Go's, and [the one test that met it](test-reliability.md) had already been changed.

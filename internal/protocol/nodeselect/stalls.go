@@ -394,6 +394,11 @@ func (s *Selector) judgeRelay(probe *Call, now time.Duration) (isBypassed bool) 
 		relay.startBypass(shard, now)
 		return true
 	}
+	if probe.relayStallStart != 0 && s.isPrompt(probe, now) {
+		// The leader works, so a stall that outlasts its explanation needs the next probe at once.
+		explainedUntil := max(probe.relayStallStart, path.servedAt) + max(s.GetCheckInterval(), 2*s.slowestAnswer.latency)
+		relay.nextRelayProbeTime = min(relay.nextRelayProbeTime, explainedUntil)
+	}
 	return false
 }
 

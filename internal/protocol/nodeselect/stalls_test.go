@@ -65,6 +65,19 @@ func TestTimedOutAttemptAvoidsItsRelayAndItsLeaderAcrossSplit(t *testing.T) {
 	}
 }
 
+func TestRelayIsProbedAgainOnceItsStallOutlastsItsExplanation(t *testing.T) {
+	f, _ := newRelayedFixture(1)
+	previous := f.send("a")
+	f.now += 165 * time.Millisecond
+	f.serve(previous, nil)
+	stalled := f.send("a")
+	for _, expected := range []Action{Wait, Abandon} {
+		require.Equal(t, Probe, f.checkLater(stalled))
+		f.serveProbe(stalled)
+		require.Equal(t, expected, f.RecheckAttempt(stalled, f.now))
+	}
+}
+
 func TestRetryReturnsOnlyToNodeElectedDuringAttempt(t *testing.T) {
 	for name, test := range map[string]struct {
 		firstLeader, firstTerm uint64
