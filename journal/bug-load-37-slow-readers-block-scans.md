@@ -1,4 +1,4 @@
-# LOAD-37: slow gRPC readers blocked the scans of other clients
+# LOAD-37: slow gRPC readers blocked the scans of other clients (open)
 
 **Found by** a model tester, on real processes. The fix of [LOAD-35](bug-load-35-steady-grpc-reader.md) caused it.
 
@@ -6,7 +6,7 @@
 
 **Cause.** Their gets filled the `responses` pool, and a scan needs 2 MiB of it. Steady readers were no longer closed.
 
-**Fix.** A connection with 512 KiB of unsent responses leaves 5 MiB of the pool to the others. If one of those still finds no room,
+**A fix that was undone** (a14df3f). A connection with 512 KiB of unsent responses leaves 5 MiB of the pool to the others. If one of those still finds no room,
 only complete responses count as progress in the next sweep, as before LOAD-35.
 
 | Slow channels, one run each | Failed scans | Failed gets of 20 KB | Logged closures |
@@ -14,7 +14,15 @@ only complete responses count as progress in the next sweep, as before LOAD-35.
 | 8 | 0 of 741 | 0 of 741 | 7 |
 | 50 | 0 of 412 | 94 of 412 | 41 |
 
-**Cost.** Slow readers that fill the pool are closed again, and their calls fail; with 50 channels nearly all did.
-A connection with a backlog is refused 5 MiB earlier.
+A model tester then showed three regressions, with no fault:
 
-**Tests.** `TestFewSlowReadersLeaveRoomForAScan` and `TestManySlowReadersAreClosedOnlyIfAnotherClientLacksRoom`, which fail without the fix.
+| Load | Before | With the fix |
+|---|---|---|
+| One steady reader on a node that forwards: refused gets of a fast client | 0 of 8,856 | 713 of 3,505 |
+| One steady reader beside a `BatchGet` of 16 MB each second: its failed gets | 0 of 336 | 408 of 505 |
+| 40 slow channels alone: failed gets | 2 of 167 | 119 of 271 |
+
+Those loads are more ordinary than the bug's, and so is LOAD-35's, whose fix therefore stays. Not tried: denying the reserve only to a
+connection that holds more than is free.
+
+**Test.** `TestKnownBugSlowReadersLeaveNoRoomForScan` is expected to fail.

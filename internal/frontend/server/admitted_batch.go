@@ -57,8 +57,8 @@ func estimateDecodedBytes(requests ...*pb.Request) int {
 
 // HasRoom implements gateway.BoundedResponder.
 func (a *admittedBatch) HasRoom(_ uint64, byteCount int) bool {
-	c := a.window.connection
-	return c.unsent.GetUsedBytes() < maxWindowBytes && c.hasResponseRoom(byteCount)
+	unsent := &a.window.connection.unsent
+	return unsent.GetUsedBytes() < maxWindowBytes && unsent.HasRoom(byteCount)
 }
 
 func (a *admittedBatch) Respond(response *pb.Response) {

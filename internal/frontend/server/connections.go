@@ -42,13 +42,12 @@ type connection struct {
 // clientAccount is memory that stays charged until a client sends or reads.
 type clientAccount struct {
 	*budget.Account
-	// incompleteSweepCount counts the sweeps since the last complete message, and idleSweepCount those since that or a transfer.
-	idleSweepCount, incompleteSweepCount atomic.Int64
+	// idleSweepCount counts the sweeps since the last complete message.
+	idleSweepCount atomic.Int64
 }
 
 func (a *clientAccount) recordProgress() {
-	if a.idleSweepCount.Load()+a.incompleteSweepCount.Load() != 0 {
-		a.incompleteSweepCount.Store(0)
+	if a.idleSweepCount.Load() != 0 {
 		a.idleSweepCount.Store(0)
 	}
 }
@@ -74,8 +73,6 @@ type connectionSet struct {
 	log          refusalLog
 	start        time.Time
 	evictedCount atomic.Uint64
-	// isStarving says that a connection with few unsent responses has found no room since the last sweep.
-	isStarving atomic.Bool
 
 	mutex sync.Mutex
 	open  map[*connection]struct{}
@@ -112,9 +109,8 @@ func (s *connectionSet) sweep(replicaCount int) {
 	defer s.mutex.Unlock()
 	s.limit = s.budget.GetConnectionLimit(replicaCount)
 	s.evictIdle()
-	s.evictStalled(s.budget.Responses, s.isStarving.Swap(false), "it does not read its responses",
-		func(c *connection) *clientAccount { return &c.unsent })
-	s.evictStalled(s.budget.Requests, false, "it does not complete its requests", func(c *connection) *clientAccount {
+	s.evictStalled(s.budget.Responses, "it does not read its responses", func(c *connection) *clientAccount { return &c.unsent })
+	s.evictStalled(s.budget.Requests, "it does not complete its requests", func(c *connection) *clientAccount {
 		if c.executing.IsCharged() {
 			c.receiving.recordProgress() // the node may be the one that does not read
 		}
@@ -150,8 +146,7 @@ func (s *connectionSet) evictIdle() {
 	}
 }
 
-// evictStalled counts only complete messages as progress if isStarving.
-func (s *connectionSet) evictStalled(pool *budget.Pool, isStarving bool, reason string, getAccount func(*connection) *clientAccount) {
+func (s *connectionSet) evictStalled(pool *budget.Pool, reason string, getAccount func(*connection) *clientAccount) {
 	usedBytes, limitBytes := pool.GetUsage()
 	if usedBytes == 0 {
 		return
@@ -163,10 +158,9 @@ func (s *connectionSet) evictStalled(pool *budget.Pool, isStarving bool, reason 
 		if !account.IsCharged() {
 			continue
 		}
-		incompleteDuration := time.Duration(account.incompleteSweepCount.Add(1)) * sweepInterval
 		if stall := time.Duration(account.idleSweepCount.Add(1)) * sweepInterval; stall > stallTimeout {
 			s.evict(c, reason)
-		} else if stall > scarceStallTimeout || isStarving && incompleteDuration > scarceStallTimeout {
+		} else if stall > scarceStallTimeout {
 			stalled, stalledBytes = append(stalled, c), stalledBytes+int64(account.GetUsedBytes())
 		}
 	}

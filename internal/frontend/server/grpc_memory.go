@@ -14,7 +14,7 @@ import (
 const (
 	// Smaller responses are bounded by the number of calls.
 	minChargedBytes = 2 << 10
-	// progressBytes of any messages end a stall, unless the connection keeps others from the pool.
+	// progressBytes of any messages count as one complete message against a stall.
 	progressBytes = 64 << 10
 	// unaryCallBytes covers the goroutine and the state of one call.
 	unaryCallBytes = 8 << 10
@@ -41,7 +41,7 @@ func (c *authenticatedConn) Write(buffer []byte) (int, error) {
 func (a *clientAccount) recordTransfer(unreportedBytes *int, byteCount int) {
 	if *unreportedBytes += byteCount; *unreportedBytes >= progressBytes {
 		*unreportedBytes = 0
-		a.idleSweepCount.Store(0)
+		a.recordProgress()
 	}
 }
 
@@ -102,7 +102,7 @@ func executeUnary(ctx context.Context, node Node, request *pb.Request, partial *
 
 func (c *unaryCall) Respond(response *pb.Response) {
 	queued := newQueuedResponse(response)
-	if !queued.isSmall() && !c.caller.canKeepResponse(queued.memoryBytes) {
+	if !queued.isSmall() && !c.caller.unsent.CanKeep(queued.memoryBytes) {
 		queued = newOverflowResponse(response)
 	}
 	c.caller.unsent.Add(queued.memoryBytes)
@@ -112,5 +112,5 @@ func (c *unaryCall) Respond(response *pb.Response) {
 // HasRoom is false for a caller that has gone, so its read never runs. A call's first read
 // also waits for the partial results of others, which never wait themselves.
 func (c *unaryCall) HasRoom(_ uint64, byteCount int) bool {
-	return c.ctx.Err() == nil && (c.partial.isCharged() || c.caller.hasResponseRoom(byteCount) && c.caller.assembling.HasRoom(0))
+	return c.ctx.Err() == nil && (c.partial.isCharged() || c.caller.unsent.HasRoom(byteCount) && c.caller.assembling.HasRoom(0))
 }

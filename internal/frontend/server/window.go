@@ -113,7 +113,7 @@ func (w *window) enqueueResponse(queued queuedResponse) {
 		return
 	}
 	// A local read has checked for room, but a forwarded one or a conflict has not.
-	if !queued.isSmall() && (w.queuedBytes >= 2*maxWindowBytes || !w.connection.canKeepResponse(queued.memoryBytes)) {
+	if !queued.isSmall() && (w.queuedBytes >= 2*maxWindowBytes || !w.connection.unsent.CanKeep(queued.memoryBytes)) {
 		queued = newOverflowResponse(queued.response)
 	}
 	w.queue = append(w.queue, queued)
