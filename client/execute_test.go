@@ -2,6 +2,8 @@ package client
 
 import (
 	"fmt"
+	"maps"
+	"slices"
 	"sync"
 	"testing"
 
@@ -9,37 +11,76 @@ import (
 
 	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/protocol/routing"
+	"github.com/finchline/splitkv/test/knownbugs"
 )
 
-func TestBatchGetDiscoversShardsInParallel(t *testing.T) {
+// maxDiscoveryRoundTrips is twice the logarithm of the count of keys that connectToManyShards returns.
+const maxDiscoveryRoundTrips = 16
+
+// connectToManyShards returns a client that knows none of 128 shards, and the two keys of one partition in each.
+// A key is sent again only after a response, so getSentCounts returns the round trips of each key.
+func connectToManyShards(t *testing.T, knowsParent bool) (_ *Client, keys []string, getSentCounts func() map[string]int) {
 	store := &shardedStore{routes: routing.NewTable()}
-	// A key is sent again only after a response, so its count is that of its round trips.
 	var mutex sync.Mutex
 	sentCounts := map[string]int{}
 	cluster := startMock(t, func(e exchange) *pb.Response {
-		response := store.handle(e)
 		mutex.Lock()
 		defer mutex.Unlock()
 		for _, key := range e.Get.GetKeys() {
-			if response.Outcome == pb.Outcome_OUTCOME_APPLIED {
-				sentCounts[string(key)]++
-			}
+			sentCounts[string(key)]++
 		}
-		return response
+		for _, record := range e.Load.GetRecords() {
+			sentCounts[string(record.Key)]++
+		}
+		return store.handle(e)
 	})
-	var keys []string
+	c := cluster.connect(Config{AttemptTimeout: testTimeout})
+	if knowsParent {
+		c.selector.Routes.Update(cluster.newRoute(2, 1, "", "", 0))
+	}
 	for index := range 128 {
 		start := fmt.Sprintf("%03d", index)
-		store.routes.Update(cluster.newRoute(uint64(2+index), 1, start, fmt.Sprintf("%03d", index+1), index%3))
+		store.routes.Update(cluster.newRoute(uint64(3+index), 2, start, fmt.Sprintf("%03d", index+1), index%3))
 		keys = append(keys, start+"#a", start+"#b")
 	}
-	records, err := cluster.connect(Config{}).BatchGet(t.Context(), keys...)
+	return c, keys, func() map[string]int {
+		mutex.Lock()
+		defer mutex.Unlock()
+		return maps.Clone(sentCounts)
+	}
+}
+
+func TestBatchGetDiscoversShardsInParallel(t *testing.T) {
+	c, keys, getSentCounts := connectToManyShards(t, false)
+	records, err := c.BatchGet(t.Context(), keys...)
 	require.NoError(t, err)
-	mutex.Lock()
-	defer mutex.Unlock()
+	sentCounts := getSentCounts()
 	for index, key := range keys {
 		require.Equal(t, key, records[index].Key)
-		require.LessOrEqual(t, sentCounts[key], 16, key)
+		require.LessOrEqual(t, sentCounts[key], maxDiscoveryRoundTrips, key)
 		require.Equal(t, sentCounts[keys[index^1]], sentCounts[key], "the keys of a partition are sent together")
 	}
+}
+
+func expectSerialDiscovery(t *testing.T, sentCounts map[string]int) {
+	t.Helper()
+	roundTripCount := slices.Max(slices.Collect(maps.Values(sentCounts)))
+	knownbugs.ExpectFailure(t, "LOAD-38", roundTripCount > maxDiscoveryRoundTrips, fmt.Sprintf("128 shards took %d round trips", roundTripCount))
+}
+
+func TestKnownBugBatchGetDiscoversChildrenSerially(t *testing.T) {
+	c, keys, getSentCounts := connectToManyShards(t, true)
+	_, err := c.BatchGet(t.Context(), keys...)
+	require.NoError(t, err)
+	expectSerialDiscovery(t, getSentCounts())
+}
+
+func TestKnownBugLoadDiscoversShardsSerially(t *testing.T) {
+	c, keys, getSentCounts := connectToManyShards(t, false)
+	var records []Record
+	for _, key := range keys {
+		records = append(records, Record{Key: key})
+	}
+	require.NoError(t, c.Load(t.Context(), records))
+	expectSerialDiscovery(t, getSentCounts())
 }

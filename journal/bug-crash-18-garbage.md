@@ -27,3 +27,5 @@ first of several that start together, left peaks of 513 and 516 MiB.
 peer connection. The calls served in these runs fell by at most 3%. A node with under 128 MiB for each core has fewer read tasks; that cost was not measured.
 
 **Tests.** `TestCopiesOfLargeRecordsStayWithinMemoryLimit` in `test/stress` failed 4 of 4 runs without the throttle, at 607 to 729 MiB.
+
+**Still open.** These peaks are below the limit, but above the 80% of it that the manual states (`TestKnownBugCopiesOfLargeRecordsExceedCollectorLimit`). About 36 MiB of them are pages of files.

@@ -12,3 +12,6 @@ Loads are unchanged. A half can divide a shard, and the proof that a restore has
 **Test.** `TestBatchGetDiscoversShardsInParallel` counts each key's round trips, and fails without the fix.
 
 **Cost.** A shard can get more than one request of such a call.
+
+**Still open.** Another model tester showed the same timeout for a `BatchGet` whose client holds the route of the shards' parent, and for a new client's `Load`
+(`TestKnownBugBatchGetDiscoversChildrenSerially`, `TestKnownBugLoadDiscoversShardsSerially`). Fetching the keys' routes before dividing them should cover both, and was not tried.

@@ -44,6 +44,17 @@ At dfccc09, with the first command and `--duration 10s`. No request failed, and 
 | 400,000, link | 729ebc2 | 8.3, 8.1, 8.2 | 16.8, 15.2, 15.6 | 18.4, 14.6, 15.0 | 13, 10, 7 |
 | 400,000, link | dfccc09 | 9.1, 9.2, 9.2 | 15.8, 17.3, 16.5 | 17.1, 16.7, 16.6 | 11, 9, 8 |
 
+The same at eb8f83c, where messages also carry rounds (LIMIT-3). No request failed, and every answer was right.
+
+| Writes/s, cut | Commit | p50, ms | p99, ms | CPU for a write, us | Pause at the split, ms |
+|---|---|---|---|---|---|
+| 60,000, link | 729ebc2 | 2.6, 2.4, 3.2 | 5.2, 6.6, 6.8 | 134, 126, 129 | 5, 6, 8 |
+| 60,000, link | eb8f83c | 3.4, 3.5, 3.6 | 7.4, 8.0, 8.4 | 111, 118, 120 | 7, 6, 7 |
+| 60,000, copy | 729ebc2 | 3.2, 2.8, 3.6 | 6.5, 5.7, 8.9 | 123, 114, 117 | 8, 8, 9 |
+| 60,000, copy | eb8f83c | 3.8, 3.9, 4.0 | 7.3, 7.4, 7.7 | 104, 108, 113 | 7, 9, 7 |
+| 400,000, link | 729ebc2 | 8.1, 8.0, 8.3 | 16.1, 14.8, 15.2 | 17.3, 14.0, 15.0 | 34, 8, 7 |
+| 400,000, link | eb8f83c | 9.1, 9.5, 9.3 | 16.5, 19.6, 16.8 | 16.8, 18.2, 17.4 | 7, 11, 7 |
+
 ## A record with wrong clocks and faults together
 
 A model tester's checker, which has no exception for a wrong clock beside an unreachable voter, reported 228 violations in one run of 100 s; their details were not kept. A repeat at 2668d46 reported 83, and printed 10. Each of those was a late expiry or a TTL that counted from the fast clock, while one clock was wrong and another node was killed or having its connections reset. docs/guarantees.md allows that. The other 73 were not traced.
