@@ -133,8 +133,8 @@ func TestDiscardedProposalsOfIntactNodesLoseNoWrite(t *testing.T) {
 				s.put(leftKey, "1")
 			}
 			leader := s.FindLeader(leftKey)
-			for range 20 {
-				s.sendOnce(leader, NewPut(leftKey, "2"))
+			for keyIndex := range 20 { // Concurrent writes in one partition make the linearizability check exponential.
+				s.sendOnce(leader, NewPut(fmt.Sprintf("p03-%d#key", keyIndex), fmt.Sprint(index)))
 				s.RunFor(100 * time.Microsecond)
 			}
 			for _, m := range s.Machines {
