@@ -1,7 +1,7 @@
 # LIMIT-3: a leader that was restored with its memory diverged (partly fixed)
 
 **Found by** a model, by reading. Another showed it in the simulation: a second run of the same seed supplies the leader's
-process as it was at the snapshot. No real virtual machine was restored.
+process as it was at the snapshot. A model tester then restored a real virtual machine with the fix: 12 restores kept every write, and the two cases below did not.
 
 **How it showed.** The leader acknowledged a write, returned to the snapshot, and proposed other writes. Its replica later led, and
 read the old value. That needed no other fault, and one proposal was enough, even if a peer noticed the restore.
@@ -26,14 +26,22 @@ read the old value. That needed no other fault, and one proposal was enough, eve
 
 **Cost.** About 20 bytes on each replica message and ping. A replica that deletes entries is reported as corrupt until its files have verified, or a snapshot replaces it.
 
+## Both peers reboot: fixed
+
+The peers rebooted 15 s after the leader's last write, and the resumed leader diverged in 3 of 4 runs. They saved a position only once it had
+advanced by 16 records. The end of a connection now makes the next save include the last position and round, which costs one write of the identity.
+`TestDisconnectionSavesLastPositionOnce` fails without that. The tester's script passed 3 of 3 runs, and a fourth failed in its set-up.
+The simulation's case "both peers have rebooted" passes with and without it.
+
 ## What remains
 
 `TestKnownBugResumedLeaderWithoutRoundTripLosesWrite`: the follower has completed no round trip with the leader since the snapshot, so
 it holds no higher round. If it has heard nothing at all, [no fix is possible](bug-limit-3-undetected-old-disks.md#what-remains).
 If messages passed one way only, as in the test, the rounds fail to use that evidence.
 
-By reading, the new entries also survive in these cases, which have no test:
+The new entries also survive in these cases, which have no test. The tester showed the first in 3 of 3 runs, and the others are from reading:
 
 - The resumed process ends before it has deleted them.
+- Both peers lose power before that save.
 - It accepts entries or a commit index from a peer without evidence before it hears from one with evidence.
 - It reconnects to a follower in its term that has not seen the old connection fail.

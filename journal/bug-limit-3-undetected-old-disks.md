@@ -51,6 +51,8 @@ running, so they accuse no intact disk.
 
 **What failed.** At first C also adopted the positions of a detector that did not confirm its disk. A node that had rejoined under a new ID
 then echoed its predecessor's rounds, and made an intact peer recover (`TestWipedNodeDoesNotVoteAndRejoinsUnderNewID`).
+The file was also created only at the first message. A model tester filled `/dev/shm` at that moment, so the next clean restart counted as a reboot.
+Its first page is now allocated with the detector.
 
 **Tests.** `TestCrashedPeerDoesNotElectRestoredMachine`: the kill fails on 5 of 5 seeds without the fix, and the power loss was already safe.
 `TestPeerPositionsSurviveProcessButNotReboot` and `TestDetectorThatLacksPeerPositionConfirmsNoDisk` cover the file.

@@ -105,10 +105,13 @@ func (p *peerPositions) recordRound(peer ids.NodeID, message *peerpb.Message) (i
 	return message.Round >= p.minRounds[peer]
 }
 
+// recordDisconnection also makes the next save include the peer's last position and round, however little they have moved.
 func (p *peerPositions) recordDisconnection(peer ids.NodeID) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.minRounds[peer] = p.latest[peer].GetRound()
+	if round := p.latest[peer].GetRound(); round != p.minRounds[peer] || p.unsavedAdvances[peer] > 0 {
+		p.minRounds[peer], p.unsavedAdvances[peer] = round, minPositionAdvance
+	}
 }
 
 // recordEcho returns false if this process has not sent round to peer.

@@ -31,3 +31,22 @@ func TestOnlyOverlappingProcessesProveRestore(t *testing.T) {
 		require.Equal(t, test.expectedPosition, positions.getPosition(7).LogPosition, name)
 	}
 }
+
+func TestDisconnectionSavesLastPositionOnce(t *testing.T) {
+	positions := newPeerPositions(nil)
+	receiveMessage := func(position, round uint64) {
+		message := &peerpb.Message{DiskEpoch: 1, BootId: 7, StartPosition: 1, LogPosition: position, Round: round}
+		require.True(t, positions.recordPosition(2, message) && positions.recordRound(2, message))
+	}
+	receiveMessage(10, 1)
+	require.Len(t, positions.takeChanges(minPositionAdvance), 1)
+	receiveMessage(11, 2)
+	require.Empty(t, positions.takeChanges(minPositionAdvance))
+
+	positions.recordDisconnection(2)
+	saved := positions.takeChanges(minPositionAdvance)
+	require.Len(t, saved, 1)
+	require.Equal(t, []uint64{11, 2}, []uint64{saved[0].LogPosition, saved[0].Round})
+	positions.recordDisconnection(2)
+	require.Empty(t, positions.takeChanges(minPositionAdvance))
+}

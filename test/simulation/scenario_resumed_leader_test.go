@@ -67,6 +67,7 @@ type leaderRestore struct {
 	// isVoterDown means that s.other lacks the write, and s.follower is down during the restore.
 	isVoterDown   bool
 	restartsOther bool
+	rebootsPeers  bool
 	// isOneWay means that the leader gets no message from s.other between the snapshot and the restore.
 	isOneWay bool
 }
@@ -94,6 +95,13 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 		s.other.Start()
 	}
 	s.RunFor(5 * time.Second)
+	if restore.rebootsPeers {
+		for _, m := range []*Machine{s.follower, s.other} {
+			m.LosePower(false)
+			m.Start()
+		}
+		s.RunFor(5 * time.Second)
+	}
 	s.resumeLeader(snapshot, restore.writeCount)
 	s.RunFor(5 * time.Second)
 	s.follower.Start()
@@ -109,6 +117,7 @@ func TestResumedLeaderDiscardsItsUncommittedEntries(t *testing.T) {
 		"past it, with a voter down":  {writeCount: 60, isVoterDown: true},
 		"follower is in its term":     {isVoterDown: true},
 		"that follower has restarted": {isVoterDown: true, restartsOther: true},
+		"both peers have rebooted":    {writeCount: 6, rebootsPeers: true},
 	} {
 		for seed := *firstSeed; seed < *firstSeed+*scenarioSeedCount; seed++ {
 			runParallel(t, fmt.Sprint(name, "/seed=", seed), func(t *testing.T) {

@@ -28,7 +28,7 @@ type positionSlot struct {
 
 const positionSlotBytes = int(unsafe.Sizeof(positionSlot{}))
 
-// positionTable is a memory-mapped file of slots. The first slot creates the file.
+// positionTable is a memory-mapped file of slots.
 type positionTable struct {
 	path    string
 	mapping []byte

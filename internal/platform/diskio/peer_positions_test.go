@@ -42,8 +42,14 @@ func TestPeerPositionsSurviveProcessButNotReboot(t *testing.T) {
 func TestDetectorThatLacksPeerPositionConfirmsNoDisk(t *testing.T) {
 	detector := openTestRollbackDetector(t, rand.Uint64())
 	detector.Store(1, 2)
+	require.NoError(t, os.RemoveAll(detector.positions.path))
 	require.NoError(t, os.Mkdir(detector.positions.path, 0o700))
-	require.Error(t, detector.StorePeerPosition(PeerPosition{Peer: 3}))
+	next := PeerPosition{Peer: 1}
+	for range os.Getpagesize() / positionSlotBytes {
+		require.NoError(t, detector.StorePeerPosition(next), "the first page is allocated when the detector opens")
+		next.Peer++
+	}
+	require.Error(t, detector.StorePeerPosition(next))
 	detector.Store(1, 3)
 	_, _, isKnown := detector.Load()
 	require.False(t, isKnown)

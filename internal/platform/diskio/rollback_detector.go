@@ -112,6 +112,9 @@ func OpenRollbackDetector(logID uint64, dataDirectory string) (_ *FileRollbackDe
 	if err := d.positions.open(file.Name()+positionsSuffix, isKnown); err != nil {
 		return nil, errors.Join(err, os.Remove(file.Name()), d.Close())
 	}
+	if !d.positions.hasSlot(0) {
+		_ = d.positions.mapFile(0) // Shared memory may be full later. After an error, the first peer's position tries again.
+	}
 	if !isKnown {
 		d.StorePeer(0)
 	} else if _, err := os.Lstat(format1Path); err == nil {
