@@ -39,9 +39,11 @@ The simulation's case "both peers have rebooted" passes with and without it.
 it holds no higher round. If it has heard nothing at all, [no fix is possible](bug-limit-3-undetected-old-disks.md#what-remains).
 If messages passed one way only, as in the test, the rounds fail to use that evidence.
 
-The new entries also survive in these cases, which have no test. The tester showed the first in 3 of 3 runs, and the others are from reading:
+`TestKnownBugResumedLeaderThatRestartsLosesWrite`: the resumed process ends before it has deleted the new entries, which the tester showed in 3 of 3 runs.
+Keeping its boot ID, rounds and first proposals beside the rollback detector should let the next process finish the check. That was not tried.
 
-- The resumed process ends before it has deleted them.
+By reading, the entries also survive in these cases, which have no test:
+
 - Both peers lose power before that save.
 - It accepts entries or a commit index from a peer without evidence before it hears from one with evidence.
 - It reconnects to a follower in its term that has not seen the old connection fail.

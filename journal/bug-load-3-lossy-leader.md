@@ -20,3 +20,15 @@
 **Cost.** One `TCP_INFO` call for each active connection at each health reading. A deposal leaves the leader's proposed writes in doubt. A follower whose link alone is lossy ignores its leader half of the time.
 
 A leader whose bandwidth is capped shows little loss, and has [a fix of its own](bug-load-3-capped-bandwidth.md).
+
+## During an upgrade: open
+
+A model tester ran four real nodes, with 1,000 writes/s and no relays. At each cutover, the leader lost 30% of its packets for 2.5 s. No write failed, was lost or was repeated.
+
+| Nodes | Cutovers with a write over 2 s | Slowest write |
+|---|---|---|
+| Two of 729ebc2 | 9 of 24 | 4.6 s |
+| Two of 7744f2b | 7 of 24 | 2.8 s |
+| All upgraded | 0 of 24 | 1.3 s |
+
+The cause was not traced, and no test shows it. Probably a voter of an earlier release takes no part in replacing the leader.

@@ -14,4 +14,4 @@ Loads are unchanged. A half can divide a shard, and the proof that a restore has
 **Cost.** A shard can get more than one request of such a call.
 
 **Still open.** Another model tester showed the same timeout for a `BatchGet` whose client holds the route of the shards' parent, and for a new client's `Load`
-(`TestKnownBugBatchGetDiscoversChildrenSerially`, `TestKnownBugLoadDiscoversShardsSerially`). Fetching the keys' routes before dividing them should cover both, and was not tried.
+(`TestKnownBugBatchGetDiscoversChildrenSerially`, `TestKnownBugLoadDiscoversShardsSerially`). So did 32 concurrent calls of `BatchGet` on a new client. Fetching the keys' routes before dividing them should cover all three, and was not tried.

@@ -91,3 +91,4 @@ Model testers, who wrote none of these changes, judged them by reading.
 | fa4c4d8 | Stricter: an expected failure became an assertion |
 | 41db7a8, 0210854, bc22e1a, fed47c4, ce8cf0c, 0d8cda3, 5700434, 27db989, 72749f0, 3b91842, 4f8c672, 029e25f, 5f54ffe | They only add tests |
 | 51fd8af, a14df3f, and the changes of b51fefe to 6808619 | As strict: they follow a signature, extract a helper or add a check |
+| 2d0cb14, bbc5932 | Stricter |

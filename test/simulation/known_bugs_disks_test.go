@@ -43,6 +43,12 @@ func TestKnownBugResumedLeaderWithoutRoundTripLosesWrite(t *testing.T) {
 		fmt.Sprintf("after an acknowledged write of 1, the voters returned %v", values))
 }
 
+func TestKnownBugResumedLeaderThatRestartsLosesWrite(t *testing.T) {
+	values := newScenario(t, 1, nil).restoreLeader(leaderRestore{writeCount: 60, restartsLeader: true})
+	knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"),
+		fmt.Sprintf("after an acknowledged write of 1, the voters returned %v", values))
+}
+
 func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {
 	s := newScenario(t, 1, []scenarioOption{withNodeCount(1)})
 	returnToOriginal := s.leader.Migrate()

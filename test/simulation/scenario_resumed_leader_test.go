@@ -18,12 +18,16 @@ func (s *scenario) snapshotLeader() *scenario {
 }
 
 // resumeLeader replaces s.leader, which has lost power, with the leader of snapshot.
-// That process proposes writeCount writes before it reaches s's other nodes, and one more at that moment.
-func (s *scenario) resumeLeader(snapshot *scenario, writeCount int) {
+// That process proposes restore.writeCount writes before it reaches s's other nodes, and one more at that moment.
+func (s *scenario) resumeLeader(snapshot *scenario, restore leaderRestore) {
 	snapshot.Network.Isolate(snapshot.leader)
-	for range writeCount {
+	for range restore.writeCount {
 		snapshot.sendOnce(snapshot.leader, NewPut(rightKey, "2"))
 		snapshot.RunFor(5 * time.Millisecond)
+	}
+	if restore.restartsLeader {
+		snapshot.leader.Kill()
+		snapshot.leader.Start()
 	}
 	forwardPackets := func(from, to *scenario, match func(*Packet) bool) {
 		from.Network.Drop(func(p *Packet) bool {
@@ -68,6 +72,8 @@ type leaderRestore struct {
 	isVoterDown   bool
 	restartsOther bool
 	rebootsPeers  bool
+	// restartsLeader ends the resumed process before it reaches a peer.
+	restartsLeader bool
 	// isOneWay means that the leader gets no message from s.other between the snapshot and the restore.
 	isOneWay bool
 }
@@ -102,7 +108,7 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 		}
 		s.RunFor(5 * time.Second)
 	}
-	s.resumeLeader(snapshot, restore.writeCount)
+	s.resumeLeader(snapshot, restore)
 	s.RunFor(5 * time.Second)
 	s.follower.Start()
 	s.RunFor(5 * time.Second)
