@@ -71,3 +71,6 @@ Of seeds 1 to 14, the last fails, with and without the two fixes above. That was
 ## Timers under `synctest`
 
 The crash is Go's, and [the one test that met it](test-reliability.md) had already been changed.
+
+**Cost of the earlier probe of a stalled relay.** A model tester overloaded 400 clients on a crowded machine, in 23 trials with it and 23 without.
+They sent 217,736 probes instead of 185,721, and dialed 14,001 times instead of 8,836. The highest count of attempts for each request was 1.41 instead of 1.45.

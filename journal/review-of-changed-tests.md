@@ -92,3 +92,7 @@ Model testers, who wrote none of these changes, judged them by reading.
 | 41db7a8, 0210854, bc22e1a, fed47c4, ce8cf0c, 0d8cda3, 5700434, 27db989, 72749f0, 3b91842, 4f8c672, 029e25f, 5f54ffe | They only add tests |
 | 51fd8af, a14df3f, and the changes of b51fefe to 6808619 | As strict: they follow a signature, extract a helper or add a check |
 | 2d0cb14, bbc5932 | Stricter |
+| c8aa17c, 8dd3fa4 | They only add tests |
+| e33d0fa, 353c85d | As strict, and stricter |
+| 1ca92f1 | The same assertions. The 20 concurrent writes of that new test no longer share a key, which had made its checker take over a minute |
+| 6f1457c, 12e27e2 | Each undoes a fix, and removes its tests. An expected failure shows the bug instead |
