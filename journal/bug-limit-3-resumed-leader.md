@@ -42,7 +42,7 @@ If messages passed one way only, as in the test, the rounds fail to use that evi
 `TestKnownBugResumedLeaderThatRestartsLosesWrite`: the resumed process ends before it has deleted the new entries, which the tester showed in 3 of 3 runs.
 Keeping its boot ID, rounds and first proposals beside the rollback detector should let the next process finish the check. That was not tried.
 
-By reading, the entries also survive in these cases, which have no test:
+`TestKnownBugResumedLeaderThatIsToldLateLosesWrite` shows three more cases in the simulation. No fix was tried:
 
 - Both peers lose power before that save.
 - It accepts entries or a commit index from a peer without evidence before it hears from one with evidence.

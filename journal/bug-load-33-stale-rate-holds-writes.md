@@ -17,5 +17,5 @@ probes before it slowed, so no bypass could begin for 8 s. Meanwhile, writes ret
 `TestSaturatedLinkIsProbedAgainAfterSlowdown` fails without that. In four runs each, 2 to 8 increments took over 2 s, against 30 to 75,
 and the slowest took 2.9 to 4.1 s, against 6.2 to 9.9 s. The cost is that probe, on a shared link that slows as much.
 
-**What remains.** A smaller slowdown gets no new probe. Nor does a rate below 262 kbit/s, which resembles a retransmission timeout
+**What remains.** A smaller slowdown gets no new probe (`TestKnownBugSaturatedLinkIsNotProbedAtQuarterOfItsRate`). Nor does a rate below 262 kbit/s, which resembles a retransmission timeout
 (`TestKnownBugSaturatedLinkIsNotProbedAtVeryLowRate`). A probe also fails if it queues behind the client's writes to another node.

@@ -37,16 +37,29 @@ func TestKnownBugMachineRestoredWithItsMemoryLosesWrite(t *testing.T) {
 	s.expectLostWrite("LIMIT-3", s.other)
 }
 
-func TestKnownBugResumedLeaderWithoutRoundTripLosesWrite(t *testing.T) {
-	values := newScenario(t, 1, nil).restoreLeader(leaderRestore{isVoterDown: true, isOneWay: true})
+func expectLossAfterRestore(t *testing.T, restore leaderRestore) {
+	t.Helper()
+	values := newScenario(t, 1, nil).restoreLeader(restore)
 	knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"),
 		fmt.Sprintf("after an acknowledged write of 1, the voters returned %v", values))
 }
 
+func TestKnownBugResumedLeaderWithoutRoundTripLosesWrite(t *testing.T) {
+	expectLossAfterRestore(t, leaderRestore{isVoterDown: true, isOneWay: true})
+}
+
 func TestKnownBugResumedLeaderThatRestartsLosesWrite(t *testing.T) {
-	values := newScenario(t, 1, nil).restoreLeader(leaderRestore{writeCount: 60, restartsLeader: true})
-	knownbugs.ExpectFailure(t, "LIMIT-3", slices.Contains(values, "0"),
-		fmt.Sprintf("after an acknowledged write of 1, the voters returned %v", values))
+	expectLossAfterRestore(t, leaderRestore{writeCount: 60, restartsLeader: true})
+}
+
+func TestKnownBugResumedLeaderThatIsToldLateLosesWrite(t *testing.T) {
+	for name, restore := range map[string]leaderRestore{
+		"peers lose power before their save": {writeCount: 60, cutsAllPower: true},
+		"first peer has no evidence":         {isVoterDown: true, isOtherUninformed: true},
+		"peer sees no disconnection":         {isVoterDown: true, hidesDisconnection: true},
+	} {
+		t.Run(name, func(t *testing.T) { expectLossAfterRestore(t, restore) })
+	}
 }
 
 func TestKnownBugOneNodeCopyWithoutJoinAddressServesAlone(t *testing.T) {

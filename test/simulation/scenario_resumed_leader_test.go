@@ -74,6 +74,12 @@ type leaderRestore struct {
 	rebootsPeers  bool
 	// restartsLeader ends the resumed process before it reaches a peer.
 	restartsLeader bool
+	// cutsAllPower makes both peers lose power together with the leader.
+	cutsAllPower bool
+	// hidesDisconnection means that no peer sees its connection to the leader end.
+	hidesDisconnection bool
+	// isOtherUninformed means that s.other hears nothing between the snapshot and the restore.
+	isOtherUninformed bool
 	// isOneWay means that the leader gets no message from s.other between the snapshot and the restore.
 	isOneWay bool
 }
@@ -84,7 +90,13 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 	if restore.isOneWay {
 		s.Network.Block(s.other, s.leader)
 	}
-	if s.RunFor(time.Second); restore.isVoterDown {
+	if restore.isOtherUninformed {
+		s.Network.Isolate(s.other)
+	}
+	if !restore.cutsAllPower { // A periodic save would record a later round.
+		s.RunFor(time.Second)
+	}
+	if restore.isVoterDown {
 		s.Network.Isolate(s.other)
 	}
 	s.executeThrough(s.leader, NewPut(leftKey, "1"))
@@ -95,18 +107,26 @@ func (s *scenario) restoreLeader(restore leaderRestore) []string {
 		s.follower.Kill()
 	}
 	s.Network.Heal()
-	s.Network.breakConnections(s.leader)
+	if !restore.hidesDisconnection {
+		s.Network.breakConnections(s.leader)
+	}
+	rebootPeers := func() {
+		for _, m := range []*Machine{s.follower, s.other} {
+			m.LosePower(false)
+			m.Start()
+		}
+		s.RunFor(5 * time.Second)
+	}
+	if restore.cutsAllPower {
+		rebootPeers()
+	}
 	if restore.restartsOther {
 		s.other.Kill()
 		s.other.Start()
 	}
 	s.RunFor(5 * time.Second)
 	if restore.rebootsPeers {
-		for _, m := range []*Machine{s.follower, s.other} {
-			m.LosePower(false)
-			m.Start()
-		}
-		s.RunFor(5 * time.Second)
+		rebootPeers()
 	}
 	s.resumeLeader(snapshot, restore)
 	s.RunFor(5 * time.Second)

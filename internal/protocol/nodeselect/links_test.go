@@ -160,6 +160,15 @@ func TestKnownBugSaturatedLinkIsNotProbedAtVeryLowRate(t *testing.T) {
 	knownbugs.ExpectFailure(t, "LOAD-33", isWaiting, "a saturated link that slows to 131 kbit/s gets no padded probe within 2 s")
 }
 
+func TestKnownBugSaturatedLinkIsNotProbedAtQuarterOfItsRate(t *testing.T) {
+	isWaiting := true
+	for intervalCount := 3; intervalCount <= 8; intervalCount++ {
+		f := newDirectFixture()
+		isWaiting = isWaiting && f.slowSaturatedLink(f.sendPut(), slices.Repeat([]uint64{2 * linkIntervalBytes}, intervalCount)...) == Wait
+	}
+	knownbugs.ExpectFailure(t, "LOAD-33", isWaiting, "a saturated link that slows to a quarter of its rate gets no padded probe within 2 s")
+}
+
 // Behind a TCP proxy, or without Linux, a sample shows no backlog. The link delivers one earlier write in each interval.
 func TestKnownBugWriteWaitsBehindUnobservedBacklog(t *testing.T) {
 	f := newDirectFixture()
