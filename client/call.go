@@ -97,7 +97,7 @@ func (c *Client) Submit(request *pb.Request, timeout time.Duration, done func(*p
 
 // startCall returns nil if it refused the request.
 func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func(*pb.Response)) *call {
-	setWriteID(request, nil)
+	request.SetWriteID(nil)
 	if err := request.Validate(); err != nil {
 		done(newRejection(ReasonInvalid, err.Error()))
 		return nil
@@ -107,7 +107,7 @@ func (c *Client) startCall(request *pb.Request, timeout time.Duration, done func
 	}
 	now := readClock()
 	call := newCall(nodeselect.Call{Request: request}, min(timeout, maxReadTimeout), now, done)
-	call.byteCount, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Load != nil
+	call.byteCount, call.retry.IsWrite, call.retry.IsBulk = request.SizeVT(), request.IsWrite(), request.Kind().IsBulk
 	c.selector.PrepareCall(&call.Call)
 
 	c.mutex.Lock()
@@ -143,14 +143,6 @@ func (c *Client) checkAdmission(call *call) *pb.Response {
 
 func newRejection(reason Reason, message string) *pb.Response {
 	return &pb.Response{Outcome: pb.Outcome_OUTCOME_REJECTED, Failure: &pb.Failure{Reason: reason, Message: message}}
-}
-
-func setWriteID(request *pb.Request, id *pb.WriteID) {
-	if request.Txn != nil {
-		request.Txn.WriteId = id
-	} else if request.Load != nil {
-		request.Load.WriteId = id
-	}
 }
 
 // advanceCall takes the call's next step, and finishes or reschedules it.

@@ -47,11 +47,11 @@ func (e *effects) sendAttempts() {
 	unflushed := make([]*sender, 0, 4)
 	for next := e.firstAttempt; next != nil; {
 		call := next
-		setWriteID(call.Request, &call.writeID)
+		call.Request.SetWriteID(&call.writeID)
 		if call.sender.enqueueRequest(call.Request, call.byteCount, call.deadline, call.SentAt) {
 			unflushed = append(unflushed, call.sender)
 		}
-		setWriteID(call.Request, nil)
+		call.Request.SetWriteID(nil)
 		next = call.nextAttempt
 		call.releaseReference()
 	}

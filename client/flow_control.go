@@ -12,7 +12,8 @@ func (c *call) getTimeout() time.Duration { return c.deadline - c.start }
 
 func (c *call) getFlow() retry.Flow {
 	return retry.Flow{
-		Shard: c.GetShardID(), IsWrite: c.Request.IsWrite(), IsCostly: c.Request.Scan != nil || c.byteCount >= admission.MinLargeWriteBytes,
+		Shard: c.GetShardID(), IsWrite: c.Request.IsWrite(),
+		IsCostly:     c.Request.Kind().ReadsRange || c.byteCount >= admission.MinLargeWriteBytes,
 		TimeoutClass: retry.GetTimeoutClass(c.getTimeout()),
 	}
 }

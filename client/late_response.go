@@ -14,7 +14,7 @@ type abandonedAttempt struct {
 // rememberAttempt lets the current attempt finish a transaction or a read even after it has been abandoned.
 // Each attempt of a read runs within its call, so any of their results is linearizable.
 func (c *call) rememberAttempt() {
-	if c.Request.Load != nil || c.isInternal() {
+	if c.Request.Kind().IsBulk || c.isInternal() {
 		return
 	}
 	if c.connection.abandonedCalls == nil {

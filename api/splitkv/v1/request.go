@@ -8,22 +8,11 @@ const DirectAdviceID = 1
 // IsRelayed reports whether the request's sender follows advice that names relays.
 func (r *Request) IsRelayed() bool { return r.RelayAdviceId > DirectAdviceID }
 
-// FirstKey returns the key whose owner serves the request, which must be valid.
-func (r *Request) FirstKey() []byte {
-	switch {
-	case r.Txn != nil:
-		return r.Txn.Mutations[0].Key
-	case r.Get != nil:
-		return r.Get.Keys[0]
-	case len(r.Load.GetIdempotencyResults()) > 0:
-		return r.Load.IdempotencyResults[0].Partition
-	case r.Load != nil:
-		return r.Load.ListRecords()[0].Key
-	case r.GetRoutes != nil:
-		return r.GetRoutes.Start
-	default:
-		return r.Scan.Start
+func (r *LoadRequest) getFirstKey() []byte {
+	if len(r.IdempotencyResults) > 0 {
+		return r.IdempotencyResults[0].Partition
 	}
+	return r.ListRecords()[0].Key
 }
 
 // ListRecords returns the records or the conditional records, whichever the load has.
@@ -32,17 +21,6 @@ func (r *LoadRequest) ListRecords() []*Record {
 		return r.ConditionalRecords
 	}
 	return r.GetRecords()
-}
-
-// IsWrite reports whether the request can change records.
-func (r *Request) IsWrite() bool { return r.Txn != nil || r.Load != nil }
-
-// WriteID returns the request's retry identity, or nil.
-func (r *Request) WriteID() *WriteID {
-	if r.Txn != nil {
-		return r.Txn.WriteId
-	}
-	return r.Load.GetWriteId()
 }
 
 // RetryDelay returns the advised delay before a retry, or zero if f is nil.

@@ -45,28 +45,18 @@ func (r *Request) Validate() error {
 	if len(r.unknownFields) > 0 {
 		return validateNoUnknownField("Request", r.unknownFields)
 	}
-	if id := r.WriteID(); id != nil && len(id.unknownFields) > 0 {
+	id := r.WriteID()
+	if id != nil && len(id.unknownFields) > 0 {
 		return validateNoUnknownField("WriteID", id.unknownFields)
 	}
-	if id := r.WriteID(); id != nil && (id.ClientHigh|id.ClientLow == 0 || id.Sequence == 0 || id.Watermark > id.Sequence) {
+	if id != nil && (id.ClientHigh|id.ClientLow == 0 || id.Sequence == 0 || id.Watermark > id.Sequence) {
 		return errors.New("write_id needs a non-zero client, and a sequence of at least 1 and at least the watermark")
 	}
-	switch {
-	case r.GetRoutes != nil && (r.IsWrite() || r.Get != nil || r.Scan != nil):
-		return errors.New("request sets get_routes beside txn, get, scan or load")
-	case r.GetRoutes != nil:
-		return (&ScanRequest{Start: r.GetRoutes.Start, End: r.GetRoutes.End}).validate()
-	case r.Txn != nil && r.Get == nil && r.Scan == nil && r.Load == nil:
-		return r.Txn.validate()
-	case r.Get != nil && r.Txn == nil && r.Scan == nil && r.Load == nil:
-		return r.Get.validate()
-	case r.Scan != nil && r.Txn == nil && r.Get == nil && r.Load == nil:
-		return r.Scan.validate()
-	case r.Load != nil && r.Txn == nil && r.Get == nil && r.Scan == nil:
-		return r.Load.validate()
-	default:
-		return errors.New("request must set exactly one of txn, get, scan and load")
-	}
+	return r.validateOperation()
+}
+
+func (r *GetRoutesRequest) validate() error {
+	return (&ScanRequest{Start: r.Start, End: r.End}).validate()
 }
 
 func (r *TxnRequest) validate() error {

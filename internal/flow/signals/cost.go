@@ -11,21 +11,18 @@ const (
 // GetRequestCost returns what request costs the leader, at least 1. A scan is
 // taken to return meanReadBytes.
 func GetRequestCost(request *pb.Request, meanReadBytes int) int {
-	switch {
-	case request.Txn != nil:
-		byteCount := 0
-		for _, mutation := range request.Txn.Mutations {
-			byteCount += len(mutation.Value)
-		}
-		return leaderWriteCost + byteCount/bytesPerCost
-	case request.Get != nil:
-		return len(request.Get.Keys)
-	case request.Scan != nil:
+	switch kind := request.Kind(); {
+	case kind.IsWrite:
+		return GetWriteCost(request.SummarizeWork())
+	case kind.ReadsRange:
 		return 1 + meanReadBytes/bytesPerCost
 	default:
-		return leaderWriteCost + request.Load.SizeVT()/bytesPerCost
+		return max(request.SummarizeWork().KeyCount, 1)
 	}
 }
+
+// GetWriteCost returns what a write costs the leader.
+func GetWriteCost(work pb.WorkSummary) int { return leaderWriteCost + work.ValueBytes/bytesPerCost }
 
 // GetFollowerCost returns what the requests that a shard serves cost each follower, per second.
 func GetFollowerCost(load *pb.ShardLoad) float64 {

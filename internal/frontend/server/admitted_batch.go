@@ -46,11 +46,10 @@ func (w *window) admit(requests []*pb.Request, encodedBytes int) *admittedBatch 
 func estimateDecodedBytes(requests ...*pb.Request) int {
 	byteCount := len(requests) * admission.RequestOverheadBytes
 	for _, request := range requests {
-		messageCount := len(request.Txn.GetConditions()) + len(request.Txn.GetMutations()) + len(request.Load.GetRecords()) +
-			len(request.Load.GetConditionalRecords()) + len(request.Load.GetIdempotencyResults())
+		counts := request.CountElements()
 		// RequestOverheadBytes covers one condition and one mutation.
-		byteCount += rpc.DecodedKeyBytes*len(request.Get.GetKeys()) + rpc.DecodedMessageBytes*max(messageCount-2, 0) +
-			rpc.DecodedIntegerBytes*len(request.Load.GetExpectedVersions())
+		byteCount += rpc.DecodedKeyBytes*counts.Keys + rpc.DecodedMessageBytes*max(counts.Messages-2, 0) +
+			rpc.DecodedIntegerBytes*counts.Integers
 	}
 	return byteCount
 }

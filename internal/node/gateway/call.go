@@ -82,7 +82,7 @@ func (c *call) DeferUnlessRoom() bool {
 // hasRoom assumes that a get is small, so that scans cannot take the memory that gets need.
 func (c *call) hasRoom() bool {
 	byteCount := 0
-	if c.request.Scan != nil {
+	if c.request.Kind().ReadsRange {
 		byteCount = pb.MaxSnapshotReadBytes
 	}
 	return c.receiver == nil || c.receiver.HasRoom(c.request.Id, byteCount)

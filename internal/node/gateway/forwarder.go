@@ -91,7 +91,7 @@ func (f *forwarder) sendCalls(node ids.NodeID, route *pb.Route, calls []replica.
 			request, copied := calls[index].Request(), &copies[index]
 			copied.Id, copied.Generation, copied.RelayAdviceId = uint64(index), generation, request.RelayAdviceId
 			copied.RemainingMs = calls[index].GetDeadline().GetRemainingMs(now)
-			copied.Txn, copied.Get, copied.Scan, copied.Load = request.Txn, request.Get, request.Scan, request.Load
+			copied.CopyOperation(request)
 			message.Requests, size = append(message.Requests, copied), size+copied.SizeVT()
 		}
 		count := len(message.Requests)

@@ -57,7 +57,7 @@ func (s *Selector) hasSlowResponses(node *Node, now time.Duration) bool {
 
 func (s *Selector) claimResponseProbe(call *Call, now time.Duration) Action {
 	state := &call.Node.responses
-	if call.Request.Txn == nil || !s.hasSlowResponses(call.Node, now) || now < state.nextProbeTime || !s.chargeProbe(call) {
+	if call.Request.Kind() != pb.KindTxn || !s.hasSlowResponses(call.Node, now) || now < state.nextProbeTime || !s.chargeProbe(call) {
 		return Wait
 	}
 	state.nextProbeTime, call.relayStallStart = now+s.options.AttemptTimeout/2, 0
@@ -88,7 +88,7 @@ func (s *Selector) recordConflictSize(response *pb.Response, now time.Duration) 
 }
 
 func (b responseBypass) excludesNode(call *Call, node *Node, now time.Duration) bool {
-	return now < b.endTime && node == b.node && call.Request.Txn != nil
+	return now < b.endTime && node == b.node && call.Request.Kind() == pb.KindTxn
 }
 
 // applyResponseBypass returns the node that takes call instead of chosen, or chosen.

@@ -57,16 +57,16 @@ type RequestSummary struct {
 // SummarizeRequest reads an encoded Request, and allocates nothing for its elements.
 func SummarizeRequest(request []byte) (summary RequestSummary, err error) {
 	err = visitFields(request, func(operation Field) error {
-		switch {
+		switch kind := pb.GetKindOfField(operation.Number); {
 		case operation.Content == nil:
 			if operation.Number == RequestIDField {
 				summary.ID = operation.Varint
 			}
-		case operation.Number == requestLoadField:
+		case kind == pb.KindLoad:
 			summary.IsWrite = true
 			return visitFields(operation.Content, summary.countLoadField)
-		case operation.Number == RequestTxnField || operation.Number == requestGetField:
-			summary.IsWrite = summary.IsWrite || operation.Number == RequestTxnField
+		case kind.HasElements():
+			summary.IsWrite = summary.IsWrite || kind.IsWrite
 			size, err := MeasureMessage(operation.Content)
 			summary.elementCount += size.elementCount
 			return err

@@ -159,21 +159,8 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 			return nil
 		}
 	}
-	switch {
-	case write.request == nil:
-		e.evaluateTxn(write, response)
-	case write.request.Txn != nil:
-		if err := e.evaluateIdempotentTxn(write, response); err != nil {
-			return err
-		}
-	case len(write.request.Load.IdempotencyResults) > 0:
-		e.loadIdempotencyResults(write.request.Load.IdempotencyResults, response)
-	case write.request.Load.Session != nil:
-		if err := e.evaluateSessionLoad(write, response); err != nil {
-			return err
-		}
-	default:
-		e.evaluateLoad(write, response)
+	if err := e.evaluateOperation(write, response); err != nil {
+		return err
 	}
 	if response.Failure == staleOperands {
 		setRefusalOutcome(id.isInDoubt, response)
@@ -188,6 +175,26 @@ func (e *Evaluator) Evaluate(write *Write, response *pb.Response) error {
 		stored := storedResult{id.sequence, id.deadline, e.newBoundedResult(write, response)}
 		e.retries.add(id.client, id.watermark, stored)
 		e.entry.addResult(id.client, id.watermark, stored)
+	}
+	return nil
+}
+
+func (e *Evaluator) evaluateOperation(write *Write, response *pb.Response) error {
+	if write.request == nil {
+		e.evaluateTxn(write, response)
+		return nil
+	}
+	switch kind, load := write.request.Kind(), write.request.Load; {
+	case kind == pb.KindTxn:
+		return e.evaluateIdempotentTxn(write, response)
+	case kind != pb.KindLoad:
+		rejectKind(write.request, response)
+	case len(load.IdempotencyResults) > 0:
+		e.loadIdempotencyResults(load.IdempotencyResults, response)
+	case load.Session != nil:
+		return e.evaluateSessionLoad(write, response)
+	default:
+		e.evaluateLoad(write, response)
 	}
 	return nil
 }

@@ -41,10 +41,19 @@ type Reader struct {
 // A request that continues a snapshot reads only one partition, because the snapshot may be old.
 func (r *Reader) Read(request *pb.Request) (*pb.Response, error) {
 	response := &pb.Response{Outcome: pb.Outcome_OUTCOME_APPLIED}
-	if request.Get != nil {
+	switch request.Kind() {
+	case pb.KindGet:
 		return response, r.get(request.Get, response)
+	case pb.KindScan:
+		return response, r.scan(request.Scan, response)
 	}
-	return response, r.scan(request.Scan, response)
+	rejectKind(request, response)
+	return response, nil
+}
+
+func rejectKind(request *pb.Request, response *pb.Response) {
+	response.Outcome = pb.Outcome_OUTCOME_REJECTED
+	response.Failure = &pb.Failure{Reason: pb.Failure_REASON_INVALID, Message: "a shard serves no request of kind " + request.Kind().Name}
 }
 
 func (r *Reader) decodeVisible(row []byte) (record, error) {

@@ -28,8 +28,8 @@ func (d *recordDigest) addRecord(key []byte, version uint64) {
 
 // GetSnapshotID returns the ID of the snapshot that a get or scan continues, or zero.
 func GetSnapshotID(request *pb.Request) uint64 {
-	if request.Get != nil {
-		return request.Get.SnapshotId
+	if request.Kind() != pb.KindScan {
+		return request.Get.GetSnapshotId()
 	}
 	cursor, _ := keys.DecodeCursor(request.Scan.Cursor, request.Scan.Start)
 	return cursor.SnapshotID

@@ -24,24 +24,8 @@ var (
 // EstimateSize approximates what a write adds to an entry, apart from stored
 // values, or the memory of a read's keys.
 func EstimateSize(request *pb.Request) int {
-	const resultBytes, rowBytes = 48, 24
-	size := resultBytes + len(request.Scan.GetStart()) + len(request.Scan.GetEnd()) + len(request.Scan.GetCursor())
-	for _, key := range request.Get.GetKeys() {
-		size += rowBytes + len(key)
-	}
-	for _, mutation := range request.Txn.GetMutations() {
-		size += rowBytes + len(mutation.Key) + len(mutation.Value)
-	}
-	for _, condition := range request.Txn.GetConditions() {
-		size += len(condition.Key) + len(condition.Value)
-	}
-	for _, record := range request.Load.ListRecords() {
-		size += rowBytes + len(record.Key) + len(record.Value)
-	}
-	for _, result := range request.Load.GetIdempotencyResults() {
-		size += rowBytes + result.SizeVT()
-	}
-	return size
+	const resultBytes = 48
+	return resultBytes + request.EstimateBytes()
 }
 
 func (l *leader) createQueues() {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	pb "github.com/finchline/splitkv/api/splitkv/v1"
 	"github.com/finchline/splitkv/internal/flow/signals"
 	"github.com/finchline/splitkv/internal/shard/kv"
 )
@@ -18,19 +17,15 @@ type callSummary struct {
 func summarizeCalls(calls []Call) []callSummary {
 	summaries := make([]callSummary, len(calls))
 	for index, call := range calls {
-		request, s := call.Request(), &summaries[index]
-		s.isWrite = request.IsWrite()
-		if request.Scan == nil {
-			s.cost = int32(signals.GetRequestCost(request, 0))
-		}
-		s.setsTTL = len(request.Txn.GetIdempotencyKey())+len(request.Load.GetIdempotencyResults()) > 0 ||
-			request.Load.GetSession().GetMissingResultsMs() > 0
-		s.readsRecord = len(request.Txn.GetConditions())+len(request.Load.GetConditionalRecords()) > 0
-		s.onlyDeletes = len(request.Txn.GetMutations()) > 0
-		for _, mutation := range request.Txn.GetMutations() {
-			s.onlyDeletes = s.onlyDeletes && mutation.Kind == pb.Mutation_KIND_DELETE
-			s.setsTTL = s.setsTTL || mutation.TtlMs != 0
-			s.readsRecord = s.readsRecord || mutation.Kind != pb.Mutation_KIND_PUT
+		request := call.Request()
+		if kind := request.Kind(); kind.IsWrite {
+			work := request.SummarizeWork()
+			summaries[index] = callSummary{
+				cost:    int32(signals.GetWriteCost(work)),
+				isWrite: true, setsTTL: work.SetsTTL, readsRecord: work.ReadsRecord, onlyDeletes: work.OnlyDeletes,
+			}
+		} else if !kind.ReadsRange {
+			summaries[index].cost = int32(signals.GetRequestCost(request, 0))
 		}
 	}
 	return summaries

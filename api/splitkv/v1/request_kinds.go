@@ -1,0 +1,192 @@
+package splitkvv1
+
+import (
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// RequestKind is one row of the table of the operations that a Request can carry.
+// Code outside this file asks a request for its properties and does not test its fields.
+type RequestKind struct {
+	// Name and Field identify the operation's field in Request.
+	Name  string
+	Field protowire.Number
+	// IsWrite says that the operation goes through the shard's log.
+	IsWrite bool
+	// IsBulk says that throughput matters more than latency, and that an attempt may handle only a prefix.
+	IsBulk bool
+	// ReadsRange says that the size of the response does not follow from that of the request.
+	ReadsRange bool
+
+	isSet         func(*Request) bool
+	copyOperation func(to, from *Request)
+	validate      func(*Request) error
+	getFirstKey   func(*Request) []byte
+	// The remaining functions are optional, and default to zero results.
+	getWriteIDField func(*Request) **WriteID
+	countElements   func(*Request) ElementCounts
+	estimateBytes   func(*Request) int
+	summarizeWork   func(*Request) WorkSummary
+}
+
+// ElementCounts has the lengths of a request's repeated fields, by the type of their elements.
+type ElementCounts struct{ Messages, Keys, Integers int }
+
+// WorkSummary describes what a request asks of its shard's leader.
+type WorkSummary struct {
+	// KeyCount is the number of keys that a read looks up, and ValueBytes the size of what a write stores.
+	KeyCount, ValueBytes int
+	// SetsTTL and ReadsRecord say that a write's effect depends on the time.
+	SetsTTL, ReadsRecord bool
+	// OnlyDeletes says that a write needs no additional disk space.
+	OnlyDeletes bool
+}
+
+// rowOverheadBytes approximates a row's header and its lengths in an entry.
+const rowOverheadBytes = 24
+
+// The kinds of request.
+var (
+	KindTxn = &RequestKind{
+		Name: "txn", Field: 2, IsWrite: true,
+		isSet:           func(r *Request) bool { return r.Txn != nil },
+		copyOperation:   func(to, from *Request) { to.Txn = from.Txn },
+		validate:        func(r *Request) error { return r.Txn.validate() },
+		getFirstKey:     func(r *Request) []byte { return r.Txn.Mutations[0].Key },
+		getWriteIDField: func(r *Request) **WriteID { return &r.Txn.WriteId },
+		countElements:   func(r *Request) ElementCounts { return r.Txn.countElements() },
+		estimateBytes:   func(r *Request) int { return r.Txn.estimateBytes() },
+		summarizeWork:   func(r *Request) WorkSummary { return r.Txn.summarizeWork() },
+	}
+	KindGet = &RequestKind{
+		Name: "get", Field: 3,
+		isSet:         func(r *Request) bool { return r.Get != nil },
+		copyOperation: func(to, from *Request) { to.Get = from.Get },
+		validate:      func(r *Request) error { return r.Get.validate() },
+		getFirstKey:   func(r *Request) []byte { return r.Get.Keys[0] },
+		countElements: func(r *Request) ElementCounts { return ElementCounts{Keys: len(r.Get.Keys)} },
+		estimateBytes: func(r *Request) int { return estimateKeyBytes(r.Get.Keys) },
+		summarizeWork: func(r *Request) WorkSummary { return WorkSummary{KeyCount: len(r.Get.Keys)} },
+	}
+	KindScan = &RequestKind{
+		Name: "scan", Field: 4, ReadsRange: true,
+		isSet:         func(r *Request) bool { return r.Scan != nil },
+		copyOperation: func(to, from *Request) { to.Scan = from.Scan },
+		validate:      func(r *Request) error { return r.Scan.validate() },
+		getFirstKey:   func(r *Request) []byte { return r.Scan.Start },
+		estimateBytes: func(r *Request) int { return len(r.Scan.Start) + len(r.Scan.End) + len(r.Scan.Cursor) },
+	}
+	KindLoad = &RequestKind{
+		Name: "load", Field: 5, IsWrite: true, IsBulk: true,
+		isSet:           func(r *Request) bool { return r.Load != nil },
+		copyOperation:   func(to, from *Request) { to.Load = from.Load },
+		validate:        func(r *Request) error { return r.Load.validate() },
+		getFirstKey:     func(r *Request) []byte { return r.Load.getFirstKey() },
+		getWriteIDField: func(r *Request) **WriteID { return &r.Load.WriteId },
+		countElements:   func(r *Request) ElementCounts { return r.Load.countElements() },
+		estimateBytes:   func(r *Request) int { return r.Load.estimateBytes() },
+		summarizeWork:   func(r *Request) WorkSummary { return r.Load.summarizeWork() },
+	}
+	KindGetRoutes = &RequestKind{
+		Name: "get_routes", Field: 9,
+		isSet:         func(r *Request) bool { return r.GetRoutes != nil },
+		copyOperation: func(to, from *Request) { to.GetRoutes = from.GetRoutes },
+		validate:      func(r *Request) error { return r.GetRoutes.validate() },
+		getFirstKey:   func(r *Request) []byte { return r.GetRoutes.Start },
+	}
+	// KindNone is the kind of a request without a known operation, which is invalid.
+	KindNone = &RequestKind{Name: "none"}
+)
+
+// requestKinds has the most frequent kinds first.
+var requestKinds = []*RequestKind{KindTxn, KindGet, KindScan, KindLoad, KindGetRoutes}
+
+// Kind returns the kind of the request's operation.
+func (r *Request) Kind() *RequestKind {
+	if r.Txn != nil { // This is inlined.
+		return KindTxn
+	}
+	return r.findKind()
+}
+
+func (r *Request) findKind() *RequestKind {
+	for _, kind := range requestKinds[1:] {
+		if kind.isSet(r) {
+			return kind
+		}
+	}
+	return KindNone
+}
+
+// GetKindOfField returns the kind whose operation is the given field of Request, or KindNone.
+func GetKindOfField(number protowire.Number) *RequestKind {
+	for _, kind := range requestKinds {
+		if kind.Field == number {
+			return kind
+		}
+	}
+	return KindNone
+}
+
+// HasElements reports whether the operation has repeated fields.
+func (k *RequestKind) HasElements() bool { return k.countElements != nil }
+
+func (r *Request) validateOperation() error {
+	setCount := 0
+	for _, kind := range requestKinds {
+		if kind.isSet(r) {
+			setCount++
+		}
+	}
+	if setCount == 1 {
+		return r.Kind().validate(r)
+	}
+	names := make([]string, len(requestKinds))
+	for index, kind := range requestKinds {
+		names[index] = kind.Name
+	}
+	return fmt.Errorf("request sets %d operations; it must set exactly one of %s", setCount, strings.Join(names, ", "))
+}
+
+// IsWrite reports whether the request can change records.
+func (r *Request) IsWrite() bool { return r.Kind().IsWrite }
+
+// FirstKey returns the key whose owner serves the request, which must be valid.
+func (r *Request) FirstKey() []byte { return r.Kind().getFirstKey(r) }
+
+// CopyOperation makes r share the operation of source, which must be valid.
+func (r *Request) CopyOperation(source *Request) { source.Kind().copyOperation(r, source) }
+
+// WriteID returns the request's retry identity, or nil.
+func (r *Request) WriteID() *WriteID {
+	if getField := r.Kind().getWriteIDField; getField != nil {
+		return *getField(r)
+	}
+	return nil
+}
+
+// SetWriteID does nothing if the request's kind has no retry identity.
+func (r *Request) SetWriteID(id *WriteID) {
+	if getField := r.Kind().getWriteIDField; getField != nil {
+		*getField(r) = id
+	}
+}
+
+// CountElements returns the lengths that determine the memory of the decoded request.
+func (r *Request) CountElements() ElementCounts { return callOptional(r.Kind().countElements, r) }
+
+// EstimateBytes approximates what a write adds to an entry, apart from stored values and
+// its result, or the memory of a read's keys.
+func (r *Request) EstimateBytes() int { return callOptional(r.Kind().estimateBytes, r) }
+
+// SummarizeWork returns what admission needs to know of the request, which must be valid.
+func (r *Request) SummarizeWork() WorkSummary { return callOptional(r.Kind().summarizeWork, r) }
+
+func callOptional[T any](function func(*Request) T, r *Request) (result T) {
+	if function != nil {
+		result = function(r)
+	}
+	return result
+}

@@ -1,0 +1,57 @@
+package splitkvv1
+
+func estimateKeyBytes(keys [][]byte) (byteCount int) {
+	for _, key := range keys {
+		byteCount += rowOverheadBytes + len(key)
+	}
+	return byteCount
+}
+
+func (r *TxnRequest) countElements() ElementCounts {
+	return ElementCounts{Messages: len(r.Conditions) + len(r.Mutations)}
+}
+
+func (r *TxnRequest) estimateBytes() (byteCount int) {
+	for _, mutation := range r.Mutations {
+		byteCount += rowOverheadBytes + len(mutation.Key) + len(mutation.Value)
+	}
+	for _, condition := range r.Conditions {
+		byteCount += len(condition.Key) + len(condition.Value)
+	}
+	return byteCount
+}
+
+func (r *TxnRequest) summarizeWork() WorkSummary {
+	work := WorkSummary{SetsTTL: len(r.IdempotencyKey) > 0, ReadsRecord: len(r.Conditions) > 0, OnlyDeletes: len(r.Mutations) > 0}
+	for _, mutation := range r.Mutations {
+		work.ValueBytes += len(mutation.Value)
+		work.OnlyDeletes = work.OnlyDeletes && mutation.Kind == Mutation_KIND_DELETE
+		work.SetsTTL = work.SetsTTL || mutation.TtlMs != 0
+		work.ReadsRecord = work.ReadsRecord || mutation.Kind != Mutation_KIND_PUT
+	}
+	return work
+}
+
+func (r *LoadRequest) countElements() ElementCounts {
+	return ElementCounts{
+		Messages: len(r.Records) + len(r.ConditionalRecords) + len(r.IdempotencyResults), Integers: len(r.ExpectedVersions),
+	}
+}
+
+func (r *LoadRequest) estimateBytes() (byteCount int) {
+	for _, record := range r.ListRecords() {
+		byteCount += rowOverheadBytes + len(record.Key) + len(record.Value)
+	}
+	for _, result := range r.IdempotencyResults {
+		byteCount += rowOverheadBytes + result.SizeVT()
+	}
+	return byteCount
+}
+
+func (r *LoadRequest) summarizeWork() WorkSummary {
+	return WorkSummary{
+		ValueBytes:  r.SizeVT(),
+		SetsTTL:     len(r.IdempotencyResults) > 0 || r.Session.GetMissingResultsMs() > 0,
+		ReadsRecord: len(r.ConditionalRecords) > 0,
+	}
+}
