@@ -42,7 +42,7 @@ func (n *Node) Initialize(
 				batch.EditIdentity(func(identity *statepb.Identity) {
 					identity.ClusterId, identity.NodeId, identity.DirectoryState = clusterID, uint64(id), directoryState
 					if plan != nil {
-						identity.FormatVersion = uint32(directory.GetInitialVersion(plan))
+						identity.SetDiskVersion(directory.GetInitialVersion(plan))
 					}
 				})
 				for _, record := range records {

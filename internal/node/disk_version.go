@@ -18,7 +18,7 @@ func (n *Node) GetDiskVersion() ids.ClusterVersion {
 
 func (h directoryHost) RaiseDiskVersion(version ids.ClusterVersion) {
 	switch {
-	case version <= ids.DecodeClusterVersion(h.shared.Catalog.Identity().FormatVersion):
+	case version <= h.shared.Catalog.Identity().DecodeDiskVersion():
 	case version > h.options.MaxClusterVersion:
 		h.options.OnFailure(fmt.Errorf("the cluster requires version %d, but this release knows only up to %d; upgrade the node",
 			version, h.options.MaxClusterVersion))
@@ -30,7 +30,8 @@ func (h directoryHost) RaiseDiskVersion(version ids.ClusterVersion) {
 		}
 		h.shared.Catalog.Update(func() { h.diskVersion.Store(uint32(version)) }, func(batch *catalog.Batch) {
 			batch.EditIdentity(func(identity *statepb.Identity) {
-				identity.FormatVersion, identity.PeerEpochs = uint32(version), h.peerEpochs.encode()
+				identity.SetDiskVersion(version)
+				identity.PeerEpochs = h.peerEpochs.encode()
 			})
 		})
 	}

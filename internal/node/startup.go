@@ -88,7 +88,7 @@ func (n *Node) Start() (err error) {
 	defer n.closePreparedStores()
 	identity, shared, options := n.shared.Catalog.Identity(), n.shared, n.options
 	shared.NodeID = ids.NodeID(identity.NodeId)
-	n.diskVersion.Store(identity.FormatVersion)
+	n.diskVersion.Store(uint32(identity.DecodeDiskVersion()))
 	n.replicas = newReplicaSet(n)
 	shared.LifeCycle = n.replicas
 	shared.Engine.SetDamagedLinkHook(n.replicas.verifyLinks)

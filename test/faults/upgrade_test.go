@@ -66,7 +66,7 @@ func runRollingUpgrade(t *testing.T, releasedCommit string, releasedVersion ids.
 		output, err := exec.CommandContext(harness.NewContext(t), released, "node", "start",
 			"--data-dir", a.cluster.NodeDirectory(0), "--listen", a.cluster.Endpoints()[0], "--http-listen", "").CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(output), "version 2")
+		require.Contains(t, string(output), "version 3")
 		a.restart(0)
 	} else {
 		require.NoError(t, restartOn(released, 0), "a node can return to a release of the same cluster version")

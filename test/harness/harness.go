@@ -52,13 +52,21 @@ var buildBinary = sync.OnceValues(func() (string, error) {
 	if *binaryFlag != "" {
 		return *binaryFlag, nil
 	}
-	path := filepath.Join(binaryDirectory, "splitkv")
-	output, err := exec.Command("go", "build", "-buildvcs=false", "-o", path, mainPackage).CombinedOutput()
+	return linkBinary("splitkv", "")
+})
+
+var buildDevelopmentBinary = sync.OnceValues(func() (string, error) {
+	return linkBinary("development/splitkv", "-X github.com/finchline/splitkv/internal/base/ids.developmentBuild=true")
+})
+
+func linkBinary(name, linkerFlags string) (string, error) {
+	path := filepath.Join(binaryDirectory, name)
+	output, err := exec.Command("go", "build", "-buildvcs=false", "-ldflags", linkerFlags, "-o", path, mainPackage).CombinedOutput()
 	if err != nil {
 		return "", fmt.Errorf("build splitkv: %w\n%s", err, output)
 	}
 	return path, registerSources()
-})
+}
 
 // registerSources opens the binary's source directories, so that `go test` reuses no result after one has changed.
 func registerSources() error {
@@ -74,6 +82,15 @@ func GetBinary(t testing.TB) string {
 	t.Helper()
 	require.NotEmpty(t, binaryDirectory, "TestMain must call harness.Main")
 	path, err := buildBinary()
+	require.NoError(t, err)
+	return path
+}
+
+// GetDevelopmentBinary is GetBinary for a binary whose clusters reach ids.DevelopmentClusterVersion.
+func GetDevelopmentBinary(t testing.TB) string {
+	t.Helper()
+	require.NotEmpty(t, binaryDirectory, "TestMain must call harness.Main")
+	path, err := buildDevelopmentBinary()
 	require.NoError(t, err)
 	return path
 }

@@ -17,7 +17,7 @@ const (
 
 // GetMaxSplitChildren returns the most children of a split that begins at the given cluster version.
 func GetMaxSplitChildren(version ids.ClusterVersion) int {
-	if version < ids.ClusterVersion2 {
+	if !version.Allows(ids.FeatureMultiwaySplits) {
 		return 2
 	}
 	return MaxSplitChildren

@@ -28,7 +28,7 @@ func (l *leader) execute(action placement.Action) {
 		}
 	})
 	executorID := record.reporterID
-	if s.GetClusterVersion() < ids.ClusterVersion2 {
+	if !s.GetClusterVersion().Allows(ids.FeatureReportRelays) {
 		executorID = s.selfID
 	}
 	s.routeMessage(&directorypb.Message{ToNodeId: uint64(executorID), Call: call})

@@ -75,7 +75,7 @@ func (e *eventLog) setOutcome(event *pb.Event, outcome string) {
 	for _, text := range []*string{&event.Actor, &event.Action, &event.Reason, &event.Outcome} {
 		*text = truncateText(*text)
 	}
-	isDurable := service.GetClusterVersion() >= ids.ClusterVersion2
+	isDurable := service.GetClusterVersion().Allows(ids.FeatureStoredEvents)
 	if event.Id == 0 {
 		if event.Id = 1; len(e.events) > 0 {
 			event.Id = e.events[len(e.events)-1].Id + 1

@@ -71,7 +71,7 @@ func (s *Service) routeMessage(message *directorypb.Message) {
 	if to == 0 {
 		to, hop = s.upstream.getLeaderID(), s.upstream.getRelayID()
 	}
-	if to == s.selfID || s.GetClusterVersion() < ids.ClusterVersion2 {
+	if to == s.selfID || !s.GetClusterVersion().Allows(ids.FeatureReportRelays) {
 		hop = to
 	}
 	if message.HopCount == 0 {

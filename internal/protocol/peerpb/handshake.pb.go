@@ -34,7 +34,9 @@ type Hello struct {
 	// The sender's capabilities: the highest cluster version that its release knows. Zero means 1.
 	MaxClusterVersion uint32 `protobuf:"varint,6,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// Between nodes: the lane whose messages both ends may send on the connection.
-	Lane          string `protobuf:"bytes,12,opt,name=lane,proto3" json:"lane,omitempty"`
+	Lane string `protobuf:"bytes,12,opt,name=lane,proto3" json:"lane,omitempty"`
+	// The sender's ids.Release.
+	Release       uint32 `protobuf:"varint,26,opt,name=release,proto3" json:"release,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -118,6 +120,13 @@ func (x *Hello) GetLane() string {
 	return ""
 }
 
+func (x *Hello) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
 type HelloReply struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// A gRPC status code; zero if the connection is accepted.
@@ -132,8 +141,10 @@ type HelloReply struct {
 	ClusterVersion uint32 `protobuf:"varint,6,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// For a client: the addresses of a few nodes of the cluster.
 	MemberAddresses []string `protobuf:"bytes,7,rep,name=member_addresses,json=memberAddresses,proto3" json:"member_addresses,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in Hello.
+	Release       uint32 `protobuf:"varint,26,opt,name=release,proto3" json:"release,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HelloReply) Reset() {
@@ -215,11 +226,18 @@ func (x *HelloReply) GetMemberAddresses() []string {
 	return nil
 }
 
+func (x *HelloReply) GetRelease() uint32 {
+	if x != nil {
+		return x.Release
+	}
+	return 0
+}
+
 var File_internal_protocol_peerpb_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
-	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\xf0\x01\n" +
+	"(internal/protocol/peerpb/handshake.proto\x12\x0fsplitkv.peer.v1\"\x8a\x02\n" +
 	"\x05Hello\x12!\n" +
 	"\fwire_version\x18\x01 \x01(\rR\vwireVersion\x12\x1d\n" +
 	"\n" +
@@ -230,7 +248,8 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\n" +
 	"to_node_id\x18\x05 \x01(\x04R\btoNodeId\x12.\n" +
 	"\x13max_cluster_version\x18\x06 \x01(\rR\x11maxClusterVersion\x12\x12\n" +
-	"\x04lane\x18\f \x01(\tR\x04lane\"\xf6\x01\n" +
+	"\x04lane\x18\f \x01(\tR\x04lane\x12\x18\n" +
+	"\arelease\x18\x1a \x01(\rR\arelease\"\x90\x02\n" +
 	"\n" +
 	"HelloReply\x12\x12\n" +
 	"\x04code\x18\x01 \x01(\rR\x04code\x12\x18\n" +
@@ -240,7 +259,8 @@ const file_internal_protocol_peerpb_handshake_proto_rawDesc = "" +
 	"\anode_id\x18\x04 \x01(\x04R\x06nodeId\x12.\n" +
 	"\x13max_cluster_version\x18\x05 \x01(\rR\x11maxClusterVersion\x12'\n" +
 	"\x0fcluster_version\x18\x06 \x01(\rR\x0eclusterVersion\x12)\n" +
-	"\x10member_addresses\x18\a \x03(\tR\x0fmemberAddressesB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
+	"\x10member_addresses\x18\a \x03(\tR\x0fmemberAddresses\x12\x18\n" +
+	"\arelease\x18\x1a \x01(\rR\areleaseB7Z5github.com/finchline/splitkv/internal/protocol/peerpbb\x06proto3"
 
 var (
 	file_internal_protocol_peerpb_handshake_proto_rawDescOnce sync.Once

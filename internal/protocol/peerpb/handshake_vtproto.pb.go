@@ -32,6 +32,7 @@ func (m *Hello) CloneVT() *Hello {
 	r.ToNodeId = m.ToNodeId
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.Lane = m.Lane
+	r.Release = m.Release
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -54,6 +55,7 @@ func (m *HelloReply) CloneVT() *HelloReply {
 	r.NodeId = m.NodeId
 	r.MaxClusterVersion = m.MaxClusterVersion
 	r.ClusterVersion = m.ClusterVersion
+	r.Release = m.Release
 	if rhs := m.MemberAddresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -95,6 +97,9 @@ func (this *Hello) EqualVT(that *Hello) bool {
 		return false
 	}
 	if this.Lane != that.Lane {
+		return false
+	}
+	if this.Release != that.Release {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -140,6 +145,9 @@ func (this *HelloReply) EqualVT(that *HelloReply) bool {
 			return false
 		}
 	}
+	if this.Release != that.Release {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -179,6 +187,13 @@ func (m *Hello) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Release != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.Lane) > 0 {
 		i -= len(m.Lane)
@@ -253,6 +268,13 @@ func (m *HelloReply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Release != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Release))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.MemberAddresses) > 0 {
 		for iNdEx := len(m.MemberAddresses) - 1; iNdEx >= 0; iNdEx-- {
@@ -330,6 +352,9 @@ func (m *Hello) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Release != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -365,6 +390,9 @@ func (m *HelloReply) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Release != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Release))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -571,6 +599,25 @@ func (m *Hello) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Lane = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -794,6 +841,25 @@ func (m *HelloReply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.MemberAddresses = append(m.MemberAddresses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1029,6 +1095,25 @@ func (m *Hello) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Lane = stringValue
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1264,6 +1349,25 @@ func (m *HelloReply) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.MemberAddresses = append(m.MemberAddresses, stringValue)
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Release", wireType)
+			}
+			m.Release = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Release |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

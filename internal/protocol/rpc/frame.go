@@ -39,6 +39,8 @@ type Conn struct {
 	MemberAddresses []string
 	// ReachedMaxVersion is the highest cluster version that its release knows, or zero for version 1.
 	ReachedMaxVersion ids.ClusterVersion
+	// ReachedRelease is its release. The accepting end finds the dialer's in the Hello.
+	ReachedRelease ids.Release
 	// Reserve, if set, precedes the allocation for each frame. Receive returns its error.
 	Reserve func(size int) error
 	reader  *bufio.Reader

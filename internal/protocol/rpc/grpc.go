@@ -49,6 +49,7 @@ func Dial(address string, tlsConfig *tls.Config) (*grpc.ClientConn, error) {
 	}
 	return grpc.NewClient("passthrough:///"+address,
 		grpc.WithTransportCredentials(transportCredentials),
+		grpc.WithPerRPCCredentials(releaseMetadata{}),
 		grpc.WithNoProxy(),
 		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
 			return systemResolver.dialTCP(ctx, net.Dialer{}, address)

@@ -121,7 +121,7 @@ func addServerName(config *tls.Config, address string) *tls.Config {
 }
 
 func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
-	hello.WireVersion, hello.MaxClusterVersion = wireVersion, uint32(ids.MaxClusterVersion)
+	hello.WireVersion, hello.MaxClusterVersion, hello.Release = wireVersion, uint32(ids.MaxClusterVersion), uint32(ids.CurrentRelease)
 	// A write fails only if the node has closed the connection, and then the
 	// read says why: in TLS 1.3 a refused certificate shows no earlier.
 	if _, err := c.Write(append([]byte(magic), byte(protocol))); err == nil {
@@ -132,6 +132,7 @@ func (c *Conn) sendHello(protocol Protocol, hello *peerpb.Hello) error {
 		return fmt.Errorf("not accepted (is it a splitkv node, and are the TLS settings right?): %w", err)
 	}
 	c.ReachedMaxVersion, c.MemberAddresses = ids.ClusterVersion(reply.MaxClusterVersion), reply.MemberAddresses
+	c.ReachedRelease = ids.Release(reply.Release)
 	c.Reached = Identity{
 		ClusterID: reply.ClusterId, NodeID: ids.NodeID(reply.NodeId), ClusterVersion: ids.ClusterVersion(reply.ClusterVersion),
 	}
@@ -183,7 +184,7 @@ func AcceptFrames(
 	err := conn.Send(&peerpb.HelloReply{
 		Code: uint32(reply.Code()), Message: reply.Message(), ClusterId: self.ClusterID, NodeId: uint64(self.NodeID),
 		MaxClusterVersion: uint32(ids.MaxClusterVersion), ClusterVersion: uint32(self.ClusterVersion),
-		MemberAddresses: self.MemberAddresses,
+		MemberAddresses: self.MemberAddresses, Release: uint32(ids.CurrentRelease),
 	})
 	if refusal != nil {
 		return nil, nil, refusal

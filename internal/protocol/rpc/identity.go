@@ -42,8 +42,14 @@ func (i Identity) CheckExpected(expected Identity) error {
 	return nil
 }
 
-// EncodeMetadata returns the IDs that are set, as gRPC metadata.
+// EncodeMetadata returns the header of a node's gRPC responses: its release, and the IDs that are set.
 func (i Identity) EncodeMetadata() metadata.MD {
+	encoded := i.encodeIDs()
+	encoded.Set(releaseKey, encodedRelease)
+	return encoded
+}
+
+func (i Identity) encodeIDs() metadata.MD {
 	encoded := metadata.MD{}
 	if i.ClusterID != "" {
 		encoded[clusterIDKey] = []string{i.ClusterID}
@@ -56,7 +62,7 @@ func (i Identity) EncodeMetadata() metadata.MD {
 
 // WithExpectedIdentity returns a context whose gRPC calls any other node refuses.
 func WithExpectedIdentity(ctx context.Context, expected Identity) context.Context {
-	return metadata.NewOutgoingContext(ctx, expected.EncodeMetadata())
+	return metadata.NewOutgoingContext(ctx, expected.encodeIDs())
 }
 
 // GetExpectedIdentity returns what the caller of an incoming gRPC call expects.

@@ -662,10 +662,12 @@ func (x *Catalog) GetDamage() Catalog_Damage {
 // Identity is a node's durable record of itself.
 type Identity struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The disk version: the lowest cluster version that a release must know to open the data directory.
+	// In formats 1 and 2, this is also the disk version.
 	FormatVersion uint32 `protobuf:"varint,1,opt,name=format_version,json=formatVersion,proto3" json:"format_version,omitempty"`
-	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	NodeId        uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	// The lowest cluster version that a release must know to open the data directory.
+	DiskVersion uint32 `protobuf:"varint,26,opt,name=disk_version,json=diskVersion,proto3" json:"disk_version,omitempty"`
+	ClusterId   string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	NodeId      uint64 `protobuf:"varint,3,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
 	// Changes whenever the disk may be an old copy. A release of cluster version 1 draws it at random; later ones raise it.
 	DiskEpoch uint64 `protobuf:"varint,4,opt,name=disk_epoch,json=diskEpoch,proto3" json:"disk_epoch,omitempty"`
 	// What the directory service needs to start while the system shard is down.
@@ -713,6 +715,13 @@ func (*Identity) Descriptor() ([]byte, []int) {
 func (x *Identity) GetFormatVersion() uint32 {
 	if x != nil {
 		return x.FormatVersion
+	}
+	return 0
+}
+
+func (x *Identity) GetDiskVersion() uint32 {
+	if x != nil {
+		return x.DiskVersion
 	}
 	return 0
 }
@@ -978,9 +987,10 @@ const file_internal_protocol_statepb_state_proto_rawDesc = "" +
 	"\x12DAMAGE_UNSPECIFIED\x10\x00\x12\x10\n" +
 	"\fDAMAGE_FILES\x10\x01\x12\x12\n" +
 	"\x0eDAMAGE_PENDING\x10\x02\x12\x0f\n" +
-	"\vDAMAGE_ROWS\x10\x03\"\xe4\x02\n" +
+	"\vDAMAGE_ROWS\x10\x03\"\x87\x03\n" +
 	"\bIdentity\x12%\n" +
-	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12\x1d\n" +
+	"\x0eformat_version\x18\x01 \x01(\rR\rformatVersion\x12!\n" +
+	"\fdisk_version\x18\x1a \x01(\rR\vdiskVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x17\n" +
 	"\anode_id\x18\x03 \x01(\x04R\x06nodeId\x12\x1d\n" +

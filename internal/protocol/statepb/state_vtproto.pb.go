@@ -233,6 +233,7 @@ func (m *Identity) CloneVT() *Identity {
 	}
 	r := new(Identity)
 	r.FormatVersion = m.FormatVersion
+	r.DiskVersion = m.DiskVersion
 	r.ClusterId = m.ClusterId
 	r.NodeId = m.NodeId
 	r.DiskEpoch = m.DiskEpoch
@@ -701,6 +702,9 @@ func (this *Identity) EqualVT(that *Identity) bool {
 				return false
 			}
 		}
+	}
+	if this.DiskVersion != that.DiskVersion {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1316,6 +1320,13 @@ func (m *Identity) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.DiskVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.PeerPositions) > 0 {
 		for iNdEx := len(m.PeerPositions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.PeerPositions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1774,6 +1785,9 @@ func (m *Identity) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.DiskVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiskVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3205,6 +3219,25 @@ func (m *Identity) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskVersion", wireType)
+			}
+			m.DiskVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4859,6 +4892,25 @@ func (m *Identity) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskVersion", wireType)
+			}
+			m.DiskVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiskVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

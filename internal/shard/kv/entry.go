@@ -18,6 +18,25 @@ const (
 	maxRetainedBufferBytes = 128 << 10
 )
 
+// EntryFormat is the first byte of an encoded Entry. A release exits on a format that it does not know.
+type EntryFormat uint8
+
+// Entry describes the formats.
+const (
+	EntryFormatPlain   EntryFormat = 1
+	EntryFormatCompact EntryFormat = 2
+
+	maxEntryFormat = EntryFormatCompact
+)
+
+// selectEntryFormat returns the newest format that version allows.
+func selectEntryFormat(version ids.ClusterVersion) EntryFormat {
+	if version.Allows(ids.FeatureCompactEntries) {
+		return EntryFormatCompact
+	}
+	return EntryFormatPlain
+}
+
 // Entry is the payload of a Raft log entry. It holds either effects, which are
 // rows to store, and results for the retry table; or a control command.
 //
@@ -26,8 +45,7 @@ const (
 // 64-bit integers; then the effects, the results and Control. In format 1 those
 // follow storage.AppendEffect and appendResult, and in format 2 effectCoder and resultCoder.
 type Entry struct {
-	// Format is the cluster version that the leader knew. A release exits on a higher one than its own.
-	Format ids.ClusterVersion
+	Format EntryFormat
 	// Term is the term of evaluation. An entry logged in another term was
 	// evaluated against a state that may never have existed, and has no effect.
 	Term         ids.Term
@@ -45,10 +63,10 @@ func DecodeEntry(data []byte) (Entry, error) {
 	if len(data) == 0 {
 		return Entry{}, ErrMalformed
 	}
-	format := ids.ClusterVersion(data[0])
-	if format < ids.ClusterVersion1 || format > ids.MaxClusterVersion {
+	format := EntryFormat(data[0])
+	if format < EntryFormatPlain || format > maxEntryFormat {
 		return Entry{}, fmt.Errorf("log entry has format version %d; this release reads up to version %d",
-			format, ids.MaxClusterVersion)
+			format, maxEntryFormat)
 	}
 	d := decoder{data: data[1:]}
 	entry := Entry{
@@ -72,7 +90,7 @@ var codingBufferPool = sync.Pool{New: func() any { return new(codingBuffers) }}
 // ApplyEffects passes the effects to apply, as storage.AppendEffect encodes them.
 // They are valid only during that call.
 func (e *Entry) ApplyEffects(apply func(effects []byte) error) error {
-	if e.Format < ids.ClusterVersion2 || len(e.effects) == 0 {
+	if e.Format < EntryFormatCompact || len(e.effects) == 0 {
 		return apply(e.effects)
 	}
 	buffers := codingBufferPool.Get().(*codingBuffers)
@@ -89,7 +107,7 @@ func (e *Entry) ApplyEffects(apply func(effects []byte) error) error {
 
 // ApplyResults adds the results to table, and advances its log time to logTime.
 func (e *Entry) ApplyResults(table *RetryTable, logTime ids.Timestamp) error {
-	if e.Format < ids.ClusterVersion2 {
+	if e.Format < EntryFormatCompact {
 		return table.Apply(e.results, logTime)
 	}
 	table.prune(logTime)
@@ -123,7 +141,7 @@ func (b *entryBuilder) begin() {
 func (b *entryBuilder) addEffect(storeKey []byte, r record) {
 	b.LatestExpiry = max(b.LatestExpiry, r.expiry)
 	b.byteCount += effectOverheadBytes + len(storeKey) + len(r.value)
-	if b.Format < ids.ClusterVersion2 {
+	if b.Format < EntryFormatCompact {
 		b.effects = appendStoredEffect(b.effects, storeKey, r)
 	} else {
 		b.effects = b.effectCoder.appendEffect(b.effects, storeKey, r)
@@ -140,7 +158,7 @@ func appendStoredEffect(effects, storeKey []byte, r record) []byte {
 
 func (b *entryBuilder) addResult(client clientID, watermark uint64, stored storedResult) {
 	b.byteCount += resultOverheadBytes + len(stored.detail)
-	if b.Format < ids.ClusterVersion2 {
+	if b.Format < EntryFormatCompact {
 		b.results = appendResult(b.results, client, watermark, stored)
 	} else {
 		b.results = b.resultCoder.appendResult(b.results, client, watermark, stored)
@@ -149,7 +167,7 @@ func (b *entryBuilder) addResult(client clientID, watermark uint64, stored store
 
 // finish returns the encoding, which is valid until begin.
 func (b *entryBuilder) finish(control []byte) []byte {
-	if b.Format >= ids.ClusterVersion2 {
+	if b.Format >= EntryFormatCompact {
 		b.effects = b.effects[:entryHeaderBytes+b.compressor.compressInPlace(b.effects[entryHeaderBytes:])]
 	}
 	b.effects[0] = byte(b.Format)

@@ -33,9 +33,9 @@ func TestAllFormatsApplyAlike(t *testing.T) {
 	number := rapid.OneOf(rapid.Uint64Range(0, 3), rapid.Uint64(), rapid.Just[uint64](math.MaxUint64), rapid.Just[uint64](65))
 	rapid.Check(t, func(t *rapid.T) {
 		builders := []*entryBuilder{
-			{Entry: Entry{Format: ids.ClusterVersion1}},
-			{Entry: Entry{Format: ids.ClusterVersion2}},
-			{Entry: Entry{Format: ids.ClusterVersion2}, compressor: compressor{isEnabled: true}},
+			{Entry: Entry{Format: EntryFormatPlain}},
+			{Entry: Entry{Format: EntryFormatCompact}},
+			{Entry: Entry{Format: EntryFormatCompact}, compressor: compressor{isEnabled: true}},
 		}
 		drawNumber := func() uint64 { return number.Draw(t, "number") }
 		drawBytes := func() []byte {
@@ -74,7 +74,7 @@ func TestAllFormatsApplyAlike(t *testing.T) {
 }
 
 func buildCompressible(builder *entryBuilder, value []byte) []byte {
-	builder.Format, builder.compressor.isEnabled = ids.ClusterVersion2, true
+	builder.Format, builder.compressor.isEnabled = EntryFormatCompact, true
 	builder.begin()
 	builder.addEffect([]byte("dkey"), record{version: 1, expiry: 2, value: value})
 	builder.addResult(clientID{1, 2}, 3, storedResult{sequence: 4})

@@ -92,7 +92,7 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 		records:     newOverlay(),
 		idempotency: newOverlay(),
 		entry: entryBuilder{
-			Entry: Entry{Format: ids.ClusterVersion1, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
+			Entry: Entry{Format: EntryFormatPlain, Term: term, LogTime: base.LogTime, LastVersion: base.LastVersion},
 		},
 		conflictValueLimiter: rate.NewLimiter(conflictValueBytesPerSecond, conflictValueBurstBytes),
 		upgradeValueLimiter:  rate.NewLimiter(upgradeValueBytesPerSecond, upgradeValueBurstBytes),
@@ -105,7 +105,9 @@ func NewEvaluator(term ids.Term, base Base) *Evaluator {
 }
 
 // SetClusterVersion selects the format of the entries that begin afterwards.
-func (e *Evaluator) SetClusterVersion(version ids.ClusterVersion) { e.entry.Format = version }
+func (e *Evaluator) SetClusterVersion(version ids.ClusterVersion) {
+	e.entry.Format = selectEntryFormat(version)
+}
 
 // SetCompression spends CPU on fewer bytes of log, where the values allow.
 func (e *Evaluator) SetCompression(isEnabled bool) { e.entry.compressor.isEnabled = isEnabled }

@@ -336,7 +336,7 @@ func TestScanPagesCoverEachKeyOnce(t *testing.T) {
 }
 
 func TestNewerEntryFormatIsRefused(t *testing.T) {
-	_, err := DecodeEntry([]byte{byte(ids.MaxClusterVersion + 1)})
+	_, err := DecodeEntry([]byte{byte(maxEntryFormat + 1)})
 	require.ErrorContains(t, err, "format version 3")
 }
 

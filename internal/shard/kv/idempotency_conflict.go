@@ -48,7 +48,7 @@ func (e *Evaluator) newIdempotencyResult(write *Write, response *pb.Response, ex
 
 // canShareValues depends on every node, because the shard may move to any of them before a row expires.
 func (e *Evaluator) canShareValues() bool {
-	return !e.hasEarlierRelease && e.entry.Format >= ids.ClusterVersion2 && (e.isClusterUpgraded == nil || e.isClusterUpgraded())
+	return !e.hasEarlierRelease && e.entry.Format >= EntryFormatCompact && (e.isClusterUpgraded == nil || e.isClusterUpgraded())
 }
 
 // valueRowUnread lacks conflict_value_lost, because a new sequence would get the same answer.

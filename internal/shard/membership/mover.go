@@ -53,7 +53,7 @@ func StartMove(view View, move *peerpb.Move) ([]*Change, error) {
 	shard := view.Shard
 	from, to := shard.FindReplicaOnNode(ids.NodeID(move.FromNodeId)), ids.NodeID(move.ToNodeId)
 	isObstacle := func(learner *pb.Replica) bool {
-		return to == 0 || view.ClusterVersion < ids.ClusterVersion2 || learner.ReplacesReplicaId == from.GetReplicaId() ||
+		return to == 0 || !view.ClusterVersion.Allows(ids.FeatureLearnerSources) || learner.ReplacesReplicaId == from.GetReplicaId() ||
 			learner == from || !slices.Contains(move.ConcurrentNodeIds, learner.NodeId)
 	}
 	switch target := shard.FindReplicaOnNode(to); {
@@ -94,7 +94,7 @@ func CanYield(view View) bool {
 // Otherwise it is one of listSources. A snapshot costs its sender CPU, so a leader leaves it to a follower that has clearly more.
 func chooseSource(view View, replaced ids.ReplicaID, requestedNode ids.NodeID) ids.ReplicaID {
 	const minCPUAdvantage = 0.2
-	if view.ClusterVersion < ids.ClusterVersion2 {
+	if !view.ClusterVersion.Allows(ids.FeatureLearnerSources) {
 		return 0
 	}
 	if requested := view.Shard.FindReplicaOnNode(requestedNode); requested.IsVoter() {

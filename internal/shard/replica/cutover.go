@@ -61,7 +61,7 @@ func (a *applier) mustFlushBeforeCut() bool {
 // disk that a release may open which rebuilds only one generation at a restart.
 func (a *applier) mustFlushBeforeCutover() bool {
 	return a.shared.Catalog.Get(a.replica.shardID).State == statepb.Catalog_STATE_PENDING &&
-		a.shared.Host.GetClusterVersion() < ids.ClusterVersion2
+		!a.shared.Host.GetClusterVersion().Allows(ids.FeatureUnflushedSplits)
 }
 
 // startStaging starts or resumes the children of a running split. If a child

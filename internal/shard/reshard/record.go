@@ -96,7 +96,7 @@ func CheckRequest(request *pb.SplitShardRequest, version ids.ClusterVersion) err
 		return status.Error(codes.InvalidArgument, err.Error())
 	}
 	if request.CountChildren() > pb.GetMaxSplitChildren(version) {
-		return newVersionError(fmt.Sprintf("a split into %d children", request.CountChildren()), version)
+		return newVersionError(fmt.Sprintf("a split into %d children", request.CountChildren()), ids.FeatureMultiwaySplits, version)
 	}
 	return nil
 }
@@ -108,15 +108,15 @@ func CheckCopyRate(record *pb.Split, request *pb.SetCopyRateRequest, version ids
 		return status.Errorf(codes.InvalidArgument, "copy_bytes_per_second is %d; expected 1 to %d", rate, int64(math.MaxInt64))
 	case !IsRunning(record) || record.Id != request.SplitId || record.Cut != pb.Cut_CUT_COPY:
 		return status.Errorf(codes.FailedPrecondition, "split %d is not running a copy cut", request.SplitId)
-	case version < ids.ClusterVersion2:
-		return newVersionError("a change of the copy rate", version)
+	case !version.Allows(ids.FeatureCopyRateChanges):
+		return newVersionError("a change of the copy rate", ids.FeatureCopyRateChanges, version)
 	}
 	return nil
 }
 
-func newVersionError(subject string, version ids.ClusterVersion) error {
+func newVersionError(subject string, feature ids.Feature, version ids.ClusterVersion) error {
 	return status.Errorf(codes.FailedPrecondition, "%s needs cluster version %d, and the cluster is at version %d",
-		subject, ids.ClusterVersion2, version)
+		subject, feature, version)
 }
 
 // CheckKeys returns why splitKeys cannot be the first keys of all but the first of parent's children.
@@ -147,7 +147,7 @@ func NewRecord(parent *pb.Shard, splitKeys [][]byte, version ids.ClusterVersion)
 	for _, member := range parent.Replicas {
 		record.NodeIds = append(record.NodeIds, member.NodeId)
 	}
-	if version >= ids.ClusterVersion2 {
+	if version.Allows(ids.FeatureMultiwaySplits) {
 		record.Parents = []*pb.Split_Parent{{Id: parent.Id, Generation: parent.Generation}}
 		for _, start := range append([][]byte{parent.Start}, splitKeys...) {
 			record.Children = append(record.Children, &pb.Split_Child{Start: bytes.Clone(start)})

@@ -40,7 +40,7 @@ func Load(log *raftlog.Log, maxClusterVersion ids.ClusterVersion) (*Catalog, err
 			UnmarshalVT([]byte) error
 			GetFormatVersion() uint32
 		} = c.identity
-		maxVersion := uint32(maxClusterVersion)
+		maxVersion := uint32(statepb.MaxIdentityFormat)
 		if shard != identityGroup {
 			c.records[shard] = &statepb.Catalog{}
 			record, maxVersion = c.records[shard], formatVersion
@@ -52,6 +52,9 @@ func Load(log *raftlog.Log, maxClusterVersion ids.ClusterVersion) (*Catalog, err
 			return nil, fmt.Errorf("catalog has format version %d; this release reads up to version %d",
 				record.GetFormatVersion(), maxVersion)
 		}
+	}
+	if diskVersion := c.identity.DecodeDiskVersion(); diskVersion > maxClusterVersion {
+		return nil, fmt.Errorf("the data directory needs cluster version %d; this release runs up to version %d", diskVersion, maxClusterVersion)
 	}
 	return c, nil
 }

@@ -123,13 +123,17 @@ func TestEditIsVisibleAtOnceAndLeavesEarlierRecordsUnchanged(t *testing.T) {
 }
 
 func TestLoadRefusesNewerAndMalformedRecords(t *testing.T) {
-	newerIdentity, _ := (&statepb.Identity{FormatVersion: uint32(ids.MaxClusterVersion + 1)}).MarshalVT()
+	newerIdentity, _ := (&statepb.Identity{FormatVersion: statepb.MaxIdentityFormat + 1}).MarshalVT()
+	marked := &statepb.Identity{}
+	marked.SetDiskVersion(ids.DevelopmentClusterVersion)
+	newerDisk, _ := marked.MarshalVT()
 	newerRecord, _ := (&statepb.Catalog{FormatVersion: formatVersion + 1}).MarshalVT()
 	for _, test := range []struct {
 		write   raftlog.Write
 		message string
 	}{
-		{raftlog.Write{Shard: identityGroup, Metadata: newerIdentity}, "catalog has format version 3"},
+		{raftlog.Write{Shard: identityGroup, Metadata: newerIdentity}, "catalog has format version 4"},
+		{raftlog.Write{Shard: identityGroup, Metadata: newerDisk}, "the data directory needs cluster version 4"},
 		{raftlog.Write{Shard: 2, Metadata: newerRecord}, "catalog has format version 2"},
 		{raftlog.Write{Shard: 2, Metadata: []byte{0xff}}, "decode catalog record of shard 2"},
 	} {

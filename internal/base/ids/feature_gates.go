@@ -1,0 +1,46 @@
+package ids
+
+// Feature is the gate of a log command, stored format or message that an older
+// release cannot read. Its value is the lowest cluster version that allows it.
+//
+// A gate guards only writing. A node's knowledge of the version can lag, so readers accept all that they know.
+type Feature ClusterVersion
+
+// The gates of finished features. docs/formats.md lists what each version adds.
+const (
+	// FeatureCompactEntries allows log entries of format 2.
+	FeatureCompactEntries = Feature(ClusterVersion2)
+	// FeatureMultiwaySplits allows a split's lists of parents and children.
+	FeatureMultiwaySplits = Feature(ClusterVersion2)
+	// FeatureUnflushedSplits allows the cutover of a child that has not flushed its inherited rows.
+	FeatureUnflushedSplits = Feature(ClusterVersion2)
+	// FeatureCopyRateChanges allows the command that changes the rate of a copy cut.
+	FeatureCopyRateChanges = Feature(ClusterVersion2)
+	// FeatureLearnerSources allows several learners, each with the source of its snapshot.
+	FeatureLearnerSources = Feature(ClusterVersion2)
+	// FeatureReportRelays allows calls, commands and backup steps through report relays.
+	FeatureReportRelays = Feature(ClusterVersion2)
+	// FeatureStoredEvents allows events in the system shard.
+	FeatureStoredEvents = Feature(ClusterVersion2)
+)
+
+// The gates of this release. DevelopmentClusterVersion closes a gate, and ClusterVersion3 opens it.
+const (
+	// FeatureTransactions allows transactions across partitions.
+	FeatureTransactions = Feature(DevelopmentClusterVersion)
+
+	// FeatureWatch allows watches, and the logged expiries that they need.
+	FeatureWatch = Feature(DevelopmentClusterVersion)
+
+	// FeatureFollowerReads allows a follower to ask its leader for a read index.
+	FeatureFollowerReads = Feature(DevelopmentClusterVersion)
+
+	// FeatureSortedImport allows loads with a durable high-water key.
+	FeatureSortedImport = Feature(DevelopmentClusterVersion)
+
+	// FeatureFileSnapshots allows snapshots that are sent as files.
+	FeatureFileSnapshots = Feature(DevelopmentClusterVersion)
+)
+
+// Allows reports whether a cluster at version v may use feature.
+func (v ClusterVersion) Allows(feature Feature) bool { return v >= ClusterVersion(feature) }
